@@ -1,0 +1,58 @@
+cmake_minimum_required(VERSION 3.25)
+
+# g++ 12 miscompiles several coroutine constructs (journal/toolchain.md).
+set(CMAKE_CXX_COMPILER clang++-19 CACHE STRING "C++ compiler")
+set(CMAKE_C_COMPILER clang-19 CACHE STRING "C compiler")
+set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
+project(shoalfs VERSION 0.1.0 LANGUAGES C CXX)
+
+option(SHOAL_BUILD_TESTS "Build the tests and the simulator" ON)
+set(SHOAL_SANITIZER "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_compile_options(-fno-omit-frame-pointer -ffunction-sections -fdata-sections)
+add_link_options(-fuse-ld=lld -Wl,--gc-sections -Wl,--as-needed)
+if(SHOAL_SANITIZER)
+  add_compile_options(-fsanitize=${SHOAL_SANITIZER} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${SHOAL_SANITIZER})
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+# A module includes only the modules that it lists.
+add_shoal_module(common fmt::fmt spdlog::spdlog PkgConfig::xxhash absl::any_invocable absl::btree
+                 absl::flat_hash_map absl::flat_hash_set absl::function_ref absl::inlined_vector)
+add_shoal_module(runtime shoal_common Boost::headers Threads::Threads)
+add_shoal_module(rpc shoal_runtime shoal_proto OpenSSL::SSL)
+add_shoal_module(layout shoal_common shoal_proto)
+add_shoal_module(storage shoal_runtime shoal_proto PkgConfig::rocksdb)
+add_shoal_module(raft shoal_storage shoal_rpc)
+add_shoal_module(routing shoal_layout shoal_rpc)
+add_shoal_module(namespace shoal_layout shoal_storage)
+add_shoal_module(migration shoal_namespace)
+add_shoal_module(config shoal_raft shoal_routing)
+add_shoal_module(server shoal_migration shoal_raft shoal_routing)
+add_shoal_module(client shoal_routing)
+add_shoal_module(admin shoal_routing shoal_namespace)
+add_shoal_module(settings shoal_rpc PkgConfig::tomlplusplus)
+add_shoal_module(fuse shoal_client shoal_settings PkgConfig::fuse3)
+add_shoal_module(bench shoal_client shoal_settings nlohmann_json::nlohmann_json)
+add_shoal_module(cli shoal_admin shoal_bench shoal_config shoal_fuse shoal_server CLI11::CLI11)
+
+if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
+  add_executable(shoal src/cli/main.cc)
+  target_link_libraries(shoal PRIVATE shoal_cli shoal_warnings)
+endif()
+
+if(SHOAL_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,34 @@
+// Lets the simulator disable one safety rule, to show that its checks detect the resulting bug.
+// No option, file or request of the shoal executable disables a rule.
+#pragma once
+
+#include <cstdint>
+
+namespace shoal {
+
+enum class SafetyRule : std::uint8_t {
+  kNone,
+  kFlushIndexBeforeSegmentDeletion,
+  kRecordAbortDecision,
+  kKeepCommitDecisionUntilResolved,
+  kFenceWideningInstall,
+  kCheckRetryRecord,
+  kCheckDataEpoch,
+  kStopServingAtHandoff,
+  kRefuseDuplicateImport,
+  kRebuildFromOneIndex,
+  kConfirmTermBeforeRejoin,
+  kFenceAttach,
+  kWaitOutPreviousLeases,
+  kRaiseClockBeforeListing,
+  kBreakTransactionDeadlock,
+  kCheckDirectoryLayout,
+  kMoveIdCounter,
+  kLockAncestors,
+};
+
+inline SafetyRule disabled_safety_rule = SafetyRule::kNone;
+
+inline bool is_enforced(SafetyRule rule) { return rule != disabled_safety_rule; }
+
+}  // namespace shoal

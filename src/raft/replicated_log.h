@@ -1,0 +1,60 @@
+// The contract between a replica of a Raft group and the state machine that it drives.
+#pragma once
+
+#include <any>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/result.h"
+#include "rpc/transport.h"
+#include "runtime/future.h"
+#include "runtime/task.h"
+
+namespace shoal {
+
+// The replica calls these on the event loop, and never from inside a ReplicatedLog call.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Discards in-memory state and reads it from the Store: at startup and after a rebuild.
+  virtual void load_state() = 0;
+  // Applies one committed command deterministically. The result goes to its proposer.
+  virtual std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) = 0;
+  // Called once this replica leads and has applied every entry of earlier terms.
+  virtual void start_leading() = 0;
+  // Called when it no longer leads, before any entry of a later term is applied.
+  virtual void stop_leading() = 0;
+};
+
+enum class Urgency : std::uint8_t {
+  kImmediate,
+  kDeferred,  // Rides on the next sync, or starts one after a delay of up to 200 ms.
+};
+
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  // Appends a command; commands of one term apply in call order. Returns the result of apply_command
+  // once a majority has synced it. Fails with kNotLeader if it was not appended, and with kUnavailable
+  // if the leader is overloaded or leadership ended before the outcome was known.
+  virtual Future<Result<std::any>> propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) = 0;
+  // Starts replicating the deferred commands.
+  virtual void flush_deferred() = 0;
+
+  // True if the Store holds every acknowledged command and no other replica can be leader now.
+  [[nodiscard]] virtual bool has_leader_lease() const = 0;
+  // Returns once reading the Store is linearizable with respect to this call, or fails with kNotLeader.
+  virtual Task<Status> confirm_leadership() = 0;
+
+  [[nodiscard]] virtual std::uint64_t get_term() const = 0;
+  // Empty if no leader is known.
+  [[nodiscard]] virtual Address get_leader_address() const = 0;
+  // True if a member has only its reserve of disk space left, which is kept for removals.
+  [[nodiscard]] virtual bool is_out_of_space() const = 0;
+};
+
+}  // namespace shoal

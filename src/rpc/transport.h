@@ -1,0 +1,82 @@
+// Request-reply messaging between processes, real (TCP and TLS 1.3) or simulated.
+// Protocol code must tolerate lost, delayed, reordered and repeated messages.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/result.h"
+#include "runtime/future.h"
+
+namespace shoal {
+
+// "host:port".
+using Address = std::string;
+using ConnectionId = std::uint64_t;
+
+constexpr std::size_t kMaxMessageSize = 32 * kMiB;
+constexpr std::size_t kMaxPayloadCount = 16384;
+
+// Selects the handler. The numeric values are part of the wire format.
+enum class Service : std::uint8_t {
+  kRaft = 1,    // Between the members of one replica set.
+  kSet = 2,     // File system requests to a storage server.
+  kConfig = 3,  // Requests to a configuration server.
+  kNode = 4,    // Control requests to one storage server, whatever its role.
+  kClient = 5,  // Messages pushed to a client.
+};
+
+// Each channel to an address is a separate connection, so bulk data does not delay small messages.
+enum class Channel : std::uint8_t { kDefault, kBulk, kHeartbeat };
+
+// Proven by the peer's certificate.
+enum class Role : std::uint8_t { kReadOnlyClient, kRootSquashClient, kClient, kServer, kAdministrator };
+
+struct Peer {
+  ConnectionId connection_id = 0;
+  Role role = Role::kReadOnlyClient;
+};
+
+struct Message {
+  Bytes body;                   // A serialized Protocol Buffers message.
+  std::vector<Bytes> payloads;  // File data, which is not copied into the body.
+};
+
+// Sends the reply. Call it at most once; it is safe to call after the connection has closed. Destroying
+// it uncalled makes the call fail with kUnavailable. It is empty for a one-way message.
+using Responder = absl::AnyInvocable<void(Message)>;
+using Handler = absl::AnyInvocable<void(const Peer&, Message, Responder)>;
+
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Sets `reply` to the response, to kUnavailable as soon as the connection fails, to kAccessDenied if
+  // either side rejects the other's credential, or to kTimeout. The caller may set `reply` earlier to
+  // abandon the call. Timeouts may fire up to 50 ms late.
+  virtual void start_call(const Address& address, Channel channel, Service service, Message request,
+                          Duration timeout, Promise<Result<Message>> reply) = 0;
+
+  // Sends a one-way message, or drops it if the peer is unreachable or too much is already queued.
+  virtual void send(const Address& address, Channel channel, Service service, Message message) = 0;
+  // Sends a one-way message over a connection that the peer opened, or drops it if that has closed.
+  virtual void push(ConnectionId connection_id, Service service, Message message) = 0;
+
+  // An empty `handler` unregisters. Calls to a service without a handler fail with kUnavailable.
+  virtual void set_handler(Service service, Handler handler) = 0;
+
+  virtual EventLoop& get_loop() = 0;
+
+  Future<Result<Message>> call(const Address& address, Channel channel, Service service, Message request,
+                               Duration timeout) {
+    const Promise<Result<Message>> reply(get_loop());
+    start_call(address, channel, service, std::move(request), timeout, reply);
+    return reply.get_future();
+  }
+};
+
+}  // namespace shoal

@@ -1,0 +1,54 @@
+// An ordered key-value store without a write-ahead log: RocksDB, or a map in the simulator.
+// After a crash it holds a prefix of the written batches that includes every batch before the last flush.
+// Thread safety: flush and IndexSnapshot may be used inside Disk::submit; the rest on the event loop.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace shoal {
+
+// Returns false to end the scan. It must not modify what is being scanned.
+using ScanVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
+
+struct IndexWrite {
+  std::string_view key;
+  std::optional<std::string_view> value;  // Absent to remove the key.
+};
+
+// Reads fail with kCorruption or kIo.
+class IndexReader {
+ public:
+  virtual ~IndexReader() = default;
+  virtual Result<std::optional<std::string>> get(std::string_view key) = 0;
+  // Visits [begin, end) in order.
+  virtual Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
+};
+
+class Index : public IndexReader {
+ public:
+  // Atomic.
+  virtual Status write(std::span<const IndexWrite> batch) = 0;
+  // Blocks until the batches written before the call are durable.
+  virtual Status flush() = 0;
+  virtual std::shared_ptr<IndexReader> create_snapshot() = 0;
+};
+
+// Opens and destroys the named indexes of one data directory. Both calls block.
+class IndexFactory {
+ public:
+  virtual ~IndexFactory() = default;
+  // Creates the index if it does not exist.
+  virtual Result<std::shared_ptr<Index>> open_index(const std::string& name) = 0;
+  // Requires that the index is closed. Succeeds if it does not exist.
+  virtual Status destroy_index(const std::string& name) = 0;
+};
+
+}  // namespace shoal

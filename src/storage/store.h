@@ -1,0 +1,51 @@
+// The replicated state of one replica: ordered keys, written only while a log entry is applied.
+//
+// Invariants:
+// - The writes of one entry are atomic, and are visible to reads at once. After a crash the store holds
+//   the state as of some applied entry, and the log holds the entries after it.
+// - A key that starts with kBlobKeyPrefix names a blob: an immutable payload of a log entry, which stays
+//   where the log wrote it. Its value is a replica-local location.
+// - Keys that start with kFirstReservedKeyPrefix or a greater byte belong to the storage and Raft layers.
+// - A read never returns damaged data. A damaged index stops the replica before it replies again.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "common/result.h"
+#include "runtime/future.h"
+#include "storage/index.h"
+
+namespace shoal {
+
+constexpr char kBlobKeyPrefix = 'B';
+constexpr unsigned char kFirstReservedKeyPrefix = 0xF0;
+
+inline bool is_blob_key(std::string_view key) { return key.starts_with(kBlobKeyPrefix); }
+
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual std::optional<std::string> get(std::string_view key) = 0;
+  // Visits [begin, end) in order. `visitor` may call get, but must not write.
+  virtual void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
+
+  // Requires !is_blob_key(key).
+  virtual void put(std::string_view key, std::string value) = 0;
+  // Makes `key` name payload `payload_index` of the entry being applied. At most one key per payload.
+  virtual void put_blob(std::string_view key, std::size_t payload_index) = 0;
+  // Removes a key of either kind, if present. The space of a blob is freed in the background.
+  virtual void remove(std::string_view key) = 0;
+
+  // Returns the length of the blob whose key has the value `location`.
+  [[nodiscard]] virtual std::uint64_t get_blob_size(std::string_view location) const = 0;
+  // Reads [offset, offset + length) of the blob that `key` names at the time of the call, even if it is
+  // removed meanwhile. Verifies checksums, and repairs from a peer before it fails with kCorruption.
+  virtual Future<Result<Bytes>> read_blob(std::string_view key, std::uint64_t offset,
+                                          std::uint64_t length) = 0;
+};
+
+}  // namespace shoal

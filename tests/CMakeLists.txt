@@ -1,0 +1,32 @@
+find_package(GTest REQUIRED)
+find_package(rapidcheck REQUIRED)
+include(GoogleTest)
+
+# The simulated event loop, disk, index and network.
+file(GLOB simulator_sources CONFIGURE_DEPENDS simulator/*.cc)
+add_library(shoal_simulator INTERFACE)
+target_include_directories(shoal_simulator INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+if(simulator_sources)
+  add_library(shoal_simulator_objects STATIC ${simulator_sources})
+  target_include_directories(shoal_simulator_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(shoal_simulator_objects PUBLIC shoal_rpc shoal_storage PRIVATE shoal_warnings)
+  target_link_libraries(shoal_simulator INTERFACE shoal_simulator_objects)
+endif()
+
+# unit/MODULE/*.cc becomes the executable MODULE_test.
+file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
+foreach(directory ${unit_directories})
+  get_filename_component(module ${directory} NAME)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  add_executable(${module}_test ${sources})
+  target_link_libraries(${module}_test PRIVATE shoal_${module} shoal_simulator shoal_warnings
+                        GTest::gmock_main rapidcheck)
+  gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endforeach()
+
+# Every other suite has its own CMakeLists.txt.
+file(GLOB suite_files CONFIGURE_DEPENDS */CMakeLists.txt)
+foreach(suite_file ${suite_files})
+  get_filename_component(directory ${suite_file} DIRECTORY)
+  add_subdirectory(${directory})
+endforeach()
