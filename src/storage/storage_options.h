@@ -1,0 +1,34 @@
+// Settings of a storage engine. The simulator shrinks the sizes to reach every code path with little data.
+#pragma once
+
+#include <cstdint>
+
+#include "common/units.h"
+
+namespace shoal {
+
+struct StorageOptions {
+  // Bounds the engine's caches and write buffer. Memory is allocated on use.
+  std::uint64_t memory_bytes = 64 * kMiB;
+  // The disk is reported as this large, if it is larger. 0 means no limit.
+  std::uint64_t capacity_bytes = 0;
+  // is_out_of_space is true below this much available space, or below 1/16 of a smaller disk.
+  std::uint64_t reserve_bytes = kGiB;
+
+  // Segments grow from the minimum to the maximum size with the write rate.
+  std::uint64_t min_segment_bytes = kMiB;
+  std::uint64_t max_segment_bytes = 256 * kMiB;
+  // The index is flushed after this much log, which bounds the replay after a crash.
+  std::uint64_t index_flush_log_bytes = 256 * kMiB;
+  // The log that set_retention_index can keep for lagging replicas.
+  std::uint64_t max_retained_log_bytes = 4 * kGiB;
+  // The period of the background pass that frees space.
+  Duration reclaim_interval = 1s;
+
+  // Read rate of the background scrub. 0 disables it.
+  std::uint64_t scrub_bytes_per_second = 16 * kMiB;
+  // Pause before each background scrub pass.
+  Duration scrub_interval = 24h;
+};
+
+}  // namespace shoal
