@@ -1,0 +1,52 @@
+// Transport over TCP with mutual TLS 1.3. There is one outbound connection for each (address, channel),
+// opened on first use, and its peer must present a server certificate. docs/wire-protocol.md has the format.
+// Thread safety: belongs to the thread of its loop. Use one TcpTransport for each loop.
+// Lifetime: the destructor closes every connection and fails outstanding calls with kUnavailable.
+#pragma once
+
+#include <memory>
+
+#include "rpc/credentials.h"
+#include "rpc/transport.h"
+#include "runtime/asio_event_loop.h"
+
+namespace shoal {
+
+struct TcpTransportOptions {
+  // A connection that owes a reply is probed at this interval.
+  Duration keepalive_interval = 500ms;
+  // A connection that answers no probe for this long is closed, and replaced by the next call.
+  Duration silence_timeout = 2s;
+  Duration connect_timeout = 1s;
+  // Long, because a new leader may have thousands of handshakes queued.
+  Duration handshake_timeout = 10s;
+  // Minimum time from a failed connection attempt to the next. Calls wait for that attempt.
+  Duration reconnect_delay = 20ms;
+  // Limit, for each connection, on unsent bytes and on the bytes of unanswered requests.
+  std::size_t max_queued_bytes = 128 * kMiB;
+};
+
+class TcpTransport final : public Transport {
+ public:
+  // Raises the process's RLIMIT_NOFILE to its hard limit.
+  TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options = {});
+  ~TcpTransport() override;
+
+  // Accepts connections on `address`, whose port may be 0, and returns it with the bound port.
+  // Call it at most once, during startup: it blocks while it resolves a host name.
+  Result<Address> listen(const Address& address);
+
+  void start_call(const Address& address, Channel channel, Service service, Message request, Duration timeout,
+                  Promise<Result<Message>> reply) override;
+  void send(const Address& address, Channel channel, Service service, Message message) override;
+  void push(ConnectionId connection_id, Service service, Message message) override;
+  void set_handler(Service service, Handler handler) override;
+  EventLoop& get_loop() override;
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace shoal
