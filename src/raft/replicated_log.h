@@ -38,9 +38,10 @@ class ReplicatedLog {
  public:
   virtual ~ReplicatedLog() = default;
 
-  // Appends a command; commands of one term apply in call order. Returns the result of apply_command
-  // once a majority has synced it. Fails with kNotLeader if it was not appended, and with kUnavailable
-  // if the leader is overloaded or leadership ended before the outcome was known.
+  // Appends a command. Commands of one term apply in call order, except that a bulk command (64 KiB or
+  // more with its payloads) may be overtaken by later commands that are not. Returns the result of
+  // apply_command once a majority has synced it. Fails with kNotLeader if it was not appended, and with
+  // kUnavailable if the leader is overloaded or leadership ended before the outcome was known.
   virtual Future<Result<std::any>> propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) = 0;
   // Starts replicating the deferred commands.
   virtual void flush_deferred() = 0;

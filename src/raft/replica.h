@@ -1,0 +1,77 @@
+// One member of a Raft group: replicates a log through a Transport, keeps it in a StorageEngine, and applies
+// it to a StateMachine. docs/replication.md describes the protocol.
+//
+// A replica on an empty disk belongs to no group. It joins the first group whose leader addresses it by its
+// member id, and stays in it until the data directory is erased, which gives it a new id.
+//
+// Lifetime: it may be destroyed at any moment, before its transport and engine. Destroy the tasks that its
+// methods returned first.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "proto/raft.pb.h"
+#include "raft/replica_options.h"
+#include "raft/replicated_log.h"
+
+namespace shoal {
+
+class StorageEngine;
+namespace raft {
+class Node;
+}
+
+class Replica final : public ReplicatedLog {
+ public:
+  // `engine` must be open.
+  Replica(Transport& transport, StorageEngine& engine, ReplicaOptions options);
+  ~Replica() override;
+
+  // Calls load_state and registers the handler of Service::kRaft. Call it once, before any other method.
+  void start(StateMachine& state_machine);
+  // Hands leadership over, if this replica leads, and never campaigns again. Takes at most 1 s.
+  Task<> prepare_to_stop();
+
+  // Returns once the id is durable and may be published.
+  Task<std::uint64_t> get_member_id();
+  [[nodiscard]] pb::ReplicaStatus get_status() const;
+
+  // Founds group `group_id` (not 0). Calling it on one founder is enough; every call for a group must give
+  // the same founders. Has no effect on a member of that group. Fails with kInvalidArgument if this disk is
+  // not a founder or belongs to another group.
+  Status found_group(std::uint64_t group_id, const std::vector<pb::RaftMember>& founders);
+  // Founds a group, in the background, once all of `addresses` answer that they belong to no group. Call it
+  // at every start on every founder with the same list. Members are named by their addresses.
+  void found_group_by_addresses(std::vector<Address> addresses, const Address& own_address);
+
+  // Makes the group converge to `members`, one change at a time. Call it on any replicas, at any time: the
+  // leader logs and follows the greatest `version` that it has been given. Founding is version 0.
+  void set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members);
+
+  // The mark for an external keeper to store; all zero while this replica is rejoining.
+  [[nodiscard]] pb::HighWaterMark get_high_water_mark() const;
+  // Reports a mark, of any member, that the keeper stored earlier.
+  void add_high_water_mark(const pb::HighWaterMark& mark);
+
+  // Has every member compute the digest of its state at one log index. With `scrub`, each also verifies
+  // the checksums of all its blobs. Fails with kNotLeader or kUnavailable.
+  Task<Result<pb::ReplicaComparison>> compare_replicas(bool scrub);
+
+  Future<Result<std::any>> propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) override;
+  void flush_deferred() override;
+  [[nodiscard]] bool has_leader_lease() const override;
+  Task<Status> confirm_leadership() override;
+  [[nodiscard]] std::uint64_t get_term() const override;
+  [[nodiscard]] Address get_leader_address() const override;
+  [[nodiscard]] bool is_out_of_space() const override;
+
+ private:
+  Transport& transport_;
+  StorageEngine& engine_;
+  ReplicaOptions options_;
+  std::unique_ptr<raft::Node> node_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,34 @@
+// Settings of one replica. The durations must be the same on all members of a group.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "common/units.h"
+
+namespace shoal {
+
+struct ReplicaOptions {
+  Duration heartbeat_interval = 100ms;
+  // A follower refuses votes for this long after it has heard from a leader, and then starts an election.
+  Duration election_timeout = 300ms;
+  // A leader steps down when a majority has been silent for this long.
+  Duration quorum_timeout = 1s;
+  // A leader hands over when a follower has synced entries that its own disk has not for this long.
+  Duration disk_timeout = 1s;
+  // How long restarted members wait for a silent one before a majority continues without it.
+  Duration rejoin_grace_period = 5s;
+
+  // Proposals fail with kUnavailable while this many bytes wait to be applied.
+  std::uint64_t max_pending_bytes = 64 * kMiB;
+  std::uint64_t rebuild_bytes_per_second = 400 * kMiB;
+
+  // The leader replaces a member by itself when an empty disk answers at the member's address.
+  bool replace_empty_disks = false;
+
+  // Posted to the event loop after a change of role, leader, membership or rejoin state. It may destroy
+  // the replica, for instance to erase the data directory once the role is REMOVED.
+  std::function<void()> on_status_change;
+};
+
+}  // namespace shoal
