@@ -28,6 +28,7 @@ enum class Service : std::uint8_t {
   kConfig = 3,  // Requests to a configuration server.
   kNode = 4,    // Control requests to one storage server, whatever its role.
   kClient = 5,  // Messages pushed to a client.
+  kLayout = 6,  // Layout requests to any storage server.
 };
 
 // Each channel to an address is a separate connection, so bulk data does not delay small messages.

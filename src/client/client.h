@@ -1,0 +1,95 @@
+// One client session: the file system's operations by inode id, on one event loop.
+//
+// Every mutation is durable and visible to all clients when it returns, except the writes of an OpenFile,
+// which are durable after sync or close. Failover and migration delay a call; it fails with kTimeout only
+// after the request timeout. Calls may run concurrently, and the Client outlives them and its handles.
+// Permissions are not checked here. Many sessions may share one Transport.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/types.h"
+#include "common/result.h"
+#include "routing/router.h"
+#include "runtime/task.h"
+
+namespace shoal {
+
+class Session;
+
+// Keeps a regular file readable and writable even after its last link is removed.
+class OpenFile {
+ public:
+  virtual ~OpenFile() = default;
+
+  // Returns fewer than `length` bytes only at the end of the file.
+  virtual Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length) = 0;
+  // Atomic within each chunk.
+  virtual Task<Status> write(std::uint64_t offset, Bytes content) = 0;
+  // Writes atomically at the end of the file, and returns the offset.
+  virtual Task<Result<std::uint64_t>> append(Bytes content) = 0;
+  // Frees a range, which then reads as zeros. The size does not change.
+  virtual Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length) = 0;
+  // Returns once the finished writes are durable. Call it before destroying a handle that was written.
+  virtual Task<Status> sync() = 0;
+};
+
+// A point-in-time listing in bounded memory, without "." and "..", in no particular order.
+class DirectoryStream {
+ public:
+  virtual ~DirectoryStream() = default;
+
+  // Returns an empty page only at the end. The first call fixes the point in time. One call at a time.
+  virtual Task<Result<std::vector<DirectoryEntry>>> read_page() = 0;
+};
+
+class Client {
+ public:
+  Client(Transport& transport, RouterOptions options);
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  ~Client();
+
+  // Fetches the layout from a seed server. Call it first.
+  Task<Status> connect(Duration timeout);
+
+  Task<Result<Attributes>> lookup(Location location);
+  // Resolves a path from the root. Symbolic links are not followed.
+  Task<Result<Attributes>> lookup_path(std::string path);
+  Task<Result<Attributes>> get_attributes(InodeId inode_id);
+  // One request per replica set. The result has the order of `inode_ids`, and no value for a missing inode.
+  Task<Result<std::vector<std::optional<Attributes>>>> get_many_attributes(std::vector<InodeId> inode_ids);
+  Task<Result<Attributes>> set_attributes(InodeId inode_id, AttributeChanges changes);
+  Task<Result<std::string>> read_symlink(InodeId inode_id);
+
+  // Fails with kExists if the name exists.
+  Task<Result<Attributes>> create(Location location, NewFile file);
+  Task<Result<Attributes>> link(InodeId inode_id, Location location);
+  Task<Status> unlink(Location location);
+  Task<Status> remove_directory(Location location);
+  Task<Status> rename(Location source, Location destination, RenameMode mode = RenameMode::kReplace);
+
+  // Neither call sends a request.
+  std::unique_ptr<OpenFile> open_file(InodeId inode_id);
+  std::unique_ptr<DirectoryStream> open_directory(InodeId directory_id);
+
+  // Returns all of the inode's extended attributes as (name, value).
+  Task<Result<std::vector<std::pair<std::string, std::string>>>> get_extended_attributes(InodeId inode_id);
+  // Removes the attribute if `value` is absent.
+  Task<Status> set_extended_attribute(InodeId inode_id, std::string name, std::optional<std::string> value,
+                                      ExtendedAttributeMode mode);
+
+  Task<Result<pb::VolumeUsage>> get_usage();
+  // Waits, at most `timeout`, for the cleanup that finished operations left in the background. Without
+  // it, servers do that cleanup themselves after a delay.
+  Task<> disconnect(Duration timeout);
+
+  [[nodiscard]] const Router& get_router() const;
+
+ private:
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,68 @@
+// The values that the client library takes and returns. Times are nanoseconds since the Unix epoch.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/bytes.h"
+#include "layout/placement.h"
+
+namespace shoal {
+
+struct Attributes {
+  InodeId inode_id = 0;
+  std::uint32_t mode = 0;  // File type and permissions, as in st_mode.
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::uint32_t link_count = 0;  // Always 1 for a directory.
+  std::uint64_t size = 0;
+  std::int64_t access_time = 0;
+  std::int64_t modification_time = 0;
+  std::int64_t change_time = 0;
+  std::uint64_t device = 0;
+  InodeId parent_id = 0;  // Directories only. The root is its own parent.
+};
+
+struct NewFile {
+  std::uint32_t mode = S_IFREG | 0644;  // Any file type, including S_IFDIR.
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::uint64_t device = 0;
+  std::string symlink_target;
+  Bytes content;  // Regular files only; at most kChunkSize. Saved atomically with the name.
+};
+
+// As a time in AttributeChanges, the time of the change.
+constexpr std::int64_t kCurrentTime = INT64_MIN;
+
+struct AttributeChanges {
+  std::optional<std::uint32_t> permissions;
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+  std::optional<std::uint64_t> size;  // Also sets the modification time, unless that is given.
+  std::optional<std::int64_t> access_time;
+  std::optional<std::int64_t> modification_time;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  InodeId inode_id = 0;
+  std::uint32_t file_type = 0;  // The S_IFMT bits of the mode.
+};
+
+// A name and the directory that holds it.
+struct Location {
+  InodeId directory_id = 0;
+  std::string name;
+
+  friend bool operator==(const Location&, const Location&) = default;
+};
+
+enum class RenameMode : std::uint8_t { kReplace, kNoReplace };
+
+enum class ExtendedAttributeMode : std::uint8_t { kCreateOrReplace, kCreate, kReplace };
+
+}  // namespace shoal

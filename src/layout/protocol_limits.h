@@ -1,0 +1,22 @@
+// Limits and periods on which clients and servers must agree.
+#pragma once
+
+#include <cstdint>
+
+#include "common/units.h"
+
+namespace shoal {
+
+// A retry record is kept at least this long, so a request may be repeated for half of it.
+constexpr Duration kRetryRetention = 20min;
+// An unlinked inode is kept this long after its last link or renewal. Open handles renew it.
+constexpr Duration kOrphanGracePeriod = 20s;
+// A listing's pin expires this long after its last use. Open listings renew it.
+constexpr Duration kListingPinTimeout = 10min;
+
+constexpr std::uint32_t kMaxListingPageSize = 16384;
+constexpr int kMaxBatchItemCount = 16384;
+constexpr std::uint32_t kMaxLinkCount = 65000;
+constexpr std::size_t kMaxExtendedAttributeBytes = 64 * kKiB;  // All names and values of one inode.
+
+}  // namespace shoal

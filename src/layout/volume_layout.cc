@@ -1,0 +1,37 @@
+#include "layout/volume_layout.h"
+
+#include <algorithm>
+
+namespace shoal {
+
+const pb::ReplicaSet* VolumeLayout::find_set(SetId set_id) const {
+  const auto position = sets_.find(set_id);
+  return position == sets_.end() ? nullptr : &position->second;
+}
+
+void VolumeLayout::merge(const pb::LayoutDelta& delta) {
+  for (const pb::SlotAssignment& assignment : delta.assignments()) slot_map_.merge(assignment);
+  for (const pb::ReplicaSet& replica_set : delta.replica_sets()) merge_set(replica_set);
+  if (delta.base_version() <= version_) version_ = std::max(version_, delta.version());
+}
+
+void VolumeLayout::merge_set(const pb::ReplicaSet& replica_set) {
+  const auto [position, inserted] = sets_.try_emplace(replica_set.id(), replica_set);
+  if (!inserted && replica_set.version() > position->second.version()) position->second = replica_set;
+}
+
+pb::LayoutDelta VolumeLayout::get_delta(std::uint64_t base_version) const {
+  pb::LayoutDelta delta;
+  delta.set_base_version(base_version);
+  delta.set_version(version_);
+  slot_map_.visit(kAllSlots, [&](Interval slots, const SlotOwner& owner) {
+    const bool is_redirect = owner.version == 0 && owner.set_id != kNoSet;
+    if (is_redirect || owner.version > base_version) *delta.add_assignments() = make_assignment(slots, owner);
+  });
+  for (const auto& [set_id, replica_set] : sets_) {
+    if (replica_set.version() > base_version) *delta.add_replica_sets() = replica_set;
+  }
+  return delta;
+}
+
+}  // namespace shoal

@@ -1,0 +1,35 @@
+// One process's view of the volume layout.
+// Invariant: it holds every record up to get_version(), and possibly newer ones from redirects.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "layout/slot_map.h"
+#include "proto/layout.pb.h"
+
+namespace shoal {
+
+class VolumeLayout {
+ public:
+  // 0 until a whole layout has been merged.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  [[nodiscard]] const SlotMap& get_slot_map() const { return slot_map_; }
+  // Includes removed sets, which have no servers.
+  [[nodiscard]] const std::map<SetId, pb::ReplicaSet>& get_sets() const { return sets_; }
+  [[nodiscard]] const pb::ReplicaSet* find_set(SetId set_id) const;
+
+  // Keeps the newer of each record. The version advances only if `delta` leaves no gap.
+  void merge(const pb::LayoutDelta& delta);
+  void merge_set(const pb::ReplicaSet& replica_set);
+
+  // Returns what a view at `base_version` needs to reach get_version().
+  [[nodiscard]] pb::LayoutDelta get_delta(std::uint64_t base_version) const;
+
+ private:
+  std::uint64_t version_ = 0;
+  SlotMap slot_map_;
+  std::map<SetId, pb::ReplicaSet> sets_;
+};
+
+}  // namespace shoal

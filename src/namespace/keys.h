@@ -1,0 +1,104 @@
+// The keys of a replica set's Store. Integers are big-endian. This layout is part of the disk format.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/big_endian.h"
+#include "layout/placement.h"
+#include "storage/store.h"
+
+namespace shoal {
+
+constexpr std::uint32_t kSetFormatVersion = 1;
+
+// The first byte of a key.
+enum class Table : char {
+  // Records that belong to a slot and move with it.
+  kBlob = kBlobKeyPrefix,  // slot, blob id -> blob
+  kChunk = 'c',            // slot, inode id, chunk index -> Chunk
+  kDecision = 'd',         // slot, transaction id -> Decision
+  kWidening = 'g',         // directory id -> empty
+  kRemovedEntry = 'h',     // directory id, name hash, name, NUL, removal timestamp -> Entry
+  kInode = 'i',            // inode id -> Inode
+  kNarrowEntry = 'n',      // directory id, name hash, name -> Entry
+  kOrphan = 'o',           // timestamp of the last unlink, inode id -> empty
+  kRetry = 'r',            // session id, lane -> RetryRecord
+  kIntent = 't',           // slot, transaction id, step index -> Intent
+  kWideEntry = 'w',        // directory id, name hash, name -> Entry
+  kTruncated = 'x',        // inode id -> empty
+
+  // Records that belong to the set.
+  kAttachment = 'A',    // directory id -> timestamp of attaching
+  kCounters = 'C',      // -> SetCounters
+  kDetachTime = 'F',    // bucket of the directory id -> timestamp of the last detach
+  kImport = 'I',        // move epoch, source set id -> ImportProgress
+  kIdentity = 'M',      // -> SetIdentity
+  kOutgoingMove = 'O',  // -> OutgoingMove
+  kListingPin = 'P',    // directory id, listing id -> ListingPin
+  kChangeLog = 'Y',     // change id -> key
+};
+
+// In key order.
+constexpr std::array kSlotTables = {Table::kBlob,        Table::kChunk,        Table::kDecision,
+                                    Table::kWidening,    Table::kRemovedEntry, Table::kInode,
+                                    Table::kNarrowEntry, Table::kOrphan,       Table::kRetry,
+                                    Table::kIntent,      Table::kWideEntry,    Table::kTruncated};
+
+struct TransactionId {
+  std::uint64_t session_id = 0;
+  std::uint64_t sequence = 0;
+
+  friend auto operator<=>(const TransactionId&, const TransactionId&) = default;
+};
+
+// Works for pb::Transaction and pb::Resolution.
+TransactionId get_transaction_id(const auto& message) { return {message.session_id(), message.sequence()}; }
+
+struct EntryKeyParts {
+  InodeId directory_id = 0;
+  std::uint64_t hash = 0;
+  std::string_view name;
+};
+
+// Returns the table's byte followed by `fields`.
+template <std::unsigned_integral... Fields>
+std::string make_key(Table table, Fields... fields) {
+  std::string key(1, static_cast<char>(table));
+  (append_big_endian(key, fields), ...);
+  return key;
+}
+
+inline Table get_table(std::string_view key) { return static_cast<Table>(key.empty() ? '\0' : key.front()); }
+inline std::uint16_t to_key_field(Slot slot) { return static_cast<std::uint16_t>(slot); }
+
+// Returns the least key that is greater than every key with `prefix`.
+std::string get_prefix_end(std::string prefix);
+
+std::string make_inode_key(InodeId inode_id);
+std::string make_entry_key(Table table, const EntryKeyParts& parts);
+std::string make_entry_key(const pb::EntryName& name);
+std::string make_removed_entry_key(const pb::EntryName& name, Timestamp removed_at);
+std::string make_chunk_key(InodeId inode_id, ChunkIndex chunk_index);
+std::string make_blob_key(Slot slot, std::uint64_t blob_id);
+std::string make_decision_key(Slot slot, TransactionId transaction_id);
+// Without the step index, which follows as 32 bits.
+std::string make_intent_prefix(Slot slot, TransactionId transaction_id);
+
+// For the three entry tables. The result refers to `key`.
+EntryKeyParts parse_entry_key(std::string_view key);
+Timestamp parse_removal_time(std::string_view removed_entry_key);
+// For kDecision and kIntent.
+TransactionId parse_transaction_id(std::string_view key);
+// For kWidening, kInode, kOrphan and kTruncated, whose keys end with it.
+InodeId parse_inode_id(std::string_view key);
+
+// Returns the position of the 16-bit slot in the table's keys, if they have one.
+std::optional<std::size_t> find_slot_offset(Table table);
+// Returns the slot of a record. Absent for a record of the set, and for a retry record without its value.
+std::optional<Slot> find_record_slot(std::string_view key, std::optional<std::string_view> value);
+
+}  // namespace shoal

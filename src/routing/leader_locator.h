@@ -1,0 +1,68 @@
+// Tracks the leader of each replica set and delivers single attempts to it.
+// When a leader fails or is silent, one search per set finds the next; attempts wait for that search
+// instead of probing for themselves, and attempts in flight to the former leader are abandoned.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <map>
+#include <vector>
+
+#include "layout/volume_layout.h"
+#include "proto/set_service.pb.h"
+#include "rpc/transport.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class LeaderLocator {
+ public:
+  LeaderLocator(Transport& transport, VolumeLayout& layout, std::vector<Address> seed_addresses);
+
+  // Sends `request` once and merges the reply's layout. Fails with kUnavailable or kTimeout if the leader
+  // is unknown or did not answer; a kNotLeader reply is reported as kUnavailable.
+  Task<Status> call_leader(SetId set_id, Channel channel, Message request, Duration timeout,
+                           pb::SetResponse& response, std::vector<Bytes>& payloads);
+
+  // Asks one server, a different one each time, for the layout.
+  Task<Result<pb::VolumeUsage>> fetch_layout_once();
+
+ private:
+  struct Attempt
+      : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    explicit Attempt(EventLoop& loop) : reply(loop) {}
+    Promise<Result<Message>> reply;
+  };
+
+  struct SetState {
+    explicit SetState(EventLoop& loop) : leader_found(loop) {}
+    Address leader;  // Empty while it is unknown.
+    bool is_guess = true;
+    bool is_searching = false;
+    bool is_watched = false;
+    MonotonicTime last_progress;
+    MonotonicTime last_demand;
+    boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
+    Notifier leader_found;
+  };
+
+  SetState& get_state(SetId set_id);
+  static void set_leader(SetState& state, const Address& leader);
+  void handle_failure(SetState& state, const Address& address, const Address& leader_hint);
+  void start_search(SetId set_id, SetState& state);
+  Task<> search_for_leader(SetId set_id, SetState& state);
+  Task<bool> probe_members(SetId set_id, SetState& state);
+  Task<bool> probe_server(SetId set_id, Address address);
+  Task<> watch_for_silence(SetId set_id, SetState& state);
+  Address choose_layout_source();
+
+  Transport& transport_;
+  EventLoop& loop_;
+  VolumeLayout& layout_;
+  std::vector<Address> seed_addresses_;
+  std::size_t layout_fetch_count_ = 0;
+  std::size_t first_seed_index_;
+  std::map<SetId, SetState> states_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

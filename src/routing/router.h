@@ -1,0 +1,77 @@
+// Sends requests to the leaders of replica sets. Clients, servers and the controller all use it.
+// It follows leader changes and layout refusals, and repeats a request until the reply is final or the
+// timeout has passed, so a request must be idempotent or carry a retry id.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "layout/outcome.h"
+#include "layout/volume_layout.h"
+#include "proto/set_service.pb.h"
+#include "routing/leader_locator.h"
+#include "rpc/transport.h"
+#include "runtime/task.h"
+
+namespace shoal {
+
+struct SetReply {
+  pb::SetResponse response;
+  std::vector<Bytes> payloads;
+
+  [[nodiscard]] ErrorCode get_code() const { return get_error_code(response.outcome()); }
+  [[nodiscard]] Status get_status() const { return to_status(response.outcome()); }
+};
+
+struct RouterOptions {
+  std::vector<Address> seed_addresses;  // Any storage servers, for the first layout.
+  Duration request_timeout = 5min;
+};
+
+struct RouterStatistics {
+  std::uint64_t request_count = 0;  // Every attempt.
+  std::uint64_t stale_layout_count = 0;
+};
+
+class Router {
+ public:
+  // Returns the request for the given slots, which have one owner.
+  using RequestFactory = std::function<pb::SetRequest(const SlotSet&)>;
+
+  // Every reply is merged into `layout`.
+  Router(Transport& transport, VolumeLayout& layout, RouterOptions options);
+
+  // The reply's code is kTimeout if there was no final reply in time.
+  Task<SetReply> call_slot(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
+  Task<SetReply> call_set(SetId set_id, pb::SetRequest request, std::vector<Bytes> payloads = {});
+  // Calls the owners of `slots` concurrently. The replies cover each slot exactly once; any error fails all.
+  Task<Result<std::vector<SetReply>>> call_owners(SlotSet slots, RequestFactory make_request);
+
+  // Asks the seed servers and known servers for the layout until one has it, or `timeout` passes.
+  Task<Result<pb::VolumeUsage>> fetch_layout(Duration timeout);
+
+  // The greatest timestamp seen. Requests carry it, so their effects get greater timestamps.
+  [[nodiscard]] Timestamp get_clock() const { return clock_; }
+  void observe_clock(Timestamp timestamp) { clock_ = std::max(clock_, timestamp); }
+
+  [[nodiscard]] const VolumeLayout& get_layout() const { return layout_; }
+  [[nodiscard]] const RouterStatistics& get_statistics() const { return statistics_; }
+  [[nodiscard]] Duration get_request_timeout() const { return options_.request_timeout; }
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+
+ private:
+  // Returns kStaleLayout only for a request with `slots` that no longer have one owner.
+  Task<SetReply> call(pb::SetRequest request, std::vector<Bytes> payloads);
+  // Sets the request's set id and epoch. Returns false if its slots have several owners.
+  bool address_request(pb::SetRequest& request) const;
+  Task<Result<std::vector<SetReply>>> call_one_owner(SlotSet slots, const RequestFactory& make_request);
+
+  EventLoop& loop_;
+  VolumeLayout& layout_;
+  RouterOptions options_;
+  RouterStatistics statistics_;
+  Timestamp clock_ = 0;
+  LeaderLocator locator_;
+};
+
+}  // namespace shoal
