@@ -1,0 +1,43 @@
+// An in-memory Index that remembers how to undo the batches written since the last flush.
+// Copies and snapshots share the entries until the next write.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulator/random.h"
+#include "storage/index.h"
+
+namespace shoal::simulator {
+
+class SimulatedIndex final : public Index {
+ public:
+  Result<std::optional<std::string>> get(std::string_view key) override;
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
+  Status write(std::span<const IndexWrite> batch) override;
+  Status flush() override;
+  std::shared_ptr<IndexReader> create_snapshot() override;
+
+  // Keeps a random prefix of the unflushed batches.
+  void crash(Random& random);
+  // Makes every later read fail with kCorruption.
+  void corrupt() { is_corrupt_ = true; }
+  [[nodiscard]] std::size_t get_key_count() const { return entries_->size(); }
+
+ private:
+  using Entries = absl::btree_map<std::string, std::string>;
+  using UndoBatch = std::vector<std::pair<std::string, std::optional<std::string>>>;
+
+  // Returns the previous value.
+  std::optional<std::string> replace_value(std::string_view key, std::optional<std::string_view> value);
+
+  std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
+  std::vector<UndoBatch> undo_batches_;
+  bool is_corrupt_ = false;
+};
+
+}  // namespace shoal::simulator
