@@ -47,10 +47,9 @@ add_shoal_module(fuse shoal_client shoal_settings PkgConfig::fuse3)
 add_shoal_module(bench shoal_client shoal_settings nlohmann_json::nlohmann_json)
 add_shoal_module(cli shoal_admin shoal_bench shoal_config shoal_fuse shoal_server CLI11::CLI11)
 
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
-  add_executable(shoal src/cli/main.cc)
-  target_link_libraries(shoal PRIVATE shoal_cli shoal_warnings)
-endif()
+add_executable(shoal src/cli/main.cc)
+target_compile_definitions(shoal PRIVATE SHOAL_VERSION="${PROJECT_VERSION}")
+target_link_libraries(shoal PRIVATE shoal_cli shoal_warnings)
 
 if(SHOAL_BUILD_TESTS)
   enable_testing()

@@ -1,0 +1,59 @@
+#include "cli/command_line.h"
+
+#include <fmt/ranges.h>
+
+#include "settings/quantity.h"
+
+namespace shoal {
+namespace {
+
+std::string get_command_path(const CLI::App& command) {
+  const CLI::App* parent = command.get_parent();
+  return parent == nullptr ? command.get_name() : get_command_path(*parent) + " " + command.get_name();
+}
+
+template <typename T>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, T& value,
+                               const std::string& description, Result<T> (*parse)(std::string_view),
+                               std::string (*format)(T)) {
+  const auto assign = [name, parse, &value](const std::string& text) {
+    const Result<T> parsed = parse(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error().to_string());
+    value = *parsed;
+  };
+  CLI::Option* option = command.add_option_function<std::string>(name, assign, description);
+  return value == T{} ? option : option->default_str(format(value));
+}
+
+}  // namespace
+
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
+                      const std::vector<std::string>& examples, std::function<Status()> action) {
+  CLI::App& command = *parent.add_subcommand(name, summary);
+  command.footer(fmt::format("Examples:\n  {}", fmt::join(examples, "\n  ")));
+  command.callback([&command, action = std::move(action)] {
+    const Status status = action();
+    if (status) return;
+    std::fflush(stdout);
+    fmt::print(stderr, "{}: {}\n", get_command_path(command), status.error().to_string());
+    throw CLI::RuntimeError(kFailureExitCode);
+  });
+  return command;
+}
+
+CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& summary) {
+  return *parent.add_subcommand(name, summary)->require_subcommand(1);
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,
+                             const std::string& description) {
+  return add_parsed_option(command, name, value, description, parse_size, format_size)->type_name("SIZE");
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
+                                 const std::string& description) {
+  return add_parsed_option(command, name, value, description, parse_duration, format_duration)
+      ->type_name("DURATION");
+}
+
+}  // namespace shoal

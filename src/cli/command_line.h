@@ -1,0 +1,36 @@
+// Conventions that every command follows: help with examples, error messages and exit codes.
+//
+//   void add_example_command(CLI::App& parent) {
+//     const auto options = std::make_shared<ExampleOptions>();
+//     CLI::App& command = add_command(parent, "example", "Summary", {"shoal example --size 4KiB"},
+//                                     [options] { return run_example(*options); });
+//     add_size_option(command, "--size", options->size, "Description");
+//   }
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "common/units.h"
+
+namespace shoal {
+
+constexpr int kFailureExitCode = 1;
+constexpr int kUsageExitCode = 2;
+
+// An error from `action` is printed to stderr as "shoal NAME: MESSAGE" and exits with kFailureExitCode.
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
+                      const std::vector<std::string>& examples, std::function<Status()> action);
+// Adds a command that only groups subcommands.
+CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& summary);
+
+// Values are written as in settings files: "64MiB", "30s". The help shows a nonzero `value` as the default.
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,
+                             const std::string& description);
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
+                                 const std::string& description);
+
+}  // namespace shoal

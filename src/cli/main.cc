@@ -1,0 +1,43 @@
+#include <fmt/format.h>
+
+#include "cli/command_line.h"
+#include "cli/commands.h"
+
+namespace shoal {
+namespace {
+
+void add_commands(CLI::App& application) {
+  application.set_version_flag("--version", "shoal " SHOAL_VERSION);
+  // Nodes and local clusters.
+
+  // Clients.
+
+  // Administration.
+}
+
+int run_application(int argument_count, char** arguments) {
+  CLI::App application("ShoalFS, a scale-out file system", "shoal");
+  application.option_defaults()->always_capture_default();
+  application.require_subcommand(1);
+  add_commands(application);
+  try {
+    application.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace shoal
+
+int main(int argument_count, char** arguments) {
+  try {
+    return shoal::run_application(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "shoal: %s\n", error.what());
+    return shoal::kFailureExitCode;
+  }
+}
