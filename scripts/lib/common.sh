@@ -1,0 +1,55 @@
+# shellcheck shell=bash
+# Functions shared by the scripts. Source this file.
+
+REPOSITORY_ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
+BUILD_DIRECTORY=$REPOSITORY_ROOT/build
+readonly REPOSITORY_ROOT BUILD_DIRECTORY
+
+exit_with_error() {
+  echo "error: $*" >&2
+  exit 1
+}
+
+# Prints the packages of the groups "$@" in packages.txt that are not installed.
+list_missing_packages() {
+  local group package
+  while read -r group package; do
+    [[ " $* " == *" $group "* && -n $package ]] || continue
+    [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+      echo "$package"
+  done <"$REPOSITORY_ROOT/scripts/packages.txt"
+}
+
+# Installs the missing packages of the groups "$@".
+install_packages() {
+  command -v apt-get >/dev/null ||
+    exit_with_error "apt-get not found: the scripts require Debian 12. scripts/packages.txt lists the dependencies."
+  local packages
+  mapfile -t packages < <(list_missing_packages "$@")
+  ((${#packages[@]} > 0)) || return 0
+
+  local apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 -o Acquire::Retries=3)
+  if ((EUID != 0)); then
+    command -v sudo >/dev/null ||
+      exit_with_error "sudo not found. Run as root: apt-get install ${packages[*]}"
+    apt_get=(sudo "${apt_get[@]}")
+  fi
+  echo "Installing ${packages[*]}"
+  # An unrelated package source may fail to update; the installation reports what is really unavailable.
+  "${apt_get[@]}" update || true
+  "${apt_get[@]}" install --yes --no-install-recommends "${packages[@]}" >/dev/null
+}
+
+# Prints SHOAL_JOBS, or the number of cores, reduced so that each job has 1 GiB of memory.
+get_job_count() {
+  local core_count memory_gib
+  core_count=$(nproc)
+  memory_gib=$(awk '/^MemTotal:/ { print int($2 / 1048576) + 1 }' /proc/meminfo)
+  echo "${SHOAL_JOBS:-$((core_count < memory_gib ? core_count : memory_gib))}"
+}
+
+# Builds the CMake targets "$@" in BUILD_DIRECTORY.
+build_targets() {
+  cmake -S "$REPOSITORY_ROOT" -B "$BUILD_DIRECTORY" -G Ninja --log-level=WARNING
+  cmake --build "$BUILD_DIRECTORY" --parallel "$(get_job_count)" --target "$@"
+}

@@ -1,0 +1,11 @@
+#!/bin/bash
+# Installs missing packages, builds everything and runs the tests.
+# Arguments go to ctest, for example: scripts/test.sh -R Rename
+set -euo pipefail
+# shellcheck source=scripts/lib/common.sh
+source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
+
+install_packages build run
+build_targets all
+ctest --test-dir "$BUILD_DIRECTORY" --parallel "$(get_job_count)" --timeout 900 --no-tests=error \
+  --output-on-failure --progress "$@"
