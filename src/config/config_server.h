@@ -1,0 +1,41 @@
+// One member of the configuration store. Its leader answers Service::kConfig and runs the controller.
+// docs/configuration-store.md describes it.
+// Lifetime: it may be destroyed at any moment, which is equivalent to a crash of the process.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "config/controller_options.h"
+#include "raft/replica_options.h"
+#include "rpc/transport.h"
+#include "runtime/disk.h"
+#include "runtime/task.h"
+#include "storage/index.h"
+#include "storage/storage_options.h"
+
+namespace shoal {
+
+struct ConfigServerOptions {
+  Address address;                        // Where the transport listens; one of config_addresses.
+  std::vector<Address> config_addresses;  // Every configuration server; the same list on each.
+  StorageOptions storage;
+  ReplicaOptions replica;  // The server sets replace_empty_disks and on_status_change.
+  ControllerOptions controller;
+  // Posted to the event loop after a storage failure. The server has stopped answering; destroy it.
+  std::function<void(const Error&)> on_fatal_error;
+};
+
+class ConfigServer {
+ public:
+  // Opens the data directory, blocking on its I/O, and starts serving. The arguments outlive the server.
+  static Result<std::unique_ptr<ConfigServer>> open(EventLoop& loop, Disk& disk, IndexFactory& index_factory,
+                                                    Transport& transport, ConfigServerOptions options);
+  virtual ~ConfigServer() = default;
+
+  // Hands leadership over and flushes the applied state. Destroy the task, then the server.
+  virtual Task<> prepare_to_stop() = 0;
+};
+
+}  // namespace shoal

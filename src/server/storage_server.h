@@ -1,0 +1,46 @@
+// A storage process: one replica of one set, or a spare. It serves Service::kSet, kLayout, kNode and kRaft,
+// and follows the configuration store, without which it can restart and serve.
+// Lifetime: it may be destroyed at any moment, which is equivalent to a crash of the process.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "proto/config.pb.h"
+#include "raft/replica_options.h"
+#include "rpc/transport.h"
+#include "runtime/disk.h"
+#include "runtime/task.h"
+#include "storage/index.h"
+#include "storage/storage_options.h"
+
+namespace shoal {
+
+struct StorageServerOptions {
+  std::string name;            // Unique in the cluster: 1 to 255 printable ASCII characters, without spaces.
+  Address address;             // Where other processes reach the transport.
+  std::string failure_domain;  // Empty: the server is a failure domain of its own.
+  std::vector<Address> config_addresses;
+  Duration heartbeat_interval = 1s;
+  StorageOptions storage;
+  ReplicaOptions replica;  // The server sets on_status_change.
+  // Posted to the event loop after a storage failure. The server has stopped answering; destroy it.
+  std::function<void(const Error&)> on_fatal_error;
+};
+
+class StorageServer {
+ public:
+  // Opens the data directory, blocking on its I/O, and starts serving. The arguments outlive the server.
+  static Result<std::unique_ptr<StorageServer>> open(EventLoop& loop, Disk& disk, IndexFactory& index_factory,
+                                                     Transport& transport, StorageServerOptions options);
+  virtual ~StorageServer() = default;
+
+  // Hands leadership over and flushes the applied state. Destroy the task, then the server.
+  virtual Task<> prepare_to_stop() = 0;
+
+  [[nodiscard]] virtual pb::NodeStatus get_status() const = 0;
+};
+
+}  // namespace shoal
