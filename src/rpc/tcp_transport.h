@@ -24,6 +24,10 @@ struct TcpTransportOptions {
   Duration reconnect_delay = 20ms;
   // Limit, for each connection, on unsent bytes and on the bytes of unanswered requests.
   std::size_t max_queued_bytes = 128 * kMiB;
+  // Handshakes run off the loop, on threads that exist only while there are handshakes.
+  std::size_t handshake_thread_count = 2;
+  // Further connections wait in the kernel's accept queue.
+  std::size_t max_pending_handshake_count = 256;
 };
 
 class TcpTransport final : public Transport {

@@ -33,7 +33,7 @@ class AsioEventLoop final : public EventLoop {
 
   // Returns after stop(). May be called again. The calling thread is the loop's thread.
   void run();
-  // Thread-safe. Makes run() return after the current iteration; if it is not running, the next run().
+  // Thread-safe. Makes run() return within one iteration; if it is not running, the next run().
   void stop();
   // Thread-safe. `callback` runs and is destroyed on the loop's thread.
   void post_from_other_thread(Callback callback);

@@ -1,0 +1,43 @@
+// X.509 certificates and private keys, as owning OpenSSL handles.
+// A certificate's subject is O=shoalfs-<cluster id>, CN=<common name>.
+#pragma once
+
+#include <openssl/evp.h>
+#include <openssl/x509.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+
+namespace shoal {
+
+template <auto kFree>
+struct OpenSslDeleter {
+  void operator()(auto* object) const { kFree(object); }
+};
+
+using PrivateKey = std::unique_ptr<EVP_PKEY, OpenSslDeleter<EVP_PKEY_free>>;
+using Certificate = std::unique_ptr<X509, OpenSslDeleter<X509_free>>;
+
+// Invariant: `key` belongs to the first certificate, and the last one is the authority's.
+struct CertificateChain {
+  PrivateKey key;
+  std::vector<Certificate> certificates;
+};
+
+// Returns "<context>: <reason>" for the oldest OpenSSL error of this thread, and clears all of them.
+Error make_openssl_error(ErrorCode code, std::string_view context);
+
+Result<CertificateChain> create_authority_chain();
+Result<CertificateChain> issue_chain(const CertificateChain& authority, std::string_view common_name);
+
+// Checks the invariant. Errors never quote `pem`.
+Result<CertificateChain> decode_chain(std::string_view pem, std::size_t certificate_count);
+Result<std::string> encode_chain(const CertificateChain& chain);
+
+std::string get_common_name(const X509& certificate);
+
+}  // namespace shoal

@@ -1,0 +1,177 @@
+#include "rpc/connection.h"
+
+#include <array>
+#include <cerrno>
+
+namespace shoal {
+
+struct Connection::HandshakeStep {
+  std::string input;  // Afterwards, the bytes that follow the handshake.
+  std::string output;
+  Result<bool> is_complete = false;
+};
+
+void Connection::connect(const SocketAddress& address) {
+  Result<FileDescriptor> socket = start_connect(address);
+  if (!socket) return fail(socket.error());
+  socket_ = *std::move(socket);
+  watch_socket();
+  watch_->set_read_enabled(false);
+  watch_->wait_writable([this] { shared_from_this()->finish_connect(); });
+  start_setup_timer(context_.options.connect_timeout, "connect");
+}
+
+void Connection::accept(FileDescriptor socket) {
+  socket_ = std::move(socket);
+  start_handshake(TlsSide::kAccepting);
+}
+
+void Connection::send_frame(const Frame& frame) {
+  if (is_closed()) return;
+  send_queue_.append_frame(frame);
+  if (is_established()) schedule_flush();
+}
+
+void Connection::close() {
+  state_ = State::kClosed;
+  observer_ = nullptr;
+  setup_timer_.cancel();
+  watch_.reset();
+  socket_ = {};
+  session_.reset();
+  send_queue_ = {};
+}
+
+void Connection::fail(const Error& error) {
+  ConnectionObserver* observer = observer_;
+  close();
+  if (observer == nullptr) return;
+  // A malformed frame says nothing about the outcome of the calls that it interrupts.
+  observer->handle_failure(
+      error.code == ErrorCode::kAccessDenied ? error : Error{ErrorCode::kUnavailable, error.message});
+}
+
+void Connection::watch_socket() {
+  watch_.reset();
+  watch_ = context_.loop.watch_descriptor(socket_.get(), [this] { shared_from_this()->read_socket(); });
+}
+
+void Connection::start_setup_timer(Duration timeout, std::string_view operation) {
+  setup_timer_.start(timeout, [this, timeout, operation] {
+    shared_from_this()->fail(
+        make_error(ErrorCode::kUnavailable, "{} timed out after {} ms", operation, timeout / 1ms));
+  });
+}
+
+void Connection::finish_connect() {
+  if (const Status status = get_connect_status(socket_); !status) return fail(status.error());
+  start_handshake(TlsSide::kConnecting);
+  start_handshake_step({});
+}
+
+void Connection::start_handshake(TlsSide side) {
+  state_ = State::kHandshaking;
+  session_ = std::make_shared<TlsSession>(context_.tls_context, side);
+  // A new watch, because one that has waited for writability keeps waking the loop for it.
+  watch_socket();
+  start_setup_timer(context_.options.handshake_timeout, "TLS handshake");
+}
+
+void Connection::start_handshake_step(std::string_view input) {
+  watch_->set_read_enabled(false);
+  auto step = std::make_shared<HandshakeStep>(HandshakeStep{.input = std::string(input)});
+  context_.handshake_pool.submit(
+      [step, session = session_] {
+        std::string_view remainder = step->input;
+        step->is_complete = session->advance_handshake(remainder, step->output);
+        step->input.erase(0, step->input.size() - remainder.size());
+      },
+      [step, self = shared_from_this()] { self->finish_handshake_step(*step); });
+}
+
+void Connection::finish_handshake_step(HandshakeStep& step) {
+  if (is_closed()) return;
+  const Status write_status = write_socket(unsent_ciphertext_ + step.output);
+  if (!step.is_complete) return fail(step.is_complete.error());
+  if (!write_status) return fail(write_status.error());
+  watch_->set_read_enabled(true);
+  if (!*step.is_complete) return;
+  state_ = State::kEstablished;
+  setup_timer_.cancel();
+  if (!send_queue_.empty()) schedule_flush();
+  observer_->handle_established(session_->get_peer_role());
+  if (const Status status = receive_ciphertext(step.input); !status) fail(status.error());
+}
+
+void Connection::read_socket() {
+  const std::size_t capacity = is_established() ? kIoBatchSize : kMaxTlsRecordSize;
+  const ssize_t size = ::recv(socket_.get(), context_.receive_buffer.get(), capacity, 0);
+  if (size < 0 && errno == EAGAIN) return;
+  if (size < 0) return fail(make_socket_error(errno, "receive"));
+  if (size == 0) return fail({ErrorCode::kUnavailable, "connection closed by the peer"});
+  const std::string_view ciphertext(context_.receive_buffer.get(), size);
+  if (!is_established()) return start_handshake_step(ciphertext);
+  if (const Status status = receive_ciphertext(ciphertext); !status) return fail(status.error());
+  if (!is_closed()) observer_->handle_bytes_received();
+}
+
+Status Connection::receive_ciphertext(std::string_view ciphertext) {
+  std::array<char, kMaxTlsRecordSize> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init): output only.
+  while (!ciphertext.empty() && !is_closed()) {
+    SHOAL_ASSIGN(const std::string_view plaintext, session_->decrypt_record(ciphertext, buffer));
+    SHOAL_TRY(receive_plaintext(plaintext));
+  }
+  return {};
+}
+
+Status Connection::receive_plaintext(std::string_view plaintext) {
+  while (!plaintext.empty() && !is_closed()) {
+    SHOAL_ASSIGN(std::optional<Frame> frame, parser_.parse_frame(plaintext));
+    if (frame) observer_->handle_frame(*std::move(frame));
+  }
+  return {};
+}
+
+void Connection::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  context_.loop.defer([self = shared_from_this()] { self->flush(); });
+}
+
+void Connection::flush() {
+  is_flush_scheduled_ = false;
+  if (is_closed()) return;
+  std::string& ciphertext = context_.send_buffer;
+  ciphertext = unsent_ciphertext_;
+  Status status = encrypt_batch(ciphertext);
+  if (status) status = write_socket(ciphertext);
+  if (!status) {
+    if (is_established()) read_socket();  // The peer may have sent an alert or replies before it closed.
+    return fail(status.error());
+  }
+  if (!is_established()) return;
+  if (!send_queue_.empty()) schedule_flush();
+  observer_->handle_bytes_sent();
+}
+
+Status Connection::encrypt_batch(std::string& ciphertext) {
+  while (is_established() && !send_queue_.empty() && ciphertext.size() < kIoBatchSize) {
+    const std::string_view plaintext = send_queue_.get_front().substr(0, 4 * kMaxTlsRecordSize);
+    SHOAL_TRY(session_->encrypt(plaintext, ciphertext));
+    send_queue_.remove_front(plaintext.size());
+  }
+  return {};
+}
+
+// Replaces unsent_ciphertext_ with the part of `ciphertext` that the socket does not take.
+Status Connection::write_socket(std::string_view ciphertext) {
+  if (ciphertext.empty()) return {};
+  const ssize_t size = ::send(socket_.get(), ciphertext.data(), ciphertext.size(), MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN) return make_socket_error(errno, "send");
+  std::string(ciphertext.substr(std::max<ssize_t>(size, 0))).swap(unsent_ciphertext_);
+  if (unsent_ciphertext_.empty()) return {};
+  is_flush_scheduled_ = true;
+  watch_->wait_writable([this] { shared_from_this()->flush(); });
+  return {};
+}
+
+}  // namespace shoal

@@ -1,0 +1,88 @@
+// Frames over one TLS connection. Frames that are sent in one loop iteration leave in one system call, and
+// frames that are sent before the handshake has finished wait for it.
+// Lifetime: owned through shared_ptr, since queued callbacks refer to it. The observer calls close() before
+// it is destroyed.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "rpc/frame_parser.h"
+#include "rpc/send_queue.h"
+#include "rpc/socket.h"
+#include "rpc/tls_session.h"
+#include "rpc/transport_context.h"
+
+namespace shoal {
+
+// Each function may close the connection and destroy the observer.
+class ConnectionObserver {
+ public:
+  virtual ~ConnectionObserver() = default;
+
+  virtual void handle_established(Role peer_role) = 0;
+  virtual void handle_frame(Frame frame) = 0;
+  // Follows each successful read and each write after the handshake, whether or not it completed a frame.
+  virtual void handle_bytes_received() = 0;
+  virtual void handle_bytes_sent() = 0;
+  // The connection has closed. `error` is kAccessDenied or kUnavailable.
+  virtual void handle_failure(const Error& error) = 0;
+};
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(TransportContext& context, ConnectionObserver& observer)
+      : context_(context), observer_(&observer), setup_timer_(context.loop) {}
+
+  // Call one of these two, once.
+  void connect(const SocketAddress& address);
+  void accept(FileDescriptor socket);
+
+  // The message must be within the limits. Never calls the observer.
+  void send_frame(const Frame& frame);
+  // Requires an established connection.
+  void set_read_enabled(bool enabled) { watch_->set_read_enabled(enabled); }
+
+  // Discards unsent frames. The observer is not called again.
+  void close();
+  // Closes the connection and reports `error` to the observer, unless it is already closed.
+  void fail(const Error& error);
+
+  [[nodiscard]] bool is_established() const { return state_ == State::kEstablished; }
+  [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
+  [[nodiscard]] std::size_t get_unsent_size() const { return send_queue_.size() + unsent_ciphertext_.size(); }
+
+ private:
+  enum class State : std::uint8_t { kConnecting, kHandshaking, kEstablished, kClosed };
+  struct HandshakeStep;
+
+  void watch_socket();
+  void start_setup_timer(Duration timeout, std::string_view operation);
+  void finish_connect();
+  void start_handshake(TlsSide side);
+  void start_handshake_step(std::string_view input);
+  void finish_handshake_step(HandshakeStep& step);
+
+  void read_socket();
+  Status receive_ciphertext(std::string_view ciphertext);
+  Status receive_plaintext(std::string_view plaintext);
+
+  void schedule_flush();
+  void flush();
+  Status encrypt_batch(std::string& ciphertext);
+  Status write_socket(std::string_view ciphertext);
+
+  TransportContext& context_;
+  ConnectionObserver* observer_;
+  State state_ = State::kConnecting;
+  bool is_flush_scheduled_ = false;  // Deferred, or waiting until the socket is writable.
+  FileDescriptor socket_;
+  std::unique_ptr<DescriptorWatch> watch_;
+  Timer setup_timer_;
+  std::shared_ptr<TlsSession> session_;  // A handshake step has exclusive use of it while it runs.
+  FrameParser parser_;
+  SendQueue send_queue_;
+  std::string unsent_ciphertext_;
+};
+
+}  // namespace shoal

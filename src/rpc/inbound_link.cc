@@ -1,0 +1,142 @@
+#include "rpc/inbound_link.h"
+
+namespace shoal {
+namespace {
+
+// Estimates of the memory that a request and each of its payloads hold beyond their bytes.
+constexpr std::size_t kRequestOverhead = kKiB;
+constexpr std::size_t kPayloadOverhead = 64;
+
+// Requests that were admitted before reading paused may still have large replies. Those that would grow the
+// send queue beyond this multiple of max_queued_bytes fail instead.
+constexpr std::size_t kReplyQueueFactor = 2;
+
+}  // namespace
+
+// The callable inside a Responder. It answers exactly once: if it is never called, with kNoResponse.
+class InboundLink::PendingResponse {
+ public:
+  PendingResponse(InboundLink& link, const Frame& request)
+      : link_(link.weak_from_this()),
+        call_id_(request.call_id),
+        service_(request.service),
+        cost_(kRequestOverhead + get_message_size(request.message) +
+              request.message.payloads.size() * kPayloadOverhead) {
+    link.unanswered_cost_ += cost_;
+  }
+  PendingResponse(PendingResponse&&) noexcept = default;
+  PendingResponse& operator=(PendingResponse&&) = delete;
+  ~PendingResponse() { respond(FrameKind::kNoResponse, {}); }
+
+  void operator()(Message response) { respond(FrameKind::kResponse, std::move(response)); }
+
+ private:
+  void respond(FrameKind kind, Message response) {
+    if (const auto link = std::exchange(link_, {}).lock()) {
+      link->send_response({kind, service_, call_id_, std::move(response)}, cost_);
+    }
+  }
+
+  std::weak_ptr<InboundLink> link_;
+  std::uint64_t call_id_;
+  Service service_;
+  std::size_t cost_;
+};
+
+InboundLink::InboundLink(TransportContext& context, InboundLinkOwner& owner, ConnectionId connection_id,
+                         FileDescriptor socket)
+    : context_(context),
+      owner_(owner),
+      remote_address_(get_remote_address(socket)),
+      connection_(std::make_shared<Connection>(context, static_cast<ConnectionObserver&>(*this))),
+      peer_{.connection_id = connection_id},
+      keepalive_timer_(context.loop) {
+  connection_->accept(std::move(socket));
+}
+
+InboundLink::~InboundLink() { connection_->close(); }
+
+void InboundLink::push(Service service, Message message) {
+  if (connection_->get_unsent_size() >= context_.options.max_queued_bytes || !is_within_limits(message))
+    return;
+  connection_->send_frame({FrameKind::kOneWay, service, 0, std::move(message)});
+}
+
+void InboundLink::handle_established(Role peer_role) {
+  peer_.role = peer_role;
+  is_authenticated_ = true;
+  owner_.finish_handshake();
+}
+
+void InboundLink::handle_frame(Frame frame) {
+  switch (frame.kind) {
+    case FrameKind::kRequest: {
+      PendingResponse response(*this, frame);
+      return context_.dispatch_message(frame.service, Peer(peer_), std::move(frame.message),
+                                       std::move(response));
+    }
+    case FrameKind::kOneWay:
+      return context_.dispatch_message(frame.service, Peer(peer_), std::move(frame.message), nullptr);
+    case FrameKind::kKeepalive:
+      return connection_->send_frame({.kind = FrameKind::kKeepalive});
+    case FrameKind::kResponse:
+    case FrameKind::kNoResponse:
+      return connection_->fail({ErrorCode::kUnavailable, "received a response on an inbound connection"});
+  }
+}
+
+// The peer's probes may be queued behind its data, so any input is acknowledged once in each interval.
+void InboundLink::handle_bytes_received() {
+  if (connection_->get_unsent_size() == 0 &&
+      context_.loop.now() - last_send_time_ >= context_.options.keepalive_interval) {
+    connection_->send_frame({.kind = FrameKind::kKeepalive});
+  }
+  update_flow_control();
+}
+
+void InboundLink::handle_bytes_sent() {
+  last_send_time_ = context_.loop.now();
+  update_flow_control();
+}
+
+void InboundLink::handle_failure(const Error& error) {
+  if (!is_authenticated_) owner_.finish_handshake();
+  owner_.remove_link(peer_.connection_id, remote_address_, error);
+}
+
+void InboundLink::send_response(Frame frame, std::size_t request_cost) {
+  unanswered_cost_ -= request_cost;
+  if (connection_->get_unsent_size() >= kReplyQueueFactor * context_.options.max_queued_bytes ||
+      !is_within_limits(frame.message)) {
+    frame.kind = FrameKind::kNoResponse;
+    frame.message = {};
+  }
+  connection_->send_frame(frame);
+}
+
+bool InboundLink::is_within_limits(const Message& message) {
+  const Status status = check_message_limits(message);
+  if (!status)
+    context_.loop.get_logger().error("dropped a message to {}: {}", remote_address_, status.error().message);
+  return static_cast<bool>(status);
+}
+
+void InboundLink::update_flow_control() {
+  const bool must_pause =
+      unanswered_cost_ + connection_->get_unsent_size() >= context_.options.max_queued_bytes;
+  if (std::exchange(is_paused_, must_pause) == must_pause) return;
+  connection_->set_read_enabled(!must_pause);
+  if (must_pause) {
+    send_keepalives_while_paused();
+  } else {
+    keepalive_timer_.cancel();
+  }
+}
+
+// A paused link reads no probes. These writes also detect that the peer has closed the connection.
+void InboundLink::send_keepalives_while_paused() {
+  if (connection_->get_unsent_size() == 0) connection_->send_frame({.kind = FrameKind::kKeepalive});
+  keepalive_timer_.start(context_.options.keepalive_interval, [this] { send_keepalives_while_paused(); });
+}
+
+}  // namespace shoal

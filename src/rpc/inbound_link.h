@@ -1,0 +1,55 @@
+// The serving side of one accepted connection. It stops reading while the peer has too many unanswered
+// requests or unread replies, and it sends keepalives so that the peer can tell slowness from silence.
+// Lifetime: owned through shared_ptr; a Responder refers to it weakly.
+#pragma once
+
+#include <memory>
+
+#include "rpc/connection.h"
+
+namespace shoal {
+
+class InboundLinkOwner {
+ public:
+  virtual ~InboundLinkOwner() = default;
+
+  // Called once for each link, whether its handshake succeeded or not.
+  virtual void finish_handshake() = 0;
+  virtual void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) = 0;
+};
+
+class InboundLink final : public std::enable_shared_from_this<InboundLink>, private ConnectionObserver {
+ public:
+  InboundLink(TransportContext& context, InboundLinkOwner& owner, ConnectionId connection_id,
+              FileDescriptor socket);
+  ~InboundLink() override;
+
+  void push(Service service, Message message);
+
+ private:
+  class PendingResponse;
+
+  void handle_established(Role peer_role) override;
+  void handle_frame(Frame frame) override;
+  void handle_bytes_received() override;
+  void handle_bytes_sent() override;
+  void handle_failure(const Error& error) override;
+
+  void send_response(Frame frame, std::size_t request_cost);
+  bool is_within_limits(const Message& message);
+  void update_flow_control();
+  void send_keepalives_while_paused();
+
+  TransportContext& context_;
+  InboundLinkOwner& owner_;
+  const Address remote_address_;
+  const std::shared_ptr<Connection> connection_;
+  Peer peer_;
+  bool is_authenticated_ = false;
+  bool is_paused_ = false;
+  std::size_t unanswered_cost_ = 0;  // The estimated memory of the unanswered requests.
+  MonotonicTime last_send_time_;
+  Timer keepalive_timer_;
+};
+
+}  // namespace shoal

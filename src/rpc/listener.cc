@@ -1,0 +1,65 @@
+#include "rpc/listener.h"
+
+namespace shoal {
+namespace {
+
+constexpr int kMaxAcceptCountPerIteration = 16;
+constexpr Duration kAcceptRetryDelay = 100ms;
+// A misconfigured peer reconnects many times a second, which must not fill the log.
+constexpr Duration kWarningInterval = 10s;
+
+}  // namespace
+
+Listener::Listener(TransportContext& context, FileDescriptor socket)
+    : context_(context),
+      socket_(std::move(socket)),
+      watch_(context.loop.watch_descriptor(socket_.get(), [this] { accept_connections(); })),
+      retry_timer_(context.loop) {}
+
+void Listener::push(ConnectionId connection_id, Service service, Message message) {
+  const auto position = links_.find(connection_id);
+  if (position != links_.end()) position->second->push(service, std::move(message));
+}
+
+void Listener::finish_handshake() {
+  --pending_handshake_count_;
+  watch_->set_read_enabled(true);
+}
+
+void Listener::remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) {
+  const std::string message = fmt::format("closed the connection from {}: {}", remote_address, error.message);
+  if (error.code == ErrorCode::kAccessDenied) {
+    log_warning(message);
+  } else {
+    context_.loop.get_logger().debug(message);
+  }
+  links_.erase(connection_id);
+}
+
+void Listener::accept_connections() {
+  for (int count = 0; count < kMaxAcceptCountPerIteration; ++count) {
+    if (pending_handshake_count_ >= context_.options.max_pending_handshake_count) {
+      return watch_->set_read_enabled(false);
+    }
+    Result<FileDescriptor> socket = accept_socket(socket_);
+    if (!socket) {
+      log_warning(socket.error().message);
+      watch_->set_read_enabled(false);
+      return retry_timer_.start(kAcceptRetryDelay, [this] { watch_->set_read_enabled(true); });
+    }
+    if (!*socket) return;
+    ++pending_handshake_count_;
+    const ConnectionId connection_id = ++context_.last_connection_id;
+    links_.emplace(connection_id,
+                   std::make_shared<InboundLink>(context_, static_cast<InboundLinkOwner&>(*this),
+                                                 connection_id, *std::move(socket)));
+  }
+}
+
+void Listener::log_warning(std::string_view message) {
+  if (context_.loop.now() < next_warning_time_) return;
+  next_warning_time_ = context_.loop.now() + kWarningInterval;
+  context_.loop.get_logger().warn(message);
+}
+
+}  // namespace shoal

@@ -1,0 +1,34 @@
+// Accepts connections on a listening socket and owns their links.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "rpc/inbound_link.h"
+
+namespace shoal {
+
+class Listener final : private InboundLinkOwner {
+ public:
+  Listener(TransportContext& context, FileDescriptor socket);
+
+  void push(ConnectionId connection_id, Service service, Message message);
+
+ private:
+  void finish_handshake() override;
+  void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) override;
+
+  void accept_connections();
+  void log_warning(std::string_view message);
+
+  TransportContext& context_;
+  const FileDescriptor socket_;
+  const std::unique_ptr<DescriptorWatch> watch_;
+  Timer retry_timer_;
+  absl::flat_hash_map<ConnectionId, std::shared_ptr<InboundLink>> links_;
+  std::size_t pending_handshake_count_ = 0;
+  MonotonicTime next_warning_time_;
+};
+
+}  // namespace shoal

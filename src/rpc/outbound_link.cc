@@ -1,0 +1,136 @@
+#include "rpc/outbound_link.h"
+
+namespace shoal {
+
+OutboundLink::OutboundLink(TransportContext& context, Address address)
+    : context_(context),
+      address_(std::move(address)),
+      calls_(context.loop, address_),
+      connect_timer_(context.loop),
+      liveness_timer_(context.loop) {}
+
+OutboundLink::~OutboundLink() {
+  if (connection_) connection_->close();
+  calls_.fail_all_calls({ErrorCode::kUnavailable, "the transport was destroyed"});
+}
+
+void OutboundLink::start_call(Service service, Message request, Duration timeout,
+                              Promise<Result<Message>> reply) {
+  if (const Status status = check_can_send(request); !status) return reply.set_value(status.error());
+  const std::uint64_t call_id = calls_.add_call(timeout, std::move(reply));
+  send_frame({FrameKind::kRequest, service, call_id, std::move(request)});
+}
+
+void OutboundLink::send(Service service, Message message) {
+  const Status status = check_can_send(message);
+  if (status) return send_frame({FrameKind::kOneWay, service, 0, std::move(message)});
+  if (status.code() != ErrorCode::kUnavailable) {
+    context_.loop.get_logger().error("dropped a message to {}: {}", address_, status.error().message);
+  }
+}
+
+Status OutboundLink::check_can_send(const Message& message) const {
+  if (connection_ && connection_->get_unsent_size() >= context_.options.max_queued_bytes) {
+    return make_error(ErrorCode::kUnavailable, "{}: send queue is full: unsent_size={}", address_,
+                      connection_->get_unsent_size());
+  }
+  return check_message_limits(message);
+}
+
+void OutboundLink::send_frame(const Frame& frame) {
+  if (!connection_) {
+    connection_ = std::make_shared<Connection>(context_, static_cast<ConnectionObserver&>(*this));
+    connect_timer_.start(next_connect_time_ - context_.loop.now(), [this] { resolve_and_connect(); });
+  }
+  connection_->send_frame(frame);
+}
+
+void OutboundLink::resolve_and_connect() {
+  const std::shared_ptr<Connection> connection = connection_;
+  const Result<HostAndPort> address = parse_address(address_);
+  if (!address) return connection->fail(address.error());
+  if (const auto numeric_address = parse_numeric_address(*address))
+    return connection->connect(*numeric_address);
+  auto results = std::make_shared<Result<std::vector<SocketAddress>>>(ErrorCode::kUnavailable);
+  context_.resolver_pool.submit([results, name = *address] { *results = resolve_address(name); },
+                                [results, connection, index = failed_connect_count_] {
+                                  if (connection->is_closed()) return;
+                                  if (!*results) return connection->fail(results->error());
+                                  const std::vector<SocketAddress>& addresses = **results;
+                                  connection->connect(addresses[index % addresses.size()]);
+                                });
+}
+
+void OutboundLink::handle_established(Role peer_role) { peer_ = {++context_.last_connection_id, peer_role}; }
+
+void OutboundLink::handle_frame(Frame frame) {
+  switch (frame.kind) {
+    case FrameKind::kResponse:
+      return calls_.complete_call(frame.call_id, std::move(frame.message));
+    case FrameKind::kNoResponse:
+      return calls_.complete_call(
+          frame.call_id,
+          make_error(ErrorCode::kUnavailable, "{}: service {} is not running or dropped the request",
+                     address_, static_cast<int>(frame.service)));
+    case FrameKind::kOneWay:
+      return context_.dispatch_message(frame.service, Peer(peer_), std::move(frame.message), nullptr);
+    case FrameKind::kRequest:
+      return connection_->fail({ErrorCode::kUnavailable, "received a request on an outbound connection"});
+    case FrameKind::kKeepalive:
+      return;
+  }
+}
+
+void OutboundLink::handle_bytes_received() {
+  liveness_.has_received = true;
+  liveness_.is_answer_owed = false;
+}
+
+void OutboundLink::handle_bytes_sent() {
+  liveness_.is_answer_owed = true;
+  schedule_liveness_check();
+}
+
+void OutboundLink::handle_failure(const Error& error) {
+  const Error call_error = make_error(error.code, "{}: {}", address_, error.message);
+  context_.loop.get_logger().debug("outbound connection failed: {}", call_error.message);
+  if (peer_.connection_id == 0 || error.code == ErrorCode::kAccessDenied) {
+    next_connect_time_ = context_.loop.now() + context_.options.reconnect_delay;
+    ++failed_connect_count_;
+  }
+  connection_.reset();
+  peer_ = {};
+  liveness_ = {};
+  liveness_timer_.cancel();
+  calls_.fail_all_calls(call_error);
+}
+
+// Checks fall on multiples of the interval, so that all links of a process share one wakeup.
+void OutboundLink::schedule_liveness_check() {
+  if (std::exchange(liveness_.is_check_scheduled, true)) return;
+  const Duration interval = context_.options.keepalive_interval;
+  liveness_timer_.start(interval - context_.loop.now().time_since_epoch() % interval,
+                        [this] { check_liveness(); });
+}
+
+// Silence is counted in probes, not in elapsed time, so that a pause of this process closes nothing.
+void OutboundLink::check_liveness() {
+  const TcpTransportOptions& options = context_.options;
+  calls_.remove_expired_calls();
+  if (calls_.empty() && !liveness_.is_answer_owed) {
+    liveness_ = {};
+    return;
+  }
+  if (std::exchange(liveness_.has_received, false)) {
+    liveness_.unanswered_probe_count = 0;
+  } else if (liveness_.unanswered_probe_count++ < options.silence_timeout / options.keepalive_interval) {
+    connection_->send_frame({.kind = FrameKind::kKeepalive});
+  } else {
+    return connection_->fail(make_error(ErrorCode::kUnavailable, "no answer to keepalive probes for {} ms",
+                                        options.silence_timeout / 1ms));
+  }
+  liveness_.is_check_scheduled = false;
+  schedule_liveness_check();
+}
+
+}  // namespace shoal

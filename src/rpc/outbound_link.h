@@ -1,0 +1,52 @@
+// The calling side of one (address, channel). It connects when it has something to send, and replaces a
+// connection that has failed or become silent. An idle link runs no timer.
+#pragma once
+
+#include <memory>
+
+#include "rpc/connection.h"
+#include "rpc/pending_calls.h"
+
+namespace shoal {
+
+class OutboundLink final : private ConnectionObserver {
+ public:
+  OutboundLink(TransportContext& context, Address address);
+  ~OutboundLink() override;
+
+  void start_call(Service service, Message request, Duration timeout, Promise<Result<Message>> reply);
+  void send(Service service, Message message);
+
+ private:
+  void handle_established(Role peer_role) override;
+  void handle_frame(Frame frame) override;
+  void handle_bytes_received() override;
+  void handle_bytes_sent() override;
+  void handle_failure(const Error& error) override;
+
+  Status check_can_send(const Message& message) const;
+  void send_frame(const Frame& frame);
+  void resolve_and_connect();
+  void schedule_liveness_check();
+  void check_liveness();
+
+  TransportContext& context_;
+  const Address address_;
+  PendingCalls calls_;
+  std::shared_ptr<Connection> connection_;
+  Peer peer_;  // The connection id is 0 unless the connection is established.
+
+  Timer connect_timer_;
+  MonotonicTime next_connect_time_;
+  std::size_t failed_connect_count_ = 0;  // Selects among the addresses of a host name.
+
+  struct Liveness {
+    bool is_check_scheduled = false;
+    bool has_received = false;    // Since the last check.
+    bool is_answer_owed = false;  // Bytes were sent after the last ones were received.
+    int unanswered_probe_count = 0;
+  } liveness_;
+  Timer liveness_timer_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,52 @@
+#include "rpc/pending_calls.h"
+
+#include "runtime/timer_queue.h"
+
+namespace shoal {
+namespace {
+
+// A scan visits every call, so it runs this long after the earliest deadline and expires calls in batches.
+constexpr Duration kTimeoutSlack = 20ms;
+
+}  // namespace
+
+std::uint64_t PendingCalls::add_call(Duration timeout, Promise<Result<Message>> reply) {
+  const MonotonicTime current_time = loop_.now();
+  const MonotonicTime deadline = compute_deadline(current_time, timeout);
+  calls_.emplace(++last_call_id_, Call{deadline, std::move(reply)});
+  schedule_scan(deadline, current_time);
+  return last_call_id_;
+}
+
+void PendingCalls::complete_call(std::uint64_t call_id, Result<Message> result) {
+  if (const auto call = calls_.extract(call_id)) call.mapped().reply.set_value(std::move(result));
+}
+
+void PendingCalls::fail_all_calls(const Error& error) {
+  for (const auto& [call_id, call] : std::exchange(calls_, {})) call.reply.set_value(error);
+}
+
+void PendingCalls::remove_expired_calls() {
+  const MonotonicTime current_time = loop_.now();
+  MonotonicTime earliest_deadline = MonotonicTime::max();
+  absl::erase_if(calls_, [&](const auto& entry) {
+    const Call& call = entry.second;
+    if (call.deadline <= current_time) {
+      call.reply.set_value(make_error(ErrorCode::kTimeout, "{}: call timed out", address_));
+    }
+    if (!call.reply.has_value()) earliest_deadline = std::min(earliest_deadline, call.deadline);
+    return call.reply.has_value();
+  });
+  if (calls_.empty()) calls_.rehash(0);
+  timer_.cancel();
+  scan_deadline_ = MonotonicTime::max();
+  schedule_scan(earliest_deadline, current_time);
+}
+
+void PendingCalls::schedule_scan(MonotonicTime deadline, MonotonicTime current_time) {
+  if (deadline >= scan_deadline_) return;
+  scan_deadline_ = deadline;
+  timer_.start(deadline - current_time + kTimeoutSlack, [this] { remove_expired_calls(); });
+}
+
+}  // namespace shoal

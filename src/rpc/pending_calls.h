@@ -1,0 +1,41 @@
+// The calls on one connection that await a reply. One timer serves all of their timeouts.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "rpc/transport.h"
+
+namespace shoal {
+
+class PendingCalls {
+ public:
+  // `address` is for error messages, and outlives this object.
+  PendingCalls(EventLoop& loop, const Address& address) : loop_(loop), address_(address), timer_(loop) {}
+
+  // Returns the call id, which is never reused.
+  std::uint64_t add_call(Duration timeout, Promise<Result<Message>> reply);
+  // Has no effect if the call has timed out.
+  void complete_call(std::uint64_t call_id, Result<Message> result);
+  void fail_all_calls(const Error& error);
+  // Removes the calls that have timed out, and those that their callers have abandoned.
+  void remove_expired_calls();
+
+  [[nodiscard]] bool empty() const { return calls_.empty(); }
+
+ private:
+  struct Call {
+    MonotonicTime deadline;
+    Promise<Result<Message>> reply;
+  };
+
+  void schedule_scan(MonotonicTime deadline, MonotonicTime current_time);
+
+  EventLoop& loop_;
+  const Address& address_;
+  absl::flat_hash_map<std::uint64_t, Call> calls_;
+  std::uint64_t last_call_id_ = 0;
+  Timer timer_;
+  MonotonicTime scan_deadline_ = MonotonicTime::max();  // No call has an earlier deadline.
+};
+
+}  // namespace shoal

@@ -1,0 +1,38 @@
+// Name resolution and non-blocking TCP sockets. Errors have the code kUnavailable.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <optional>
+#include <vector>
+
+#include "rpc/address.h"
+#include "runtime/file_descriptor.h"
+
+namespace shoal {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+};
+
+// Returns "<operation>: <strerror>".
+Error make_socket_error(int error_number, std::string_view operation);
+
+// Returns nothing if the host is a name. Never blocks.
+std::optional<SocketAddress> parse_numeric_address(const HostAndPort& address);
+// Returns at least one address, IPv4 first. May block.
+Result<std::vector<SocketAddress>> resolve_address(const HostAndPort& address);
+
+Result<FileDescriptor> open_listening_socket(const SocketAddress& address);
+Result<std::uint16_t> get_local_port(const FileDescriptor& socket);
+// Returns no descriptor if no connection is pending.
+Result<FileDescriptor> accept_socket(const FileDescriptor& listening_socket);
+// Returns "unknown" if the socket is not connected.
+Address get_remote_address(const FileDescriptor& socket);
+
+// The socket becomes writable when the attempt has ended. get_connect_status then returns its result.
+Result<FileDescriptor> start_connect(const SocketAddress& address);
+Status get_connect_status(const FileDescriptor& socket);
+
+}  // namespace shoal

@@ -1,0 +1,85 @@
+#include "rpc/tcp_transport.h"
+
+#include <sys/resource.h>
+
+#include <array>
+#include <optional>
+
+#include "rpc/listener.h"
+#include "rpc/outbound_link.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kChannelCount = static_cast<std::size_t>(Channel::kHeartbeat) + 1;
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) < 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Result<FileDescriptor> listen_on_host(const HostAndPort& address) {
+  SHOAL_ASSIGN(const std::vector<SocketAddress> socket_addresses, resolve_address(address));
+  return open_listening_socket(socket_addresses.front());
+}
+
+}  // namespace
+
+struct TcpTransport::State {
+  State(AsioEventLoop& loop, TlsContext tls_context, const TcpTransportOptions& options)
+      : context{.loop = loop, .tls_context = std::move(tls_context), .options = options} {}
+
+  OutboundLink& get_link(const Address& address, Channel channel) {
+    std::unique_ptr<OutboundLink>& link = outbound_links[address].at(static_cast<std::size_t>(channel));
+    if (!link) link = std::make_unique<OutboundLink>(context, address);
+    return *link;
+  }
+
+  TransportContext context;
+  absl::flat_hash_map<Address, std::array<std::unique_ptr<OutboundLink>, kChannelCount>> outbound_links;
+  std::optional<Listener> listener;
+};
+
+TcpTransport::TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options)
+    : state_(std::make_unique<State>(loop, std::move(tls_context), options)) {
+  raise_descriptor_limit();
+}
+
+TcpTransport::~TcpTransport() = default;
+
+Result<Address> TcpTransport::listen(const Address& address) {
+  SHOAL_CHECK(!state_->listener, "listen was called twice: address={}", address);
+  SHOAL_ASSIGN(HostAndPort bound_address, parse_address(address));
+  Result<FileDescriptor> socket = listen_on_host(bound_address);
+  if (!socket) return make_error(socket.code(), "cannot listen on {}: {}", address, socket.error().message);
+  SHOAL_ASSIGN(bound_address.port, get_local_port(*socket));
+  state_->listener.emplace(state_->context, *std::move(socket));
+  return format_address(bound_address);
+}
+
+void TcpTransport::start_call(const Address& address, Channel channel, Service service, Message request,
+                              Duration timeout, Promise<Result<Message>> reply) {
+  state_->get_link(address, channel).start_call(service, std::move(request), timeout, std::move(reply));
+}
+
+void TcpTransport::send(const Address& address, Channel channel, Service service, Message message) {
+  state_->get_link(address, channel).send(service, std::move(message));
+}
+
+void TcpTransport::push(ConnectionId connection_id, Service service, Message message) {
+  if (state_->listener) state_->listener->push(connection_id, service, std::move(message));
+}
+
+void TcpTransport::set_handler(Service service, Handler handler) {
+  if (handler) {
+    state_->context.handlers[service] = std::make_shared<Handler>(std::move(handler));
+  } else {
+    state_->context.handlers.erase(service);
+  }
+}
+
+EventLoop& TcpTransport::get_loop() { return state_->context.loop; }
+
+}  // namespace shoal

@@ -1,0 +1,54 @@
+// One side of a TLS 1.3 connection, as a transformation of bytes. Performs no I/O.
+// `input` is ciphertext from the peer and is advanced past the bytes used. Ciphertext for the peer is
+// appended to `output`. A rejected credential is kAccessDenied; any other error is kUnavailable.
+// Thread safety: use it from one thread at a time.
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "rpc/certificate.h"
+#include "rpc/credentials.h"
+
+namespace shoal {
+
+constexpr std::size_t kMaxTlsRecordSize = 16 * kKiB;
+
+enum class TlsSide : std::uint8_t { kConnecting, kAccepting };
+
+class TlsSession {
+ public:
+  // RFC 8446, section 5.5, allows one AES-GCM key about 2^24.5 full records.
+  static constexpr std::uint64_t kDefaultRecordsPerKey = 1 << 23;
+
+  TlsSession(const TlsContext& context, TlsSide side, std::uint64_t records_per_key = kDefaultRecordsPerKey);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  // Returns true when the handshake is complete. After an error, `output` may hold an alert.
+  Result<bool> advance_handshake(std::string_view& input, std::string& output);
+
+  // The remaining functions require a complete handshake.
+  [[nodiscard]] Role get_peer_role() const;
+  // Decrypts at most one record into `buffer`. Returns an empty view only if `input` is exhausted.
+  Result<std::string_view> decrypt_record(std::string_view& input, std::span<char, kMaxTlsRecordSize> buffer);
+  // `plaintext` is not empty.
+  Status encrypt(std::string_view plaintext, std::string& output);
+
+ private:
+  static BIO_METHOD* create_bio_method();
+  // Returns success if OpenSSL only needs more input.
+  Status check_failure(int result) const;
+
+  std::unique_ptr<SSL, OpenSslDeleter<SSL_free>> ssl_;
+  // The arguments of the call in progress, for the BIO callbacks. No buffer is kept between calls.
+  std::string_view* input_ = nullptr;
+  std::string* output_ = nullptr;
+  const std::uint64_t records_per_key_;
+  std::uint64_t record_count_ = 0;
+};
+
+}  // namespace shoal

@@ -1,0 +1,40 @@
+// What the connections of one TcpTransport share. A closed connection no longer uses it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+
+#include "rpc/tcp_transport.h"
+#include "runtime/worker_pool.h"
+
+namespace shoal {
+
+// The most that one connection reads or writes before the loop serves the others.
+constexpr std::size_t kIoBatchSize = 256 * kKiB;
+
+struct TransportContext {
+  // Passes `message` to the handler of `service`. Without one, `responder` is destroyed uncalled.
+  void dispatch_message(Service service, const Peer& peer, Message message, Responder responder) const {
+    const auto position = handlers.find(service);
+    if (position == handlers.end()) return;
+    const std::shared_ptr<Handler> handler = position->second;  // A handler may unregister itself.
+    (*handler)(peer, std::move(message), std::move(responder));
+  }
+
+  AsioEventLoop& loop;
+  const TlsContext tls_context;
+  const TcpTransportOptions options;
+  absl::flat_hash_map<Service, std::shared_ptr<Handler>> handlers;
+  ConnectionId last_connection_id = 0;
+
+  // Scratch space for ciphertext, which a connection uses only during one callback.
+  const std::unique_ptr<char[]> receive_buffer = std::make_unique_for_overwrite<char[]>(kIoBatchSize);
+  std::string send_buffer;
+
+  WorkerPool handshake_pool{loop, "tls-handshake", options.handshake_thread_count, 1s};
+  WorkerPool resolver_pool{loop, "resolver", 4, 1s};
+};
+
+}  // namespace shoal

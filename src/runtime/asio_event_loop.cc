@@ -1,0 +1,268 @@
+// Asio handlers only record events. The loop dispatches them after io_context::poll has returned, which is
+// what bounds an iteration and gives defer() its meaning.
+#include "runtime/asio_event_loop.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <csignal>
+#include <random>
+#include <vector>
+
+#include "runtime/timer_queue.h"
+
+namespace shoal {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+using Descriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
+
+// A callback that posts or defers another starts a new generation. These limits return the loop to its input.
+constexpr int kMaxPostedGenerationCount = 32;
+constexpr int kMaxDeferredGenerationCount = 4;
+
+class CallbackQueue {
+ public:
+  void push(Callback callback) { pending_.push_back(std::move(callback)); }
+  [[nodiscard]] bool empty() const { return pending_.empty(); }
+
+  // Runs the callbacks that are queued now, but not the ones that they queue.
+  void run_generation() {
+    running_.swap(pending_);
+    for (Callback& callback : running_) std::exchange(callback, nullptr)();
+    running_.clear();
+  }
+
+  void discard_generation() { std::exchange(pending_, {}); }
+
+ private:
+  std::vector<Callback> pending_;
+  std::vector<Callback> running_;
+};
+
+struct EventQueues {
+  CallbackQueue ready;     // Descriptor callbacks.
+  CallbackQueue rearming;  // Runs last, so that epoll_ctl does not delay output.
+  CallbackQueue posted;
+  CallbackQueue deferred;
+};
+
+// Shared with pending Asio handlers and queued events, which may outlive the DescriptorWatch.
+class WatchState : public std::enable_shared_from_this<WatchState> {
+ public:
+  WatchState(asio::io_context& context, EventQueues& queues, int descriptor, Callback on_readable)
+      : queues_(queues),
+        descriptor_(std::in_place, context, descriptor),
+        on_readable_(std::move(on_readable)) {}
+
+  void set_read_enabled(bool enabled) {
+    is_read_enabled_ = enabled;
+    if (!is_read_pending_) arm_read();
+  }
+
+  void wait_writable(Callback callback) {
+    if (std::exchange(on_writable_, std::move(callback))) return;
+    descriptor_->async_wait(Descriptor::wait_write, [self = shared_from_this()](error_code) {
+      self->queues_.ready.push([self] {
+        if (self->descriptor_) std::exchange(self->on_writable_, nullptr)();
+      });
+    });
+  }
+
+  void close() {
+    is_read_enabled_ = false;
+    descriptor_->release();
+    descriptor_.reset();
+  }
+
+ private:
+  // Each async_wait makes the kernel check readiness again, so the watch is level-triggered.
+  void arm_read() {
+    is_read_pending_ = is_read_enabled_;
+    if (!is_read_enabled_) return;
+    descriptor_->async_wait(Descriptor::wait_read, [self = shared_from_this()](error_code) {
+      self->queues_.ready.push([self] {
+        if (self->is_read_enabled_) self->on_readable_();
+      });
+      self->queues_.rearming.push([self] { self->arm_read(); });
+    });
+  }
+
+  EventQueues& queues_;
+  std::optional<Descriptor> descriptor_;
+  Callback on_readable_;
+  Callback on_writable_;
+  bool is_read_enabled_ = false;
+  bool is_read_pending_ = false;  // From async_wait until the event has been dispatched.
+};
+
+class AsioDescriptorWatch final : public DescriptorWatch {
+ public:
+  explicit AsioDescriptorWatch(std::shared_ptr<WatchState> state) : state_(std::move(state)) {
+    state_->set_read_enabled(true);
+  }
+  ~AsioDescriptorWatch() override { state_->close(); }
+
+  void set_read_enabled(bool enabled) override { state_->set_read_enabled(enabled); }
+  void wait_writable(Callback callback) override { state_->wait_writable(std::move(callback)); }
+
+ private:
+  std::shared_ptr<WatchState> state_;
+};
+
+std::mt19937_64 create_random_engine() {
+  std::random_device device;
+  std::array<std::uint32_t, 8> entropy{};
+  std::ranges::generate(entropy, std::ref(device));
+  std::seed_seq seed(entropy.begin(), entropy.end());
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+class AsioEventLoop::Implementation {
+ public:
+  void run_iteration() {
+    wait_for_events();
+    queues.ready.run_generation();
+    run_expired_timers();
+    run_posted_callbacks();
+    for (int count = 0; count < kMaxDeferredGenerationCount && !queues.deferred.empty(); ++count) {
+      queues.deferred.run_generation();
+      run_posted_callbacks();
+    }
+    queues.rearming.run_generation();
+  }
+
+  void set_termination_handler(Callback callback) {
+    on_termination_ = std::move(callback);
+    if (signals_) return;
+    signals_.emplace(context, SIGTERM, SIGINT);
+    wait_for_signal();
+  }
+
+  // The destructor of a callback may schedule or cancel others.
+  void discard_callbacks() {
+    signals_.reset();
+    context.poll();
+    while (!queues.posted.empty() || !queues.deferred.empty() || !timers.empty()) {
+      queues.posted.discard_generation();
+      queues.deferred.discard_generation();
+      while (!timers.empty()) timers.remove_earliest_timer();
+    }
+  }
+
+  EventQueues queues;
+  TimerQueue timers;
+  std::shared_ptr<spdlog::logger> logger;
+  std::mt19937_64 random_engine = create_random_engine();
+  bool is_stop_requested = false;
+  asio::io_context context{1};
+
+ private:
+  void wait_for_events() {
+    if (queues.posted.empty() && queues.deferred.empty()) {
+      arm_wakeup_timer();
+      context.run_one();
+    }
+    context.poll();
+  }
+
+  // The kernel timer is only ever moved to an earlier time, so a cancelled timer costs at most one wakeup.
+  void arm_wakeup_timer() {
+    if (timers.get_earliest_deadline() >= wakeup_time_) return;
+    wakeup_time_ = timers.get_earliest_deadline();
+    wakeup_timer_.expires_at(wakeup_time_);
+    wakeup_timer_.async_wait([this](error_code error) {
+      if (!error) wakeup_time_ = MonotonicTime::max();
+    });
+  }
+
+  void run_expired_timers() {
+    const MonotonicTime current_time = std::chrono::steady_clock::now();
+    while (timers.get_earliest_deadline() < current_time) timers.remove_earliest_timer()();
+  }
+
+  void run_posted_callbacks() {
+    for (int count = 0; count < kMaxPostedGenerationCount && !queues.posted.empty(); ++count) {
+      queues.posted.run_generation();
+    }
+  }
+
+  void wait_for_signal() {
+    signals_->async_wait([this](error_code error, int /*signal_number*/) {
+      if (error || !signals_) return;
+      queues.posted.push([this] { on_termination_(); });
+      wait_for_signal();
+    });
+  }
+
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard_{context.get_executor()};
+  asio::steady_timer wakeup_timer_{context};
+  MonotonicTime wakeup_time_ = MonotonicTime::max();
+  std::optional<asio::signal_set> signals_;
+  Callback on_termination_;
+};
+
+AsioEventLoop::AsioEventLoop(std::shared_ptr<spdlog::logger> logger)
+    : implementation_(std::make_unique<Implementation>()) {
+  implementation_->logger = logger ? std::move(logger) : spdlog::default_logger();
+}
+
+AsioEventLoop::~AsioEventLoop() { implementation_->discard_callbacks(); }
+
+void AsioEventLoop::run() {
+  while (!implementation_->is_stop_requested) implementation_->run_iteration();
+  implementation_->is_stop_requested = false;
+}
+
+void AsioEventLoop::run_until(const bool& is_finished) {
+  while (!is_finished) implementation_->run_iteration();
+}
+
+void AsioEventLoop::stop() {
+  post_from_other_thread([this] { implementation_->is_stop_requested = true; });
+}
+
+void AsioEventLoop::post_from_other_thread(Callback callback) {
+  asio::post(implementation_->context,
+             [this, callback = std::move(callback)]() mutable { post(std::move(callback)); });
+}
+
+std::unique_ptr<DescriptorWatch> AsioEventLoop::watch_descriptor(int descriptor, Callback on_readable) {
+  return std::make_unique<AsioDescriptorWatch>(std::make_shared<WatchState>(
+      implementation_->context, implementation_->queues, descriptor, std::move(on_readable)));
+}
+
+void AsioEventLoop::set_termination_handler(Callback callback) {
+  implementation_->set_termination_handler(std::move(callback));
+}
+
+MonotonicTime AsioEventLoop::now() const { return std::chrono::steady_clock::now(); }
+
+std::uint64_t AsioEventLoop::get_wall_time_ns() const {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+std::uint64_t AsioEventLoop::generate_random() { return implementation_->random_engine(); }
+
+spdlog::logger& AsioEventLoop::get_logger() { return *implementation_->logger; }
+
+void AsioEventLoop::post(Callback callback) { implementation_->queues.posted.push(std::move(callback)); }
+
+void AsioEventLoop::defer(Callback callback) { implementation_->queues.deferred.push(std::move(callback)); }
+
+TimerId AsioEventLoop::start_timer(Duration delay, Callback callback) {
+  return implementation_->timers.add_timer(compute_deadline(now(), delay), std::move(callback));
+}
+
+void AsioEventLoop::cancel_timer(TimerId timer_id) { implementation_->timers.remove_timer(timer_id); }
+
+}  // namespace shoal

@@ -1,0 +1,41 @@
+// A File on a local file system.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+
+#include "runtime/disk.h"
+#include "runtime/file_descriptor.h"
+
+namespace shoal {
+
+// Returns the error of the system call that has just failed, as "<operation> <path>: <strerror(errno)>".
+Error make_file_error(std::string_view operation, const std::filesystem::path& path);
+
+// Makes the creations, renames and removals in `directory` durable.
+Status sync_local_directory(const std::filesystem::path& directory);
+
+class LocalFile final : public File {
+ public:
+  LocalFile(FileDescriptor descriptor, std::filesystem::path path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<std::size_t> read(std::uint64_t offset, std::span<char> output) override;
+  Status write(std::uint64_t offset, std::string_view content) override;
+  Status sync() override;
+  Status truncate(std::uint64_t size) override;
+  // Extends a shorter file to `size` with zeros.
+  Status allocate(std::uint64_t size) override;
+  Status punch_hole(std::uint64_t offset, std::uint64_t length) override;
+  Result<std::uint64_t> get_size() override;
+  Result<std::uint64_t> get_identity() override;
+
+ private:
+  Status check_result(std::string_view operation, std::int64_t result) const;
+
+  FileDescriptor descriptor_;
+  std::filesystem::path path_;
+};
+
+}  // namespace shoal
