@@ -1,0 +1,145 @@
+#include "admin/fsck/namespace_check.h"
+
+#include <algorithm>
+
+#include "admin/fsck/screening.h"
+#include "admin/fsck/tally.h"
+#include "admin/fsck/volume_reader.h"
+#include "runtime/async.h"
+
+namespace shoal::fsck {
+namespace {
+
+// One scan misses the entry of a file that is renamed continuously with a probability of about 1/e.
+constexpr int kConfirmingScanCount = 16;
+constexpr int kMaxScanCount = 2 * kConfirmingScanCount;
+constexpr Duration kScanInterval = 50ms;
+
+using Selector = std::function<bool(const ObjectName&)>;
+
+struct Scan {
+  absl::btree_map<ObjectName, Finding> findings;
+  std::optional<Timestamp> oldest_intent_time;
+  bool is_snapshot = false;
+  bool spans_handoff = false;  // Some slots had no owner from its start to its end.
+};
+
+struct Suspect {
+  Finding finding;
+  Timestamp found_at = 0;
+  int repeat_count = 0;
+};
+
+bool is_handing_off(const pb::SetDescription& description) {
+  return description.outgoing_move().phase() == pb::MOVE_PHASE_HANDED_OFF;
+}
+
+bool is_unchanged(const SetDescriptions::value_type& before, const SetDescriptions::value_type& after) {
+  return before.first == after.first && before.second.counters().clock() == after.second.counters().clock() &&
+         !is_handing_off(after.second);
+}
+
+bool has_common_handoff(const SetDescriptions& before, const SetDescriptions& after) {
+  return std::ranges::any_of(before, [&after](const auto& earlier) {
+    const auto later = after.find(earlier.first);
+    return later != after.end() && is_handing_off(earlier.second) && is_handing_off(later->second) &&
+           earlier.second.outgoing_move().move().epoch() == later->second.outgoing_move().move().epoch();
+  });
+}
+
+Task<Result<Scan>> scan_objects(Router& router, std::uint32_t page_size, Selector is_selected) {
+  Tally tally(std::move(is_selected));
+  const auto tally_page = [&tally](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
+    for (const pb::Record& record : page) decode_record(record, tally);
+    co_return {};
+  };
+  SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
+  SHOAL_CO_TRY(co_await scan_volume(router, page_size, tally_page));
+  SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
+  co_return Scan{
+      .findings = tally.get_findings(),
+      .oldest_intent_time = tally.get_oldest_intent_time(),
+      .is_snapshot = !tally.get_oldest_intent_time() && std::ranges::equal(before, after, is_unchanged),
+      .spans_handoff = has_common_handoff(before, after)};
+}
+
+// Decides, scan by scan, which findings are faults.
+class SuspectList {
+ public:
+  explicit SuspectList(FsckReport& report) : report_(report) {}
+
+  // `clock` is at least every timestamp that the scan saw. Returns false if a transaction or a move that
+  // is still pending may explain a finding.
+  bool add_scan(Scan scan, Timestamp clock) {
+    absl::btree_map<ObjectName, Suspect> suspects;
+    bool is_settled = true;
+    for (auto& [name, finding] : scan.findings) {
+      Suspect suspect{std::move(finding), clock};
+      if (const auto known = suspects_.find(name);
+          known != suspects_.end() && known->second.finding == suspect.finding) {
+        suspect = std::move(known->second);
+        const bool is_pending =
+            scan.spans_handoff || scan.oldest_intent_time.value_or(UINT64_MAX) <= suspect.found_at;
+        is_settled = is_settled && !is_pending;
+        if (!is_pending) ++suspect.repeat_count;
+      }
+      if (scan.is_snapshot || suspect.repeat_count == kConfirmingScanCount) {
+        report_.leaked_chunk_count += suspect.finding.leaked_chunk_count;
+        for (Fault& fault : suspect.finding.faults) report_.add_fault(std::move(fault));
+      } else {
+        suspects.emplace(name, std::move(suspect));
+      }
+    }
+    suspects_ = std::move(suspects);
+    return is_settled;
+  }
+
+  [[nodiscard]] bool contains(const ObjectName& name) const { return suspects_.contains(name); }
+  [[nodiscard]] std::size_t size() const { return suspects_.size(); }
+
+ private:
+  FsckReport& report_;
+  absl::btree_map<ObjectName, Suspect> suspects_;
+};
+
+Task<Status> check_objects(Router& router, const FsckOptions& options, Selector is_selected,
+                           FsckReport& report) {
+  EventLoop& loop = router.get_loop();
+  SuspectList suspects(report);
+  MonotonicTime last_settled_at = loop.now();
+  for (int settled_count = 0; settled_count < kMaxScanCount;) {
+    ++report.scan_count;
+    SHOAL_CO_ASSIGN(Scan scan, co_await scan_objects(router, options.page_size, is_selected));
+    if (suspects.add_scan(std::move(scan), router.get_clock())) {
+      ++settled_count;
+      last_settled_at = loop.now();
+    } else if (loop.now() - last_settled_at > options.settle_timeout) {
+      report.add_fault({FaultKind::kStalledOperation,
+                        fmt::format("a transaction or a handoff did not finish within settle_timeout={}s",
+                                    options.settle_timeout / 1s)});
+      break;
+    }
+    if (suspects.size() == 0) break;
+    is_selected = [&suspects](const ObjectName& name) { return suspects.contains(name); };
+    co_await sleep_for(loop, kScanInterval);
+  }
+  report.unverified_count += suspects.size();
+  co_return {};
+}
+
+}  // namespace
+
+Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& report) {
+  SHOAL_CO_ASSIGN(const Buckets buckets, co_await screen_volume(router, options, report));
+  for (const auto& [begin, end] : buckets.group_suspects(options.max_tally_count)) {
+    const auto is_selected = [&buckets, begin, end](const ObjectName& name) {
+      const std::size_t index =
+          std::visit([&buckets](auto value) { return buckets.find_index(value); }, name);
+      return begin <= index && index < end && buckets.is_suspect(index);
+    };
+    SHOAL_CO_TRY(co_await check_objects(router, options, is_selected, report));
+  }
+  co_return {};
+}
+
+}  // namespace shoal::fsck

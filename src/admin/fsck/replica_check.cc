@@ -1,0 +1,105 @@
+#include "admin/fsck/replica_check.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "admin/admin_client.h"
+#include "runtime/async.h"
+
+namespace shoal::fsck {
+namespace {
+
+constexpr Duration kProbeTimeout = 2s;
+// A scrub reads a whole disk. The transport notices a dead server long before this.
+constexpr Duration kComparisonTimeout = 7 * 24h;
+constexpr std::size_t kMaxConcurrentGroupCount = 64;
+
+struct GroupResult {
+  std::vector<Fault> faults;
+  std::vector<std::string> skipped_replicas;
+  bool is_final = true;
+};
+
+Task<Result<pb::ReplicaComparison>> request_comparison(Transport& transport, const ReplicaGroup& group,
+                                                       bool scrub) {
+  const auto nodes = co_await fetch_node_statuses(transport, group.addresses, kProbeTimeout);
+  for (const Result<pb::NodeStatus>& node : nodes) {
+    if (!node || !node->replica().has_leader()) continue;
+    pb::NodeRequest request;
+    request.mutable_compare_replicas()->set_scrub(scrub);
+    const auto response =
+        co_await call_node(transport, node->replica().leader().address(), request, kComparisonTimeout);
+    if (response) co_return response->comparison();
+  }
+  co_return make_error(ErrorCode::kUnavailable, "no leader completed the comparison");
+}
+
+Task<GroupResult> compare_once(Transport& transport, const ReplicaGroup& group, bool scrub) {
+  const Result<pb::ReplicaComparison> comparison = co_await request_comparison(transport, group, scrub);
+  GroupResult result;
+  if (!comparison) {
+    result.faults.push_back(
+        {FaultKind::kReplicaUnavailable, fmt::format("{}: {}", group.name, comparison.error().message)});
+    result.is_final = false;
+    co_return result;
+  }
+  std::set<std::uint64_t> digests;
+  std::vector<std::string> digest_texts;
+  for (const pb::MemberDigest& digest : comparison->digests()) {
+    if (digest.error().empty()) {
+      digests.insert(digest.digest());
+      digest_texts.push_back(fmt::format("{}={:016x}", digest.member().name(), digest.digest()));
+      continue;
+    }
+    std::string message = fmt::format("{}: {}: {}", group.name, digest.member().name(), digest.error());
+    const auto node = co_await fetch_node_status(transport, digest.member().address(), kProbeTimeout);
+    // A member that is up may still catch up, or repair its data from a peer.
+    if (node) result.is_final = false;
+    if (!node || node->replica().is_rebuilding()) {
+      result.skipped_replicas.push_back(std::move(message));
+    } else {
+      result.faults.push_back({FaultKind::kReplicaUnavailable, std::move(message)});
+    }
+  }
+  if (digests.size() > 1) {
+    result.is_final = true;
+    result.faults.push_back(
+        {FaultKind::kReplicaMismatch, fmt::format("{}: replicas differ at log index {}: {}", group.name,
+                                                  comparison->index(), fmt::join(digest_texts, " "))});
+  }
+  co_return result;
+}
+
+Task<GroupResult> compare_group(Transport& transport, const ReplicaGroup& group, const FsckOptions& options) {
+  EventLoop& loop = transport.get_loop();
+  const MonotonicTime deadline = loop.now() + options.settle_timeout;
+  Backoff backoff(loop, 100ms, 2s);
+  while (true) {
+    GroupResult result = co_await compare_once(transport, group, options.scrub);
+    if (result.is_final || loop.now() >= deadline) co_return result;
+    co_await backoff.wait();
+  }
+}
+
+}  // namespace
+
+Task<> check_replicas(Transport& transport, std::vector<ReplicaGroup> groups, FsckOptions options,
+                      FsckReport& report) {
+  std::vector<Task<GroupResult>> comparisons;
+  comparisons.reserve(groups.size());
+  for (const ReplicaGroup& group : groups) comparisons.push_back(compare_group(transport, group, options));
+  auto results = co_await await_all(transport.get_loop(), std::move(comparisons), kMaxConcurrentGroupCount);
+  for (GroupResult& result : results) {
+    for (Fault& fault : result.faults) report.add_fault(std::move(fault));
+    for (std::string& message : result.skipped_replicas) {
+      if (options.require_all_replicas) {
+        report.add_fault({FaultKind::kReplicaUnavailable, std::move(message)});
+      } else {
+        report.skipped_replicas.push_back(std::move(message));
+      }
+    }
+  }
+}
+
+}  // namespace shoal::fsck

@@ -1,0 +1,21 @@
+// Compares the state of the members of each Raft group at one log index.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/fsck/report.h"
+#include "rpc/transport.h"
+#include "runtime/task.h"
+
+namespace shoal::fsck {
+
+struct ReplicaGroup {
+  std::string name;  // For messages.
+  std::vector<Address> addresses;
+};
+
+Task<> check_replicas(Transport& transport, std::vector<ReplicaGroup> groups, FsckOptions options,
+                      FsckReport& report);
+
+}  // namespace shoal::fsck

@@ -1,0 +1,82 @@
+// The options and the result of a volume check.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/units.h"
+
+namespace shoal {
+
+struct FsckOptions {
+  bool compare_replicas = true;
+  bool scrub = false;                 // Every replica also verifies the checksums of its file data.
+  bool require_all_replicas = false;  // A replica that is down or being rebuilt is a fault.
+  // How long an inconsistency may wait for a transaction, a move or a lagging replica.
+  Duration settle_timeout = 60s;
+
+  // These three bound the memory of a check.
+  std::uint32_t page_size = 4096;
+  std::size_t bucket_count = std::size_t{1} << 20;
+  std::size_t max_tally_count = std::size_t{1} << 20;
+};
+
+enum class FaultKind : std::uint8_t {
+  kSlotOwnership,
+  kMalformedRecord,
+  kMisplacedRecord,
+  kIdCounter,
+  kMissingInode,
+  kFileType,
+  kLinkCount,
+  kParent,
+  kUnreachableDirectory,
+  kMissingDirectory,
+  kEntryTable,
+  kEntryCount,
+  kMissingBlob,
+  kShortBlob,
+  kBlobReferenceCount,
+  kUnreservedChunk,
+  kMissingOrphanRecord,
+  kStalledOperation,
+  kReplicaMismatch,
+  kReplicaUnavailable,
+};
+
+std::string_view get_fault_name(FaultKind kind);
+
+struct Fault {
+  FaultKind kind = FaultKind::kMalformedRecord;
+  std::string message;
+
+  friend bool operator==(const Fault&, const Fault&) = default;
+};
+
+struct FsckReport {
+  static constexpr std::size_t kMaxListedFaultCount = 1000;
+
+  void add_fault(Fault fault);
+  [[nodiscard]] bool is_clean() const { return fault_count == 0; }
+
+  std::uint64_t fault_count = 0;
+  std::vector<Fault> faults;  // The first kMaxListedFaultCount.
+
+  // These are not faults.
+  std::vector<std::string> skipped_replicas;  // Down or being rebuilt, and so not compared.
+  std::uint64_t leaked_chunk_count = 0;       // Chunks of removed inodes.
+  std::uint64_t unverified_count = 0;         // Inodes and blobs that changed during every scan.
+
+  std::uint64_t set_count = 0;
+  std::uint64_t directory_count = 0;
+  std::uint64_t file_count = 0;  // Every inode other than a directory.
+  std::uint64_t entry_count = 0;
+  std::uint64_t blob_bytes = 0;
+  std::uint64_t orphan_count = 0;
+  std::uint64_t intent_count = 0;
+  std::uint64_t scan_count = 0;
+};
+
+}  // namespace shoal

@@ -1,0 +1,13 @@
+// The first scan of a check. It counts the volume's objects, reports the faults of single records and the
+// cycles of directories, and narrows every other fault down to suspect buckets.
+#pragma once
+
+#include "admin/fsck/buckets.h"
+#include "admin/fsck/report.h"
+#include "routing/router.h"
+
+namespace shoal::fsck {
+
+Task<Result<Buckets>> screen_volume(Router& router, const FsckOptions& options, FsckReport& report);
+
+}  // namespace shoal::fsck

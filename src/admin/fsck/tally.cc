@@ -1,0 +1,168 @@
+#include "admin/fsck/tally.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/escape.h"
+
+namespace shoal::fsck {
+namespace {
+
+template <typename... Arguments>
+void add_fault(Finding& finding, FaultKind kind, fmt::format_string<Arguments...> format,
+               Arguments&&... arguments) {
+  finding.faults.push_back({kind, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+}  // namespace
+
+Tally::Tally(std::function<bool(const ObjectName&)> is_selected) : is_selected_(std::move(is_selected)) {
+  if (is_selected_(kRootInodeId)) inodes_.try_emplace(kRootInodeId);
+}
+
+void Tally::visit_inode(const pb::Attributes& attributes) {
+  if (is_selected_(attributes.inode_id())) inodes_[attributes.inode_id()].attributes = attributes;
+}
+
+void Tally::visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry& entry) {
+  if (is_selected_(key.directory_id)) {
+    InodeTally& directory = inodes_[key.directory_id];
+    ++(is_wide ? directory.wide_entry_count : directory.narrow_entry_count);
+  }
+  if (!is_selected_(entry.inode_id())) return;
+  // While a directory widens, its entries are in both tables. The references are a sorted set of names.
+  Reference reference{key.directory_id, std::string(key.name), entry.file_type(), entry.created_at()};
+  std::vector<Reference>& references = inodes_[entry.inode_id()].references;
+  const auto get_name = [](const Reference& value) { return std::tie(value.directory_id, value.name); };
+  const auto position = std::ranges::lower_bound(references, get_name(reference), {}, get_name);
+  if (position == references.end() || get_name(*position) != get_name(reference)) {
+    references.insert(position, std::move(reference));
+  }
+}
+
+void Tally::visit_chunk(ChunkName chunk) {
+  if (is_selected_(chunk.inode_id)) inodes_[chunk.inode_id].chunk_indexes.add(chunk.index);
+}
+
+void Tally::visit_blob(BlobName blob, std::uint64_t size) {
+  if (is_selected_(blob)) blobs_[blob].size = size;
+}
+
+void Tally::visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) {
+  if (!is_selected_(blob)) return;
+  BlobTally& tally = blobs_[blob];
+  ++tally.reference_count;
+  tally.referenced_end = std::max(tally.referenced_end, end);
+  tally.chunk = chunk;
+}
+
+void Tally::visit_orphan(InodeId inode_id) {
+  if (is_selected_(inode_id)) inodes_[inode_id].has_orphan_record = true;
+}
+
+void Tally::visit_intent(const pb::Intent& intent) {
+  oldest_intent_time_ = std::min(oldest_intent_time_.value_or(UINT64_MAX), intent.prepared_at());
+}
+
+absl::btree_map<ObjectName, Finding> Tally::get_findings() const {
+  absl::btree_map<ObjectName, Finding> findings;
+  for (const auto& [inode_id, inode] : inodes_) {
+    if (Finding finding = evaluate_inode(inode_id, inode); finding != Finding())
+      findings[inode_id] = std::move(finding);
+  }
+  for (const auto& [name, blob] : blobs_) {
+    if (Finding finding = evaluate_blob(name, blob); finding != Finding())
+      findings[name] = std::move(finding);
+  }
+  return findings;
+}
+
+Finding Tally::evaluate_inode(InodeId inode_id, const InodeTally& inode) {
+  Finding finding;
+  check_references(inode_id, inode, finding);
+  check_entries(inode_id, inode, finding);
+  if (!inode.attributes) {
+    if (inode_id == kRootInodeId)
+      add_fault(finding, FaultKind::kMissingInode, "the root directory is missing");
+    finding.leaked_chunk_count = inode.chunk_indexes.count_values();
+    return finding;
+  }
+  if (!IntervalSet(inode.attributes->stripes().reserved_bounds()).contains(inode.chunk_indexes)) {
+    add_fault(finding, FaultKind::kUnreservedChunk,
+              "inode {} has chunks outside its reserved ranges: change_time={}", inode_id,
+              inode.attributes->change_time());
+  }
+  if (inode.attributes->link_count() == 0 && !inode.has_orphan_record) {
+    add_fault(finding, FaultKind::kMissingOrphanRecord, "inode {} has no links and no orphan record",
+              inode_id);
+  }
+  return finding;
+}
+
+void Tally::check_references(InodeId inode_id, const InodeTally& inode, Finding& finding) {
+  for (const Reference& reference : inode.references) {
+    const auto add_entry_fault = [&](FaultKind kind, std::string_view problem) {
+      add_fault(finding, kind, "entry \"{}\" of directory {} (created_at={}) names inode {}, {}",
+                escape_name(reference.name), reference.directory_id, reference.created_at, inode_id, problem);
+    };
+    if (!inode.attributes) {
+      add_entry_fault(FaultKind::kMissingInode, "which is missing");
+    } else if ((inode.attributes->mode() & S_IFMT) != reference.file_type) {
+      add_entry_fault(FaultKind::kFileType, fmt::format("whose mode {:#o} is not of the entry's type {:#o}",
+                                                        inode.attributes->mode(), reference.file_type));
+    } else if (inode.attributes->has_directory() &&
+               inode.attributes->directory().parent_id() != reference.directory_id) {
+      add_entry_fault(FaultKind::kParent,
+                      fmt::format("whose parent is {}", inode.attributes->directory().parent_id()));
+    }
+  }
+  if (!inode.attributes) return;
+  const std::uint32_t expected_count = get_expected_reference_count(*inode.attributes);
+  if (inode.references.size() == expected_count) return;
+  const bool is_unreachable = inode.attributes->has_directory() && inode.references.empty();
+  add_fault(finding, is_unreachable ? FaultKind::kUnreachableDirectory : FaultKind::kLinkCount,
+            "inode {} is named by {} entries instead of {}: change_time={}", inode_id,
+            inode.references.size(), expected_count, inode.attributes->change_time());
+}
+
+void Tally::check_entries(InodeId inode_id, const InodeTally& inode, Finding& finding) {
+  if (!inode.attributes || !inode.attributes->has_directory() || inode.attributes->link_count() == 0) {
+    if (const std::uint64_t count = inode.narrow_entry_count + inode.wide_entry_count; count > 0) {
+      add_fault(finding, FaultKind::kMissingDirectory, "{} entries belong to directory {}, which is missing",
+                count, inode_id);
+    }
+    return;
+  }
+  const pb::DirectoryState& directory = inode.attributes->directory();
+  const bool is_wide = directory.spread() == pb::SPREAD_WIDE;
+  if (is_wide ? inode.narrow_entry_count > 0
+              : directory.spread() == pb::SPREAD_NARROW && inode.wide_entry_count > 0) {
+    add_fault(finding, FaultKind::kEntryTable, "directory {} with {} has entries in the {} table", inode_id,
+              pb::Spread_Name(directory.spread()), is_wide ? "narrow" : "wide");
+  }
+  if (!is_wide && inode.narrow_entry_count != directory.entry_count()) {
+    add_fault(finding, FaultKind::kEntryCount,
+              "directory {} has {} entries but entry_count={}: change_time={}", inode_id,
+              inode.narrow_entry_count, directory.entry_count(), inode.attributes->change_time());
+  }
+}
+
+Finding Tally::evaluate_blob(BlobName name, const BlobTally& blob) {
+  Finding finding;
+  if (blob.reference_count != 1) {
+    add_fault(finding, FaultKind::kBlobReferenceCount, "blob {} of slot {} is referenced by {} chunks",
+              name.id, name.slot, blob.reference_count);
+  } else if (!blob.size) {
+    add_fault(finding, FaultKind::kMissingBlob,
+              "chunk {} of inode {} names blob {} of slot {}, which is missing", blob.chunk.index,
+              blob.chunk.inode_id, name.id, name.slot);
+  } else if (*blob.size < blob.referenced_end) {
+    add_fault(finding, FaultKind::kShortBlob,
+              "chunk {} of inode {} needs {} bytes of blob {} of slot {}, which has {}", blob.chunk.index,
+              blob.chunk.inode_id, blob.referenced_end, name.id, name.slot, *blob.size);
+  }
+  return finding;
+}
+
+}  // namespace shoal::fsck

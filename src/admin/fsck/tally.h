@@ -1,0 +1,80 @@
+// Collects, during one scan, everything that concerns selected inodes and blobs, and evaluates the
+// invariants that span records.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <variant>
+
+#include "admin/fsck/record_decoder.h"
+#include "layout/interval_set.h"
+
+namespace shoal::fsck {
+
+using ObjectName = std::variant<InodeId, BlobName>;
+
+// What one scan found wrong with one object. Messages include the object's change time where a legal
+// sequence of changes could otherwise give the same finding twice.
+struct Finding {
+  std::vector<Fault> faults;
+  std::uint64_t leaked_chunk_count = 0;
+
+  friend bool operator==(const Finding&, const Finding&) = default;
+};
+
+class Tally final : public RecordVisitor {
+ public:
+  explicit Tally(std::function<bool(const ObjectName&)> is_selected);
+
+  void visit_inode(const pb::Attributes& attributes) override;
+  void visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry& entry) override;
+  void visit_chunk(ChunkName chunk) override;
+  void visit_blob(BlobName blob, std::uint64_t size) override;
+  void visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) override;
+  void visit_orphan(InodeId inode_id) override;
+  void visit_intent(const pb::Intent& intent) override;
+
+  // Omits consistent objects.
+  [[nodiscard]] absl::btree_map<ObjectName, Finding> get_findings() const;
+  // Absent if the scan met no intent.
+  [[nodiscard]] std::optional<Timestamp> get_oldest_intent_time() const { return oldest_intent_time_; }
+
+ private:
+  struct Reference {
+    InodeId directory_id = 0;
+    std::string name;
+    std::uint32_t file_type = 0;
+    Timestamp created_at = 0;
+
+    friend auto operator<=>(const Reference&, const Reference&) = default;
+  };
+
+  struct InodeTally {
+    std::optional<pb::Attributes> attributes;
+    std::vector<Reference> references;
+    std::uint64_t narrow_entry_count = 0;
+    std::uint64_t wide_entry_count = 0;
+    IntervalSet chunk_indexes;
+    bool has_orphan_record = false;
+  };
+
+  struct BlobTally {
+    std::optional<std::uint64_t> size;
+    std::uint32_t reference_count = 0;
+    std::uint64_t referenced_end = 0;
+    ChunkName chunk;
+  };
+
+  static Finding evaluate_inode(InodeId inode_id, const InodeTally& inode);
+  static void check_references(InodeId inode_id, const InodeTally& inode, Finding& finding);
+  static void check_entries(InodeId inode_id, const InodeTally& inode, Finding& finding);
+  static Finding evaluate_blob(BlobName name, const BlobTally& blob);
+
+  std::function<bool(const ObjectName&)> is_selected_;
+  absl::btree_map<InodeId, InodeTally> inodes_;
+  absl::btree_map<BlobName, BlobTally> blobs_;
+  std::optional<Timestamp> oldest_intent_time_;
+};
+
+}  // namespace shoal::fsck

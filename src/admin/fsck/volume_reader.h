@@ -1,0 +1,25 @@
+// Reads the state of every replica set from its leader. A scan is not a snapshot.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "routing/router.h"
+
+namespace shoal::fsck {
+
+using SetDescriptions = std::map<SetId, pb::SetDescription>;
+using RecordPage = google::protobuf::RepeatedPtrField<pb::Record>;
+// Called concurrently for different sets.
+using PageHandler = std::function<Task<Status>(SetId, const RecordPage&)>;
+
+Task<Result<SetDescriptions>> describe_sets(Router& router);
+
+// Reads the tables that hold files, directories and intents.
+Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page);
+
+// Omits inodes that are missing or locked by a transaction.
+Task<Result<std::map<InodeId, pb::Attributes>>> fetch_attributes(Router& router,
+                                                                 std::vector<InodeId> inode_ids);
+
+}  // namespace shoal::fsck
