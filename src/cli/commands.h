@@ -8,6 +8,7 @@ namespace shoal {
 // Nodes and local clusters.
 
 // Clients.
+void add_mount_command(CLI::App& parent);
 
 // Administration.
 

@@ -1,0 +1,49 @@
+// The POSIX permission rules, as Linux applies them, with uid 0 as the only privileged user.
+// These functions do no I/O and use only the mode, uid and gid of an Attributes.
+#pragma once
+
+#include <unistd.h>
+
+#include <cstdint>
+#include <functional>
+
+#include "client/types.h"
+#include "common/result.h"
+
+namespace shoal {
+
+struct Caller {
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  // May be expensive, so it is called only when the result depends on it. Empty: no supplementary groups.
+  std::function<bool(std::uint32_t gid)> has_supplementary_group;
+
+  [[nodiscard]] bool is_root() const { return uid == 0; }
+  [[nodiscard]] bool is_in_group(std::uint32_t group_id) const;
+  [[nodiscard]] bool is_owner_or_root(const Attributes& inode) const { return is_root() || uid == inode.uid; }
+};
+
+// `access_mask` is a combination of R_OK, W_OK and X_OK.
+Status check_access(const Caller& caller, const Attributes& inode, int access_mask);
+
+// Returns true if `caller` may remove or rename only its own files in `directory`.
+bool is_restricted_by_sticky_bit(const Caller& caller, const Attributes& directory);
+
+// Sets the uid, the gid and the setgid bit of a `file` that `caller` creates in `directory`.
+void set_owner(const Caller& caller, const Attributes& directory, NewFile& file);
+
+// The rule of Linux's fs.protected_hardlinks: another user's file must be regular, readable and writable.
+Status check_link_source(const Caller& caller, const Attributes& inode);
+
+// Returns the setuid and setgid bits of `inode` that a write or truncation by `caller` clears.
+std::uint32_t get_bits_cleared_by_write(const Caller& caller, const Attributes& inode);
+
+// Checks chmod, chown, truncate and utimensat, and adds the clearing of setuid and setgid that they imply.
+// `is_open_for_writing` tells that the change is made through a writable descriptor.
+Result<AttributeChanges> authorize_changes(const Caller& caller, const Attributes& inode,
+                                           AttributeChanges changes, bool is_open_for_writing);
+
+// Checks setting or removing an extended attribute in the "user" namespace.
+Status check_extended_attribute_change(const Caller& caller, const Attributes& inode);
+
+}  // namespace shoal

@@ -1,0 +1,148 @@
+#include <fcntl.h>
+
+#include "fuse/file_system.h"
+
+namespace shoal {
+namespace {
+
+// The kernel's __FMODE_EXEC: the file is opened by execve.
+constexpr int kOpenForExecution = 040;
+
+bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+
+int get_access_mask(int flags) {
+  if ((flags & kOpenForExecution) != 0) return X_OK;
+  return ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | (is_writable(flags) ? W_OK : 0);
+}
+
+}  // namespace
+
+Task<Result<Attributes>> FileSystem::prepare_open(const Caller& caller, Attributes attributes, int flags) {
+  SHOAL_CO_TRY(check_access(caller, attributes, get_access_mask(flags)));
+  if ((flags & O_TRUNC) == 0) co_return attributes;
+  co_return co_await change_attributes(caller, attributes, {.size = 0}, is_writable(flags));
+}
+
+// The kernel found no such name, but another mount may have created it since.
+Task<Result<Attributes>> FileSystem::create_or_find_file(const Caller& caller, NodeLocation location,
+                                                         std::uint32_t mode, int flags) {
+  while (true) {
+    const Result<Attributes> created = co_await create_inode(caller, location, {.mode = mode});
+    if (created.code() != ErrorCode::kExists || (flags & O_EXCL) != 0) co_return created;
+    const Result<Attributes> existing = co_await client_.lookup(to_location(location));
+    if (existing.code() == ErrorCode::kNotFound) continue;
+    SHOAL_CO_TRY(existing);
+    if (S_ISREG(existing->mode)) co_return co_await prepare_open(caller, *existing, flags);
+    // On ESTALE the kernel resolves the path again, and follows a symbolic link or opens a FIFO itself.
+    co_return S_ISDIR(existing->mode) ? ErrorCode::kIsDirectory : ErrorCode::kStaleHandle;
+  }
+}
+
+// The kernel computes the offset of an append from a size that may be outdated, so it must not cache one.
+fuse_file_info FileSystem::add_file_handle(const Attributes& permissions, int flags) {
+  fuse_file_info info = {};
+  info.fh = files_.add_handle(permissions, is_writable(flags));
+  info.direct_io = !options_.uses_page_cache || (flags & O_APPEND) != 0;
+  return info;
+}
+
+Task<Status> FileSystem::create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags) {
+  SHOAL_CO_ASSIGN(const Attributes attributes,
+                  co_await create_or_find_file(request.get_caller(), location, mode, flags));
+  const fuse_entry_param entry = make_entry(add_node(location, attributes), attributes);
+  const fuse_file_info info = add_file_handle(attributes, flags);
+  if (!request.send_reply(fuse_reply_create, &entry, &info)) files_.remove_handle(info.fh);
+  co_return {};
+}
+
+// If another mount has replaced or removed the file since the lookup, the open takes effect at the lookup:
+// servers keep an unlinked inode for a grace period, which the handle renews.
+Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) {
+  const LookupRecord* lookup = find_preceding_lookup(request, node_id);
+  SHOAL_CO_ASSIGN(const Attributes permissions, lookup != nullptr
+                                                    ? Result<Attributes>(lookup->attributes)
+                                                    : map_missing_inode(co_await get_permissions(node_id)));
+  SHOAL_CO_ASSIGN(const Attributes attributes,
+                  co_await prepare_open(request.get_caller(), permissions, flags));
+  const fuse_file_info info = add_file_handle(attributes, flags);
+  if (!request.send_reply(fuse_reply_open, &info)) files_.remove_handle(info.fh);
+  co_return {};
+}
+
+Task<Status> FileSystem::read_file(Request& request, std::uint64_t handle_id, std::uint64_t offset,
+                                   std::size_t length) {
+  request.enable_abandonment();
+  const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
+  SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await inode->file->read(offset, length)));
+  request.send_reply(fuse_reply_buf, content.data(), content.size());
+  co_return {};
+}
+
+Task<Status> FileSystem::clear_privilege_bits(const Caller& caller, const OpenInode& inode) {
+  if (get_bits_cleared_by_write(caller, inode.permissions) == 0) co_return {};
+  SHOAL_CO_ASSIGN(Attributes attributes, co_await client_.get_attributes(inode.permissions.inode_id));
+  const AttributeChanges changes{.permissions = attributes.mode & ALLPERMS &
+                                                ~get_bits_cleared_by_write(caller, attributes)};
+  SHOAL_CO_ASSIGN(attributes, co_await client_.set_attributes(attributes.inode_id, changes));
+  files_.update_permissions(attributes);
+  co_return {};
+}
+
+Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::uint64_t offset,
+                                    Bytes content) {
+  const std::shared_ptr<OpenInode> inode = files_.get_handle(info.fh).inode;
+  const std::size_t length = content.size();
+  // The writeback of a shared mapping has no caller and no open flags.
+  const int flags = info.writepage ? 0 : info.flags;
+  if (!info.writepage) SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *inode));
+  if ((flags & O_APPEND) != 0) {
+    SHOAL_CO_TRY(map_missing_inode(co_await inode->file->append(std::move(content))));
+  } else {
+    SHOAL_CO_TRY(map_missing_inode(co_await inode->file->write(offset, std::move(content))));
+  }
+  if ((flags & O_DSYNC) != 0) SHOAL_CO_TRY(map_missing_inode(co_await inode->file->sync()));
+  request.send_reply(fuse_reply_write, length);
+  co_return {};
+}
+
+// Space cannot be reserved, so only hole punching is supported.
+Task<Status> FileSystem::allocate_range(Request& request, std::uint64_t handle_id, int mode,
+                                        std::uint64_t offset, std::uint64_t length) {
+  if (mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) co_return ErrorCode::kUnsupported;
+  const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
+  SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *inode));
+  co_return map_missing_inode(co_await inode->file->punch_hole(offset, length));
+}
+
+Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id) {
+  const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
+  co_return map_missing_inode(co_await inode->file->sync());
+}
+
+// Sent by every close.
+Task<Status> FileSystem::flush_file(Request& request, fuse_file_info info) {
+  if (!files_.get_handle(info.fh).is_writable) co_return {};
+  co_return co_await sync_file(request, info.fh);
+}
+
+// Sent in the background, once the last descriptor and mapping of the handle are gone.
+Task<Status> FileSystem::release_file(Request& request, fuse_file_info info) {
+  // The kernel ignores the result, and limits the number of background requests.
+  request.send_reply(fuse_reply_err, 0);
+  co_await close_file_handle(info.fh);
+  co_return {};
+}
+
+// A shared mapping may have been written back after the last close.
+Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
+  const FileHandle handle = files_.get_handle(handle_id);
+  if (handle.is_writable) {
+    if (const Status status = co_await handle.inode->file->sync(); !status) {
+      loop_.get_logger().error("writes to closed inode {} were not saved: {}",
+                               handle.inode->permissions.inode_id, status.error().to_string());
+    }
+  }
+  files_.remove_handle(handle_id);
+}
+
+}  // namespace shoal

@@ -1,0 +1,144 @@
+// The operations of a mount, one coroutine for each kind of kernel request, on one event loop.
+//
+// The kernel caches no name, attribute or file content on behalf of a later call: every timeout is 0 and
+// files use direct I/O. All caching is done by the Client, under leases. Permissions are checked here.
+// An operation that has sent no reply of its own is answered with the errno of its Status, or with success.
+// The definitions are in the *_operations.cc files.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/client.h"
+#include "fuse/directory_handle.h"
+#include "fuse/file_table.h"
+#include "fuse/lookup_history.h"
+#include "fuse/node_table.h"
+#include "fuse/request.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+struct FileSystemOptions {
+  bool squashes_root = false;
+  // Reads go through the page cache, which the kernel validates with a GETATTR before each one. It gains
+  // shared mmap on kernels before 6.6, where it is turned on automatically. Elsewhere it is off, because
+  // it adds a request to each uncached read and is exposed to a race in the kernel (journal/mount.md).
+  bool uses_page_cache = false;
+};
+
+class FileSystem {
+ public:
+  FileSystem(EventLoop& loop, Client& client, FileSystemOptions options);
+
+  // Runs `operation` up to its first suspension. The reply is sent when it finishes.
+  template <typename... Parameters, typename... Arguments>
+  void start_operation(fuse_req_t handle, Task<Status> (FileSystem::*operation)(Request&, Parameters...),
+                       Arguments&&... arguments) {
+    tasks_.spawn(run_operation<Parameters...>(handle, operation, std::forward<Arguments>(arguments)...));
+  }
+  void forget_node(NodeId node_id, std::uint64_t lookup_count) { nodes_.forget_node(node_id, lookup_count); }
+  void enable_page_cache() { options_.uses_page_cache = true; }
+  // Finishes the running operations and closes every file. Call it after the last request.
+  Task<> close_all_files();
+
+  // Names.
+  Task<Status> look_up_name(Request& request, NodeLocation location);
+  Task<Status> create_node(Request& request, NodeLocation location, NewFile file);
+  Task<Status> create_link(Request& request, NodeId node_id, NodeLocation location);
+  Task<Status> remove_file(Request& request, NodeLocation location);
+  Task<Status> remove_directory(Request& request, NodeLocation location);
+  Task<Status> rename_entry(Request& request, NodeLocation source, NodeLocation destination, unsigned flags);
+
+  // Inodes.
+  Task<Status> get_attributes(Request& request, NodeId node_id, bool is_cache_validation);
+  Task<Status> set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
+                              bool is_open_for_writing);
+  Task<Status> test_access(Request& request, NodeId node_id, int access_mask);
+  Task<Status> read_symlink(Request& request, NodeId node_id);
+  Task<Status> get_usage(Request& request);
+
+  // Regular files.
+  Task<Status> create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags);
+  Task<Status> open_file(Request& request, NodeId node_id, int flags);
+  Task<Status> read_file(Request& request, std::uint64_t handle_id, std::uint64_t offset, std::size_t length);
+  Task<Status> write_file(Request& request, fuse_file_info info, std::uint64_t offset, Bytes content);
+  Task<Status> allocate_range(Request& request, std::uint64_t handle_id, int mode, std::uint64_t offset,
+                              std::uint64_t length);
+  Task<Status> sync_file(Request& request, std::uint64_t handle_id);
+  Task<Status> flush_file(Request& request, fuse_file_info info);
+  Task<Status> release_file(Request& request, fuse_file_info info);
+
+  // Directories.
+  Task<Status> open_directory(Request& request, NodeId node_id);
+  Task<Status> read_directory(Request& request, std::uint64_t handle_id, std::uint64_t offset,
+                              std::size_t max_size);
+  Task<Status> release_directory(Request& request, std::uint64_t handle_id);
+
+  // Extended attributes. A `max_size` of 0 asks for the size; no `value` removes the attribute.
+  Task<Status> get_extended_attribute(Request& request, NodeId node_id, std::string name,
+                                      std::size_t max_size);
+  Task<Status> list_extended_attributes(Request& request, NodeId node_id, std::size_t max_size);
+  Task<Status> set_extended_attribute(Request& request, NodeId node_id, std::string name,
+                                      std::optional<std::string> value, int flags);
+
+ private:
+  template <typename... Parameters>
+  Task<> run_operation(fuse_req_t handle, Task<Status> (FileSystem::*operation)(Request&, Parameters...),
+                       Parameters... arguments) {
+    Request request = make_request(handle);
+    const Status status = co_await (this->*operation)(request, std::move(arguments)...);
+    finish_request(request, status);
+  }
+  Request make_request(fuse_req_t handle);
+  void finish_request(Request& request, const Status& status);
+
+  // For a request that names an inode, not a directory entry: a missing inode is ESTALE, on which the
+  // kernel resolves the caller's path again.
+  template <typename T>
+  static Result<T> map_missing_inode(Result<T> result) {
+    return result.code() == ErrorCode::kNotFound ? Result<T>(ErrorCode::kStaleHandle) : std::move(result);
+  }
+
+  [[nodiscard]] Location to_location(const NodeLocation& location) const;
+  // Returns the current mode, uid and gid.
+  Task<Result<Attributes>> get_permissions(NodeId node_id);
+  // Returns the lookup by which the current system call reached `node_id`, or null.
+  const LookupRecord* find_preceding_lookup(Request& request, NodeId node_id) const;
+  // Sends no request for root. `access_mask` must not contain X_OK unless the node is a directory.
+  Task<Status> check_node_access(const Caller& caller, NodeId node_id, int access_mask);
+  // Returns the permissions of `directory` if the caller may add and remove its entries.
+  Task<Result<Attributes>> check_directory_change(const Caller& caller, NodeId directory);
+  Task<Status> check_removal(const Caller& caller, NodeLocation location);
+  Task<Result<Attributes>> create_inode(const Caller& caller, NodeLocation location, NewFile file);
+  Task<Result<Attributes>> change_attributes(const Caller& caller, Attributes permissions,
+                                             AttributeChanges changes, bool is_open_for_writing);
+
+  // Counts a lookup of the node that it returns. The node differs from `excluded_lookup`'s.
+  NodeId add_node(const NodeLocation& location, const Attributes& attributes,
+                  const LookupRecord& excluded_lookup = {});
+  void reply_entry(Request& request, NodeId node_id, const Attributes& attributes);
+  static fuse_entry_param make_entry(NodeId node_id, const Attributes& attributes);
+
+  // Checks the open flags against the permissions and applies O_TRUNC.
+  Task<Result<Attributes>> prepare_open(const Caller& caller, Attributes attributes, int flags);
+  Task<Result<Attributes>> create_or_find_file(const Caller& caller, NodeLocation location,
+                                               std::uint32_t mode, int flags);
+  fuse_file_info add_file_handle(const Attributes& permissions, int flags);
+  Task<Status> clear_privilege_bits(const Caller& caller, const OpenInode& inode);
+  Task<> close_file_handle(std::uint64_t handle_id);
+
+  EventLoop& loop_;
+  Client& client_;
+  FileSystemOptions options_;
+  NodeTable nodes_;
+  LookupHistory lookup_history_;
+  FileTable files_;
+  std::uint64_t last_directory_handle_id_ = 0;
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
+  Notifier operation_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,47 @@
+// The regular files that are open on this mount. All descriptors of an inode share one OpenInode, so that
+// fsync on any of them covers the writes of all.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "client/client.h"
+
+namespace shoal {
+
+struct OpenInode {
+  std::unique_ptr<OpenFile> file;
+  // The mode, uid and gid that this mount saw last. They decide whether a write clears setuid and setgid.
+  Attributes permissions;
+  std::size_t handle_count = 0;
+};
+
+// One open file description.
+struct FileHandle {
+  // Operations copy this pointer, because a killed caller's read may outlive the handle.
+  std::shared_ptr<OpenInode> inode;
+  bool is_writable = false;
+};
+
+class FileTable {
+ public:
+  explicit FileTable(Client& client) : client_(client) {}
+
+  std::uint64_t add_handle(const Attributes& permissions, bool is_writable);
+  FileHandle& get_handle(std::uint64_t handle_id) { return handles_.at(handle_id); }
+  void remove_handle(std::uint64_t handle_id);
+
+  // Has no effect unless the inode is open.
+  void update_permissions(const Attributes& permissions);
+  [[nodiscard]] std::vector<std::uint64_t> list_handle_ids() const;
+
+ private:
+  Client& client_;
+  std::uint64_t last_handle_id_ = 0;
+  absl::flat_hash_map<std::uint64_t, FileHandle> handles_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> inodes_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,97 @@
+#include <sys/statvfs.h>
+
+#include "fuse/file_system.h"
+#include "fuse/stat_conversion.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::uint64_t kFragmentSize = 4 * kKiB;
+
+void reply_attributes(Request& request, const Attributes& attributes) {
+  const struct stat status = to_stat(attributes);
+  request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+}
+
+bool is_empty(const AttributeChanges& changes) {
+  return !changes.permissions && !changes.uid && !changes.gid && !changes.size && !changes.access_time &&
+         !changes.modification_time;
+}
+
+}  // namespace
+
+// The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
+Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool is_cache_validation) {
+  request.enable_abandonment();
+  const LookupRecord* lookup = find_preceding_lookup(request, node_id);
+  Result<Attributes> attributes =
+      map_missing_inode(co_await client_.get_attributes(nodes_.get_inode_id(node_id)));
+  // Another mount removed the directory during this stat, which therefore takes effect at its lookup.
+  if (attributes.code() == ErrorCode::kStaleHandle && lookup != nullptr && lookup->has_all_attributes) {
+    attributes = lookup->attributes;
+  }
+  SHOAL_CO_TRY(attributes);
+  files_.update_permissions(*attributes);
+  // The kernel drops cached pages when the modification time changes, but a writer can restore that time.
+  // No application sees this reply.
+  if (is_cache_validation && options_.uses_page_cache)
+    attributes->modification_time = attributes->change_time;
+  reply_attributes(request, *attributes);
+  co_return {};
+}
+
+Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, Attributes permissions,
+                                                       AttributeChanges changes, bool is_open_for_writing) {
+  SHOAL_CO_ASSIGN(changes, authorize_changes(caller, permissions, changes, is_open_for_writing));
+  SHOAL_CO_ASSIGN(const Attributes attributes,
+                  map_missing_inode(co_await client_.set_attributes(permissions.inode_id, changes)));
+  files_.update_permissions(attributes);
+  co_return attributes;
+}
+
+Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
+                                        bool is_open_for_writing) {
+  if (is_empty(changes)) co_return co_await get_attributes(request, node_id, /*is_cache_validation=*/false);
+  const Caller& caller = request.get_caller();
+  // For root, only the effect of chown on setuid and setgid depends on the inode.
+  Attributes permissions{.inode_id = nodes_.get_inode_id(node_id)};
+  if (!caller.is_root() || changes.uid || changes.gid) {
+    SHOAL_CO_ASSIGN(permissions, map_missing_inode(co_await get_permissions(node_id)));
+  }
+  SHOAL_CO_ASSIGN(const Attributes attributes,
+                  co_await change_attributes(caller, permissions, changes, is_open_for_writing));
+  reply_attributes(request, attributes);
+  co_return {};
+}
+
+Task<Status> FileSystem::test_access(Request& request, NodeId node_id, int access_mask) {
+  if (access_mask == F_OK) co_return {};
+  request.enable_abandonment();
+  SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_inode(co_await get_permissions(node_id)));
+  co_return check_access(request.get_caller(), permissions, access_mask);
+}
+
+Task<Status> FileSystem::read_symlink(Request& request, NodeId node_id) {
+  request.enable_abandonment();
+  SHOAL_CO_ASSIGN(const std::string target,
+                  map_missing_inode(co_await client_.read_symlink(nodes_.get_inode_id(node_id))));
+  request.send_reply(fuse_reply_readlink, target.c_str());
+  co_return {};
+}
+
+// There is no inode limit, which statfs expresses by an inode count of 0.
+Task<Status> FileSystem::get_usage(Request& request) {
+  request.enable_abandonment();
+  SHOAL_CO_ASSIGN(const pb::VolumeUsage usage, co_await client_.get_usage());
+  struct statvfs status = {};
+  status.f_bsize = kFragmentSize;
+  status.f_frsize = kFragmentSize;
+  status.f_blocks = usage.total_bytes() / kFragmentSize;
+  status.f_bfree = usage.available_bytes() / kFragmentSize;
+  status.f_bavail = status.f_bfree;
+  status.f_namemax = kMaxNameLength;
+  request.send_reply(fuse_reply_statfs, &status);
+  co_return {};
+}
+
+}  // namespace shoal

@@ -1,0 +1,109 @@
+#include "fuse/kernel_session.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "fuse/operation_table.h"
+
+namespace shoal {
+namespace {
+
+// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6: shared mappings of files that use direct I/O.
+constexpr std::uint64_t kAllowMmapWithDirectIo = std::uint64_t{1} << 36;
+// FUSE_HANDLE_KILLPRIV_V2 leaves the clearing of setuid and setgid to the mount.
+constexpr std::uint64_t kExtraInitFlags =
+    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2 | kAllowMmapWithDirectIo;
+constexpr int kSecondFlagsShift = 32;
+constexpr int kMaxRequestsPerIteration = 64;
+constexpr unsigned kMaxBackgroundRequests = 256;
+
+std::uint64_t get_kernel_flags(const fuse_buf& init_request) {
+  const auto* header = static_cast<const fuse_in_header*>(init_request.mem);
+  const auto* init = static_cast<const fuse_init_in*>(static_cast<const void*>(header + 1));
+  const std::uint64_t second_flags = (init->flags & FUSE_INIT_EXT) != 0 ? init->flags2 : 0;
+  return init->flags | second_flags << kSecondFlagsShift;
+}
+
+}  // namespace
+
+KernelSession::~KernelSession() {
+  watch_.reset();
+  std::free(buffer_.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
+  if (session_ == nullptr) return;
+  fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+}
+
+Status KernelSession::create_session(const std::vector<std::string>& options) {
+  fuse_args arguments = {};
+  fuse_opt_add_arg(&arguments, "shoal");
+  for (const std::string& option : options) fuse_opt_add_arg(&arguments, ("-o" + option).c_str());
+  const fuse_lowlevel_ops operations = make_operation_table();
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
+  fuse_opt_free_args(&arguments);
+  if (session_ != nullptr) return {};
+  return make_error(ErrorCode::kInvalidArgument, "libfuse refused the options {}", fmt::join(options, ","));
+}
+
+Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::filesystem::path mount_point,
+                                              std::vector<std::string> options) {
+  file_system_ = &file_system;
+  SHOAL_CO_TRY(create_session(options));
+  if (fuse_session_mount(session_, mount_point.c_str()) != 0) {
+    co_return make_error(ErrorCode::kIo, "cannot mount on {}: it takes /dev/fuse, and root or fusermount3",
+                         mount_point.string());
+  }
+  const fuse_custom_io io = {.writev =
+                                 [](int descriptor, iovec* parts, int part_count, void* session) {
+                                   return static_cast<KernelSession*>(session)->write_reply(descriptor, parts,
+                                                                                            part_count);
+                                 },
+                             .read = [](int descriptor, void* buffer, std::size_t size,
+                                        void* /*session*/) { return ::read(descriptor, buffer, size); }};
+  const int descriptor = fuse_session_fd(session_);
+  SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
+  watch_ = loop_.watch_descriptor(descriptor, [this] { read_requests(); });
+  co_return co_await initialized_.get_future();
+}
+
+void KernelSession::stop_reading() {
+  watch_.reset();
+  initialized_.set_value(make_error(ErrorCode::kIo, "the FUSE connection ended before it was initialized"));
+  ended_.set_value(true);
+}
+
+void KernelSession::configure_connection(fuse_conn_info& connection) {
+  connection.max_write = kChunkSize;
+  connection.max_background = kMaxBackgroundRequests;
+  // A symbolic link's target never changes, and inode ids are not reused.
+  connection.want |= connection.capable & FUSE_CAP_CACHE_SYMLINKS;
+  extra_init_flags_ = get_kernel_flags(buffer_) & kExtraInitFlags;
+  if ((extra_init_flags_ & kAllowMmapWithDirectIo) == 0) file_system_->enable_page_cache();
+  initialized_.set_value({});
+}
+
+void KernelSession::read_requests() {
+  for (int request_index = 0; request_index < kMaxRequestsPerIteration; ++request_index) {
+    const int size = fuse_session_receive_buf(session_, &buffer_);
+    if (size == -EAGAIN || size == -EINTR) return;
+    if (size <= 0) {
+      stop_reading();
+      return;
+    }
+    fuse_session_process_buf(session_, &buffer_);
+  }
+}
+
+ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count) {
+  if (const std::uint64_t flags = std::exchange(extra_init_flags_, 0); flags != 0 && part_count == 2) {
+    auto* init = static_cast<fuse_init_out*>(parts[1].iov_base);
+    init->flags |= static_cast<std::uint32_t>(flags);
+    init->flags2 |= static_cast<std::uint32_t>(flags >> kSecondFlagsShift);
+  }
+  return ::writev(descriptor, parts, part_count);
+}
+
+}  // namespace shoal

@@ -1,0 +1,52 @@
+// The connection to the kernel. It reads /dev/fuse on the event loop's thread, and operations reply from the
+// same thread when they finish, so any number of requests are in progress at once.
+// Lifetime: destroy the FileSystem first, because its unfinished operations reply when they are cancelled.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "fuse/file_system.h"
+#include "fuse/libfuse.h"
+#include "runtime/asio_event_loop.h"
+
+namespace shoal {
+
+class KernelSession {
+ public:
+  explicit KernelSession(AsioEventLoop& loop) : loop_(loop), initialized_(loop), ended_(loop) {}
+  KernelSession(const KernelSession&) = delete;
+  KernelSession& operator=(const KernelSession&) = delete;
+  // Unmounts, if the file system is still mounted.
+  ~KernelSession();
+
+  // Returns once the kernel's INIT request is answered. `options` are those of mount.fuse3(8).
+  Task<Status> mount_file_system(FileSystem& file_system, std::filesystem::path mount_point,
+                                 std::vector<std::string> options);
+  // Returns after an unmount or stop_reading(). Call it once.
+  Future<bool> wait_until_ended() { return ended_.get_future(); }
+  void stop_reading();
+
+  // For libfuse's callbacks.
+  [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
+  void configure_connection(fuse_conn_info& connection);
+
+ private:
+  Status create_session(const std::vector<std::string>& options);
+  void read_requests();
+  ssize_t write_reply(int descriptor, iovec* parts, int part_count);
+
+  AsioEventLoop& loop_;
+  FileSystem* file_system_ = nullptr;
+  fuse_session* session_ = nullptr;
+  fuse_buf buffer_ = {};
+  std::unique_ptr<DescriptorWatch> watch_;
+  // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.
+  std::uint64_t extra_init_flags_ = 0;
+  Promise<Status> initialized_;
+  Promise<bool> ended_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,126 @@
+#include "fuse/mount.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <spdlog/sinks/basic_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/syslog_sink.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <cerrno>
+
+#include "fuse/daemon.h"
+#include "fuse/kernel_session.h"
+#include "rpc/tcp_transport.h"
+#include "settings/client_settings.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kShutdownTimeout = 30s;
+constexpr Duration kDisconnectTimeout = 2s;
+
+Status check_mount_point(const std::filesystem::path& path) {
+  const std::string context = fmt::format("mount point {}", path.string());
+  struct statx status = {};
+  struct statfs file_system = {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE, &status) != 0 ||
+      ::statfs(path.c_str(), &file_system) != 0) {
+    if (errno != ENOTCONN) return make_system_error(errno, context);
+    return make_error(ErrorCode::kIo, "{} has a mount whose process has ended; run umount on it", context);
+  }
+  if (!S_ISDIR(status.stx_mode)) return make_system_error(ENOTDIR, context);
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 && file_system.f_type == FUSE_SUPER_MAGIC) {
+    return make_error(ErrorCode::kExists, "{} is already mounted", context);
+  }
+  return {};
+}
+
+Result<std::shared_ptr<spdlog::logger>> make_logger(const MountOptions& options) {
+  spdlog::sink_ptr sink;
+  if (!options.log_path.empty()) {
+    try {
+      sink = std::make_shared<spdlog::sinks::basic_file_sink_mt>(options.log_path.string());
+    } catch (const spdlog::spdlog_ex& error) {
+      return make_error(ErrorCode::kIo, "log file: {}", error.what());
+    }
+  } else if (options.is_foreground) {
+    sink = std::make_shared<spdlog::sinks::stderr_sink_mt>();
+  } else {
+    sink = std::make_shared<spdlog::sinks::syslog_sink_mt>("shoal-mount", LOG_PID, LOG_DAEMON,
+                                                           /*enable_formatting=*/false);
+  }
+  auto logger = std::make_shared<spdlog::logger>("mount", std::move(sink));
+  logger->flush_on(spdlog::level::info);
+  return logger;
+}
+
+Task<> close_files_and_notify(FileSystem& file_system, Notifier& closed) {
+  co_await file_system.close_all_files();
+  closed.notify_all();
+}
+
+// Servers that do not answer must not keep an unmounted process alive.
+Task<> shut_down(EventLoop& loop, FileSystem& file_system) {
+  Notifier closed(loop);
+  TaskScope scope;
+  scope.spawn(close_files_and_notify(file_system, closed));
+  if (!scope.empty() && !co_await closed.wait_for(kShutdownTimeout)) {
+    loop.get_logger().error("operations were still running {} s after the unmount; their outcome is unknown",
+                            kShutdownTimeout / 1s);
+  }
+}
+
+Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, const MountOptions& options,
+                          bool squashes_root, const std::function<void()>& report_ready) {
+  SHOAL_CO_ASSIGN(std::vector<std::string> fuse_options, make_fuse_options(options));
+  if (const Status status = co_await client.connect(options.connect_timeout); !status) {
+    co_return make_error(status.code(), "cannot reach the servers in {}: {}", options.config_path.string(),
+                         status.error().to_string());
+  }
+  KernelSession session(loop);
+  FileSystem file_system(loop, client,
+                         {.squashes_root = squashes_root, .uses_page_cache = options.uses_page_cache});
+  loop.set_termination_handler([&session] { session.stop_reading(); });
+  const Status status =
+      co_await session.mount_file_system(file_system, options.mount_point, std::move(fuse_options));
+  if (status) {
+    loop.get_logger().info("process {} serves {}", ::getpid(), options.mount_point.string());
+    report_ready();
+    co_await session.wait_until_ended();
+    co_await shut_down(loop, file_system);
+    loop.get_logger().info("unmounted {}", options.mount_point.string());
+  }
+  loop.set_termination_handler([] {});
+  co_return status;
+}
+
+Status serve_mount(MountOptions options, const std::function<void()>& report_ready) {
+  SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(options.config_path));
+  SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
+  SHOAL_ASSIGN(std::shared_ptr<spdlog::logger> logger, make_logger(options));
+  options.is_read_only |= tls_context.get_role() == Role::kReadOnlyClient;
+  const bool squashes_root = tls_context.get_role() == Role::kRootSquashClient;
+
+  AsioEventLoop loop(std::move(logger));
+  TcpTransport transport(loop, tls_context);
+  Client client(transport, {.seed_addresses = settings.servers, .request_timeout = settings.request_timeout});
+  SHOAL_TRY(loop.run_until_complete(serve_kernel(loop, client, options, squashes_root, report_ready)));
+  loop.run_until_complete(client.disconnect(kDisconnectTimeout));
+  return {};
+}
+
+}  // namespace
+
+Status run_mount(MountOptions options) {
+  if (options.config_path.empty()) return make_error(ErrorCode::kInvalidArgument, "--config is required");
+  SHOAL_TRY(check_mount_point(options.mount_point));
+  options.config_path = std::filesystem::absolute(options.config_path);
+  options.mount_point = std::filesystem::canonical(options.mount_point);
+  if (options.is_foreground) return serve_mount(options, [] {});
+  return start_daemon(
+      [&options](const std::function<void()>& report_ready) { return serve_mount(options, report_ready); });
+}
+
+}  // namespace shoal

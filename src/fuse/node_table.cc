@@ -1,0 +1,83 @@
+#include "fuse/node_table.h"
+
+namespace shoal {
+namespace {
+
+template <typename Index>
+void erase_if_equal(Index& index, const typename Index::key_type& key, NodeId node_id) {
+  const auto position = index.find(key);
+  if (position != index.end() && position->second == node_id) index.erase(position);
+}
+
+}  // namespace
+
+InodeId NodeTable::get_inode_id(NodeId node_id) const {
+  if ((node_id & kDirectoryBit) == 0) return node_id & ~kAliasBit;
+  const auto node = nodes_.find(node_id);
+  return node == nodes_.end() ? 0 : node->second.inode_id;
+}
+
+InodeId NodeTable::get_parent_inode_id(NodeId node_id) const {
+  const auto node = nodes_.find(node_id);
+  return node == nodes_.end() ? kRootInodeId : get_inode_id(node->second.location.parent);
+}
+
+std::optional<NodeId> NodeTable::find_directory(const NodeLocation& location) const {
+  const auto node = nodes_by_location_.find(location);
+  if (node == nodes_by_location_.end()) return std::nullopt;
+  return node->second;
+}
+
+NodeId NodeTable::add_directory(const NodeLocation& location, InodeId inode_id, bool needs_new_node) {
+  const auto existing = nodes_by_parent_and_inode_.find(std::pair(location.parent, inode_id));
+  const bool is_reused = !needs_new_node && existing != nodes_by_parent_and_inode_.end();
+  const NodeId node_id = is_reused ? existing->second : ++last_node_id_;
+  DirectoryNode& node = nodes_[node_id];
+  node.inode_id = inode_id;
+  ++node.lookup_count;
+  set_location(node_id, location);
+  return node_id;
+}
+
+void NodeTable::forget_node(NodeId node_id, std::uint64_t lookup_count) {
+  const auto node = nodes_.find(node_id);
+  if (node == nodes_.end()) return;
+  if (node->second.lookup_count > lookup_count) {
+    node->second.lookup_count -= lookup_count;
+    return;
+  }
+  remove_from_indexes(node_id);
+  nodes_.erase(node);
+}
+
+// The kernel marks the node as dead, even if another mount had just exchanged the directory of that name.
+void NodeTable::remove_entry(const NodeLocation& location) {
+  const auto node = nodes_by_location_.find(location);
+  if (node != nodes_by_location_.end()) remove_from_indexes(node->second);
+}
+
+void NodeTable::move_entry(const NodeLocation& source, const NodeLocation& destination) {
+  const auto node = nodes_by_location_.find(source);
+  if (node == nodes_by_location_.end()) return;
+  const NodeId node_id = node->second;
+  remove_entry(destination);
+  set_location(node_id, destination);
+}
+
+void NodeTable::set_location(NodeId node_id, const NodeLocation& location) {
+  DirectoryNode& node = nodes_.at(node_id);
+  if (node.location != location) {
+    remove_from_indexes(node_id);
+    node.location = location;
+  }
+  nodes_by_location_[location] = node_id;
+  nodes_by_parent_and_inode_[std::pair(location.parent, node.inode_id)] = node_id;
+}
+
+void NodeTable::remove_from_indexes(NodeId node_id) {
+  const DirectoryNode& node = nodes_.at(node_id);
+  erase_if_equal(nodes_by_location_, node.location, node_id);
+  erase_if_equal(nodes_by_parent_and_inode_, std::pair(node.location.parent, node.inode_id), node_id);
+}
+
+}  // namespace shoal

@@ -1,0 +1,49 @@
+// One request from the kernel. It is answered exactly once: the first reply wins.
+//
+// The kernel keeps a caller, even a killed one, blocked until its request is answered. By default signals
+// are ignored, so that no call fails with EINTR and no mutation takes effect after its caller has ended.
+#pragma once
+
+#include "client/permissions.h"
+#include "fuse/libfuse.h"
+#include "fuse/lookup_history.h"
+#include "runtime/event_loop.h"
+
+namespace shoal {
+
+class Request {
+ public:
+  Request(EventLoop& loop, fuse_req_t handle, Caller caller, ThreadLookups lookups);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  // Replies ENOTCONN if the mount ends before the operation.
+  ~Request();
+
+  [[nodiscard]] const Caller& get_caller() const { return caller_; }
+  [[nodiscard]] pid_t get_thread_id() const { return thread_id_; }
+  // The lookups that the calling thread made directly before this request.
+  [[nodiscard]] ThreadLookups& get_lookups() { return lookups_; }
+
+  // For operations without side effects: replies EINTR if the caller is killed while the operation runs.
+  void enable_abandonment();
+  // Runs `callback` from the loop when the caller receives any signal.
+  void set_interrupt_handler(Callback callback);
+
+  // Calls a fuse_reply_* function. Returns false if the kernel did not receive this reply.
+  template <typename ReplyFunction, typename... Arguments>
+  bool send_reply(ReplyFunction function, Arguments... arguments) {
+    return handle_ != nullptr && function(std::exchange(handle_, nullptr), arguments...) == 0;
+  }
+
+ private:
+  void abandon_if_killed();
+
+  fuse_req_t handle_;
+  pid_t thread_id_;
+  Caller caller_;
+  ThreadLookups lookups_;
+  Callback interrupt_handler_;
+  Timer interrupt_timer_;
+};
+
+}  // namespace shoal
