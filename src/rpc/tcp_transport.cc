@@ -1,7 +1,5 @@
 #include "rpc/tcp_transport.h"
 
-#include <sys/resource.h>
-
 #include <array>
 #include <optional>
 
@@ -12,13 +10,6 @@ namespace shoal {
 namespace {
 
 constexpr std::size_t kChannelCount = static_cast<std::size_t>(Channel::kHeartbeat) + 1;
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) < 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 Result<FileDescriptor> listen_on_host(const HostAndPort& address) {
   SHOAL_ASSIGN(const std::vector<SocketAddress> socket_addresses, resolve_address(address));

@@ -1,6 +1,7 @@
 // Owns a file descriptor and closes it on destruction. A negative value means none.
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <utility>
@@ -26,5 +27,13 @@ class FileDescriptor {
  private:
   int value_ = -1;
 };
+
+// Raises the process's RLIMIT_NOFILE to its hard limit.
+inline void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) < 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 }  // namespace shoal

@@ -1,0 +1,38 @@
+// The units of work that workloads repeat. Each stops at its first failure and returns it.
+#pragma once
+
+#include "bench/file_set.h"
+#include "bench/worker.h"
+
+namespace shoal::bench {
+
+// small_files.cc
+
+// Publishes the worker's next file. With `check_probability`, the peer checks that the name is missing just
+// before, which fills any cache of missing names, and checks the whole file just after.
+Task<Status> publish_next_file(Worker& worker, FileSet& files, double check_probability);
+// `popularity` ranks the initial files.
+Task<Status> look_up_popular_file(Worker& worker, const FileSet& files, const ZipfDistribution& popularity);
+Task<Status> look_up_missing_file(Worker& worker, const FileSet& files, const ZipfDistribution& popularity);
+Task<Status> read_popular_file(Worker& worker, const FileSet& files, const ZipfDistribution& popularity);
+// Reads the newest file of a random writer, if it has one. Requires that no file is removed.
+Task<Status> read_newest_file(Worker& worker, const FileSet& files);
+// Requires that no file is created or removed.
+Task<Status> list_popular_directory(Worker& worker, const FileSet& files);
+
+// pipeline.cc
+
+// Makes a task directory, publishes `output_count` files in it, and removes it all. The peer polls for the
+// outputs, reads them and lists them. Each file of `tasks` stands for one task directory.
+Task<Status> run_pipeline_task(Worker& worker, FileSet& tasks, std::size_t output_count);
+
+// stream.cc: every block is one operation.
+
+// Publishes the worker's next file.
+Task<Status> write_large_file(Worker& worker, FileSet& files);
+// Reads the worker's newest file through the peer.
+Task<Status> read_large_file(Worker& worker, const FileSet& files);
+// Removes the worker's oldest files until at most `retained_count` remain.
+Task<Status> remove_old_files(Worker& worker, FileSet& files, std::size_t retained_count);
+
+}  // namespace shoal::bench

@@ -1,0 +1,217 @@
+#include <fmt/format.h>
+
+#include <map>
+#include <random>
+
+#include "bench/benchmark.h"
+#include "bench/library_target.h"
+#include "bench/mount_target.h"
+#include "cli/command_line.h"
+#include "cli/commands.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::string_view kVerifyWorkloadName = "verify";
+constexpr double kDefaultDurationSeconds = 10;
+constexpr double kMaxDurationSeconds = 1e7;
+constexpr std::uint64_t kMaxInitialFileCount = 100'000'000;
+
+struct BenchCommandOptions {
+  std::string workload_name;
+  bench::LibraryTargetOptions library;
+  std::vector<std::string> mount_paths;
+  std::optional<double> duration_seconds;
+  std::optional<std::uint64_t> iteration_count;
+  std::optional<std::size_t> client_count;
+  std::optional<std::uint64_t> seed;
+  bench::BenchmarkOptions benchmark;
+  bool json = false;
+};
+
+Result<std::unique_ptr<bench::Target>> create_target(const BenchCommandOptions& options) {
+  if (options.mount_paths.empty()) {
+    if (!options.library.settings_path.empty()) return bench::create_library_target(options.library);
+    return make_error(ErrorCode::kInvalidArgument, "either --config or --mount is required");
+  }
+  if (options.client_count > bench::MountTarget::kMaxClientCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--clients is at most {} with --mount: each client is a thread",
+                      bench::MountTarget::kMaxClientCount);
+  }
+  return {std::make_unique<bench::MountTarget>(options.mount_paths)};
+}
+
+bench::BenchmarkOptions resolve_defaults(const BenchCommandOptions& options,
+                                         std::size_t default_client_count) {
+  bench::BenchmarkOptions benchmark = options.benchmark;
+  benchmark.workload.client_count = options.client_count.value_or(default_client_count);
+  benchmark.workload.seed = options.seed.value_or(std::random_device()());
+  if (options.iteration_count) benchmark.max_iteration_count = *options.iteration_count;
+  if (options.duration_seconds || !options.iteration_count) {
+    const std::chrono::duration<double> duration(options.duration_seconds.value_or(kDefaultDurationSeconds));
+    benchmark.duration = std::chrono::duration_cast<Duration>(duration);
+  }
+  return benchmark;
+}
+
+Result<bench::Report> run_workload(const BenchCommandOptions& options, const bench::Target& target) {
+  const std::size_t target_client_count = target.get_default_client_count();
+  if (const bench::WorkloadDefinition* definition = bench::find_workload_definition(options.workload_name)) {
+    const std::size_t client_count =
+        definition->default_client_count > 0 ? definition->default_client_count : target_client_count;
+    return bench::run_benchmark(target, *definition, resolve_defaults(options, client_count));
+  }
+  if (options.benchmark.record_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "verify requires --record FILE, written by an earlier run");
+  }
+  return bench::verify_recorded_run(target, resolve_defaults(options, target_client_count));
+}
+
+Status run_bench_command(const BenchCommandOptions& options) {
+  SHOAL_ASSIGN(const std::unique_ptr<bench::Target> target, create_target(options));
+  SHOAL_ASSIGN(const bench::Report report, run_workload(options, *target));
+  fmt::print("{}", options.json ? bench::format_json(report) : bench::format_text(report));
+  if (!report.total.has_failures()) return {};
+  return make_error(ErrorCode::kIo, "error_count={} wrong_answer_count={}", report.total.error_count,
+                    report.total.wrong_answer_count);
+}
+
+// CLI::Range accepts NaN, and its help text is hard to read for large limits.
+template <typename T>
+CLI::Validator make_range_check(T min_value, T max_value) {
+  const auto check = [=](const std::string& text) {
+    T value{};
+    const bool is_valid = CLI::detail::lexical_cast(text, value) && value >= min_value && value <= max_value;
+    return is_valid ? ""
+                    : fmt::format("expected a number from {} to {}, found '{}'", min_value, max_value, text);
+  };
+  return {check, ""};
+}
+
+void add_workload_argument(CLI::App& command, BenchCommandOptions& options) {
+  std::vector<std::string> names;
+  std::string description;
+  const auto add_workload = [&](std::string_view name, std::string_view summary) {
+    names.emplace_back(name);
+    description += fmt::format("{:<14}{}\n", name, summary);
+  };
+  for (const bench::WorkloadDefinition& definition : bench::get_workload_definitions()) {
+    add_workload(definition.name, definition.summary);
+  }
+  add_workload(kVerifyWorkloadName, "Check every file of the run that wrote --record FILE");
+  command.add_option("WORKLOAD", options.workload_name, description)
+      ->required()
+      ->check(CLI::IsMember(names).description(""));
+}
+
+void add_target_options(CLI::App& command, BenchCommandOptions& options) {
+  command.option_defaults()->group("Target");
+  command
+      .add_option("--config", options.library.settings_path, "Run through the library with this client.toml")
+      ->type_name("FILE")
+      ->default_str("");
+  command
+      .add_option(
+          "--mount", options.mount_paths,
+          "Run in this directory of any file system instead. Repeat it for each mount of that directory")
+      ->check(CLI::ExistingDirectory)
+      ->allow_extra_args(false)
+      ->default_str("");
+  command
+      .add_option("--threads", options.library.thread_count,
+                  "Library threads; 0: a quarter of the cores, at most 8")
+      ->check(make_range_check(0, 1024));
+  command.add_flag("--create-with-content", options.library.create_with_content,
+                   "Library: create, write and sync a file of up to 1 MiB in one request");
+}
+
+void add_load_options(CLI::App& command, BenchCommandOptions& options) {
+  command.option_defaults()->group("Load");
+  command
+      .add_option("--duration", options.duration_seconds,
+                  "Seconds of the timed phase (default: 10, unless --count is given)")
+      ->check(make_range_check(0.001, kMaxDurationSeconds));
+  command
+      .add_option("--count", options.iteration_count,
+                  "End the timed phase after this many files, lookups or tasks")
+      ->check(make_range_check<std::int64_t>(1, UINT32_MAX));
+  command
+      .add_option("--clients", options.client_count,
+                  "Concurrent clients (default: 256 sessions, or 16 threads a mount; list: 8; stream: 4)")
+      ->check(make_range_check<std::int64_t>(1, bench::kMaxClientCount));
+  command
+      .add_option("--rate", options.benchmark.operations_per_second,
+                  "Open loop: offer this many operations a second (default: closed loop)")
+      ->check(make_range_check(0.01, 1e9))
+      ->default_str("");
+  command.add_option("--seed", options.seed, "Determines names, content and traffic (default: random)");
+}
+
+void add_data_options(CLI::App& command, bench::WorkloadOptions& workload) {
+  using enum bench::TemporaryNamePattern;
+  const std::map<std::string, bench::TemporaryNamePattern> patterns = {
+      {"suffix", kSuffix}, {"hidden", kHidden}, {"random", kRandom}, {"all", kAll}};
+
+  command.option_defaults()->group("Data");
+  add_size_option(command, "--file-size", workload.file_size, "Size of a small file");
+  add_size_option(command, "--large-file-size", workload.large_file_size,
+                  "Size of a streamed file (default: 256MiB; mixed: 16MiB)");
+  command
+      .add_option("--files", workload.initial_file_count,
+                  "Files created before the timed phase (default: 10000; mixed: 1000; publish, create: 0)")
+      ->check(make_range_check<std::int64_t>(0, kMaxInitialFileCount));
+  command
+      .add_option("--directories", workload.directory_count, "Directories (default: 1; pipeline, mixed: 16)")
+      ->check(make_range_check<std::int64_t>(1, bench::kMaxDirectoryCount));
+  command.add_option("--zipf", workload.zipf_exponent, "Skew over directories and over files; 0 is uniform")
+      ->check(make_range_check(0.0, bench::kMaxZipfExponent));
+  command
+      .add_option_function<std::string>(
+          "--temporary-names",
+          [&workload, patterns](const std::string& name) {
+            workload.temporary_name_pattern = patterns.at(name);
+          },
+          "NAME.tmp, .NAME.XXXXXX, tmpXXXXXXXX, or a mix of the three")
+      ->check(CLI::IsMember(patterns))
+      ->default_str("all");
+  command.add_option("--miss-fraction", workload.miss_fraction, "lookup: share of missing names")
+      ->check(make_range_check(0.0, 1.0));
+  command.add_option("--outputs", workload.output_count, "Files in each task directory")
+      ->check(make_range_check(0, 10'000));
+}
+
+void add_result_options(CLI::App& command, BenchCommandOptions& options) {
+  command.option_defaults()->group("Results");
+  command
+      .add_option(
+          "--check-fraction", options.benchmark.workload.check_fraction,
+          "Share of the published files that another client checks at once. All are checked at the end")
+      ->check(make_range_check(0.0, 1.0));
+  command
+      .add_option("--record", options.benchmark.record_path, "Save the expected state here; verify reads it")
+      ->type_name("FILE")
+      ->default_str("");
+  command.add_flag("--cleanup", options.benchmark.cleanup, "Delete the files at the end, if nothing failed");
+  command.add_flag("--json", options.json, "Print the result as JSON");
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& parent) {
+  const auto options = std::make_shared<BenchCommandOptions>();
+  CLI::App& command =
+      add_command(parent, "bench", "Run a workload and check every answer",
+                  {"shoal bench publish --config cluster/client.toml --duration 30 --clients 1000",
+                   "shoal bench mixed --mount /mnt/a --mount /mnt/b --rate 2000 --record run.json",
+                   "shoal bench verify --config cluster/client.toml --record run.json --cleanup"},
+                  [options] { return run_bench_command(*options); });
+  add_workload_argument(command, *options);
+  add_target_options(command, *options);
+  add_load_options(command, *options);
+  add_data_options(command, options->benchmark.workload);
+  add_result_options(command, *options);
+}
+
+}  // namespace shoal

@@ -1,0 +1,232 @@
+#include "bench/benchmark.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "bench/workloads/iterations.h"
+#include "faulty_target.h"
+#include "support/temporary_directory.h"
+
+namespace shoal::bench {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::uint64_t kIterationCount = 12;
+
+class BenchmarkTest : public testing::Test {
+ protected:
+  BenchmarkTest() {
+    std::filesystem::create_directory(root_path);
+    options.workload = {.seed = 1, .client_count = 3, .large_file_size = kBlockSize + 5, .check_fraction = 0};
+    options.max_iteration_count = kIterationCount;
+    options.record_path = directory.get_path() / "record.json";
+  }
+
+  Report run_workload(std::string_view name, Fault fault = Fault::kNone) {
+    return *run_benchmark(FaultyTarget(root_path, fault), *find_workload_definition(name), options);
+  }
+
+  Result<Report> verify_record() { return verify_recorded_run(MountTarget({root_path}), options); }
+
+  [[nodiscard]] std::vector<std::filesystem::path> list_files() const {
+    std::vector<std::filesystem::path> paths;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(root_path)) {
+      if (entry.is_regular_file()) paths.push_back(entry.path());
+    }
+    return paths;
+  }
+
+  TemporaryDirectory directory;
+  std::string root_path = directory.get_path() / "root";
+  BenchmarkOptions options;
+};
+
+TEST_F(BenchmarkTest, EveryWorkloadPassesOnALocalFileSystemAndCleansUp) {
+  options.workload.initial_file_count = 10;
+  options.workload.directory_count = 4;
+  options.workload.check_fraction = 0.5;
+  options.cleanup = true;
+  for (const WorkloadDefinition& definition : get_workload_definitions()) {
+    SCOPED_TRACE(definition.name);
+    const Report report = run_workload(definition.name);
+    EXPECT_FALSE(report.total.has_failures());
+    EXPECT_GT(report.total.sum_operations().completed_count, 0);
+    EXPECT_TRUE(std::filesystem::is_empty(root_path));
+  }
+}
+
+TEST_F(BenchmarkTest, VerifiesEveryFileOfAnySize) {
+  for (const std::uint64_t file_size : {std::uint64_t{0}, std::uint64_t{1}, kBlockSize, kBlockSize + 1}) {
+    options.workload.file_size = file_size;
+    const Report report = run_workload("publish");
+    EXPECT_FALSE(report.total.has_failures());
+    EXPECT_EQ(report.total.verified_file_count, kIterationCount);
+  }
+  EXPECT_EQ(list_files().size(), 4 * kIterationCount);
+}
+
+TEST_F(BenchmarkTest, StreamKeepsOneFileForEachClient) {
+  EXPECT_EQ(run_workload("stream").total.verified_file_count, options.workload.client_count);
+  EXPECT_EQ(list_files().size(), options.workload.client_count);
+}
+
+TEST_F(BenchmarkTest, CountsEachWrongFileInTheFinalPass) {
+  for (const Fault fault : {Fault::kWrongContent, Fault::kWrongSize}) {
+    EXPECT_EQ(run_workload("publish", fault).total.wrong_answer_count, kIterationCount);
+  }
+  // The listing is wrong too.
+  for (const Fault fault : {Fault::kLostFile, Fault::kKeptTemporaryName}) {
+    const Report report = run_workload("publish", fault);
+    EXPECT_EQ(report.total.wrong_answer_count, kIterationCount + 1);
+    EXPECT_EQ(report.total.verified_file_count, 0);
+    EXPECT_EQ(report.total.error_count, 0);
+  }
+}
+
+TEST_F(BenchmarkTest, CountsEachWrongListing) {
+  options.workload.initial_file_count = 5;
+  for (const Fault fault : {Fault::kOmittedEntry, Fault::kDuplicateEntry, Fault::kUnexpectedEntry}) {
+    EXPECT_EQ(run_workload("publish", fault).total.wrong_answer_count, 1);
+    EXPECT_EQ(run_workload("list", fault).total.wrong_answer_count, kIterationCount + 1);
+  }
+}
+
+TEST_F(BenchmarkTest, ConcurrentCheckFindsACachedMissingName) {
+  options.workload.check_fraction = 1;
+  EXPECT_EQ(run_workload("publish", Fault::kCachedMissingName).total.wrong_answer_count, kIterationCount);
+}
+
+TEST_F(BenchmarkTest, LookupAndReadCheckEachAnswer) {
+  options.workload.initial_file_count = 5;
+  options.workload.miss_fraction = 1;
+  EXPECT_EQ(run_workload("lookup", Fault::kPhantomName).total.wrong_answer_count, kIterationCount);
+  // The final pass reports the initial files again.
+  options.workload.miss_fraction = 0;
+  EXPECT_EQ(run_workload("lookup", Fault::kWrongSize).total.wrong_answer_count, kIterationCount + 5);
+  EXPECT_EQ(run_workload("read", Fault::kWrongContent).total.wrong_answer_count, kIterationCount + 5);
+}
+
+TEST_F(BenchmarkTest, PipelineFailsEachTaskThatGetsAWrongAnswer) {
+  for (const Fault fault :
+       {Fault::kLostFile, Fault::kKeptTemporaryName, Fault::kWrongContent, Fault::kCachedMissingName,
+        Fault::kPhantomName, Fault::kOmittedEntry, Fault::kDuplicateEntry, Fault::kIgnoredRemoval}) {
+    SCOPED_TRACE(static_cast<int>(fault));
+    EXPECT_GE(run_workload("pipeline", fault).total.wrong_answer_count, kIterationCount);
+  }
+}
+
+TEST_F(BenchmarkTest, AFailedPublicationIsAnErrorWithEitherOutcome) {
+  for (const Fault fault : {Fault::kErrorBeforeRename, Fault::kErrorAfterRename}) {
+    const Report report = run_workload("publish", fault);
+    EXPECT_EQ(report.total.error_count, kIterationCount);
+    EXPECT_EQ(report.total.wrong_answer_count, 0);
+    EXPECT_EQ(report.total.sum_operations().completed_count, 0);
+    EXPECT_FALSE(verify_record()->total.has_failures());
+  }
+}
+
+TEST_F(BenchmarkTest, CleanupKeepsTheFilesOfAFailedRun) {
+  options.cleanup = true;
+  EXPECT_TRUE(run_workload("publish", Fault::kWrongContent).total.has_failures());
+  EXPECT_EQ(list_files().size(), kIterationCount);
+}
+
+TEST_F(BenchmarkTest, VerifyFindsLaterDamageWithAnyClientCount) {
+  options.workload.directory_count = 3;
+  const Report report = run_workload("publish");
+  options.workload.client_count = 2;
+  EXPECT_EQ(verify_record()->total.verified_file_count, kIterationCount);
+
+  std::ofstream(list_files().front(), std::ios::in) << "overwritten";
+  options.workload.client_count = 5;
+  EXPECT_EQ(verify_record()->total.wrong_answer_count, 1);
+
+  std::filesystem::remove_all(root_path + "/" + report.run_directory_name);
+  EXPECT_EQ(verify_record()->total.wrong_answer_count, 1);
+}
+
+TEST_F(BenchmarkTest, VerifyRejectsAnInvalidRecord) {
+  run_workload("publish");
+  const nlohmann::json valid_record = nlohmann::json::parse(std::ifstream(options.record_path));
+  const std::map<std::string, nlohmann::json> invalid_values = {{"/format_version", 2},
+                                                                {"/directory", "../other"},
+                                                                {"/file_sets", nlohmann::json::array()},
+                                                                {"/file_sets/0/ranges", "text"},
+                                                                {"/file_sets/0/options/writer_count", 4},
+                                                                {"/file_sets/0/options/directory_count", -1}};
+  for (const auto& [pointer, value] : invalid_values) {
+    nlohmann::json record = valid_record;
+    record[nlohmann::json::json_pointer(pointer)] = value;
+    std::ofstream(options.record_path) << record;
+    const Result<Report> report = verify_record();
+    ASSERT_FALSE(report) << pointer;
+    EXPECT_THAT(report.error().message, HasSubstr("is not a benchmark record"));
+  }
+}
+
+TEST_F(BenchmarkTest, ASignalEndsTheTimedPhaseAndTheFilesAreStillVerified) {
+  options.max_iteration_count = UINT64_MAX;
+  options.workload.client_count = 1;
+  const auto configure = [](const WorkloadOptions& /*options*/, Workload& workload) {
+    FileSet& files = workload.file_sets.emplace_back(FileSetOptions{.name = "files"});
+    workload.run_iteration = [&files](Worker& worker) {
+      if (files.get_range(0).end == kIterationCount) kill(getpid(), SIGTERM);
+      return publish_next_file(worker, files, 0);
+    };
+    return Status();
+  };
+  const Report report = *run_benchmark(MountTarget({root_path}), {"signal", "", 0, configure}, options);
+  EXPECT_FALSE(report.total.has_failures());
+  EXPECT_GT(report.total.verified_file_count, kIterationCount);
+  EXPECT_EQ(report.total.verified_file_count, list_files().size());
+}
+
+// All operations are due at once, so the last one has waited for all the others. These are lower bounds,
+// which a slow machine cannot violate.
+TEST_F(BenchmarkTest, OpenLoopLatencyStartsAtTheIntendedTime) {
+  static constexpr Duration kServiceTime = 5ms;
+  options.workload.client_count = 1;
+  options.operations_per_second = 1e9;
+  const auto configure = [](const WorkloadOptions& /*options*/, Workload& workload) {
+    workload.run_iteration = [](Worker& worker) {
+      return worker.measure(OperationKind::kRead, []() -> Task<Status> {
+        std::this_thread::sleep_for(kServiceTime);
+        co_return {};
+      }());
+    };
+    return Status();
+  };
+  const Report report = *run_benchmark(MountTarget({root_path}), {"sleep", "", 0, configure}, options);
+  EXPECT_GT(report.total.sum_operations().latencies.get_max(), (kIterationCount - 1) * kServiceTime);
+  EXPECT_GE(report.total.longest_stall, kServiceTime);
+}
+
+TEST_F(BenchmarkTest, TheDurationEndsAnIdleOpenLoop) {
+  options.max_iteration_count = UINT64_MAX;
+  options.duration = 20ms;
+  options.operations_per_second = 1e-6;
+  const Report report = run_workload("publish");
+  EXPECT_FALSE(report.total.has_failures());
+  EXPECT_GE(report.duration, options.duration);
+  EXPECT_EQ(report.total.sum_operations().latencies.get_sample_count(), 0);
+}
+
+TEST_F(BenchmarkTest, JsonHasTheDocumentedFields) {
+  const nlohmann::json json = nlohmann::json::parse(format_json(run_workload("publish", Fault::kWrongSize)));
+  for (const char* key : {"operations_per_second", "p50_ms", "p99_ms", "p999_ms", "max_ms",
+                          "longest_stall_ms", "machine_cpu_us_per_operation"}) {
+    EXPECT_TRUE(json.at(key).is_number()) << key;
+  }
+  EXPECT_EQ(json.at("error_count"), 0);
+  EXPECT_EQ(json.at("wrong_answer_count"), kIterationCount);
+  EXPECT_EQ(json.at("operations").at("publish").at("operation_count"), kIterationCount);
+  EXPECT_FALSE(json.at("series").empty());
+}
+
+}  // namespace
+}  // namespace shoal::bench
