@@ -23,6 +23,7 @@ struct ReplicaOptions {
   // Proposals fail with kUnavailable while this many bytes wait to be applied.
   std::uint64_t max_pending_bytes = 64 * kMiB;
   std::uint64_t rebuild_bytes_per_second = 400 * kMiB;
+  std::uint64_t rebuild_batch_bytes = 4 * kMiB;
 
   // The leader replaces a member by itself when an empty disk answers at the member's address.
   bool replace_empty_disks = false;

@@ -1,0 +1,87 @@
+#include "raft/applier.h"
+
+#include "raft/node.h"
+
+namespace shoal::raft {
+namespace {
+
+constexpr int kMaxBatchEntryCount = 1024;
+constexpr std::uint64_t kReadBytes = 256 * kKiB;
+
+}  // namespace
+
+Applier::Applier(Node& node) : node_(node) {}
+
+LogIndex Applier::get_applied_index() const { return node_.engine.get_applied_position().index; }
+
+void Applier::advance_commit_index(LogIndex index) {
+  commit_index_ = std::max(commit_index_, index);
+  apply_entries();
+}
+
+void Applier::pause() {
+  is_paused_ = true;
+  continuation_.cancel_all();
+}
+
+void Applier::resume() {
+  is_paused_ = false;
+  advance_commit_index(get_applied_index());
+}
+
+bool Applier::has_applicable_entry() const {
+  return !is_paused_ && node_.is_running() &&
+         get_applied_index() < std::min(commit_index_, node_.engine.get_durable_index());
+}
+
+void Applier::apply_entries() {
+  if (!continuation_.empty()) return;
+  for (int entry_count = 0; has_applicable_entry(); ++entry_count) {
+    const LogEntryPointer entry = node_.engine.find_cached_entry(get_applied_index() + 1);
+    if (!entry || entry_count == kMaxBatchEntryCount) {
+      continuation_.spawn(continue_later());
+      return;
+    }
+    apply_entry(*entry);
+  }
+}
+
+Task<> Applier::continue_later() {
+  while (has_applicable_entry()) {
+    co_await sleep_for(node_.loop, Duration::zero());
+    const auto entries = co_await node_.engine.read_entries(get_applied_index() + 1, kReadBytes);
+    if (!entries) {
+      // kOutOfRange reports a concurrent truncation of later entries.
+      if (entries.code() != ErrorCode::kOutOfRange) node_.fail(entries.error());
+      continue;
+    }
+    for (const LogEntryPointer& entry : *entries) {
+      if (has_applicable_entry()) apply_entry(*entry);
+    }
+  }
+}
+
+void Applier::apply_entry(const LogEntry& entry) {
+  std::any result;
+  node_.engine.begin_entry(entry.index);
+  if (get_kind(entry) == EntryKind::kCommand) {
+    payload_sizes_.clear();
+    for (const Bytes& payload : entry.payloads) payload_sizes_.push_back(payload.size());
+    result = node_.state_machine.apply_command(entry.command, payload_sizes_);
+  } else if (get_kind(entry) == EntryKind::kMembership) {
+    node_.engine.set_applied_record(std::string(entry.command.view()));
+  }
+  node_.engine.finish_entry();
+  if (!node_.is_running()) return;
+
+  if (get_kind(entry) == EntryKind::kComparison) {
+    node_.comparison.keep_checkpoint();
+    result = entry.index;
+  } else if (get_kind(entry) == EntryKind::kMembership) {
+    node_.memberships.record_apply(entry.index);
+    node_.notify_status_change();
+  }
+  if (node_.leader) node_.leader->handle_applied_entry(entry, std::move(result));
+}
+
+}  // namespace shoal::raft

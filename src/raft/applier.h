@@ -1,0 +1,39 @@
+// Applies the entries that are committed and locally durable, in order, in batches that leave the event loop
+// time for heartbeats.
+#pragma once
+
+#include "raft/entries.h"
+#include "runtime/task_scope.h"
+
+namespace shoal::raft {
+
+class Node;
+
+class Applier {
+ public:
+  explicit Applier(Node& node);
+
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  [[nodiscard]] LogIndex get_applied_index() const;
+
+  // Has no effect on the commit index if `index` is not greater. Applies what has become applicable.
+  void advance_commit_index(LogIndex index);
+  void apply_entries();
+
+  // Nothing is applied between these calls, while the engine's state is replaced. The applier starts paused.
+  void pause();
+  void resume();
+
+ private:
+  [[nodiscard]] bool has_applicable_entry() const;
+  void apply_entry(const LogEntry& entry);
+  Task<> continue_later();
+
+  Node& node_;
+  LogIndex commit_index_ = 0;
+  bool is_paused_ = true;
+  std::vector<std::uint32_t> payload_sizes_;
+  TaskScope continuation_;
+};
+
+}  // namespace shoal::raft

@@ -1,0 +1,115 @@
+#include "raft/comparison.h"
+
+#include "common/escape.h"
+#include "raft/node.h"
+
+namespace shoal::raft {
+namespace {
+
+constexpr std::size_t kMaxJobCount = 8;
+constexpr Duration kJobTimeout = 15s;
+constexpr Duration kPollTimeout = 2s;
+// How long a member may be unreachable, or behind the comparison entry.
+constexpr Duration kMemberTimeout = 5s;
+
+}  // namespace
+
+void Comparison::keep_checkpoint() {
+  if (jobs_.size() == kMaxJobCount) jobs_.erase(jobs_.begin());
+  const LogIndex index = node_.applier.get_applied_index();
+  Job& job = jobs_.try_emplace(index, node_.loop).first->second;
+  job.checkpoint = node_.engine.create_checkpoint();
+  renew(index, job);
+}
+
+void Comparison::renew(LogIndex index, Job& job) {
+  job.expiry_timer.start(kJobTimeout, [this, index] { jobs_.erase(LogIndex{index}); });
+}
+
+wire::DigestReply Comparison::poll_digest(const wire::DigestRequest& request) {
+  const auto found = jobs_.find(request.index());
+  if (found == jobs_.end()) {
+    wire::DigestReply reply;
+    if (request.index() <= node_.applier.get_applied_index()) {
+      reply.set_state(wire::DigestReply::FINISHED);
+      reply.set_error(fmt::format("no checkpoint at index={}: restarted or rebuilt since", request.index()));
+    }
+    return reply;
+  }
+  Job& job = found->second;
+  renew(request.index(), job);
+  if (job.reply.state() == wire::DigestReply::NOT_APPLIED)
+    job.computation.spawn(run_job(job, request.scrub()));
+  return job.reply;
+}
+
+Task<> Comparison::run_job(Job& job, bool scrub) {
+  job.reply.set_state(wire::DigestReply::COMPUTING);
+  if (const Result<std::uint64_t> digest = co_await compute_digest(*job.checkpoint, scrub)) {
+    job.reply.set_digest(*digest);
+  } else {
+    job.reply.set_error(escape_name(digest.error().to_string()));
+  }
+  job.reply.set_state(wire::DigestReply::FINISHED);
+  job.checkpoint.reset();
+}
+
+Task<Result<std::uint64_t>> Comparison::compute_digest(Checkpoint& checkpoint, bool scrub) {
+  if (scrub) {
+    SHOAL_CO_ASSIGN(const ScrubReport report, co_await node_.engine.scrub());
+    if (report.unrepairable_count != 0) {
+      co_return make_error(ErrorCode::kCorruption, "scrub: unrepairable_count={}", report.unrepairable_count);
+    }
+  }
+  co_return co_await checkpoint.compute_digest();
+}
+
+Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scrub) {
+  wire::DigestRequest request;
+  request.set_index(index);
+  request.set_scrub(scrub);
+  std::vector<Task<pb::MemberDigest>> tasks;
+  for (const pb::RaftMember& member : list_members(node_.memberships.get_applied())) {
+    tasks.push_back(collect_digest(member, request));
+  }
+  const std::vector<pb::MemberDigest> digests = co_await await_all(node_.loop, std::move(tasks));
+  pb::ReplicaComparison comparison;
+  comparison.set_index(index);
+  comparison.mutable_digests()->Assign(digests.begin(), digests.end());
+  comparison.set_is_consistent(std::ranges::all_of(digests, [&digests](const pb::MemberDigest& digest) {
+    return digest.error().empty() && digest.digest() == digests.front().digest();
+  }));
+  co_return comparison;
+}
+
+Task<Result<wire::DigestReply>> Comparison::request_digest(const pb::RaftMember& member,
+                                                           const wire::DigestRequest& request) {
+  if (member.id() == node_.get_id()) co_return poll_digest(request);
+  Packet packet;
+  *packet.envelope.mutable_digest_request() = request;
+  SHOAL_CO_ASSIGN(const Packet reply,
+                  co_await node_.messenger.call(member, Channel::kDefault, std::move(packet), kPollTimeout));
+  co_return reply.envelope.digest_reply();
+}
+
+Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::DigestRequest request) {
+  pb::MemberDigest result;
+  *result.mutable_member() = member;
+  Backoff backoff(node_.loop, 10ms, 500ms);
+  for (MonotonicTime deadline = node_.loop.now() + kMemberTimeout;; co_await backoff.wait()) {
+    const Result<wire::DigestReply> reply = co_await request_digest(member, request);
+    if (reply && reply->state() == wire::DigestReply::FINISHED) {
+      result.set_digest(reply->digest());
+      result.set_error(reply->error());
+      co_return result;
+    }
+    if (reply && reply->state() == wire::DigestReply::COMPUTING) deadline = node_.loop.now() + kMemberTimeout;
+    if (node_.loop.now() >= deadline) {
+      result.set_error(reply ? fmt::format("has not applied index={}", request.index())
+                             : reply.error().to_string());
+      co_return result;
+    }
+  }
+}
+
+}  // namespace shoal::raft

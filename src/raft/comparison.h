@@ -1,0 +1,45 @@
+// Compares the state of all members at one log index.
+//
+// Applying a comparison entry only keeps a checkpoint for a while. The digest is computed when the leader
+// asks for it, so that replaying the log after a restart computes none.
+#pragma once
+
+#include <map>
+
+#include "raft/messenger.h"
+
+namespace shoal::raft {
+
+class Comparison {
+ public:
+  explicit Comparison(Node& node) : node_(node) {}
+
+  // Keeps a checkpoint at the applied index.
+  void keep_checkpoint();
+  // Starts the computation on the first call for an index, and reports its state.
+  wire::DigestReply poll_digest(const wire::DigestRequest& request);
+  // Collects every member's digest for the comparison entry at `index`.
+  Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub);
+
+ private:
+  struct Job {
+    explicit Job(EventLoop& loop) : expiry_timer(loop) {}
+
+    std::unique_ptr<Checkpoint> checkpoint;
+    wire::DigestReply reply;
+    Timer expiry_timer;
+    TaskScope computation;
+  };
+
+  void renew(LogIndex index, Job& job);
+  Task<> run_job(Job& job, bool scrub);
+  Task<Result<std::uint64_t>> compute_digest(Checkpoint& checkpoint, bool scrub);
+  Task<Result<wire::DigestReply>> request_digest(const pb::RaftMember& member,
+                                                 const wire::DigestRequest& request);
+  Task<pb::MemberDigest> collect_digest(pb::RaftMember member, wire::DigestRequest request);
+
+  Node& node_;
+  std::map<LogIndex, Job> jobs_;
+};
+
+}  // namespace shoal::raft

@@ -1,0 +1,224 @@
+#include "raft/election.h"
+
+#include "raft/node.h"
+
+namespace shoal::raft {
+namespace {
+
+// A vote waits for the voter's disk.
+constexpr Duration kVoteTimeout = 3s;
+// With up to this many voters, a member cannot rejoin without the candidate that it voted for.
+constexpr int kMaxSingleRoundVoterCount = 4;
+constexpr int kMaxBackoffIntervalCount = 3;
+constexpr int kFailuresPerBackoffInterval = 8;
+
+}  // namespace
+
+struct Election::Round {
+  Packet request;
+  Duration timeout;
+  const Ballot* previous_ballot;
+  Notifier changed;
+  Ballot ballot;
+  int pending_count = 0;
+};
+
+Election::Election(Node& node) : node_(node), timer_(node.loop, node.options, [this] { handle_timeout(); }) {}
+
+void Election::start(bool is_new_disk) {
+  if (!is_new_disk) timer_.renew_promise();
+}
+
+void Election::wait_for_leader() {
+  campaign_.cancel_all();
+  timer_.postpone();
+}
+
+void Election::handle_leader_message() {
+  const MonotonicTime now = node_.loop.now();
+  const Duration lateness = now - std::exchange(contact_time_, now) - node_.options.heartbeat_interval;
+  if (std::exchange(contact_term_, node_.get_term()) == node_.get_term() &&
+      lateness > node_.options.heartbeat_interval / 2) {
+    timer_.record_stall(lateness);
+  }
+  failed_campaign_count_ = 0;
+  campaign_.cancel_all();
+  timer_.renew_promise();
+}
+
+void Election::handle_stale_heartbeat(Term term) {
+  if (term <= false_alarm_term_) return;
+  false_alarm_term_ = term;
+  timer_.record_false_alarm();
+}
+
+bool Election::can_campaign() const {
+  return is_campaigning_enabled_ && node_.is_running() && !node_.leader && !node_.rebuild.is_installing();
+}
+
+void Election::handle_timeout() {
+  if (node_.leader || !node_.is_running() || is_campaigning()) return;
+  node_.set_known_leader({});
+  // Without a membership, only a leader's message can change anything, and that starts the timer again.
+  if (node_.memberships.get_latest().voters().empty() && !node_.rebuild.is_running()) return;
+  // A replica whose disk does not complete writes would be a useless leader.
+  if (!can_campaign() || node_.metadata.is_saving()) {
+    timer_.set_delay(node_.options.heartbeat_interval / 10);
+    return;
+  }
+  campaign_.spawn(run_campaign(/*is_transfer=*/false));
+}
+
+void Election::campaign_for_transfer() {
+  if (!can_campaign() || !is_voter(node_.memberships.get_latest(), node_.get_id())) return;
+  false_alarm_term_ = node_.get_term();
+  campaign_.cancel_all();
+  campaign_.spawn(run_campaign(/*is_transfer=*/true));
+}
+
+// A learner runs the pre-vote too, and never wins it: the replies tell it whether it has been removed.
+Task<> Election::run_campaign(bool is_transfer) {
+  std::optional<ElectionRule> rule = ElectionRule::kRejoinedMajority;
+  if (!is_transfer) {
+    wire::VoteRequest request;
+    request.set_is_pre_vote(true);
+    rule = (co_await run_round(request, ElectionRule::kUnanimous, nullptr)).select_rule();
+  }
+  if (rule && is_voter(node_.memberships.get_latest(), node_.get_id()) && can_campaign()) {
+    if (const std::optional<Ballot> ballot = co_await win_term(*rule, is_transfer);
+        ballot && can_campaign()) {
+      failed_campaign_count_ = 0;
+      timer_.cancel();
+      node_.become_leader(*ballot);
+      co_return;
+    }
+  }
+  if (greatest_reply_term_ > node_.get_term()) node_.enter_term(greatest_reply_term_, 0);
+  timer_.set_delay(
+      node_.options.heartbeat_interval *
+      std::min(++failed_campaign_count_ / kFailuresPerBackoffInterval, kMaxBackoffIntervalCount));
+}
+
+Task<std::optional<Ballot>> Election::win_term(ElectionRule rule, bool is_transfer) {
+  if (greatest_reply_term_ > node_.get_term()) co_return std::nullopt;
+  ++election_count_;
+  node_.enter_term(node_.get_term() + 1, node_.get_id());
+  wire::VoteRequest request;
+  request.set_is_transfer(is_transfer);
+  Ballot ballot = co_await run_round(request, rule, nullptr);
+  if (!ballot.satisfies(rule)) co_return std::nullopt;
+  // A voter may have lost its disk's recent state between two of these votes. A second round, answered by
+  // the same incarnations, proves that all the votes were in force at one moment.
+  if (!ballot.satisfies(ElectionRule::kRejoinedMajority) || ballot.voter_count > kMaxSingleRoundVoterCount) {
+    ballot = co_await run_round(request, rule, &ballot);
+    if (!ballot.satisfies(rule)) co_return std::nullopt;
+  }
+  co_await node_.metadata.wait_until_saved();
+  co_return ballot;
+}
+
+// Ends when `rule` is satisfied, when every member has answered or timed out, or soon after a refusal.
+Task<Ballot> Election::run_round(wire::VoteRequest request, ElectionRule rule,
+                                 const Ballot* previous_ballot) {
+  request.set_last_index(node_.engine.get_last_index());
+  request.set_last_term(get_last_term(node_.engine));
+  node_.rejoin.export_marks(*request.mutable_marks());
+  Round round{.timeout = request.is_pre_vote() ? timer_.get_timeout() : kVoteTimeout,
+              .previous_ballot = previous_ballot,
+              .changed = Notifier(node_.loop)};
+  *round.request.envelope.mutable_vote_request() = std::move(request);
+
+  const wire::Membership& membership = node_.memberships.get_latest();
+  const bool is_own_vote_counted = is_voter(membership, node_.get_id());
+  round.ballot.voter_count = membership.voters_size();
+  TaskScope calls;
+  for (const pb::RaftMember& voter : membership.voters()) {
+    if (voter.id() != node_.get_id()) calls.spawn(request_vote(voter, round));
+  }
+  for (bool has_timed_out = false;;) {
+    // The marks in a reply may change this replica's own state.
+    if (is_own_vote_counted)
+      round.ballot.granted_votes[node_.get_id()] = {.rejoin_state = node_.rejoin.get_state()};
+    if (round.ballot.satisfies(rule) || round.pending_count == 0 || has_timed_out) co_return round.ballot;
+    has_timed_out = !co_await round.changed.wait_for(
+        round.ballot.refusal_count == 0 ? round.timeout : node_.options.heartbeat_interval / 2);
+  }
+}
+
+Task<> Election::request_vote(pb::RaftMember member, Round& round) {
+  ++round.pending_count;
+  const Result<Packet> reply =
+      co_await node_.messenger.call(member, Channel::kHeartbeat, round.request, round.timeout);
+  --round.pending_count;
+  round.changed.notify_all();
+  if (!reply) co_return;
+  const wire::Envelope& envelope = reply->envelope;
+  if (envelope.has_removal_notice()) node_.handle_removal_notice(envelope.removal_notice());
+  greatest_reply_term_ = std::max(greatest_reply_term_, envelope.term());
+  node_.rejoin.add_marks(envelope.vote_reply().marks());
+  if (!envelope.vote_reply().is_granted()) {
+    ++round.ballot.refusal_count;
+    co_return;
+  }
+  if (round.previous_ballot != nullptr) {
+    const auto previous = round.previous_ballot->granted_votes.find(member.id());
+    if (previous == round.previous_ballot->granted_votes.end() ||
+        previous->second.incarnation != envelope.incarnation()) {
+      co_return;
+    }
+  }
+  round.ballot.granted_votes[member.id()] = {envelope.incarnation(), envelope.rejoin_state()};
+}
+
+void Election::handle_vote_request(const wire::Envelope& envelope, ReplyPath path) {
+  const wire::VoteRequest& request = envelope.vote_request();
+  node_.rejoin.add_marks(request.marks());
+  const bool has_leader = node_.leader || (timer_.is_promise_active() && !request.is_transfer());
+  if (!has_leader && !request.is_pre_vote() && envelope.term() >= node_.get_term()) {
+    if (request.is_transfer()) false_alarm_term_ = envelope.term() - 1;
+    if (can_grant(envelope)) {
+      node_.step_down();
+      node_.enter_term(envelope.term(), envelope.sender_id());
+      replies_.spawn(reply_to_candidate(std::move(path), /*is_granted=*/true, /*is_pre_vote=*/false));
+      return;
+    }
+    if (envelope.term() > node_.get_term()) {
+      // This replica's log is the more recent one, so it should not wait a whole timeout.
+      campaign_.cancel_all();
+      node_.enter_term(envelope.term(), 0);
+      campaign_soon();
+    }
+  }
+  const bool is_granted = !has_leader && request.is_pre_vote() && can_grant(envelope);
+  replies_.spawn(reply_to_candidate(std::move(path), is_granted, request.is_pre_vote()));
+}
+
+bool Election::can_grant(const wire::Envelope& envelope) const {
+  const wire::VoteRequest& request = envelope.vote_request();
+  const Term term = envelope.term() + (request.is_pre_vote() ? 1 : 0);
+  const MemberId voted_for = node_.metadata.get().voted_for();
+  const bool is_vote_free =
+      term > node_.get_term() || (term == node_.get_term() && !request.is_pre_vote() &&
+                                  (voted_for == 0 || voted_for == envelope.sender_id()));
+  return is_vote_free && std::pair(request.last_term(), request.last_index()) >=
+                             std::pair(get_last_term(node_.engine), node_.engine.get_last_index());
+}
+
+Task<> Election::reply_to_candidate(ReplyPath path, bool is_granted, bool is_pre_vote) {
+  if (is_granted && !is_pre_vote) {
+    const Term term = node_.get_term();
+    const MonotonicTime start_time = node_.loop.now();
+    co_await node_.metadata.wait_until_saved();
+    is_granted = term == node_.get_term();
+    // The candidate's disk may be as slow as this one.
+    const Duration save_time = node_.loop.now() - start_time;
+    if (save_time > node_.options.heartbeat_interval) timer_.record_stall(save_time);
+    if (is_granted) timer_.postpone();
+  }
+  Packet reply;
+  reply.envelope.mutable_vote_reply()->set_is_granted(is_granted);
+  node_.rejoin.export_marks(*reply.envelope.mutable_vote_reply()->mutable_marks());
+  node_.messenger.reply(std::move(path), std::move(reply));
+}
+
+}  // namespace shoal::raft

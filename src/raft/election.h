@@ -1,0 +1,60 @@
+// Campaigns for leadership, with a pre-vote, and answers the campaigns of others.
+#pragma once
+
+#include "raft/ballot.h"
+#include "raft/election_timer.h"
+#include "raft/messenger.h"
+
+namespace shoal::raft {
+
+class Election {
+ public:
+  explicit Election(Node& node);
+
+  // A disk that is not new may have promised a lease just before the restart.
+  void start(bool is_new_disk);
+  // Campaigns as soon as promises allow.
+  void campaign_soon() { timer_.set_delay(Duration::zero()); }
+  // Campaigns at once, without a pre-vote, for a leader that has stepped down.
+  void campaign_for_transfer();
+  // Abandons the campaign, if any, and waits a whole timeout for a leader.
+  void wait_for_leader();
+  void disable_campaigns() { is_campaigning_enabled_ = false; }
+
+  // Call for every message from the current term's leader.
+  void handle_leader_message();
+  // Call for a heartbeat from the leader of an earlier term.
+  void handle_stale_heartbeat(Term term);
+  void handle_vote_request(const wire::Envelope& envelope, ReplyPath path);
+
+  [[nodiscard]] bool is_campaigning() const { return !campaign_.empty(); }
+  [[nodiscard]] std::uint64_t get_election_count() const { return election_count_; }
+
+ private:
+  struct Round;
+
+  void handle_timeout();
+  [[nodiscard]] bool can_campaign() const;
+  Task<> run_campaign(bool is_transfer);
+  Task<std::optional<Ballot>> win_term(ElectionRule rule, bool is_transfer);
+  Task<Ballot> run_round(wire::VoteRequest request, ElectionRule rule, const Ballot* previous_ballot);
+  Task<> request_vote(pb::RaftMember member, Round& round);
+  [[nodiscard]] bool can_grant(const wire::Envelope& envelope) const;
+  Task<> reply_to_candidate(ReplyPath path, bool is_granted, bool is_pre_vote);
+
+  Node& node_;
+  ElectionTimer timer_;
+  bool is_campaigning_enabled_ = true;
+  int failed_campaign_count_ = 0;
+  std::uint64_t election_count_ = 0;
+  Term contact_term_ = 0;
+  MonotonicTime contact_time_;
+  // Stale heartbeats up to this term are already counted, or were merely in flight during a transfer.
+  Term false_alarm_term_ = 0;
+  // The greatest term in a reply to this campaign; adopted when the campaign ends.
+  Term greatest_reply_term_ = 0;
+  TaskScope replies_;
+  TaskScope campaign_;
+};
+
+}  // namespace shoal::raft

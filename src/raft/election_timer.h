@@ -1,0 +1,56 @@
+// Detects the silence of the leader, and keeps the promise on which the leader's lease rests.
+//
+// The timeout grows by an allowance when the machine shows signs of overload, so that a slow leader is not
+// replaced again and again. The allowance halves every 10 s.
+#pragma once
+
+#include "raft/replica_options.h"
+#include "runtime/event_loop.h"
+
+namespace shoal::raft {
+
+class ElectionTimer {
+ public:
+  ElectionTimer(EventLoop& loop, const ReplicaOptions& options, Callback on_timeout)
+      : loop_(loop),
+        options_(options),
+        on_timeout_(std::move(on_timeout)),
+        jitter_(generate_jitter(loop, options.heartbeat_interval)),
+        timer_(loop) {}
+
+  // Promises to grant no vote for election_timeout, and postpones the timeout.
+  void renew_promise();
+  [[nodiscard]] bool is_promise_active() const { return loop_.now() < promise_expiry_; }
+
+  // Each replaces the deadline, and adds jitter to it. No deadline is before the end of the promise.
+  void postpone() { set_delay(get_timeout()); }
+  void set_delay(Duration delay);
+  void cancel();
+
+  // Reports that a timer, a disk write or a heartbeat was late by `delay`.
+  void record_stall(Duration delay);
+  // Reports that a leader was replaced although it was alive.
+  void record_false_alarm();
+  [[nodiscard]] Duration get_timeout() const { return options_.election_timeout + get_allowance(); }
+
+ private:
+  void arm();
+  void handle_expiry();
+  [[nodiscard]] Duration get_allowance() const;
+  void raise_allowance(Duration allowance);
+
+  EventLoop& loop_;
+  const ReplicaOptions& options_;
+  Callback on_timeout_;
+  Duration jitter_;  // Drawn again at each timeout.
+  MonotonicTime promise_expiry_ = MonotonicTime::min();
+  MonotonicTime deadline_;
+  // A later deadline does not restart the timer, which checks the deadline when it fires.
+  MonotonicTime armed_time_ = MonotonicTime::max();
+  bool is_extended_ = false;
+  Duration allowance_{};
+  MonotonicTime allowance_time_;
+  Timer timer_;
+};
+
+}  // namespace shoal::raft

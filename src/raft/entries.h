@@ -1,0 +1,44 @@
+// Kinds of log entries, their encoding in an Append message, and searches in the log.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/result.h"
+#include "proto/raft_protocol.pb.h"
+#include "rpc/transport.h"
+#include "storage/storage_engine.h"
+
+namespace shoal::raft {
+
+namespace wire = pb::raft;
+
+// The numeric values are part of the wire and disk formats.
+enum class EntryKind : std::uint8_t {
+  kCommand = 0,
+  kMembership = 1,  // Also the first entry of every term.
+  kComparison = 2,  // Every member keeps a checkpoint of its state at this entry.
+};
+
+// Limits of one entry, which must fit one message.
+constexpr std::uint64_t kMaxEntryBytes = kMaxMessageSize - kMiB;
+constexpr std::size_t kMaxEntryPayloadCount = kMaxPayloadCount - 1;
+
+inline EntryKind get_kind(const LogEntry& entry) { return static_cast<EntryKind>(entry.kind); }
+
+// The size that windows charge for `entry`, which includes its bookkeeping.
+inline std::uint64_t get_charged_bytes(const LogEntry& entry) {
+  constexpr std::uint64_t kOverheadBytes = 256;
+  return entry.get_byte_count() + kOverheadBytes;
+}
+
+void encode_entry(const LogEntry& entry, wire::Append& append, std::vector<Bytes>& payloads);
+// Fails with kInvalidArgument unless the entries can follow the previous entry in a log of `leader_term`.
+Result<std::vector<LogEntryPointer>> decode_entries(const wire::Append& append, std::vector<Bytes> payloads,
+                                                    Term leader_term);
+
+Term get_last_term(const StorageEngine& engine);
+// Returns the greatest index <= `max_index` whose term is known and <= `max_term`.
+std::optional<LogIndex> find_last_index(const StorageEngine& engine, LogIndex max_index, Term max_term);
+
+}  // namespace shoal::raft

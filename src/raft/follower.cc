@@ -1,0 +1,108 @@
+#include "raft/follower.h"
+
+#include "raft/node.h"
+
+namespace shoal::raft {
+
+void Follower::handle_append(Packet packet, ReplyPath path) {
+  if (node_.rebuild.is_installing()) return;
+  const wire::Append& append = packet.envelope.append();
+  if (append.previous_index() > node_.applier.get_commit_index() &&
+      node_.engine.get_term(append.previous_index()) != append.previous_term()) {
+    reject_append(append, std::move(path));
+    return;
+  }
+  auto entries = decode_entries(append, std::move(packet.payloads), packet.envelope.term());
+  if (const Status status = entries ? append_entries(*std::move(entries)) : entries.error(); !status) {
+    node_.loop.get_logger().error("raft: ignored an Append: {}", status.error().to_string());
+    return;
+  }
+  stream_.leader_id = path.member_id;
+  stream_.connection_id = path.connection_id;
+  stream_.received_index = std::max(stream_.received_index, append.previous_index() + append.terms_size());
+  const bool needs_sync = get_matched_durable_index() < stream_.received_index;
+  if (needs_sync) node_.engine.request_sync();
+  if (path.responder || !needs_sync) acknowledge(std::move(path));
+  advance_commit_index(append.commit_index());
+}
+
+void Follower::reject_append(const wire::Append& append, ReplyPath path) {
+  const LogIndex hint_index = find_last_index(node_.engine, append.previous_index(), append.previous_term())
+                                  .value_or(node_.applier.get_commit_index());
+  Packet reply;
+  wire::AppendRejected& rejected = *reply.envelope.mutable_append_rejected();
+  rejected.set_previous_index(append.previous_index());
+  rejected.set_hint_index(hint_index);
+  rejected.set_hint_term(node_.engine.get_term(hint_index).value());
+  node_.messenger.reply(std::move(path), std::move(reply));
+}
+
+Status Follower::append_entries(std::vector<LogEntryPointer> entries) {
+  for (LogEntryPointer& entry : entries) {
+    if (entry->index <= node_.engine.get_last_index()) {
+      const std::optional<Term> term = node_.engine.get_term(entry->index);
+      if (!term || term == entry->term) continue;
+      if (entry->index <= node_.applier.get_commit_index()) {
+        return make_error(ErrorCode::kConflict, "entry conflicts with a committed one: index={} term={}",
+                          entry->index, entry->term);
+      }
+      node_.engine.truncate_suffix(entry->index);
+      node_.memberships.record_truncation(entry->index);
+    }
+    if (get_kind(*entry) == EntryKind::kMembership) node_.memberships.record_append(*entry);
+    node_.engine.append(std::move(entry));
+  }
+  return {};
+}
+
+void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path) {
+  node_.set_known_leader(heartbeat.leader());
+  node_.rejoin.add_marks(heartbeat.marks());
+  node_.engine.set_retention_index(heartbeat.retention_index());
+  if (heartbeat.rejoin_incarnation() == node_.rejoin.get_incarnation()) {
+    stream_.rejoin_index = heartbeat.rejoin_index();
+  }
+  if (heartbeat.has_rebuild_order()) node_.rebuild.start(heartbeat.rebuild_order());
+  check_rejoin();
+
+  Packet packet;
+  wire::HeartbeatReply& reply = *packet.envelope.mutable_heartbeat_reply();
+  reply.set_round(heartbeat.round());
+  reply.set_send_time_ns(heartbeat.send_time_ns());
+  reply.set_applied_index(node_.applier.get_applied_index());
+  reply.set_is_rebuilding(node_.rebuild.is_running());
+  reply.set_is_out_of_space(node_.engine.get_space().is_out_of_space);
+  *reply.mutable_mark() = node_.rejoin.get_own_mark();
+  node_.messenger.reply(std::move(path), std::move(packet));
+  advance_commit_index(heartbeat.commit_index());
+}
+
+void Follower::handle_durable() {
+  check_rejoin();
+  if (get_matched_durable_index() > stream_.acknowledged_index) {
+    acknowledge({.connection_id = stream_.connection_id, .member_id = stream_.leader_id});
+  }
+}
+
+void Follower::acknowledge(ReplyPath path) {
+  stream_.acknowledged_index = get_matched_durable_index();
+  Packet reply;
+  reply.envelope.mutable_append_accepted()->set_received_index(stream_.received_index);
+  reply.envelope.mutable_append_accepted()->set_durable_index(stream_.acknowledged_index);
+  node_.messenger.reply(std::move(path), std::move(reply));
+}
+
+void Follower::advance_commit_index(LogIndex leader_commit_index) {
+  stream_.leader_commit_index = std::max(stream_.leader_commit_index, leader_commit_index);
+  node_.applier.advance_commit_index(std::min(stream_.leader_commit_index, stream_.received_index));
+}
+
+void Follower::check_rejoin() {
+  if (stream_.rejoin_index && get_matched_durable_index() >= *stream_.rejoin_index) node_.rejoin.finish();
+}
+
+LogIndex Follower::get_matched_durable_index() const {
+  return std::min(stream_.received_index, node_.engine.get_durable_index());
+}
+
+}  // namespace shoal::raft

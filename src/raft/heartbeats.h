@@ -1,0 +1,49 @@
+// The leader's heartbeat rounds, and what a majority's replies prove: the lease and the read index.
+#pragma once
+
+#include <deque>
+
+#include "raft/quorum.h"
+#include "raft/scheduled_call.h"
+
+namespace shoal::raft {
+
+class Heartbeats {
+ public:
+  Heartbeats(Node& node, Quorum& quorum);
+
+  // Call once per heartbeat interval. Returns false once no majority has replied for quorum_timeout.
+  [[nodiscard]] bool handle_tick();
+  // Starts a round at the end of this loop iteration.
+  void request_round() { round_call_.schedule(); }
+  void handle_reply(RemoteMember& member, const wire::HeartbeatReply& reply);
+  // Call after a change of the voters or of which of them count.
+  void update_lease();
+
+  [[nodiscard]] std::uint64_t get_round() const { return round_; }
+  [[nodiscard]] bool has_lease() const;
+  // Succeeds once a majority has answered a round that started after this call.
+  Future<Status> confirm_term();
+  void fail_waiters();
+
+ private:
+  struct Waiter {
+    std::uint64_t round;
+    Promise<Status> promise;
+  };
+
+  void send_round();
+  void add_rebuild_order(const RemoteMember& member, wire::Heartbeat& heartbeat) const;
+  [[nodiscard]] LogIndex compute_retention_index() const;
+
+  Node& node_;
+  Quorum& quorum_;
+  std::uint64_t round_ = 0;
+  std::uint64_t confirmed_round_ = 0;
+  int unconfirmed_tick_count_ = 0;
+  MonotonicTime lease_start_ = MonotonicTime::min();
+  std::deque<Waiter> waiters_;
+  ScheduledCall round_call_;
+};
+
+}  // namespace shoal::raft

@@ -1,0 +1,158 @@
+#include "raft/leader.h"
+
+#include "raft/node.h"
+
+namespace shoal::raft {
+
+Leader::Leader(Node& node)
+    : node_(node),
+      first_index_(node.engine.get_last_index() + 1),
+      quorum_(node),
+      heartbeats_(node, quorum_),
+      proposals_(node, quorum_),
+      tick_timer_(node.loop),
+      transfer_timer_(node.loop) {}
+
+void Leader::start(const Ballot& ballot) {
+  append_membership(node_.memberships.get_latest());
+  quorum_.confirm_voters(ballot, first_index_);
+  handle_tick();
+}
+
+void Leader::stop() {
+  proposals_.fail_all();
+  heartbeats_.fail_waiters();
+  if (is_serving_) node_.state_machine.stop_leading();
+}
+
+void Leader::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise) {
+  if (!is_serving_ || is_transferring_) {
+    promise.set_value(ErrorCode::kNotLeader);
+    return;
+  }
+  proposals_.propose(std::move(entry), urgency, std::move(promise));
+}
+
+void Leader::handle_tick() {
+  if (!heartbeats_.handle_tick()) {
+    node_.loop.get_logger().warn("raft: no majority answers, stepping down: term={}", node_.get_term());
+    node_.resign(std::nullopt);
+    return;
+  }
+  for (auto& [id, member] : quorum_.get_members()) {
+    member.silent_tick_count = std::min(member.silent_tick_count, RemoteMember::kMaxSilentTickCount) + 1;
+    member.replicator.handle_tick(member.is_alive());
+  }
+  check_disk();
+  converge_membership();
+  previous_tick_commit_index_ = node_.applier.get_commit_index();
+  tick_timer_.start(node_.options.heartbeat_interval, [this] { handle_tick(); });
+}
+
+void Leader::handle_reply(const wire::Envelope& reply) {
+  RemoteMember* member = quorum_.find(reply.sender_id());
+  if (member == nullptr || reply.incarnation() == 0) return;
+  observe_incarnation(*member, reply);
+  if (reply.has_append_accepted()) {
+    member->replicator.handle_accepted(reply.append_accepted());
+  } else if (reply.has_append_rejected()) {
+    member->replicator.handle_rejected(reply.append_rejected());
+  } else if (reply.has_heartbeat_reply()) {
+    heartbeats_.handle_reply(*member, reply.heartbeat_reply());
+  }
+  advance_commit_index();
+}
+
+void Leader::observe_incarnation(RemoteMember& member, const wire::Envelope& reply) {
+  member.silent_tick_count = 0;
+  Contact& contact = member.contact;
+  const bool is_rejoining = reply.rejoin_state() != wire::REJOINED;
+  if (contact.incarnation == reply.incarnation()) {
+    contact.is_rejoining = contact.is_rejoining && is_rejoining;
+    return;
+  }
+  if (contact.incarnation != 0) member.replicator.restart();
+  contact = {.incarnation = reply.incarnation(),
+             .is_rejoining = is_rejoining,
+             .restart_round = heartbeats_.get_round(),
+             .rejoin_index = proposals_.get_released_index()};
+  if (is_rejoining) heartbeats_.request_round();
+}
+
+void Leader::handle_durable() {
+  slow_disk_tick_count_ = 0;
+  advance_commit_index();
+}
+
+void Leader::advance_commit_index() {
+  const auto index = quorum_.get_majority_value<LogIndex>(
+      node_.engine.get_durable_index(), 0,
+      [](const auto& member) { return member.replicator.get_match_index(); });
+  if (index >= first_index_) node_.applier.advance_commit_index(index);
+  continue_transfer();
+}
+
+void Leader::handle_applied_entry(const LogEntry& entry, std::any result) {
+  proposals_.handle_applied_entry(entry.index, std::move(result));
+  if (entry.index == node_.memberships.get_latest().index()) {
+    for (const pb::RaftMember& member : std::exchange(removed_members_, {})) {
+      node_.messenger.send(member, Channel::kHeartbeat, node_.create_removal_notice());
+    }
+  }
+  if (entry.index == first_index_) {
+    is_serving_ = true;
+    node_.state_machine.start_leading();
+  }
+}
+
+// A disk counts as hung only if a follower's is not, so that a slow shared disk causes no handover.
+void Leader::check_disk() {
+  const RemoteMember* successor = select_successor();
+  if (successor == nullptr || successor->replicator.get_match_index() <= node_.engine.get_durable_index())
+    return;
+  if (++slow_disk_tick_count_ * node_.options.heartbeat_interval < node_.options.disk_timeout) return;
+  if (!is_transferring_) {
+    node_.loop.get_logger().warn("raft: the disk does not complete writes, handing over: durable_index={}",
+                                 node_.engine.get_durable_index());
+    start_transfer();
+  }
+  if (successor->replicator.get_match_index() == node_.engine.get_last_index()) {
+    node_.resign(successor->replicator.get_member());
+  }
+}
+
+const RemoteMember* Leader::select_successor() const {
+  const RemoteMember* successor = nullptr;
+  for (const auto& [id, member] : quorum_.get_members()) {
+    if (!member.is_voter || !member.is_available()) continue;
+    if (successor == nullptr || member.replicator.get_match_index() > successor->replicator.get_match_index())
+      successor = &member;
+  }
+  return successor;
+}
+
+bool Leader::start_transfer() {
+  if (select_successor() == nullptr) return false;
+  if (std::exchange(is_transferring_, true)) return true;
+  proposals_.fail_queued();
+  proposals_.flush();
+  // A fresh reply shows that the successor has not died since it acknowledged the last entry.
+  transfer_round_ = heartbeats_.get_round() + 1;
+  heartbeats_.request_round();
+  transfer_timer_.start(node_.options.election_timeout, [this] { is_transferring_ = false; });
+  return true;
+}
+
+void Leader::continue_transfer() {
+  const LogIndex last_index = node_.engine.get_last_index();
+  if (!is_transferring_ || node_.applier.get_applied_index() != last_index) return;
+  for (const auto& [id, member] : quorum_.get_members()) {
+    if (member.is_voter && member.is_available() && member.contact.acknowledged_round >= transfer_round_ &&
+        member.replicator.get_match_index() == last_index) {
+      node_.resign(member.replicator.get_member());
+      return;
+    }
+  }
+}
+
+}  // namespace shoal::raft

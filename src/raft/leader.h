@@ -1,0 +1,70 @@
+// Leadership of one term. It ends with the destruction of this object, which only Node::step_down does, and
+// never from inside a call of this object.
+#pragma once
+
+#include "raft/heartbeats.h"
+#include "raft/membership_plan.h"
+#include "raft/proposals.h"
+#include "runtime/async.h"
+
+namespace shoal::raft {
+
+class Leader {
+ public:
+  explicit Leader(Node& node);
+
+  // Appends the term's first entry and sends the first heartbeats.
+  void start(const Ballot& ballot);
+  // Fails every waiting proposal and read, and tells the state machine.
+  void stop();
+
+  // True once every entry of earlier terms is applied.
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+  [[nodiscard]] bool has_lease() const { return is_serving_ && heartbeats_.has_lease(); }
+  Future<Status> confirm_term() { return heartbeats_.confirm_term(); }
+  void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise);
+  void flush_deferred() { proposals_.flush(); }
+
+  // Refuses new proposals, and steps down in favour of a voter once that has the whole log. Resumes if none
+  // has it within election_timeout. Returns false if no voter is available.
+  bool start_transfer();
+
+  void handle_reply(const wire::Envelope& reply);
+  // Another disk has answered at the address of `member_id`.
+  void handle_other_disk(MemberId member_id, const wire::Envelope& reply);
+  void handle_durable();
+  void handle_applied_entry(const LogEntry& entry, std::any result);
+
+  [[nodiscard]] const Quorum& get_quorum() const { return quorum_; }
+
+ private:
+  void handle_tick();
+  void observe_incarnation(RemoteMember& member, const wire::Envelope& reply);
+  void advance_commit_index();
+  void check_disk();
+
+  [[nodiscard]] const RemoteMember* select_successor() const;
+  void continue_transfer();
+
+  [[nodiscard]] bool can_change_membership() const;
+  [[nodiscard]] MemberHealth assess_members() const;
+  void converge_membership();
+  void append_membership(wire::Membership membership);
+
+  Node& node_;
+  const LogIndex first_index_;  // Of this term.
+  Quorum quorum_;
+  Heartbeats heartbeats_;
+  Proposals proposals_;
+  bool is_serving_ = false;
+  bool is_transferring_ = false;
+  std::uint64_t transfer_round_ = 0;
+  LogIndex previous_tick_commit_index_ = 0;
+  int slow_disk_tick_count_ = 0;
+  // Removed by the latest membership; notified once that is applied.
+  std::vector<pb::RaftMember> removed_members_;
+  Timer tick_timer_;
+  Timer transfer_timer_;
+};
+
+}  // namespace shoal::raft

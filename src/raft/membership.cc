@@ -1,0 +1,91 @@
+#include "raft/membership.h"
+
+#include "rpc/message_codec.h"
+
+namespace shoal::raft {
+namespace {
+
+// These keep the founding membership and the marks within the engine's metadata record.
+constexpr std::size_t kMaxMemberCount = 7;
+constexpr std::size_t kMaxNameAndAddressLength = 512;
+
+constexpr std::uint64_t kScanBytes = 4 * kMiB;
+
+}  // namespace
+
+std::vector<pb::RaftMember> list_members(const wire::Membership& membership) {
+  std::vector<pb::RaftMember> members(membership.voters().begin(), membership.voters().end());
+  members.insert(members.end(), membership.learners().begin(), membership.learners().end());
+  return members;
+}
+
+Status validate_members(const std::vector<pb::RaftMember>& members) {
+  if (members.empty() || members.size() > kMaxMemberCount) {
+    return make_error(ErrorCode::kInvalidArgument, "member_count={} is not in [1, {}]", members.size(),
+                      kMaxMemberCount);
+  }
+  for (const pb::RaftMember& member : members) {
+    if (member.id() == 0 || find_member(members, member.id()) != &member) {
+      return make_error(ErrorCode::kInvalidArgument, "member id is 0 or repeated: id={:x}", member.id());
+    }
+    if (member.address().empty() ||
+        member.name().size() + member.address().size() > kMaxNameAndAddressLength) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "member address is empty, or name and address exceed {} bytes: id={:x}",
+                        kMaxNameAndAddressLength, member.id());
+    }
+  }
+  return {};
+}
+
+void MembershipLog::reset(const wire::Membership& founding_membership) {
+  const std::string& record = engine_.get_applied_position().record;
+  memberships_.assign(1,
+                      record.empty() ? founding_membership : *decode_body<wire::Membership>(Bytes(record)));
+}
+
+Task<Status> MembershipLog::scan_log() {
+  for (LogIndex index = engine_.get_applied_position().index + 1; index <= engine_.get_last_index();) {
+    SHOAL_CO_ASSIGN(const auto entries, co_await engine_.read_entries(index, kScanBytes));
+    for (const LogEntryPointer& entry : entries) {
+      if (get_kind(*entry) == EntryKind::kMembership) record_append(*entry);
+    }
+    index += entries.size();
+  }
+  co_return Status();
+}
+
+void MembershipLog::record_append(const LogEntry& entry) {
+  memberships_.push_back(*decode_body<wire::Membership>(entry.command));
+}
+
+void MembershipLog::record_truncation(LogIndex first_removed_index) {
+  while (get_latest().index() >= first_removed_index) memberships_.pop_back();
+}
+
+void MembershipLog::record_apply(LogIndex index) {
+  memberships_.pop_front();
+  SHOAL_CHECK(!memberships_.empty() && get_applied().index() == index, "index={}", index);
+}
+
+void MembershipLog::set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members) {
+  if (version <= desired_version_) return;
+  desired_version_ = version;
+  desired_members_ = std::move(members);
+}
+
+bool MembershipLog::update_desired_members(wire::Membership& membership) const {
+  if (desired_version_ <= membership.desired_version()) return false;
+  membership.set_desired_version(desired_version_);
+  membership.mutable_desired_members()->Assign(desired_members_.begin(), desired_members_.end());
+  return true;
+}
+
+const Address& MembershipLog::resolve_address(const pb::RaftMember& member) const {
+  const pb::RaftMember* desired = desired_version_ >= get_latest().desired_version()
+                                      ? find_member(desired_members_, member.id())
+                                      : find_member(get_latest().desired_members(), member.id());
+  return (desired != nullptr ? *desired : member).address();
+}
+
+}  // namespace shoal::raft

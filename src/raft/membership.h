@@ -1,0 +1,71 @@
+// Who belongs to the group, according to the log.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <vector>
+
+#include "raft/entries.h"
+#include "runtime/task.h"
+
+namespace shoal::raft {
+
+using MemberId = std::uint64_t;
+
+// Returns null if `members` has no element with that id.
+template <typename Members>
+auto* find_member(Members& members, MemberId id) {
+  const auto found = std::find_if(members.begin(), members.end(),
+                                  [id](const pb::RaftMember& member) { return member.id() == id; });
+  return found == members.end() ? nullptr : &*found;
+}
+
+inline bool is_voter(const wire::Membership& membership, MemberId id) {
+  return find_member(membership.voters(), id) != nullptr;
+}
+inline bool is_member(const wire::Membership& membership, MemberId id) {
+  return is_voter(membership, id) || find_member(membership.learners(), id) != nullptr;
+}
+inline bool is_removed(const wire::Membership& membership, MemberId id) {
+  return std::ranges::count(membership.removed_ids(), id) != 0;
+}
+inline int get_majority(int voter_count) { return voter_count / 2 + 1; }
+
+// Voters first.
+std::vector<pb::RaftMember> list_members(const wire::Membership& membership);
+// Checks a list of founders or desired members.
+Status validate_members(const std::vector<pb::RaftMember>& members);
+
+// The applied membership, followed by those of the entries that are not applied yet.
+class MembershipLog {
+ public:
+  explicit MembershipLog(StorageEngine& engine) : engine_(engine) {}
+
+  // Starts again from the engine's applied record, or from `founding_membership` if it has none.
+  void reset(const wire::Membership& founding_membership);
+  // Records the membership entries that the log holds after the applied index. Call it once, at startup.
+  Task<Status> scan_log();
+
+  void record_append(const LogEntry& entry);
+  void record_truncation(LogIndex first_removed_index);
+  void record_apply(LogIndex index);
+
+  // The latest membership is the one in force. Both are empty on an empty disk.
+  [[nodiscard]] const wire::Membership& get_latest() const { return memberships_.back(); }
+  [[nodiscard]] const wire::Membership& get_applied() const { return memberships_.front(); }
+
+  // Keeps the owner's list if `version` is the greatest so far.
+  void set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members);
+  // Copies the owner's list into `membership` if it is newer than the list there.
+  bool update_desired_members(wire::Membership& membership) const;
+  // Prefers the owner's list, so that a group finds its members again after all their addresses changed.
+  [[nodiscard]] const Address& resolve_address(const pb::RaftMember& member) const;
+
+ private:
+  StorageEngine& engine_;
+  std::deque<wire::Membership> memberships_{1};
+  std::uint64_t desired_version_ = 0;
+  std::vector<pb::RaftMember> desired_members_;
+};
+
+}  // namespace shoal::raft

@@ -1,0 +1,116 @@
+#include "raft/membership_plan.h"
+
+namespace shoal::raft {
+namespace {
+
+using Members = google::protobuf::RepeatedPtrField<pb::RaftMember>;
+
+constexpr int kMaxRemovedIdCount = 32;
+
+bool is_desired(const wire::Membership& membership, MemberId id) {
+  return find_member(membership.desired_members(), id) != nullptr;
+}
+
+int count_available_voters(const wire::Membership& membership, const MemberHealth& health) {
+  return static_cast<int>(std::ranges::count_if(
+      membership.voters(), [&](const auto& voter) { return health.available_ids.contains(voter.id()); }));
+}
+
+void erase_member(Members& members, MemberId id) {
+  members.erase(std::ranges::find(members, id, &pb::RaftMember::id));
+}
+
+void remove_member(wire::Membership& membership, Members& members, MemberId id) {
+  erase_member(members, id);
+  auto& removed_ids = *membership.mutable_removed_ids();
+  if (removed_ids.size() >= kMaxRemovedIdCount) removed_ids.erase(removed_ids.begin());
+  removed_ids.Add(id);
+}
+
+bool update_endpoints(wire::Membership& membership) {
+  bool has_changed = false;
+  for (const pb::RaftMember& desired : membership.desired_members()) {
+    pb::RaftMember* member = find_member(*membership.mutable_voters(), desired.id());
+    if (member == nullptr) member = find_member(*membership.mutable_learners(), desired.id());
+    if (member == nullptr || (member->name() == desired.name() && member->address() == desired.address())) {
+      continue;
+    }
+    *member = desired;
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+bool remove_learner(wire::Membership& membership) {
+  for (const pb::RaftMember& learner : membership.learners()) {
+    if (is_desired(membership, learner.id())) continue;
+    remove_member(membership, *membership.mutable_learners(), learner.id());
+    return true;
+  }
+  return false;
+}
+
+bool add_learner(wire::Membership& membership) {
+  for (const pb::RaftMember& desired : membership.desired_members()) {
+    if (is_member(membership, desired.id())) continue;
+    *membership.add_learners() = desired;
+    auto& removed_ids = *membership.mutable_removed_ids();
+    removed_ids.erase(std::remove(removed_ids.begin(), removed_ids.end(), desired.id()), removed_ids.end());
+    return true;
+  }
+  return false;
+}
+
+bool promote_learner(wire::Membership& membership, const MemberHealth& health) {
+  if (count_available_voters(membership, health) + 1 < get_majority(membership.voters_size() + 1))
+    return false;
+  for (const pb::RaftMember& learner : membership.learners()) {
+    if (!health.caught_up_ids.contains(learner.id())) continue;
+    *membership.add_voters() = learner;
+    erase_member(*membership.mutable_learners(), learner.id());
+    return true;
+  }
+  return false;
+}
+
+// Prefers an unavailable voter, and takes the leader last. Returns 0 if none can be removed now.
+MemberId select_voter_to_remove(const wire::Membership& membership, MemberId leader_id,
+                                const MemberHealth& health) {
+  if (membership.voters_size() <= membership.desired_members_size()) return 0;
+  const int available_count = count_available_voters(membership, health);
+  const int majority = get_majority(membership.voters_size() - 1);
+  MemberId selected_id = 0;
+  for (const pb::RaftMember& voter : membership.voters()) {
+    if (is_desired(membership, voter.id())) continue;
+    if (!health.available_ids.contains(voter.id())) return available_count >= majority ? voter.id() : 0;
+    if (selected_id == 0 || selected_id == leader_id) selected_id = voter.id();
+  }
+  return available_count - 1 >= majority ? selected_id : 0;
+}
+
+bool record_convergence(wire::Membership& membership) {
+  if (membership.converged_version() == membership.desired_version() || !membership.learners().empty() ||
+      membership.voters_size() != membership.desired_members_size()) {
+    return false;
+  }
+  membership.set_converged_version(membership.desired_version());
+  return true;
+}
+
+}  // namespace
+
+MembershipStep plan_membership_step(wire::Membership& membership, MemberId leader_id,
+                                    const MemberHealth& health) {
+  if (update_endpoints(membership) || remove_learner(membership) || add_learner(membership)) {
+    return MembershipStep::kAppend;
+  }
+  if (const MemberId id = select_voter_to_remove(membership, leader_id, health); id != 0) {
+    if (id == leader_id) return MembershipStep::kTransferLeadership;
+    remove_member(membership, *membership.mutable_voters(), id);
+    return MembershipStep::kAppend;
+  }
+  return promote_learner(membership, health) || record_convergence(membership) ? MembershipStep::kAppend
+                                                                               : MembershipStep::kNone;
+}
+
+}  // namespace shoal::raft

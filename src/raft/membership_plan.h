@@ -1,0 +1,22 @@
+// Chooses the single-server changes that take a group to its desired members.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "raft/membership.h"
+
+namespace shoal::raft {
+
+struct MemberHealth {
+  absl::btree_set<MemberId> available_ids;  // Alive and rejoined, including the leader.
+  absl::btree_set<MemberId> caught_up_ids;  // Available, and close to the end of the log.
+};
+
+enum class MembershipStep : std::uint8_t { kNone, kAppend, kTransferLeadership };
+
+// For kAppend, changes `membership` by at most one voter. No step leaves the group with fewer voters than
+// desired that it had before, or without an available majority, and none removes the leader.
+MembershipStep plan_membership_step(wire::Membership& membership, MemberId leader_id,
+                                    const MemberHealth& health);
+
+}  // namespace shoal::raft

@@ -1,0 +1,264 @@
+#include "raft/node.h"
+
+#include "raft/blob_repair.h"
+#include "rpc/message_codec.h"
+
+namespace shoal::raft {
+
+Node::Node(Transport& node_transport, StorageEngine& node_engine, StateMachine& node_state_machine,
+           const ReplicaOptions& node_options)
+    : loop(node_transport.get_loop()),
+      transport(node_transport),
+      engine(node_engine),
+      state_machine(node_state_machine),
+      options(node_options),
+      status_changed(loop),
+      metadata(loop, engine),
+      memberships(engine),
+      rejoin(*this),
+      messenger(*this),
+      applier(*this),
+      follower(*this),
+      election(*this),
+      rebuild(*this),
+      checkpoint_server(*this),
+      comparison(*this),
+      resignation_call_(loop, [this] { finish_resignation(); }),
+      status_call_(loop, options.on_status_change ? Callback(options.on_status_change) : Callback([] {})),
+      fatal_error_timer_(loop) {}
+
+Node::~Node() {
+  transport.set_handler(Service::kRaft, {});
+  engine.set_callbacks({
+      .on_durable = [] {},
+      .on_fatal_error = [](const Error&) {},
+      .fetch_blob = [](std::string, int) -> Task<Result<Bytes>> { co_return ErrorCode::kUnavailable; },
+  });
+}
+
+void Node::start() {
+  engine.set_callbacks({
+      .on_durable = [this] { handle_durable(); },
+      .on_fatal_error = [this](const Error& error) { fail(error); },
+      .fetch_blob = [this](std::string key,
+                           int attempt_index) { return fetch_blob(*this, std::move(key), attempt_index); },
+  });
+  if (const Status status = metadata.load(); !status) {
+    fail(status.error());
+    return;
+  }
+  const bool is_new_disk = metadata.get().boot_count() == 0;
+  rejoin.start();
+  memberships.reset(metadata.get().founding_membership());
+  state_machine.load_state();
+  election.start(is_new_disk);
+  transport.set_handler(Service::kRaft, [this](const Peer& peer, Message message, Responder responder) {
+    handle_message(peer, std::move(message), std::move(responder));
+  });
+  spawn(recover());
+}
+
+Task<> Node::recover() {
+  if (const Status status = co_await memberships.scan_log(); !status) fail(status.error());
+  co_await metadata.wait_until_saved();
+  if (phase_ != Phase::kStarting) co_return;
+  phase_ = Phase::kRunning;
+  applier.resume();
+  election.campaign_soon();
+  notify_status_change();
+}
+
+Task<> Node::wait_until_started() {
+  while (phase_ == Phase::kStarting) co_await status_changed.wait();
+}
+
+void Node::handle_message(const Peer& peer, Message message, Responder responder) {
+  if (peer.role != Role::kServer || !is_running()) return;
+  Result<wire::Envelope> envelope = decode_body<wire::Envelope>(message.body);
+  if (!envelope) return;
+  ReplyPath path{peer.connection_id, envelope->sender_id(), std::move(responder)};
+  if (is_addressed_by(*envelope)) {
+    dispatch({*std::move(envelope), std::move(message.payloads)}, std::move(path));
+  } else if (path.responder) {
+    messenger.reply(std::move(path), {});
+  }
+}
+
+bool Node::is_addressed_by(const wire::Envelope& envelope) const {
+  if (envelope.recipient_id() != get_id() || envelope.sender_id() == 0 || envelope.group_id() == 0)
+    return false;
+  if (get_group_id() != 0) return envelope.group_id() == get_group_id();
+  return envelope.has_append() || envelope.has_heartbeat() || envelope.has_vote_request();
+}
+
+void Node::dispatch(Packet packet, ReplyPath path) {
+  const wire::Envelope& envelope = packet.envelope;
+  switch (envelope.body_case()) {
+    case wire::Envelope::kAppend:
+    case wire::Envelope::kHeartbeat:
+      handle_leader_message(std::move(packet), std::move(path));
+      break;
+    case wire::Envelope::kAppendAccepted:
+    case wire::Envelope::kAppendRejected:
+      handle_reply(envelope.sender_id(), envelope);
+      break;
+    case wire::Envelope::kVoteRequest:
+      if (is_removed(memberships.get_applied(), envelope.sender_id()) &&
+          !is_member(memberships.get_latest(), envelope.sender_id())) {
+        messenger.reply(std::move(path), create_removal_notice());
+      } else {
+        election.handle_vote_request(envelope, std::move(path));
+      }
+      break;
+    case wire::Envelope::kCampaignOrder:
+      if (envelope.term() == get_term()) election.campaign_for_transfer();
+      break;
+    case wire::Envelope::kRemovalNotice:
+      handle_removal_notice(envelope.removal_notice());
+      break;
+    case wire::Envelope::kCheckpointRequest:
+      checkpoint_server.handle_request(envelope.checkpoint_request(), std::move(path));
+      break;
+    case wire::Envelope::kBlobRequest:
+      spawn(serve_blob(*this, envelope.blob_request().key(), std::move(path)));
+      break;
+    case wire::Envelope::kDigestRequest: {
+      Packet reply;
+      *reply.envelope.mutable_digest_reply() = comparison.poll_digest(envelope.digest_request());
+      messenger.reply(std::move(path), std::move(reply));
+      break;
+    }
+    default:
+      break;
+  }
+}
+
+void Node::handle_leader_message(Packet packet, ReplyPath path) {
+  const wire::Envelope& envelope = packet.envelope;
+  if (envelope.term() < get_term() || (envelope.term() == get_term() && leader)) {
+    if (envelope.has_heartbeat()) election.handle_stale_heartbeat(envelope.term());
+    if (path.responder) messenger.reply(std::move(path), {});
+    return;
+  }
+  // Recording the leader as the vote keeps a replica that forgot its vote from casting another in this term.
+  if (envelope.term() > get_term() || metadata.get().voted_for() == 0 || get_group_id() == 0) {
+    step_down();
+    metadata.edit().set_group_id(envelope.group_id());
+    enter_term(envelope.term(), envelope.sender_id());
+  }
+  election.handle_leader_message();
+  if (envelope.has_heartbeat()) {
+    follower.handle_heartbeat(envelope.heartbeat(), std::move(path));
+  } else {
+    follower.handle_append(std::move(packet), std::move(path));
+  }
+}
+
+void Node::handle_reply(MemberId member_id, const wire::Envelope& reply) {
+  if (!messenger.is_from(reply, member_id)) {
+    if (leader) leader->handle_other_disk(member_id, reply);
+    return;
+  }
+  observe_term(reply.term());
+  if (leader && reply.term() == get_term()) leader->handle_reply(reply);
+}
+
+void Node::handle_durable() {
+  if (!is_running()) return;
+  if (!leader) follower.handle_durable();
+  applier.apply_entries();
+  if (leader) leader->handle_durable();
+}
+
+void Node::set_known_leader(const pb::RaftMember& member) {
+  if (member.id() == known_leader_.id() && member.address() == known_leader_.address()) return;
+  known_leader_ = member;
+  notify_status_change();
+}
+
+void Node::enter_term(Term term, MemberId voted_for) {
+  SHOAL_CHECK(!leader && term >= get_term(), "term={} current_term={}", term, get_term());
+  if (term > get_term()) {
+    follower.reset();
+    set_known_leader({});
+  }
+  metadata.edit().set_term(term);
+  metadata.edit().set_voted_for(voted_for);
+  metadata.save();
+}
+
+void Node::become_leader(const Ballot& ballot) {
+  loop.get_logger().info("raft: elected: term={} last_index={} vote_count={} rejoined_vote_count={}",
+                         get_term(), engine.get_last_index(), ballot.granted_votes.size(),
+                         ballot.count_votes(wire::REJOINED));
+  rejoin.finish();
+  leader = std::make_unique<Leader>(*this);
+  leader->start(ballot);
+}
+
+void Node::step_down() {
+  election.wait_for_leader();
+  is_resigning_ = false;
+  if (!leader) return;
+  const std::unique_ptr<Leader> previous_leader = std::move(leader);
+  set_known_leader({});
+  previous_leader->stop();
+}
+
+void Node::observe_term(Term term) {
+  if (term <= get_term()) return;
+  step_down();
+  enter_term(term, 0);
+}
+
+void Node::resign(std::optional<pb::RaftMember> successor) {
+  is_resigning_ = true;
+  successor_ = std::move(successor);
+  resignation_call_.schedule();
+}
+
+void Node::finish_resignation() {
+  if (!is_resigning_) return;
+  step_down();
+  if (!successor_) return;
+  loop.get_logger().info("raft: handing over to {}: term={}", successor_->name(), get_term());
+  Packet packet;
+  packet.envelope.mutable_campaign_order();
+  messenger.send(*successor_, Channel::kHeartbeat, std::move(packet));
+  set_known_leader(*successor_);
+}
+
+void Node::fail(const Error& error) {
+  if (std::exchange(phase_, Phase::kFailed) == Phase::kFailed) return;
+  loop.get_logger().critical("raft: stopped: {}", error.to_string());
+  resign(std::nullopt);
+  notify_status_change();
+  if (!options.on_fatal_error) return;
+  fatal_error_timer_.start(Duration::zero(), [callback = options.on_fatal_error, error] { callback(error); });
+}
+
+Packet Node::create_removal_notice() const {
+  Packet packet;
+  packet.envelope.mutable_removal_notice()->set_index(memberships.get_applied().index());
+  packet.envelope.mutable_removal_notice()->set_term(memberships.get_applied().term());
+  return packet;
+}
+
+void Node::handle_removal_notice(const wire::RemovalNotice& notice) {
+  // A later membership may have added this member again.
+  const wire::Membership& latest = memberships.get_latest();
+  if (!is_running() || std::pair(latest.term(), latest.index()) > std::pair(notice.term(), notice.index()))
+    return;
+  loop.get_logger().warn("raft: removed from the group: group_id={} index={}", get_group_id(),
+                         notice.index());
+  phase_ = Phase::kRemoved;
+  resign(std::nullopt);
+  notify_status_change();
+}
+
+void Node::notify_status_change() {
+  status_changed.notify_all();
+  status_call_.schedule();
+}
+
+}  // namespace shoal::raft

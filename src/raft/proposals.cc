@@ -1,0 +1,123 @@
+#include "raft/proposals.h"
+
+#include "raft/node.h"
+
+namespace shoal::raft {
+namespace {
+
+constexpr Duration kMaxDeferral = 200ms;
+constexpr std::uint64_t kMinBulkBytes = 64 * kKiB;
+// The narrow window applies to the next few bulk entries after each urgent small entry.
+constexpr std::uint64_t kNarrowBulkWindowBytes = 2 * kMiB;
+constexpr std::uint64_t kWideBulkWindowBytes = 16 * kMiB;
+constexpr int kNarrowAdmissionCount = 8;
+
+}  // namespace
+
+Proposals::Proposals(Node& node, Quorum& quorum)
+    : node_(node),
+      released_index_(node.engine.get_last_index()),
+      deferral_timer_(node.loop),
+      send_call_(node.loop, [this, &quorum] {
+        for (auto& [id, member] : quorum.get_members()) member.replicator.send_entries(released_index_);
+      }) {}
+
+void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise) {
+  const std::uint64_t byte_count = get_charged_bytes(*entry);
+  if (byte_count > kMaxEntryBytes || entry->payloads.size() > kMaxEntryPayloadCount) {
+    promise.set_value(make_error(ErrorCode::kInvalidArgument,
+                                 "command too large: byte_count={} (limit {}) payload_count={} (limit {})",
+                                 byte_count, kMaxEntryBytes, entry->payloads.size(), kMaxEntryPayloadCount));
+    return;
+  }
+  // Bulk proposals cannot take the last quarter, so that they do not starve small ones.
+  const bool is_bulk = byte_count >= kMinBulkBytes;
+  if (pending_bytes_ >= node_.options.max_pending_bytes / 4 * (is_bulk ? 3 : 4)) {
+    promise.set_value(
+        make_error(ErrorCode::kUnavailable, "leader overloaded: pending_bytes={}", pending_bytes_));
+    return;
+  }
+  pending_bytes_ += byte_count;
+  Proposal proposal{std::move(promise), byte_count, std::move(entry)};
+  if (is_bulk) {
+    queued_bulk_.push_back(std::move(proposal));
+    admit_bulk_proposals();
+    return;
+  }
+  append_proposal(std::move(proposal));
+  if (urgency == Urgency::kImmediate) {
+    narrow_admission_count_ = kNarrowAdmissionCount;
+    flush();
+  } else if (!std::exchange(is_deferral_timer_running_, true)) {
+    deferral_timer_.start(kMaxDeferral, [this] {
+      is_deferral_timer_running_ = false;
+      flush();
+    });
+  }
+}
+
+void Proposals::append_unconditionally(std::shared_ptr<LogEntry> entry) {
+  append_entry(std::move(entry));
+  flush();
+}
+
+LogIndex Proposals::append_entry(std::shared_ptr<LogEntry> entry) {
+  const LogIndex index = entry->index = node_.engine.get_last_index() + 1;
+  entry->term = node_.get_term();
+  node_.engine.append(std::move(entry));
+  return index;
+}
+
+void Proposals::append_proposal(Proposal proposal) {
+  proposal.index = append_entry(std::move(proposal.entry));
+  appended_.push_back(std::move(proposal));
+}
+
+void Proposals::admit_bulk_proposals() {
+  while (!queued_bulk_.empty() &&
+         appended_bulk_bytes_ <
+             (narrow_admission_count_ > 0 ? kNarrowBulkWindowBytes : kWideBulkWindowBytes)) {
+    narrow_admission_count_ = std::max(narrow_admission_count_ - 1, 0);
+    appended_bulk_bytes_ += queued_bulk_.front().byte_count;
+    append_proposal(std::move(queued_bulk_.front()));
+    queued_bulk_.pop_front();
+    flush();
+  }
+}
+
+void Proposals::flush() {
+  const LogIndex last_index = node_.engine.get_last_index();
+  if (std::exchange(released_index_, last_index) == last_index) return;
+  send_call_.schedule();
+  node_.engine.request_sync();
+}
+
+void Proposals::handle_applied_entry(LogIndex index, std::any result) {
+  if (appended_.empty() || appended_.front().index != index) return;
+  const std::uint64_t byte_count = appended_.front().byte_count;
+  appended_.front().promise.set_value(std::move(result));
+  appended_.pop_front();
+  pending_bytes_ -= byte_count;
+  if (byte_count < kMinBulkBytes) return;
+  appended_bulk_bytes_ -= byte_count;
+  admit_bulk_proposals();
+}
+
+void Proposals::fail_queued() {
+  for (const Proposal& proposal : queued_bulk_) {
+    proposal.promise.set_value(ErrorCode::kNotLeader);
+    pending_bytes_ -= proposal.byte_count;
+  }
+  queued_bulk_.clear();
+}
+
+void Proposals::fail_all() {
+  fail_queued();
+  for (const Proposal& proposal : appended_) {
+    proposal.promise.set_value(
+        make_error(ErrorCode::kUnavailable, "leadership ended before index={} was applied", proposal.index));
+  }
+  appended_.clear();
+}
+
+}  // namespace shoal::raft

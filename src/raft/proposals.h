@@ -1,0 +1,61 @@
+// Admits the leader's proposals to the log and returns their results.
+//
+// Entries are released to the disk and to the followers once per loop iteration, which is the group commit.
+// Bulk entries wait for a window, so that only a few MiB are ever ahead of a small entry.
+#pragma once
+
+#include <any>
+#include <deque>
+
+#include "raft/quorum.h"
+#include "raft/replicated_log.h"
+#include "raft/scheduled_call.h"
+
+namespace shoal::raft {
+
+class Proposals {
+ public:
+  Proposals(Node& node, Quorum& quorum);
+
+  // Sets the index and the term of `entry`.
+  void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise);
+  // Appends and releases an entry that no caller waits for and that no limit refuses.
+  void append_unconditionally(std::shared_ptr<LogEntry> entry);
+  // Releases every appended entry.
+  void flush();
+  void handle_applied_entry(LogIndex index, std::any result);
+
+  // Fails the bulk proposals that are not appended yet with kNotLeader.
+  void fail_queued();
+  // Also fails the appended proposals, with kUnavailable.
+  void fail_all();
+
+  // No follower has been sent a later entry.
+  [[nodiscard]] LogIndex get_released_index() const { return released_index_; }
+
+ private:
+  struct Proposal {
+    Promise<Result<std::any>> promise;
+    std::uint64_t byte_count;
+    std::shared_ptr<LogEntry> entry;  // Null once appended.
+    LogIndex index = 0;
+  };
+
+  LogIndex append_entry(std::shared_ptr<LogEntry> entry);
+  void append_proposal(Proposal proposal);
+  void admit_bulk_proposals();
+
+  Node& node_;
+  LogIndex released_index_;
+  std::deque<Proposal> queued_bulk_;
+  std::deque<Proposal> appended_;
+  std::uint64_t pending_bytes_ = 0;  // Of both queues.
+  std::uint64_t appended_bulk_bytes_ = 0;
+  // Admissions of bulk entries for which the narrow window still applies.
+  int narrow_admission_count_ = 0;
+  bool is_deferral_timer_running_ = false;
+  Timer deferral_timer_;
+  ScheduledCall send_call_;
+};
+
+}  // namespace shoal::raft

@@ -1,0 +1,81 @@
+// The leader's view of the other members: what they hold, when they last confirmed its term, and whether
+// their word counts towards a majority.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+
+#include "raft/ballot.h"
+#include "raft/replicator.h"
+
+namespace shoal::raft {
+
+// Describes one incarnation of a member.
+struct Contact {
+  std::uint64_t incarnation = 0;
+  bool is_rejoining = true;
+  // For a rejoining member: a majority without it has confirmed the term since it restarted.
+  bool is_term_confirmed = false;
+  std::uint64_t restart_round = 0;  // The last heartbeat round that may predate its restart.
+  LogIndex rejoin_index = 0;        // At least every index that an earlier incarnation acknowledged.
+
+  std::uint64_t acknowledged_round = 0;
+  MonotonicTime acknowledged_send_time = MonotonicTime::min();
+  LogIndex applied_index = 0;
+  bool is_rebuilding = false;
+  bool is_out_of_space = false;
+
+  [[nodiscard]] bool is_counted() const { return !is_rejoining || is_term_confirmed; }
+};
+
+struct RemoteMember {
+  RemoteMember(Node& node, const pb::RaftMember& member, LogIndex next_index)
+      : replicator(node, member, next_index) {}
+
+  // Silence is counted in ticks, not in time, so that a stall of the leader itself does not count.
+  [[nodiscard]] bool is_alive() const {
+    return contact.incarnation != 0 && silent_tick_count <= kMaxSilentTickCount;
+  }
+  [[nodiscard]] bool is_available() const { return is_alive() && !contact.is_rejoining; }
+
+  static constexpr int kMaxSilentTickCount = 5;
+
+  Replicator replicator;
+  Contact contact;
+  bool is_voter = false;
+  int silent_tick_count = 0;
+};
+
+class Quorum {
+ public:
+  explicit Quorum(Node& node) : node_(node) {}
+
+  // Follows the latest membership. New members are assumed to need the log from `next_index` on.
+  void update_members(LogIndex next_index);
+  // An election that relied on restarted voters has compared their logs and terms with the leader's.
+  void confirm_voters(const Ballot& ballot, LogIndex rejoin_index);
+  // Returns true if the term has become confirmed for a rejoining member.
+  bool confirm_rejoining_members();
+
+  [[nodiscard]] RemoteMember* find(MemberId id);
+  [[nodiscard]] std::map<MemberId, RemoteMember>& get_members() { return members_; }
+  [[nodiscard]] const std::map<MemberId, RemoteMember>& get_members() const { return members_; }
+
+  // Returns the greatest value that a majority of counted voters has reached, or `min_value`.
+  template <typename T, typename Getter>
+  [[nodiscard]] T get_majority_value(T own_value, T min_value, Getter get_value) const {
+    absl::InlinedVector<T, 8> values{own_value};
+    for (const auto& [id, member] : members_) {
+      if (member.is_voter) values.push_back(member.contact.is_counted() ? get_value(member) : min_value);
+    }
+    std::ranges::sort(values);
+    return values[values.size() - get_majority(static_cast<int>(values.size()))];
+  }
+
+ private:
+  Node& node_;
+  std::map<MemberId, RemoteMember> members_;
+};
+
+}  // namespace shoal::raft

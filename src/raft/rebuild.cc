@@ -1,0 +1,111 @@
+#include "raft/rebuild.h"
+
+#include "raft/node.h"
+
+namespace shoal::raft {
+namespace {
+
+constexpr Duration kBatchTimeout = 5s;
+constexpr Duration kMaxSourceSilence = 10s;
+constexpr Duration kRetryDelay = 200ms;
+
+Task<> write_batch(CheckpointInstaller& installer, Bytes content, Promise<Status> written) {
+  written.set_value(co_await installer.write_batch(std::move(content)));
+}
+
+}  // namespace
+
+void Rebuild::start(const wire::RebuildOrder& order) {
+  if (is_running() || order.sources().empty() || node_.applier.get_commit_index() >= order.min_index())
+    return;
+  task_.spawn(run(order.sources(failure_count_ % order.sources_size()), order.min_index()));
+}
+
+Task<> Rebuild::run(pb::RaftMember source, LogIndex min_index) {
+  spdlog::logger& logger = node_.loop.get_logger();
+  logger.info("raft: rebuilding from {}: min_index={}", source.name(), min_index);
+  received_bytes_ = 0;
+  node_.notify_status_change();
+  if (const Status status = co_await transfer(source, min_index); status) {
+    failure_count_ = 0;
+    logger.info("raft: rebuilt: applied_index={} bytes={}", node_.applier.get_applied_index(),
+                received_bytes_);
+  } else {
+    ++failure_count_;
+    logger.warn("raft: the rebuild failed and will be repeated: {}", status.error().to_string());
+    co_await sleep_for(node_.loop, kRetryDelay);
+  }
+  node_.notify_status_change();
+}
+
+// Writes each batch while it fetches the next.
+Task<Status> Rebuild::transfer(pb::RaftMember source, LogIndex min_index) {
+  SHOAL_CO_ASSIGN(const auto installer, co_await node_.engine.create_installer());
+  wire::CheckpointRequest request;
+  request.set_session_id(node_.loop.generate_random());
+  request.set_min_index(min_index);
+  Result<Packet> batch = co_await fetch_batch(source, request);
+  SHOAL_CO_TRY(batch);
+  const wire::CheckpointReply first = batch->envelope.checkpoint_reply();
+  TaskScope writer;
+  for (bool is_last = false; !is_last;) {
+    SHOAL_CO_TRY(batch);
+    const wire::CheckpointReply& reply = batch->envelope.checkpoint_reply();
+    const Promise<Status> written(node_.loop);
+    writer.spawn(write_batch(*installer, batch->payloads.front(), written));
+    is_last = reply.is_last();
+    request.set_cursor(reply.next_cursor());
+    request.set_index(first.index());
+    if (!is_last) batch = co_await fetch_batch(source, request);
+    SHOAL_CO_TRY(co_await written.get_future());
+  }
+  co_return co_await install(*installer, {first.index(), first.term(), first.applied_record()});
+}
+
+Task<Result<Packet>> Rebuild::fetch_batch(const pb::RaftMember& source, wire::CheckpointRequest request) {
+  Packet packet;
+  *packet.envelope.mutable_checkpoint_request() = std::move(request);
+  const MonotonicTime start_time = node_.loop.now();
+  Result<Packet> reply = co_await node_.messenger.call(source, Channel::kBulk, packet, kBatchTimeout);
+  while (reply.code() == ErrorCode::kUnavailable && node_.loop.now() - start_time < kMaxSourceSilence) {
+    co_await sleep_for(node_.loop, kRetryDelay);
+    reply = co_await node_.messenger.call(source, Channel::kBulk, packet, kBatchTimeout);
+  }
+  SHOAL_CO_TRY(reply);
+  if (!reply->envelope.has_checkpoint_reply() || reply->payloads.size() != 1) {
+    co_return make_error(ErrorCode::kInvalidArgument, "malformed checkpoint batch from {}", source.name());
+  }
+  node_.observe_term(reply->envelope.term());
+  const std::uint64_t byte_count = reply->payloads.front().size();
+  received_bytes_ += byte_count;
+  const Duration min_duration(byte_count * Duration(1s).count() / node_.options.rebuild_bytes_per_second);
+  co_await sleep_for(node_.loop, std::max(start_time + min_duration - node_.loop.now(), Duration::zero()));
+  co_return reply;
+}
+
+Task<Status> Rebuild::install(CheckpointInstaller& installer, AppliedPosition position) {
+  // The term must be durable before a state from that term is.
+  co_await node_.metadata.wait_until_saved();
+  // A log that holds the checkpoint's entry may hold later ones that this replica has acknowledged.
+  if (node_.applier.get_commit_index() >= position.index ||
+      node_.engine.get_term(position.index) == position.term) {
+    node_.applier.advance_commit_index(position.index);
+    co_return Status();
+  }
+  node_.step_down();
+  is_installing_ = true;
+  node_.applier.pause();
+  node_.follower.reset();
+  const Status status = co_await installer.commit(std::move(position));
+  is_installing_ = false;
+  if (!status) {
+    node_.fail(status.error());
+    co_return status;
+  }
+  node_.memberships.reset(node_.metadata.get().founding_membership());
+  node_.state_machine.load_state();
+  node_.applier.resume();
+  co_return Status();
+}
+
+}  // namespace shoal::raft

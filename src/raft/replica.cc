@@ -1,0 +1,124 @@
+#include "raft/replica.h"
+
+#include "raft/founding.h"
+#include "raft/node.h"
+#include "raft/status.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kMaxHandoverTime = 1s;
+
+raft::Leader* find_leader(const raft::Node& node) { return node.is_running() ? node.leader.get() : nullptr; }
+
+Future<Result<std::any>> propose_entry(raft::Node& node, LogEntry entry, Urgency urgency) {
+  const Promise<Result<std::any>> promise(node.loop);
+  if (raft::Leader* leader = find_leader(node)) {
+    leader->propose(std::make_shared<LogEntry>(std::move(entry)), urgency, promise);
+  } else {
+    promise.set_value(ErrorCode::kNotLeader);
+  }
+  return promise.get_future();
+}
+
+}  // namespace
+
+Replica::Replica(Transport& transport, StorageEngine& engine, ReplicaOptions options)
+    : transport_(transport), engine_(engine), options_(std::move(options)) {
+  SHOAL_CHECK(options_.heartbeat_interval > 0s && options_.election_timeout > options_.heartbeat_interval &&
+              options_.rebuild_bytes_per_second > 0);
+}
+
+Replica::~Replica() = default;
+
+void Replica::start(StateMachine& state_machine) {
+  SHOAL_CHECK(!node_);
+  node_ = std::make_unique<raft::Node>(transport_, engine_, state_machine, options_);
+  node_->start();
+}
+
+Task<> Replica::prepare_to_stop() {
+  node_->election.disable_campaigns();
+  if (find_leader(*node_) == nullptr) co_return;
+  const Term term = node_->get_term();
+  const MonotonicTime deadline = node_->loop.now() + kMaxHandoverTime;
+  // The successor may need this replica's vote, so wait until it is known to lead.
+  while (node_->loop.now() < deadline && (node_->get_term() == term || node_->get_known_leader().id() == 0)) {
+    if (node_->leader && !node_->leader->start_transfer()) co_return;
+    co_await node_->status_changed.wait_for(
+        std::min(options_.heartbeat_interval, deadline - node_->loop.now()));
+  }
+}
+
+Task<std::uint64_t> Replica::get_member_id() {
+  co_await node_->wait_until_started();
+  co_return node_->get_id();
+}
+
+pb::ReplicaStatus Replica::get_status() const { return raft::collect_status(*node_); }
+
+Status Replica::found_group(std::uint64_t group_id, const std::vector<pb::RaftMember>& founders) {
+  return raft::found_group(*node_, group_id, founders);
+}
+
+void Replica::found_group_by_addresses(std::vector<Address> addresses, const Address& own_address) {
+  node_->spawn(raft::found_group_by_addresses(*node_, std::move(addresses), own_address));
+}
+
+void Replica::set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members) {
+  if (const Status status = raft::validate_members(members); !status) {
+    node_->loop.get_logger().error("raft: ignored desired members: version={}: {}", version,
+                                   status.error().to_string());
+    return;
+  }
+  node_->memberships.set_desired_members(version, std::move(members));
+}
+
+pb::HighWaterMark Replica::get_high_water_mark() const { return node_->rejoin.get_own_mark(); }
+
+void Replica::add_high_water_mark(const pb::HighWaterMark& mark) { node_->rejoin.add_mark(mark); }
+
+Task<Result<pb::ReplicaComparison>> Replica::compare_replicas(bool scrub) {
+  LogEntry entry{.kind = static_cast<std::uint8_t>(raft::EntryKind::kComparison)};
+  SHOAL_CO_ASSIGN(const std::any index,
+                  co_await propose_entry(*node_, std::move(entry), Urgency::kImmediate));
+  co_return co_await node_->comparison.collect_digests(std::any_cast<LogIndex>(index), scrub);
+}
+
+Future<Result<std::any>> Replica::propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) {
+  return propose_entry(*node_, {.command = std::move(command), .payloads = std::move(payloads)}, urgency);
+}
+
+void Replica::flush_deferred() {
+  if (raft::Leader* leader = find_leader(*node_)) leader->flush_deferred();
+}
+
+bool Replica::has_leader_lease() const {
+  const raft::Leader* leader = find_leader(*node_);
+  return leader != nullptr && leader->has_lease();
+}
+
+Task<Status> Replica::confirm_leadership() {
+  if (has_leader_lease()) co_return Status();
+  const Term term = node_->get_term();
+  while (find_leader(*node_) != nullptr && !node_->leader->is_serving())
+    co_await node_->status_changed.wait();
+  if (find_leader(*node_) == nullptr) co_return ErrorCode::kNotLeader;
+  if (!has_leader_lease()) SHOAL_CO_TRY(co_await node_->leader->confirm_term());
+  if (find_leader(*node_) == nullptr || node_->get_term() != term) co_return ErrorCode::kNotLeader;
+  co_return Status();
+}
+
+std::uint64_t Replica::get_term() const { return node_->get_term(); }
+
+Address Replica::get_leader_address() const { return node_->get_known_leader().address(); }
+
+bool Replica::is_out_of_space() const {
+  if (engine_.get_space().is_out_of_space) return true;
+  return node_->leader &&
+         std::ranges::any_of(node_->leader->get_quorum().get_members(), [](const auto& member) {
+           return member.second.is_voter && member.second.is_alive() && member.second.contact.is_out_of_space;
+         });
+}
+
+}  // namespace shoal

@@ -1,0 +1,62 @@
+#include "raft/status.h"
+
+#include "raft/node.h"
+
+namespace shoal::raft {
+namespace {
+
+pb::ReplicaStatus::Role get_role(const Node& node) {
+  if (node.get_phase() == Node::Phase::kRemoved) return pb::ReplicaStatus::REMOVED;
+  if (node.get_group_id() == 0) return pb::ReplicaStatus::UNASSIGNED;
+  if (node.leader) return pb::ReplicaStatus::LEADER;
+  if (!is_voter(node.memberships.get_latest(), node.get_id())) return pb::ReplicaStatus::LEARNER;
+  return node.election.is_campaigning() ? pb::ReplicaStatus::CANDIDATE : pb::ReplicaStatus::FOLLOWER;
+}
+
+void add_leader_view(const Node& node, pb::MemberStatus& status) {
+  if (status.member().id() == node.get_id()) {
+    status.set_match_index(node.engine.get_durable_index());
+    status.set_is_alive(true);
+    status.set_is_out_of_space(node.engine.get_space().is_out_of_space);
+    return;
+  }
+  const RemoteMember& member = node.leader->get_quorum().get_members().at(status.member().id());
+  status.set_match_index(member.replicator.get_match_index());
+  status.set_is_alive(member.is_alive());
+  status.set_is_rejoining(member.is_alive() && member.contact.is_rejoining);
+  status.set_is_rebuilding(member.is_alive() && member.replicator.get_rebuild_index().has_value());
+  status.set_is_out_of_space(member.contact.is_out_of_space);
+}
+
+}  // namespace
+
+pb::ReplicaStatus collect_status(const Node& node) {
+  pb::ReplicaStatus status;
+  status.set_member_id(node.get_id());
+  status.set_group_id(node.get_group_id());
+  status.set_role(get_role(node));
+  status.set_term(node.get_term());
+  if (node.get_known_leader().id() != 0) *status.mutable_leader() = node.get_known_leader();
+  const wire::Membership& membership = node.memberships.get_latest();
+  for (const pb::RaftMember& member : list_members(membership)) {
+    pb::MemberStatus& member_status = *status.add_members();
+    *member_status.mutable_member() = member;
+    member_status.set_is_voter(is_voter(membership, member.id()));
+    if (node.leader) add_leader_view(node, member_status);
+  }
+  status.set_converged_version(node.memberships.get_applied().converged_version());
+  status.set_last_index(node.engine.get_last_index());
+  status.set_commit_index(node.applier.get_commit_index());
+  status.set_applied_index(node.applier.get_applied_index());
+  status.set_is_rejoining(node.get_group_id() != 0 && node.rejoin.is_rejoining());
+  status.set_is_rolled_back(node.metadata.get().is_rolled_back());
+  status.set_is_rebuilding(node.rebuild.is_running());
+  status.set_rebuilt_bytes(node.rebuild.get_received_bytes());
+  status.set_election_count(node.election.get_election_count());
+  status.set_sync_count(node.engine.get_statistics().sync_count);
+  status.set_disk_total_bytes(node.engine.get_space().total_bytes);
+  status.set_disk_available_bytes(node.engine.get_space().available_bytes);
+  return status;
+}
+
+}  // namespace shoal::raft
