@@ -37,10 +37,6 @@ struct NodeLocation {
 
 class NodeTable {
  public:
-  static bool is_directory(NodeId node_id) {
-    return node_id == kRootInodeId || (node_id & kDirectoryBit) != 0;
-  }
-
   // Returns 0 for a directory node that the kernel has forgotten.
   [[nodiscard]] InodeId get_inode_id(NodeId node_id) const;
   // Returns the parent in which a directory was found. The root is its own parent.

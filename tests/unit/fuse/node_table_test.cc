@@ -1,0 +1,67 @@
+#include "fuse/node_table.h"
+
+#include <gtest/gtest.h>
+
+#include "fuse/lookup_history.h"
+
+namespace shoal {
+namespace {
+
+TEST(NodeTable, FileNodesAndTheirAliasesNeedNoState) {
+  const NodeTable nodes;
+  const InodeId inode_id = get_first_hash(kSlotCount - 1) | 7;
+  EXPECT_EQ(nodes.get_inode_id(inode_id), inode_id);
+  EXPECT_EQ(nodes.get_inode_id(inode_id ^ kAliasBit), inode_id);
+}
+
+TEST(NodeTable, DirectoryKeepsItsNodeUnlessAnotherMountChangesItsParent) {
+  NodeTable nodes;
+  const NodeId parent = nodes.add_directory({kRootInodeId, "parent"}, 10);
+  const NodeId node = nodes.add_directory({kRootInodeId, "a"}, 11);
+  EXPECT_EQ(nodes.add_directory({kRootInodeId, "b"}, 11), node);
+  nodes.move_entry({kRootInodeId, "b"}, {parent, "c"});
+  EXPECT_EQ(nodes.add_directory({parent, "c"}, 11), node);
+  EXPECT_EQ(nodes.get_parent_inode_id(node), 10);
+
+  const NodeId moved_node = nodes.add_directory({kRootInodeId, "d"}, 11);
+  EXPECT_NE(moved_node, node);
+  EXPECT_EQ(nodes.get_inode_id(moved_node), 11);
+  EXPECT_EQ(nodes.get_inode_id(node), 11);
+}
+
+TEST(NodeTable, NodeLastsUntilEveryLookupIsForgotten) {
+  NodeTable nodes;
+  const NodeLocation location{kRootInodeId, "a"};
+  const NodeId node = nodes.add_directory(location, 10);
+  nodes.add_directory(location, 10);
+  nodes.forget_node(node, 1);
+  EXPECT_EQ(nodes.find_directory(location), node);
+  nodes.forget_node(node, 1);
+  EXPECT_EQ(nodes.find_directory(location), std::nullopt);
+  EXPECT_EQ(nodes.get_inode_id(node), 0);
+}
+
+TEST(NodeTable, RemovedNodeIsNotReusedAndDoesNotAffectItsSuccessor) {
+  NodeTable nodes;
+  const NodeLocation location{kRootInodeId, "a"};
+  const NodeId removed_node = nodes.add_directory(location, 10);
+  nodes.remove_entry(location);
+  const NodeId node = nodes.add_directory(location, 10);
+  EXPECT_NE(node, removed_node);
+  nodes.forget_node(removed_node, 1);
+  EXPECT_EQ(nodes.find_directory(location), node);
+}
+
+TEST(LookupHistory, IsTakenOnceAndDroppedAfterTwoGenerations) {
+  LookupHistory history;
+  const auto last_thread_id = static_cast<pid_t>(2 * LookupHistory::kGenerationSize + 1);
+  for (pid_t thread_id = 1; thread_id <= last_thread_id; ++thread_id) {
+    history.store_lookups(thread_id, {.latest = {.node_id = 5}});
+  }
+  EXPECT_EQ(history.take_lookups(1).latest.node_id, 0);
+  EXPECT_EQ(history.take_lookups(last_thread_id - 1).latest.node_id, 5);
+  EXPECT_EQ(history.take_lookups(last_thread_id - 1).latest.node_id, 0);
+}
+
+}  // namespace
+}  // namespace shoal
