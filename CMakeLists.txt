@@ -7,6 +7,7 @@ set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
 project(shoalfs VERSION 0.1.0 LANGUAGES C CXX)
 
 option(SHOAL_BUILD_TESTS "Build the tests and the simulator" ON)
+option(SHOAL_BUILD_FUZZERS "Build the libFuzzer targets, and instrument all code for them" OFF)
 set(SHOAL_SANITIZER "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -22,6 +23,10 @@ add_link_options(-fuse-ld=lld -Wl,--gc-sections -Wl,--as-needed)
 if(SHOAL_SANITIZER)
   add_compile_options(-fsanitize=${SHOAL_SANITIZER} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${SHOAL_SANITIZER})
+endif()
+if(SHOAL_BUILD_FUZZERS)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+  add_link_options(-fsanitize=fuzzer-no-link)
 endif()
 
 include(cmake/dependencies.cmake)

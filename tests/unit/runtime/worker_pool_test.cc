@@ -1,0 +1,66 @@
+#include "runtime/worker_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "support/wait_until.h"
+
+namespace shoal {
+namespace {
+
+TEST(WorkerPoolTest, OneThreadKeepsOrderAcrossIdleExits) {
+  constexpr int kJobCount = 300;
+  AsioEventLoop loop;
+  int started_count = 0;
+  int completed_count = 0;
+  WorkerPool pool(loop, "test", 1, 1us);
+  for (int index = 0; index < kJobCount; ++index) {
+    pool.submit([&, index] { EXPECT_EQ(started_count++, index); },
+                [&, index] { EXPECT_EQ(completed_count++, index); });
+    std::this_thread::sleep_for(index * 1us);
+  }
+  EXPECT_TRUE(wait_until(loop, [&] { return completed_count == kJobCount; }));
+}
+
+TEST(WorkerPoolTest, RunsJobsConcurrently) {
+  constexpr int kThreadCount = 3;
+  AsioEventLoop loop;
+  std::latch all_started(kThreadCount);
+  int completed_count = 0;
+  WorkerPool pool(loop, "test", kThreadCount);
+  for (int index = 0; index < kThreadCount; ++index) {
+    pool.submit([&] { all_started.arrive_and_wait(); }, [&] { ++completed_count; });
+  }
+  EXPECT_TRUE(wait_until(loop, [&] { return completed_count == kThreadCount; }));
+}
+
+TEST(WorkerPoolTest, DestroysWorkOnTheLoopThread) {
+  AsioEventLoop loop;
+  std::thread::id destroying_thread;
+  WorkerPool pool(loop, "test", 1);
+  std::shared_ptr<void> resource(nullptr, [&](void*) { destroying_thread = std::this_thread::get_id(); });
+  pool.submit([resource = std::move(resource)] {}, nullptr);
+  EXPECT_TRUE(wait_until(loop, [&] { return destroying_thread == std::this_thread::get_id(); }));
+}
+
+TEST(WorkerPoolTest, DestructorWaitsForRunningWork) {
+  AsioEventLoop loop;
+  std::latch started(1);
+  bool is_finished = false;
+  {
+    WorkerPool pool(loop, "test", 1);
+    pool.submit(
+        [&] {
+          started.count_down();
+          std::this_thread::sleep_for(20ms);
+          is_finished = true;
+        },
+        nullptr);
+    started.wait();
+  }
+  EXPECT_TRUE(is_finished);
+}
+
+}  // namespace
+}  // namespace shoal
