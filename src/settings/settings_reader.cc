@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <optional>
 #include <set>
 
@@ -17,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMaxFileSize = 256 * kKiB;
+// toml++ recurses once for each part of a dotted key, without a limit, and would overflow the stack.
+constexpr std::ptrdiff_t kMaxDotCount = 8192;
 
 Error make_type_error(std::string_view expected) {
   return make_error(ErrorCode::kInvalidArgument, "expected {}", expected);
@@ -105,6 +108,10 @@ struct SettingsReader::State {
 
 Result<SettingsReader> SettingsReader::open(const fs::path& path) {
   SHOAL_ASSIGN(const std::string content, read_whole_file(path, kMaxFileSize));
+  if (std::ranges::count(content, '.') > kMaxDotCount) {
+    return make_error(ErrorCode::kFileTooLarge, "{} has more than {} '.' characters",
+                      escape_name(path.native()), kMaxDotCount);
+  }
   try {
     return SettingsReader(std::make_unique<State>(State{.path = path, .table = toml::parse(content)}));
   } catch (const toml::parse_error& error) {

@@ -55,7 +55,9 @@ TEST_F(SettingsFileTest, RefusesMissingOversizedAndDeeplyNestedFiles) {
               IsError(ErrorCode::kInvalidArgument, "file.toml"));
   std::string dotted_key;
   for (int depth = 0; depth < 130000; ++depth) dotted_key += "a.";
-  EXPECT_FALSE(load_text(dotted_key + "a = 1"));
+  EXPECT_THAT(load_text(dotted_key + "a = 1"), IsError(ErrorCode::kFileTooLarge, "more than 8192 '.'"));
+  EXPECT_THAT(load_text(dotted_key.substr(0, 2 * 8192) + "a = 1"),
+              IsError(ErrorCode::kInvalidArgument, "unknown key"));
 }
 
 TEST_F(SettingsFileTest, SavedSettingsLoadAfterTheDirectoryIsMoved) {
