@@ -24,8 +24,7 @@ Node::Node(Transport& node_transport, StorageEngine& node_engine, StateMachine& 
       checkpoint_server(*this),
       comparison(*this),
       resignation_call_(loop, [this] { finish_resignation(); }),
-      status_call_(loop, options.on_status_change ? Callback(options.on_status_change) : Callback([] {})),
-      fatal_error_timer_(loop) {}
+      status_call_(loop, options.on_status_change ? Callback(options.on_status_change) : Callback([] {})) {}
 
 Node::~Node() {
   transport.set_handler(Service::kRaft, {});
@@ -233,8 +232,7 @@ void Node::fail(const Error& error) {
   loop.get_logger().critical("raft: stopped: {}", error.to_string());
   resign(std::nullopt);
   notify_status_change();
-  if (!options.on_fatal_error) return;
-  fatal_error_timer_.start(Duration::zero(), [callback = options.on_fatal_error, error] { callback(error); });
+  if (options.on_fatal_error) options.on_fatal_error(error);
 }
 
 Packet Node::create_removal_notice() const {

@@ -88,7 +88,6 @@ class Node {
   std::optional<pb::RaftMember> successor_;
   ScheduledCall resignation_call_;
   ScheduledCall status_call_;
-  Timer fatal_error_timer_;
   TaskScope tasks_;
 };
 

@@ -31,8 +31,9 @@ struct ReplicaOptions {
   // Posted to the event loop after a change of role, leader, membership or rejoin state. It may destroy
   // the replica, for instance to erase the data directory once the role is REMOVED.
   std::function<void()> on_status_change;
-  // Posted once, after a write has failed or the index was found damaged. The replica answers nothing any
-  // more. The owner exits, or destroys the replica and opens the engine again, which repairs it from a peer.
+  // Called once, possibly inside a Store call, when a write has failed or the index is damaged. Neither the
+  // replica nor its owner may answer any more. The owner exits, or destroys the replica after the callback
+  // has returned and opens the engine again, which repairs it from a peer.
   std::function<void(const Error&)> on_fatal_error;
 };
 
