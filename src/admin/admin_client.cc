@@ -72,7 +72,7 @@ Task<Result<std::string>> AdminClient::export_backup() {
 
 Task<Result<VolumeLayout>> AdminClient::fetch_layout() {
   SHOAL_CO_ASSIGN(std::string backup, co_await export_backup());
-  SHOAL_CO_ASSIGN(const auto snapshot, decode_body<pb::ConfigurationSnapshot>(Bytes(std::move(backup))));
+  SHOAL_CO_ASSIGN(const auto snapshot, decode_body<pb::ChecksummedRecord>(Bytes(std::move(backup))));
   SHOAL_CO_ASSIGN(const auto configuration, decode_body<pb::ConfigurationChange>(Bytes(snapshot.content())));
   if (!configuration.has_volume()) co_return make_error(ErrorCode::kNotFound, "the cluster has no volume");
   VolumeLayout layout;

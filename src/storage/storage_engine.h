@@ -180,4 +180,8 @@ Result<std::unique_ptr<StorageEngine>> open_storage_engine(EventLoop& loop, Disk
                                                            IndexFactory& index_factory,
                                                            const StorageOptions& options);
 
+// Removes the metadata record, the log and the state, so that the directory opens as new. After a crash
+// during the call it opens as new or unchanged. Blocks. Requires that no engine and none of its work exist.
+Status erase_storage_engine(Disk& disk, IndexFactory& index_factory);
+
 }  // namespace shoal

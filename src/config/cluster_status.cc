@@ -1,0 +1,140 @@
+#include "config/cluster_status.h"
+
+#include <algorithm>
+#include <set>
+
+namespace shoal {
+namespace {
+
+pb::ServerStatus build_server_status(const ServerMonitor& monitor, const pb::ServerRecord& server) {
+  pb::ServerStatus status;
+  *status.mutable_server() = server;
+  status.set_is_alive(monitor.find_heartbeat(server.name()) != nullptr);
+  status.set_silence_ms(monitor.get_silence(server.name()) / 1ms);
+  if (const auto report = monitor.get_reports().find(server.name()); report != monitor.get_reports().end()) {
+    const pb::Heartbeat& heartbeat = report->second.heartbeat;
+    status.set_available_bytes(heartbeat.replica().disk_available_bytes());
+    status.set_stored_bytes(heartbeat.stored_bytes());
+    status.set_layout_version(heartbeat.layout_version());
+    status.set_role(heartbeat.replica().role());
+    status.set_set_id(heartbeat.replica().group_id());
+  }
+  if (const pb::SetRecord* set = monitor.get_configuration().find_set_of_member(server.member_id())) {
+    status.set_set_id(set->id());
+    status.set_state(has_member(*set, server.member_id()) ? pb::ServerStatus::MEMBER
+                                                          : pb::ServerStatus::DEPARTING);
+  } else if (status.set_id() != kNoSet && monitor.get_configuration().has_volume()) {
+    status.set_state(pb::ServerStatus::DEPARTING);
+  } else {
+    status.set_state(server.is_added() ? pb::ServerStatus::SPARE : pb::ServerStatus::REGISTERED);
+  }
+  return status;
+}
+
+pb::SetStatus::Health assess_health(const pb::SetRecord& set, const pb::SetStatus& status) {
+  if (!set.is_initialized()) return pb::SetStatus::INITIALIZING;
+  if (status.leader_name().empty()) return pb::SetStatus::UNAVAILABLE;
+  if (!is_converged(set) || std::ranges::any_of(status.members(), &pb::MemberStatus::is_rebuilding)) {
+    return pb::SetStatus::REBUILDING;
+  }
+  return std::ranges::count_if(status.members(), is_working_voter) < kReplicaCount ? pb::SetStatus::DEGRADED
+                                                                                   : pb::SetStatus::HEALTHY;
+}
+
+pb::SetStatus build_set_status(const ServerMonitor& monitor, const pb::SetRecord& set) {
+  pb::SetStatus status;
+  status.set_id(set.id());
+  status.set_is_draining(set.is_draining());
+  status.set_capacity_bytes(set.weight());
+  const pb::Heartbeat* leader = monitor.find_leader(set.id());
+  if (leader != nullptr) {
+    status.set_leader_name(leader->server().name());
+    status.set_stored_bytes(leader->stored_bytes());
+  }
+  std::set<std::string> domains;
+  for (const pb::RaftMember& member : set.members()) {
+    pb::MemberStatus& member_status = *status.add_members();
+    const auto* leader_view =
+        leader == nullptr ? nullptr : find_member_status(leader->replica(), member.id());
+    if (leader_view != nullptr) {
+      member_status = *leader_view;
+    } else {
+      member_status.set_is_alive(monitor.find_heartbeat(member) != nullptr);
+    }
+    *member_status.mutable_member() = member;
+    const pb::ServerRecord* server = monitor.get_configuration().find_server(member.name());
+    if (server != nullptr && !domains.insert(server->failure_domain()).second) {
+      status.set_shares_failure_domain(true);
+    }
+  }
+  status.set_health(assess_health(set, status));
+  return status;
+}
+
+void add_set_statuses(const ServerMonitor& monitor, pb::ClusterStatus& status) {
+  const Configuration& configuration = monitor.get_configuration();
+  std::map<SetId, SlotSet> slots_by_owner =
+      configuration.get_layout().get_slot_map().group_by_owner(kAllSlots);
+  const std::vector<SetShare> shares = configuration.compute_shares();
+  const std::vector<std::uint32_t> targets = compute_target_counts(shares);
+  for (std::size_t index = 0; index < shares.size(); ++index) {
+    const SetId set_id = shares[index].set_id;
+    pb::SetStatus& set = *status.add_sets() = build_set_status(monitor, *configuration.find_set(set_id));
+    set.set_slot_count(slots_by_owner[set_id].count_values());
+    set.set_target_slot_count(targets[index]);
+  }
+}
+
+void add_remaining_work(const Configuration& configuration, pb::ClusterStatus& status) {
+  std::map<SetId, std::uint32_t> outgoing_counts;
+  std::map<SetId, std::uint64_t> copied_bytes;
+  for (const pb::MoveProgress& move : status.moves()) {
+    outgoing_counts[move.source_set_id()] += move.slot_count();
+    copied_bytes[move.source_set_id()] += move.copied_bytes();
+  }
+  for (const pb::PlannedMove& move : configuration.plan_remaining_moves()) {
+    outgoing_counts[move.source_set_id()] += move.slot_count();
+  }
+  for (const pb::SetStatus& set : status.sets()) {
+    const std::uint32_t slot_count = outgoing_counts[set.id()];
+    const std::uint64_t byte_count = set.stored_bytes() / std::max(set.slot_count(), 1U) * slot_count;
+    status.set_remaining_slot_count(status.remaining_slot_count() + slot_count);
+    status.set_remaining_bytes(status.remaining_bytes() + byte_count -
+                               std::min(byte_count, copied_bytes[set.id()]));
+  }
+}
+
+bool has_owner_with_health(const pb::ClusterStatus& status, pb::SetStatus::Health health) {
+  return std::ranges::any_of(status.sets(), [&](const pb::SetStatus& set) {
+    return set.slot_count() > 0 && set.health() == health;
+  });
+}
+
+}  // namespace
+
+pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
+                                       const std::vector<pb::MoveProgress>& moves) {
+  const Configuration& configuration = monitor.get_configuration();
+  pb::ClusterStatus status;
+  status.set_config_version(configuration.get_version());
+  for (const auto& [name, server] : configuration.get_servers()) {
+    *status.add_servers() = build_server_status(monitor, server);
+  }
+  if (!configuration.has_volume()) return status;
+
+  status.set_layout_version(configuration.get_layout().get_version());
+  *status.mutable_volume() = configuration.get_volume();
+  *status.mutable_usage() = monitor.get_volume_usage();
+  status.mutable_moves()->Add(moves.begin(), moves.end());
+  add_set_statuses(monitor, status);
+  add_remaining_work(configuration, status);
+  status.set_is_initialized(!configuration.get_volume().is_reconciling() &&
+                            !has_owner_with_health(status, pb::SetStatus::INITIALIZING));
+  status.set_is_serving(status.is_initialized() &&
+                        !has_owner_with_health(status, pb::SetStatus::UNAVAILABLE));
+  status.set_is_balanced(status.is_initialized() && status.remaining_slot_count() == 0 &&
+                         std::ranges::none_of(status.sets(), &pb::SetStatus::is_draining));
+  return status;
+}
+
+}  // namespace shoal

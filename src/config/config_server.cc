@@ -1,0 +1,117 @@
+#include "config/config_server.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "config/controller.h"
+#include "layout/outcome.h"
+#include "node/node_service.h"
+#include "rpc/message_codec.h"
+#include "storage/storage_engine.h"
+
+namespace shoal {
+namespace {
+
+Result<pb::ConfigRequest> decode_permitted_request(Role role, const Bytes& body) {
+  if (role != Role::kServer && role != Role::kAdministrator) {
+    return Error{ErrorCode::kAccessDenied, "a client credential cannot use the configuration store"};
+  }
+  SHOAL_ASSIGN(pb::ConfigRequest request, decode_body<pb::ConfigRequest>(body));
+  if (role == (request.has_heartbeat() ? Role::kServer : Role::kAdministrator)) return request;
+  return make_error(ErrorCode::kAccessDenied, "the request needs {} credential",
+                    request.has_heartbeat() ? "a server" : "an administrator");
+}
+
+class RunningConfigServer final : public ConfigServer {
+ public:
+  RunningConfigServer(Transport& transport, std::unique_ptr<StorageEngine> engine,
+                      ConfigServerOptions options)
+      : transport_(transport),
+        options_(std::move(options)),
+        engine_(std::move(engine)),
+        replica_(transport, *engine_, make_replica_options()),
+        store_(*engine_, replica_, make_store_callbacks()) {
+    replica_.start(store_);
+    replica_.found_group_by_addresses(options_.config_addresses, options_.address);
+    node_service_.emplace(transport, replica_, NodeCallbacks{.get_status = [this] { return get_status(); }});
+    transport_.set_handler(Service::kConfig,
+                           [this](const Peer& peer, const Message& message, Responder responder) {
+                             if (responder) handle_request(peer, message, std::move(responder));
+                           });
+  }
+
+  ~RunningConfigServer() override { transport_.set_handler(Service::kConfig, nullptr); }
+
+  Task<> prepare_to_stop() override {
+    co_await replica_.prepare_to_stop();
+    // After a failure, the next start replays the log instead.
+    static_cast<void>(co_await engine_->flush_applied_state());
+  }
+
+ private:
+  ReplicaOptions make_replica_options() {
+    ReplicaOptions options = options_.replica;
+    options.replace_empty_disks = true;
+    options.on_fatal_error = options_.on_fatal_error;
+    return options;
+  }
+
+  ConfigStoreCallbacks make_store_callbacks() {
+    return {.on_start_leading =
+                [this] { controller_.emplace(transport_, replica_, store_, options_.controller); },
+            .on_stop_leading = [this] { controller_.reset(); },
+            .on_change =
+                [this] {
+                  if (controller_) controller_->handle_change();
+                }};
+  }
+
+  void handle_request(const Peer& peer, const Message& message, Responder responder) {
+    Result<pb::ConfigRequest> request = decode_permitted_request(peer.role, message.body);
+    if (request && controller_) {
+      controller_->start_request(*std::move(request), peer.connection_id, std::move(responder));
+      return;
+    }
+    pb::ConfigResponse response;
+    set_status(*response.mutable_outcome(), request ? Status(ErrorCode::kNotLeader) : to_status(request));
+    if (request) response.set_leader_address(replica_.get_leader_address());
+    responder(encode_message(response));
+  }
+
+  [[nodiscard]] pb::NodeStatus get_status() const {
+    pb::NodeStatus status;
+    status.set_name(options_.address);
+    status.set_layout_version(store_.get_configuration().get_layout().get_version());
+    *status.mutable_replica() = replica_.get_status();
+    return status;
+  }
+
+  Transport& transport_;
+  ConfigServerOptions options_;
+  std::unique_ptr<StorageEngine> engine_;
+  Replica replica_;
+  ConfigStore store_;
+  std::optional<NodeService> node_service_;
+  std::optional<Controller> controller_;  // Present while this server leads.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ConfigServer>> ConfigServer::open(EventLoop& loop, Disk& disk,
+                                                         IndexFactory& index_factory, Transport& transport,
+                                                         ConfigServerOptions options) {
+  const std::set distinct_addresses(options.config_addresses.begin(), options.config_addresses.end());
+  if (!distinct_addresses.contains(options.address) ||
+      distinct_addresses.size() != options.config_addresses.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "config_addresses must be distinct and include this server's address: address={} "
+                      "config_addresses={}",
+                      options.address, fmt::join(options.config_addresses, ","));
+  }
+  SHOAL_ASSIGN(auto engine, open_storage_engine(loop, disk, index_factory, options.storage));
+  return {std::make_unique<RunningConfigServer>(transport, std::move(engine), std::move(options))};
+}
+
+}  // namespace shoal

@@ -1,0 +1,104 @@
+#include "config/config_store.h"
+
+#include <algorithm>
+
+#include "node/checksummed_record.h"
+#include "rpc/message_codec.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::string_view kConfigurationKey = "configuration";
+constexpr std::string_view kHighWaterMarksKey = "high-water-marks";
+constexpr std::uint32_t kHighWaterMarksFormatVersion = 1;
+
+}  // namespace
+
+bool raise_high_water_mark(pb::HighWaterMark& mark, const pb::HighWaterMark& other) {
+  const bool is_raised = other.boot_count() > mark.boot_count() || other.term() > mark.term() ||
+                         other.committed_index() > mark.committed_index();
+  mark.set_member_id(other.member_id());
+  mark.set_boot_count(std::max(mark.boot_count(), other.boot_count()));
+  mark.set_term(std::max(mark.term(), other.term()));
+  mark.set_committed_index(std::max(mark.committed_index(), other.committed_index()));
+  return is_raised;
+}
+
+ConfigStore::ConfigStore(Store& store, ReplicatedLog& log, ConfigStoreCallbacks callbacks)
+    : store_(store), log_(log), callbacks_(std::move(callbacks)) {}
+
+const pb::HighWaterMark* ConfigStore::find_high_water_mark(std::uint64_t member_id) const {
+  const auto position = high_water_marks_.find(member_id);
+  return position == high_water_marks_.end() ? nullptr : &position->second;
+}
+
+Task<Status> ConfigStore::commit_change(ChangePlanner plan_change) {
+  while (true) {
+    pb::ConfigCommand command;
+    pb::ConfigurationChange& change = *command.mutable_change() = configuration_.begin_change();
+    const std::size_t empty_size = change.ByteSizeLong();
+    SHOAL_CO_TRY(plan_change(change));
+    if (change.ByteSizeLong() == empty_size) co_return {};
+    Status status = co_await propose_command(std::move(command));
+    if (status.code() != ErrorCode::kConflict) co_return status;
+  }
+}
+
+Task<Status> ConfigStore::commit_high_water_marks(pb::HighWaterMarkList marks) {
+  pb::ConfigCommand command;
+  *command.mutable_high_water_marks() = std::move(marks);
+  return propose_command(std::move(command));
+}
+
+Task<Status> ConfigStore::propose_command(pb::ConfigCommand command) {
+  SHOAL_CO_ASSIGN(const std::any result,
+                  co_await log_.propose(Bytes(command.SerializeAsString()), {}, Urgency::kImmediate));
+  co_return std::any_cast<Status>(result);
+}
+
+void ConfigStore::load_state() {
+  configuration_ = {};
+  high_water_marks_.clear();
+  const Status status = read_records();
+  SHOAL_CHECK(status, "cannot load the configuration store: {}", status.error().to_string());
+}
+
+Status ConfigStore::read_records() {
+  if (const std::optional<std::string> snapshot = store_.get(kConfigurationKey)) {
+    SHOAL_ASSIGN(configuration_, Configuration::decode(*snapshot));
+  }
+  if (const std::optional<std::string> record = store_.get(kHighWaterMarksKey)) {
+    pb::HighWaterMarkList marks;
+    SHOAL_TRY(decode_record(*record, kHighWaterMarksFormatVersion, marks));
+    for (const pb::HighWaterMark& mark : marks.marks()) high_water_marks_[mark.member_id()] = mark;
+  }
+  return {};
+}
+
+std::any ConfigStore::apply_command(const Bytes& command, std::span<const std::uint32_t> /*payload_sizes*/) {
+  const Result<pb::ConfigCommand> decoded = decode_body<pb::ConfigCommand>(command);
+  if (decoded->has_change()) return apply_change(decoded->change());
+  apply_high_water_marks(decoded->high_water_marks());
+  return Status();
+}
+
+Status ConfigStore::apply_change(const pb::ConfigurationChange& change) {
+  SHOAL_TRY(configuration_.apply_change(change));
+  store_.put(kConfigurationKey, configuration_.encode());
+  callbacks_.on_change();
+  return {};
+}
+
+void ConfigStore::apply_high_water_marks(const pb::HighWaterMarkList& marks) {
+  for (const pb::HighWaterMark& mark : marks.marks()) {
+    raise_high_water_mark(high_water_marks_[mark.member_id()], mark);
+  }
+  std::erase_if(high_water_marks_, [this](const auto& item) {
+    return configuration_.find_set_of_member(item.first) == nullptr;
+  });
+  pb::HighWaterMarkList stored_marks;
+  for (const auto& [member_id, mark] : high_water_marks_) *stored_marks.add_marks() = mark;
+  store_.put(kHighWaterMarksKey, encode_record(stored_marks, kHighWaterMarksFormatVersion));
+}
+
+}  // namespace shoal

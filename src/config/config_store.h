@@ -1,0 +1,57 @@
+// The state machine of the configuration store, and its leader's way to change it.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "config/configuration.h"
+#include "raft/replicated_log.h"
+#include "storage/store.h"
+
+namespace shoal {
+
+struct ConfigStoreCallbacks {
+  std::function<void()> on_start_leading;
+  std::function<void()> on_stop_leading;
+  std::function<void()> on_change;  // The version has advanced.
+};
+
+class ConfigStore final : public StateMachine {
+ public:
+  // Adds records to an empty change of the current configuration, or refuses.
+  using ChangePlanner = std::function<Status(pb::ConfigurationChange&)>;
+
+  ConfigStore(Store& store, ReplicatedLog& log, ConfigStoreCallbacks callbacks);
+
+  // The reference stays valid; references into the configuration do not survive a suspension.
+  [[nodiscard]] const Configuration& get_configuration() const { return configuration_; }
+  [[nodiscard]] const pb::HighWaterMark* find_high_water_mark(std::uint64_t member_id) const;
+
+  // Commits the planned change, unless it is empty, by a compare-and-swap on the version. If another change
+  // wins, calls `plan_change` again.
+  Task<Status> commit_change(ChangePlanner plan_change);
+  // Raises the stored marks. Those of disks that belong to no set are dropped.
+  Task<Status> commit_high_water_marks(pb::HighWaterMarkList marks);
+
+  void load_state() override;
+  std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) override;
+  void start_leading() override { callbacks_.on_start_leading(); }
+  void stop_leading() override { callbacks_.on_stop_leading(); }
+
+ private:
+  Task<Status> propose_command(pb::ConfigCommand command);
+  Status read_records();
+  Status apply_change(const pb::ConfigurationChange& change);
+  void apply_high_water_marks(const pb::HighWaterMarkList& marks);
+
+  Store& store_;
+  ReplicatedLog& log_;
+  ConfigStoreCallbacks callbacks_;
+  Configuration configuration_;
+  std::map<std::uint64_t, pb::HighWaterMark> high_water_marks_;  // By member id.
+};
+
+// Raises each field of `mark` to that of `other`. Returns false if none changed.
+bool raise_high_water_mark(pb::HighWaterMark& mark, const pb::HighWaterMark& other);
+
+}  // namespace shoal

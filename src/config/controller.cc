@@ -1,0 +1,159 @@
+#include "config/controller.h"
+
+#include "config/admin_changes.h"
+#include "config/cluster_status.h"
+#include "config/membership_changes.h"
+#include "config/reconciler.h"
+#include "config/stop_check.h"
+#include "layout/outcome.h"
+#include "rpc/message_codec.h"
+
+namespace shoal {
+namespace {
+
+// Silence is not an event, so passes also run on a timer.
+constexpr Duration kMaxPassInterval = 500ms;
+
+// True if the controller may have to act on `current` at once.
+bool is_significant(const pb::Heartbeat* previous, const pb::Heartbeat& current) {
+  return previous == nullptr || previous->server().member_id() != current.server().member_id() ||
+         previous->replica().role() != current.replica().role() ||
+         previous->replica().converged_version() != current.replica().converged_version();
+}
+
+}  // namespace
+
+Controller::Controller(Transport& transport, Replica& replica, ConfigStore& store, ControllerOptions options)
+    : transport_(transport),
+      loop_(transport.get_loop()),
+      replica_(replica),
+      store_(store),
+      configuration_(store.get_configuration()),
+      options_(options),
+      monitor_(loop_, configuration_, options.liveness_timeout),
+      updater_(transport, store, monitor_),
+      rebalancer_(transport, store, monitor_, [this] { request_pass(); }),
+      pass_requested_(loop_),
+      push_timer_(loop_) {
+  tasks_.spawn(run_passes());
+  tasks_.spawn(store_high_water_marks_periodically());
+}
+
+void Controller::start_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder) {
+  tasks_.spawn(serve_request(std::move(request), connection_id, std::move(responder)));
+}
+
+void Controller::handle_change() {
+  push_timer_.start(Duration::zero(), [this] { updater_.push_layout(); });
+  request_pass();
+}
+
+Task<> Controller::serve_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder) {
+  pb::ConfigResponse response;
+  const Status status = co_await execute_request(request, connection_id, response);
+  set_status(*response.mutable_outcome(), status);
+  if (response.config_version() == 0) response.set_config_version(configuration_.get_version());
+  responder(encode_message(response));
+}
+
+Task<Status> Controller::execute_request(const pb::ConfigRequest& request, ConnectionId connection_id,
+                                         pb::ConfigResponse& response) {
+  SHOAL_CO_TRY(co_await replica_.confirm_leadership());
+  switch (request.operation_case()) {
+    case pb::ConfigRequest::kHeartbeat:
+      co_return handle_heartbeat(request.heartbeat(), connection_id, response);
+    case pb::ConfigRequest::kGetStatus:
+      *response.mutable_status() = build_cluster_status(monitor_, rebalancer_.get_move_progress());
+      *response.mutable_status()->mutable_config_replica() = replica_.get_status();
+      co_return {};
+    case pb::ConfigRequest::kCheckStop: {
+      const auto& names = request.check_stop().server_names();
+      co_return check_stop(monitor_, replica_.get_status(), {names.begin(), names.end()});
+    }
+    case pb::ConfigRequest::kExportBackup:
+      response.set_backup(configuration_.encode());
+      co_return {};
+    default:
+      co_return co_await execute_change(request, response);
+  }
+}
+
+Status Controller::handle_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id,
+                                    pb::ConfigResponse& response) {
+  const bool needs_pass = is_significant(monitor_.find_heartbeat(heartbeat.server().name()), heartbeat);
+  SHOAL_TRY(monitor_.record_heartbeat(heartbeat, connection_id));
+  if (needs_pass) request_pass();
+  *response.mutable_update() = updater_.make_reply(heartbeat);
+  return {};
+}
+
+Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::ConfigResponse& response) {
+  const Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) -> Status {
+    response.Clear();
+    if (const auto version = configuration_.find_request_version(request.request_id())) {
+      response.set_config_version(*version);
+      return {};
+    }
+    pb::ConfigurationChange planned = change;
+    SHOAL_TRY(plan_admin_change(monitor_, request, loop_.generate_random() | 1U, planned));
+    *response.mutable_plan() = describe_change(configuration_, planned);
+    if (request.dry_run()) return {};
+    change = std::move(planned);
+    response.set_config_version(change.version());
+    if (request.request_id() != 0) {
+      pb::AppliedRequest& applied = *change.add_applied_requests();
+      applied.set_request_id(request.request_id());
+      applied.set_version(change.version());
+    }
+    return {};
+  });
+  if (!status) response.Clear();
+  co_return status;
+}
+
+void Controller::request_pass() {
+  is_pass_requested_ = true;
+  pass_requested_.notify_all();
+}
+
+Task<> Controller::run_passes() {
+  std::string last_failure;
+  while (true) {
+    co_await sleep_for(loop_, options_.batch_interval);
+    if (!is_pass_requested_) co_await pass_requested_.wait_for(kMaxPassInterval);
+    is_pass_requested_ = false;
+    const Status status = co_await run_pass();
+    const std::string failure = status ? "" : status.error().to_string();
+    if (std::exchange(last_failure, failure) != failure && !status) {
+      loop_.get_logger().warn("the controller is waiting: {}", failure);
+    }
+  }
+}
+
+Task<Status> Controller::run_pass() {
+  SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
+    plan_registrations(monitor_, options_.liveness_timeout + options_.replacement_delay, change);
+    return Status();
+  }));
+  monitor_.remove_obsolete_reports();
+  if (!configuration_.has_volume()) co_return {};
+  if (configuration_.get_volume().is_reconciling()) {
+    co_return co_await reconcile_with_sets(transport_, store_, monitor_);
+  }
+  updater_.refresh_usage();
+  SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
+    plan_set_repairs(monitor_, options_.replacement_delay, change);
+    return Status();
+  }));
+  co_return co_await rebalancer_.run_pass();
+}
+
+Task<> Controller::store_high_water_marks_periodically() {
+  while (true) {
+    co_await sleep_for(loop_, options_.high_water_mark_interval);
+    // The next period repeats a failed attempt.
+    static_cast<void>(co_await updater_.store_high_water_marks());
+  }
+}
+
+}  // namespace shoal

@@ -1,0 +1,52 @@
+// The work of the configuration leader for one term: answers requests, and makes the changes that need no
+// administrator. Destroying it cancels that work; the next leader continues from the configuration alone.
+#pragma once
+
+#include "config/config_store.h"
+#include "config/controller_options.h"
+#include "config/rebalancer.h"
+#include "config/server_monitor.h"
+#include "config/server_updater.h"
+#include "raft/replica.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class Controller {
+ public:
+  Controller(Transport& transport, Replica& replica, ConfigStore& store, ControllerOptions options);
+
+  // Requires that the peer's role permits `request`.
+  void start_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder);
+  // Call after every change of the configuration.
+  void handle_change();
+
+ private:
+  Task<> serve_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder);
+  Task<Status> execute_request(const pb::ConfigRequest& request, ConnectionId connection_id,
+                               pb::ConfigResponse& response);
+  Status handle_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id,
+                          pb::ConfigResponse& response);
+  Task<Status> execute_change(const pb::ConfigRequest& request, pb::ConfigResponse& response);
+
+  void request_pass();
+  Task<> run_passes();
+  Task<Status> run_pass();
+  Task<> store_high_water_marks_periodically();
+
+  Transport& transport_;
+  EventLoop& loop_;
+  Replica& replica_;
+  ConfigStore& store_;
+  const Configuration& configuration_;
+  ControllerOptions options_;
+  ServerMonitor monitor_;
+  ServerUpdater updater_;
+  Rebalancer rebalancer_;
+  bool is_pass_requested_ = false;
+  Notifier pass_requested_;
+  Timer push_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,150 @@
+#include "config/membership_changes.h"
+
+#include <algorithm>
+
+#include "config/set_formation.h"
+
+namespace shoal {
+namespace {
+
+// Some file systems report a total size that varies with their content.
+constexpr int kCapacityTolerancePercent = 1;
+// Twice the tolerance of WeightChooser, so that a chosen weight is stable.
+constexpr int kReweighThresholdPercent = 4;
+
+bool is_up_to_date(const pb::ServerRecord& record, const pb::ServerRecord& reported) {
+  return record.member_id() == reported.member_id() && record.address() == reported.address() &&
+         record.failure_domain() == reported.failure_domain() &&
+         !differ_by_more_than(record.capacity_bytes(), reported.capacity_bytes(), kCapacityTolerancePercent);
+}
+
+class SetRepairPlanner {
+ public:
+  SetRepairPlanner(const ServerMonitor& monitor, Duration replacement_delay, std::uint64_t version)
+      : monitor_(monitor),
+        configuration_(monitor.get_configuration()),
+        replacement_delay_(replacement_delay),
+        version_(version),
+        weight_chooser_(configuration_) {}
+
+  // Makes at most one kind of repair. Returns false if `set` is unchanged.
+  bool repair_set(pb::SetRecord& set) {
+    if (update_addresses(set)) return true;
+    const pb::Heartbeat* leader = monitor_.find_leader(set.id());
+    if (leader == nullptr) return false;
+    return record_convergence(set, leader->replica()) || replace_lost_member(set, leader->replica()) ||
+           update_weight(set);
+  }
+
+ private:
+  bool update_addresses(pb::SetRecord& set) const {
+    bool is_changed = false;
+    for (pb::RaftMember& member : *set.mutable_members()) {
+      const pb::ServerRecord* server = configuration_.find_server(member.name());
+      if (server != nullptr && server->member_id() == member.id() && server->address() != member.address()) {
+        member.set_address(server->address());
+        set.set_membership_version(version_);
+        is_changed = true;
+      }
+    }
+    return is_changed;
+  }
+
+  static bool record_convergence(pb::SetRecord& set, const pb::ReplicaStatus& leader) {
+    if (is_converged(set) || leader.converged_version() != set.membership_version()) return false;
+    set.set_converged_version(set.membership_version());
+    set.clear_departing_members();
+    return true;
+  }
+
+  // A member that only the configuration leader cannot hear is not lost.
+  [[nodiscard]] bool is_lost(const pb::RaftMember& member, const pb::ReplicaStatus& leader) const {
+    const pb::MemberStatus* status = find_member_status(leader, member.id());
+    if (status != nullptr && status->is_alive()) return false;
+    const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member.name());
+    if (heartbeat == nullptr) return monitor_.get_silence(member.name()) >= replacement_delay_;
+    return heartbeat->server().member_id() != member.id() ||
+           heartbeat->replica().role() == pb::ReplicaStatus::REMOVED;
+  }
+
+  bool replace_lost_member(pb::SetRecord& set, const pb::ReplicaStatus& leader) {
+    if (set.members_size() < kReplicaCount) return assign_spare(set, {});
+    for (const pb::RaftMember& member : set.members()) {
+      if (is_lost(member, leader) && assign_spare(set, member)) return true;
+    }
+    return false;
+  }
+
+  bool assign_spare(pb::SetRecord& set, const pb::RaftMember& replaced) {
+    const pb::ServerRecord* spare = choose_spare(monitor_, set, replaced.name(), assigned_names_);
+    if (spare == nullptr) return false;
+    assigned_names_.insert(spare->name());
+    replace_member(set, replaced.id(), *spare, version_);
+    return true;
+  }
+
+  bool update_weight(pb::SetRecord& set) {
+    if (!is_converged(set)) return false;
+    std::uint64_t capacity_bytes = UINT64_MAX;
+    for (const pb::RaftMember& member : set.members()) {
+      const pb::ServerRecord* server = configuration_.find_server(member.name());
+      if (server == nullptr || server->member_id() != member.id()) return false;
+      capacity_bytes = std::min(capacity_bytes, server->capacity_bytes());
+    }
+    if (!differ_by_more_than(capacity_bytes, set.weight(), kReweighThresholdPercent)) return false;
+    set.set_weight(weight_chooser_.choose_weight(capacity_bytes));
+    return true;
+  }
+
+  const ServerMonitor& monitor_;
+  const Configuration& configuration_;
+  Duration replacement_delay_;
+  std::uint64_t version_;
+  WeightChooser weight_chooser_;
+  std::set<std::string> assigned_names_;
+};
+
+}  // namespace
+
+void plan_registrations(const ServerMonitor& monitor, Duration expiry, pb::ConfigurationChange& change) {
+  const Configuration& configuration = monitor.get_configuration();
+  for (const auto& [name, report] : monitor.get_reports()) {
+    const pb::ServerRecord* record = configuration.find_server(name);
+    if (record != nullptr && is_up_to_date(*record, report.heartbeat.server())) continue;
+    if (monitor.find_heartbeat(name) == nullptr) continue;
+    pb::ServerRecord& server = *change.add_servers() = report.heartbeat.server();
+    server.set_is_added(record != nullptr && record->is_added());
+  }
+  for (const auto& [name, server] : configuration.get_servers()) {
+    if (!server.is_added() && monitor.get_silence(name) >= expiry &&
+        configuration.find_set_of_member(server.member_id()) == nullptr) {
+      change.add_removed_server_names(name);
+    }
+  }
+}
+
+void plan_set_repairs(const ServerMonitor& monitor, Duration replacement_delay,
+                      pb::ConfigurationChange& change) {
+  SetRepairPlanner planner(monitor, replacement_delay, change.version());
+  for (const auto& [set_id, record] : monitor.get_configuration().get_sets()) {
+    pb::SetRecord set = record;
+    if (!is_removed(set) && planner.repair_set(set)) *change.add_sets() = std::move(set);
+  }
+}
+
+pb::Assignment make_server_assignment(const Configuration& configuration, const pb::Heartbeat& heartbeat) {
+  const std::uint64_t member_id = heartbeat.server().member_id();
+  pb::Assignment assignment;
+  assignment.set_version(configuration.get_version());
+  assignment.set_member_id(member_id);
+  if (const pb::SetRecord* set = configuration.find_set_of_member(member_id)) {
+    *assignment.mutable_set() = *set;
+  } else if (const pb::SetRecord* former_set = configuration.find_set(heartbeat.replica().group_id())) {
+    // A set that still has its founders has no former members.
+    assignment.set_must_erase(former_set->membership_version() != 0 && is_converged(*former_set) &&
+                              heartbeat.volume_id() == configuration.get_volume().id());
+  }
+  return assignment;
+}
+
+}  // namespace shoal

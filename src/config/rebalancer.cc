@@ -1,0 +1,228 @@
+#include "config/rebalancer.h"
+
+#include <algorithm>
+#include <set>
+
+namespace shoal {
+namespace {
+
+// Short, so that a repeated request carries the current pause and rate settings.
+constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kRetryDelay = 50ms;
+
+}  // namespace
+
+Rebalancer::Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor,
+                       std::function<void()> on_progress)
+    : loop_(transport.get_loop()),
+      store_(store),
+      configuration_(store.get_configuration()),
+      monitor_(monitor),
+      on_progress_(std::move(on_progress)),
+      router_(transport, routing_layout_, {.request_timeout = kRequestTimeout}) {}
+
+Task<Status> Rebalancer::run_pass() {
+  const std::vector<SetId> finished_set_ids = std::exchange(finished_set_ids_, {});
+  const Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) {
+    for (const SetId set_id : finished_set_ids) plan_completion(set_id, change);
+    return Status();
+  });
+  for (const SetId set_id : finished_set_ids) operations_.erase(set_id);
+  SHOAL_CO_TRY(status);
+  SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
+    plan_next_moves(change);
+    return Status();
+  }));
+  start_operations();
+  co_return {};
+}
+
+void Rebalancer::plan_completion(SetId set_id, pb::ConfigurationChange& change) const {
+  const Operation& operation = operations_.at(set_id);
+  if (!is_due(set_id, operation)) return;
+  switch (operation.kind) {
+    case OperationKind::kInitialize:
+      (*change.add_sets() = *configuration_.find_set(set_id)).set_is_initialized(true);
+      break;
+    case OperationKind::kMove: {
+      const pb::Move& move = configuration_.get_moves().at(set_id);
+      const SlotSet slots(move.slots());
+      for (const Interval& interval : slots.get_intervals()) {
+        *change.mutable_layout()->add_assignments() =
+            make_assignment(interval, {move.destination().id(), move.epoch(), change.version()});
+      }
+      change.add_finished_move_source_ids(set_id);
+      break;
+    }
+    case OperationKind::kVerifyEmpty:
+      *change.add_sets() = make_removed_set(set_id, change.version());
+      break;
+  }
+}
+
+void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) const {
+  if (configuration_.get_volume().rebalance().is_paused()) return;
+  // A set that is receiving slots cannot pass them on yet.
+  std::set<SetId> busy_source_ids;
+  for (const auto& [source_id, move] : configuration_.get_moves()) {
+    busy_source_ids.insert({source_id, move.destination().id()});
+  }
+  const VolumeLayout& layout = configuration_.get_layout();
+  const std::map<SetId, SlotSet> slots_by_owner = layout.get_slot_map().group_by_owner(kAllSlots);
+  for (const pb::PlannedMove& planned : configuration_.plan_remaining_moves()) {
+    const SetId source_id = planned.source_set_id();
+    if (!can_start_move(source_id) || !can_start_move(planned.destination_set_id()) ||
+        !busy_source_ids.insert(source_id).second) {
+      continue;
+    }
+    pb::Move& move = *change.add_moves();
+    move.set_epoch(change.version());
+    move.set_source_set_id(source_id);
+    *move.mutable_destination() = *layout.find_set(planned.destination_set_id());
+    *move.mutable_slots() =
+        select_slots(layout.get_slot_map(), slots_by_owner.at(source_id), planned.slot_count())
+            .to_slot_list();
+  }
+}
+
+void Rebalancer::start_operations() {
+  for (const auto& [set_id, set] : configuration_.get_sets()) {
+    if (is_removed(set) || operations_.contains(set_id)) continue;
+    const auto move = configuration_.get_moves().find(set_id);
+    if (move != configuration_.get_moves().end()) {
+      tasks_.spawn(run_operation(set_id, {OperationKind::kMove, move->second.epoch()}));
+    } else if (is_drained(set)) {
+      tasks_.spawn(run_operation(set_id, {OperationKind::kVerifyEmpty}));
+    } else if (!set.is_initialized() && monitor_.find_leader(set_id) != nullptr) {
+      tasks_.spawn(run_operation(set_id, {OperationKind::kInitialize}));
+    }
+  }
+}
+
+Task<> Rebalancer::run_operation(SetId set_id, Operation operation) {
+  operations_[set_id] = operation;
+  while (is_due(set_id, operation)) {
+    Task<bool> attempt = operation.kind == OperationKind::kInitialize ? initialize_set(set_id)
+                         : operation.kind == OperationKind::kMove     ? poll_move(set_id)
+                                                                      : verify_empty(set_id);
+    if (co_await attempt) {
+      finished_set_ids_.push_back(set_id);
+      on_progress_();
+      co_return;
+    }
+    co_await sleep_for(loop_, kRetryDelay);
+  }
+  operations_.erase(set_id);
+}
+
+Task<bool> Rebalancer::initialize_set(SetId set_id) {
+  pb::SetRequest request;
+  pb::InitializeSet& initialize = *request.mutable_initialize_set();
+  *initialize.mutable_options() = configuration_.get_volume().options();
+  configuration_.get_layout().get_slot_map().visit(
+      get_owned_slots(set_id), [&](Interval slots, const SlotOwner& owner) {
+        *initialize.add_assignments() = make_assignment(slots, owner);
+      });
+  const SetReply reply = co_await call_set(set_id, std::move(request));
+  co_return reply.get_code() == ErrorCode::kOk;
+}
+
+Task<bool> Rebalancer::poll_move(SetId source_id) {
+  pb::SetRequest request;
+  pb::RunMove& run_move = *request.mutable_run_move();
+  *run_move.mutable_move() = configuration_.get_moves().at(source_id);
+  run_move.set_paused(is_paused(run_move.move()));
+  if (const std::uint64_t rate = configuration_.get_volume().rebalance().max_bytes_per_second()) {
+    run_move.set_max_bytes_per_second(std::max<std::uint64_t>(1, rate / configuration_.get_moves().size()));
+  }
+  const SetReply reply = co_await call_set(source_id, std::move(request));
+  if (reply.get_code() != ErrorCode::kOk) co_return false;
+  operations_.at(source_id).copied_bytes = reply.response.move_status().copied_bytes();
+  co_return reply.response.move_status().transferred();
+}
+
+Task<bool> Rebalancer::verify_empty(SetId set_id) {
+  // No move is recorded to a set before its initialization is, so such a set need not answer.
+  if (!configuration_.find_set(set_id)->is_initialized()) co_return true;
+  pb::SetRequest request;
+  request.mutable_describe_set();
+  const SetReply reply = co_await call_set(set_id, std::move(request));
+  const pb::SetDescription& description = reply.response.description();
+  co_return reply.get_code() ==
+          ErrorCode::kOk&& std::ranges::count(description.identity().assignments(), set_id,
+                                              &pb::SlotAssignment::set_id) == 0 &&
+      (!description.has_outgoing_move() || description.outgoing_move().phase() == pb::MOVE_PHASE_TRANSFERRED);
+}
+
+Task<SetReply> Rebalancer::call_set(SetId set_id, pb::SetRequest request) {
+  const VolumeLayout& layout = configuration_.get_layout();
+  if (routing_layout_.get_version() < layout.get_version()) {
+    routing_layout_.merge(layout.get_delta(routing_layout_.get_version()));
+  }
+  SetReply reply = co_await router_.call_set(set_id, std::move(request));
+  if (reply.get_code() == ErrorCode::kTimeout) {
+    loop_.get_logger().warn("a set does not answer the controller: set_id={}", set_id);
+  }
+  co_return reply;
+}
+
+bool Rebalancer::is_due(SetId set_id, const Operation& operation) const {
+  const pb::SetRecord& set = *configuration_.find_set(set_id);
+  if (is_removed(set)) return false;
+  if (operation.kind == OperationKind::kInitialize) return !set.is_initialized() && !is_drained(set);
+  if (operation.kind == OperationKind::kVerifyEmpty) return is_drained(set);
+  const auto move = configuration_.get_moves().find(set_id);
+  return move != configuration_.get_moves().end() && move->second.epoch() == operation.move_epoch;
+}
+
+bool Rebalancer::is_drained(const pb::SetRecord& set) const {
+  const auto involves_set = [&](const auto& item) {
+    return item.first == set.id() || item.second.destination().id() == set.id();
+  };
+  return set.is_draining() && std::ranges::none_of(configuration_.get_moves(), involves_set) &&
+         get_owned_slots(set.id()).empty();
+}
+
+// A membership change that waits for a dead server is not a rebuild, and must not block rebalance.
+bool Rebalancer::is_rebuilding(SetId set_id) const {
+  const pb::SetRecord& set = *configuration_.find_set(set_id);
+  const auto is_alive = [this](const pb::RaftMember& member) {
+    return monitor_.find_heartbeat(member) != nullptr;
+  };
+  if (!is_converged(set) && std::ranges::all_of(set.members(), is_alive)) return true;
+  const pb::Heartbeat* leader = monitor_.find_leader(set_id);
+  return leader != nullptr && std::ranges::any_of(leader->replica().members(), [](const auto& member) {
+           return member.is_alive() && member.is_rebuilding();
+         });
+}
+
+bool Rebalancer::can_start_move(SetId set_id) const {
+  return configuration_.find_set(set_id)->is_initialized() && monitor_.find_leader(set_id) != nullptr &&
+         !is_rebuilding(set_id);
+}
+
+bool Rebalancer::is_paused(const pb::Move& move) const {
+  return configuration_.get_volume().rebalance().is_paused() || is_rebuilding(move.source_set_id()) ||
+         is_rebuilding(move.destination().id());
+}
+
+SlotSet Rebalancer::get_owned_slots(SetId set_id) const {
+  return configuration_.get_layout().get_slot_map().group_by_owner(kAllSlots)[set_id];
+}
+
+std::vector<pb::MoveProgress> Rebalancer::get_move_progress() const {
+  std::vector<pb::MoveProgress> moves;
+  for (const auto& [source_id, move] : configuration_.get_moves()) {
+    pb::MoveProgress& progress = moves.emplace_back();
+    progress.set_epoch(move.epoch());
+    progress.set_source_set_id(source_id);
+    progress.set_destination_set_id(move.destination().id());
+    progress.set_slot_count(SlotSet(move.slots()).count_values());
+    progress.set_is_paused(is_paused(move));
+    const auto operation = operations_.find(source_id);
+    if (operation != operations_.end()) progress.set_copied_bytes(operation->second.copied_bytes);
+  }
+  return moves;
+}
+
+}  // namespace shoal

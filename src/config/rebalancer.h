@@ -1,0 +1,65 @@
+// Brings the sets in line with the configuration: initializes new sets, moves slots and removes drained sets.
+// Every request is idempotent and is recorded only after it has succeeded, so a new leader repeats it safely.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "config/config_store.h"
+#include "config/server_monitor.h"
+#include "routing/router.h"
+
+namespace shoal {
+
+class Rebalancer {
+ public:
+  // `on_progress` asks for a call of run_pass.
+  Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor,
+             std::function<void()> on_progress);
+
+  // Records what has finished, records the next moves, and starts what is due. One call at a time.
+  Task<Status> run_pass();
+
+  [[nodiscard]] std::vector<pb::MoveProgress> get_move_progress() const;
+
+ private:
+  enum class OperationKind : std::uint8_t { kInitialize, kMove, kVerifyEmpty };
+
+  // A set has at most one, from its start until its result has been recorded.
+  struct Operation {
+    OperationKind kind = OperationKind::kInitialize;
+    std::uint64_t move_epoch = 0;
+    std::uint64_t copied_bytes = 0;
+  };
+
+  void plan_completion(SetId set_id, pb::ConfigurationChange& change) const;
+  void plan_next_moves(pb::ConfigurationChange& change) const;
+  void start_operations();
+  Task<> run_operation(SetId set_id, Operation operation);
+  // Each makes one attempt, and returns true if the operation has succeeded.
+  Task<bool> initialize_set(SetId set_id);
+  Task<bool> poll_move(SetId source_id);
+  Task<bool> verify_empty(SetId set_id);
+  Task<SetReply> call_set(SetId set_id, pb::SetRequest request);
+
+  [[nodiscard]] bool is_due(SetId set_id, const Operation& operation) const;
+  [[nodiscard]] bool is_drained(const pb::SetRecord& set) const;
+  [[nodiscard]] bool is_rebuilding(SetId set_id) const;
+  [[nodiscard]] bool can_start_move(SetId set_id) const;
+  [[nodiscard]] bool is_paused(const pb::Move& move) const;
+  [[nodiscard]] SlotSet get_owned_slots(SetId set_id) const;
+
+  EventLoop& loop_;
+  ConfigStore& store_;
+  const Configuration& configuration_;
+  const ServerMonitor& monitor_;
+  std::function<void()> on_progress_;
+  VolumeLayout routing_layout_;  // A copy, because the router merges replies into it.
+  Router router_;
+  std::map<SetId, Operation> operations_;
+  std::vector<SetId> finished_set_ids_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

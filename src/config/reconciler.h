@@ -1,0 +1,14 @@
+// Brings a configuration that was restored from a backup up to date with the sets, whose logs are the
+// authority on their members and slots. Until then the store publishes nothing and plans nothing.
+#pragma once
+
+#include "config/config_store.h"
+#include "config/server_monitor.h"
+
+namespace shoal {
+
+// Asks every set, also those formed after the backup, and commits what they hold in a new generation of
+// versions. Fails with kUnavailable, and changes nothing, unless every set answers.
+Task<Status> reconcile_with_sets(Transport& transport, ConfigStore& store, const ServerMonitor& monitor);
+
+}  // namespace shoal

@@ -1,0 +1,140 @@
+#include "config/server_monitor.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "node/server_identity.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kMaxServerCount = 16384;
+
+}  // namespace
+
+bool is_working_voter(const pb::MemberStatus& member) {
+  return member.is_voter() && member.is_alive() && !member.is_rejoining() && !member.is_rebuilding();
+}
+
+const pb::MemberStatus* find_member_status(const pb::ReplicaStatus& replica, std::uint64_t member_id) {
+  for (const pb::MemberStatus& member : replica.members()) {
+    if (member.member().id() == member_id) return &member;
+  }
+  return nullptr;
+}
+
+ServerMonitor::ServerMonitor(const EventLoop& loop, const Configuration& configuration,
+                             Duration liveness_timeout)
+    : loop_(loop),
+      configuration_(configuration),
+      liveness_timeout_(liveness_timeout),
+      started_at_(loop.now()) {}
+
+Status ServerMonitor::record_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id) {
+  SHOAL_TRY(check_heartbeat(heartbeat));
+  reports_[heartbeat.server().name()] = {heartbeat, loop_.now(), connection_id};
+  return {};
+}
+
+Status ServerMonitor::check_heartbeat(const pb::Heartbeat& heartbeat) const {
+  const pb::ServerRecord& server = heartbeat.server();
+  SHOAL_TRY(validate_server_identity(server));
+  if (server.member_id() == 0 || server.capacity_bytes() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "member_id and capacity_bytes must not be 0: name={}",
+                      server.name());
+  }
+  const std::uint64_t volume_id = configuration_.get_volume().id();
+  if (volume_id != 0 && heartbeat.volume_id() != 0 && heartbeat.volume_id() != volume_id) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "the data directory belongs to another volume: name={} volume_id={:x} expected={:x}",
+                      server.name(), heartbeat.volume_id(), volume_id);
+  }
+  const auto report = reports_.find(server.name());
+  const pb::ServerRecord* holder = report == reports_.end() ? configuration_.find_server(server.name())
+                                                            : &report->second.heartbeat.server();
+  if (holder == nullptr && reports_.size() >= kMaxServerCount) {
+    return make_error(ErrorCode::kNoSpace, "too many servers: max_server_count={}", kMaxServerCount);
+  }
+  if (holder != nullptr && holder->address() != server.address() &&
+      get_silence(server.name()) < liveness_timeout_) {
+    return make_error(ErrorCode::kExists, "the server name is in use: name={} address={}", server.name(),
+                      holder->address());
+  }
+  return {};
+}
+
+void ServerMonitor::remove_obsolete_reports() {
+  std::erase_if(reports_, [this](const auto& item) {
+    return loop_.now() - item.second.received_at >= liveness_timeout_ &&
+           configuration_.find_server(item.first) == nullptr;
+  });
+}
+
+Duration ServerMonitor::get_silence(const std::string& name) const {
+  const auto position = reports_.find(name);
+  return loop_.now() - (position == reports_.end() ? started_at_ : position->second.received_at);
+}
+
+const pb::Heartbeat* ServerMonitor::find_heartbeat(const std::string& name) const {
+  const auto position = reports_.find(name);
+  if (position == reports_.end() || loop_.now() - position->second.received_at >= liveness_timeout_) {
+    return nullptr;
+  }
+  return &position->second.heartbeat;
+}
+
+const pb::Heartbeat* ServerMonitor::find_heartbeat(const pb::RaftMember& member) const {
+  const pb::Heartbeat* heartbeat = find_heartbeat(member.name());
+  return heartbeat != nullptr && heartbeat->server().member_id() == member.id() ? heartbeat : nullptr;
+}
+
+const pb::Heartbeat* ServerMonitor::find_leader(const pb::ReplicaSet& replica_set) const {
+  const pb::Heartbeat* leader = nullptr;
+  std::uint64_t max_term = 0;
+  for (const pb::ServerEndpoint& server : replica_set.servers()) {
+    const pb::Heartbeat* heartbeat = find_heartbeat(server.name());
+    if (heartbeat == nullptr || heartbeat->replica().group_id() != replica_set.id()) continue;
+    const pb::ReplicaStatus& replica = heartbeat->replica();
+    max_term = std::max(max_term, replica.term());
+    if (replica.role() == pb::ReplicaStatus::LEADER && replica.term() == max_term) leader = heartbeat;
+  }
+  return leader != nullptr && leader->replica().term() == max_term ? leader : nullptr;
+}
+
+const pb::Heartbeat* ServerMonitor::find_leader(SetId set_id) const {
+  const pb::ReplicaSet* replica_set = configuration_.get_layout().find_set(set_id);
+  return replica_set == nullptr ? nullptr : find_leader(*replica_set);
+}
+
+bool ServerMonitor::is_unassigned(const pb::ServerRecord& server) const {
+  if (configuration_.find_set_of_member(server.member_id()) != nullptr) return false;
+  const pb::Heartbeat* heartbeat = find_heartbeat(make_member(server));
+  return heartbeat != nullptr && heartbeat->replica().group_id() == 0 &&
+         (heartbeat->volume_id() == 0 || heartbeat->volume_id() == configuration_.get_volume().id());
+}
+
+pb::VolumeUsage ServerMonitor::get_set_usage(const pb::SetRecord& set) const {
+  std::optional<std::uint64_t> available_bytes;
+  for (const pb::RaftMember& member : set.members()) {
+    if (const pb::Heartbeat* heartbeat = find_heartbeat(member)) {
+      available_bytes =
+          std::min(available_bytes.value_or(set.weight()), heartbeat->replica().disk_available_bytes());
+    }
+  }
+  pb::VolumeUsage usage;
+  usage.set_total_bytes(set.weight());
+  usage.set_available_bytes(available_bytes.value_or(0));
+  return usage;
+}
+
+pb::VolumeUsage ServerMonitor::get_volume_usage() const {
+  pb::VolumeUsage usage;
+  for (const auto& [set_id, set] : configuration_.get_sets()) {
+    const pb::VolumeUsage set_usage = get_set_usage(set);
+    usage.set_total_bytes(usage.total_bytes() + set_usage.total_bytes());
+    usage.set_available_bytes(usage.available_bytes() + set_usage.available_bytes());
+  }
+  return usage;
+}
+
+}  // namespace shoal

@@ -1,0 +1,60 @@
+// What the configuration leader has heard from the storage servers. It is not replicated: a new leader
+// starts with no reports, and counts every server's silence from its own election.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "config/configuration.h"
+#include "rpc/transport.h"
+#include "runtime/event_loop.h"
+
+namespace shoal {
+
+struct ServerReport {
+  pb::Heartbeat heartbeat;
+  MonotonicTime received_at;
+  ConnectionId connection_id = 0;
+};
+
+// True for a voter that, in its leader's view, counts towards a majority now.
+bool is_working_voter(const pb::MemberStatus& member);
+const pb::MemberStatus* find_member_status(const pb::ReplicaStatus& replica, std::uint64_t member_id);
+
+class ServerMonitor {
+ public:
+  ServerMonitor(const EventLoop& loop, const Configuration& configuration, Duration liveness_timeout);
+
+  // Refuses a malformed heartbeat, one from another volume, and one that takes the name of a live server.
+  Status record_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id);
+  // Forgets the dead servers that the configuration does not list.
+  void remove_obsolete_reports();
+
+  [[nodiscard]] const Configuration& get_configuration() const { return configuration_; }
+  [[nodiscard]] const std::map<std::string, ServerReport>& get_reports() const { return reports_; }
+  [[nodiscard]] Duration get_silence(const std::string& name) const;
+  // Returns the last heartbeat of a live server, or null.
+  [[nodiscard]] const pb::Heartbeat* find_heartbeat(const std::string& name) const;
+  // As above, but null if the server now has another disk.
+  [[nodiscard]] const pb::Heartbeat* find_heartbeat(const pb::RaftMember& member) const;
+  // Returns the heartbeat of the live leader among the servers of a set, or null.
+  [[nodiscard]] const pb::Heartbeat* find_leader(const pb::ReplicaSet& replica_set) const;
+  [[nodiscard]] const pb::Heartbeat* find_leader(SetId set_id) const;
+  // True if `server` is alive and its disk is empty and promised to no set.
+  [[nodiscard]] bool is_unassigned(const pb::ServerRecord& server) const;
+
+  // Returns the space of the set's most constrained live member.
+  [[nodiscard]] pb::VolumeUsage get_set_usage(const pb::SetRecord& set) const;
+  [[nodiscard]] pb::VolumeUsage get_volume_usage() const;
+
+ private:
+  [[nodiscard]] Status check_heartbeat(const pb::Heartbeat& heartbeat) const;
+
+  const EventLoop& loop_;
+  const Configuration& configuration_;
+  Duration liveness_timeout_;
+  MonotonicTime started_at_;
+  std::map<std::string, ServerReport> reports_;
+};
+
+}  // namespace shoal

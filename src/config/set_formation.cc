@@ -1,0 +1,125 @@
+#include "config/set_formation.h"
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+
+namespace shoal {
+namespace {
+
+constexpr int kWeightTolerancePercent = 2;
+
+// The servers of one failure domain. The next one to use is last.
+using DomainServers = std::vector<pb::ServerRecord>;
+
+std::vector<DomainServers> group_by_domain(std::vector<pb::ServerRecord> servers) {
+  std::ranges::sort(servers, [](const pb::ServerRecord& left, const pb::ServerRecord& right) {
+    return std::forward_as_tuple(left.capacity_bytes(), right.name()) <
+           std::forward_as_tuple(right.capacity_bytes(), left.name());
+  });
+  std::map<std::string, DomainServers> servers_by_domain;
+  for (pb::ServerRecord& server : servers) {
+    servers_by_domain[server.failure_domain()].push_back(std::move(server));
+  }
+  std::vector<DomainServers> domains;
+  domains.reserve(servers_by_domain.size());
+  for (auto& [name, domain] : servers_by_domain) domains.push_back(std::move(domain));
+  return domains;
+}
+
+// Takes one server from each of the fullest domains, which leaves room for the most groups.
+ServerGroup take_group(std::vector<DomainServers>& domains) {
+  std::ranges::sort(domains, std::greater(), [](const DomainServers& domain) {
+    return std::tuple(domain.size(), domain.back().capacity_bytes(),
+                      std::string_view(domain.back().failure_domain()));
+  });
+  ServerGroup group;
+  std::size_t domain_index = 0;
+  for (pb::ServerRecord& member : group) {
+    while (domains[domain_index % domains.size()].empty()) ++domain_index;
+    DomainServers& domain = domains[domain_index++ % domains.size()];
+    member = std::move(domain.back());
+    domain.pop_back();
+  }
+  std::erase_if(domains, std::mem_fn(&DomainServers::empty));
+  return group;
+}
+
+}  // namespace
+
+std::vector<ServerGroup> form_groups(std::vector<pb::ServerRecord>& servers, std::size_t max_group_count,
+                                     bool allow_shared_domains) {
+  max_group_count = std::min(max_group_count, servers.size() / kReplicaCount);
+  std::vector<DomainServers> domains = group_by_domain(std::exchange(servers, {}));
+  std::vector<ServerGroup> groups;
+  while (groups.size() < max_group_count && (allow_shared_domains || domains.size() >= kReplicaCount)) {
+    groups.push_back(take_group(domains));
+  }
+  for (DomainServers& domain : domains) std::ranges::move(domain, std::back_inserter(servers));
+  return groups;
+}
+
+const pb::ServerRecord* choose_spare(const ServerMonitor& monitor, const pb::SetRecord& set,
+                                     const std::string& replaced_name,
+                                     const std::set<std::string>& excluded_names) {
+  const Configuration& configuration = monitor.get_configuration();
+  std::set<std::string> used_names;
+  std::set<std::string> used_domains;
+  for (const pb::RaftMember& member : set.members()) {
+    const pb::ServerRecord* server = configuration.find_server(member.name());
+    if (member.name() == replaced_name || server == nullptr) continue;
+    used_names.insert(server->name());
+    used_domains.insert(server->failure_domain());
+  }
+  const auto get_rank = [&](const pb::ServerRecord& server) {
+    const bool is_too_small =
+        server.capacity_bytes() < set.weight() &&
+        differ_by_more_than(server.capacity_bytes(), set.weight(), kWeightTolerancePercent);
+    return std::tuple(used_domains.contains(server.failure_domain()), is_too_small,
+                      server.name() != replaced_name,
+                      is_too_small ? set.weight() - server.capacity_bytes() : server.capacity_bytes());
+  };
+  const pb::Heartbeat* leader = monitor.find_leader(set.id());
+  const std::uint64_t stored_bytes = leader == nullptr ? 0 : leader->stored_bytes();
+  const pb::ServerRecord* best = nullptr;
+  for (const auto& [name, server] : configuration.get_servers()) {
+    if (!server.is_added() || !monitor.is_unassigned(server) || server.capacity_bytes() < stored_bytes ||
+        excluded_names.contains(name) || used_names.contains(name)) {
+      continue;
+    }
+    if (best == nullptr || get_rank(server) < get_rank(*best)) best = &server;
+  }
+  return best;
+}
+
+void replace_member(pb::SetRecord& set, std::uint64_t replaced_id, const pb::ServerRecord& spare,
+                    std::uint64_t version) {
+  const auto replaced = std::ranges::find(*set.mutable_members(), replaced_id, &pb::RaftMember::id);
+  if (replaced == set.mutable_members()->end()) {
+    *set.add_members() = make_member(spare);
+  } else {
+    *set.add_departing_members() = std::exchange(*replaced, make_member(spare));
+  }
+  set.set_membership_version(version);
+}
+
+bool differ_by_more_than(std::uint64_t left, std::uint64_t right, int percent) {
+  const auto [smaller, larger] = std::minmax(left, right);
+  return larger - smaller > larger / 100 * percent;
+}
+
+WeightChooser::WeightChooser(const Configuration& configuration) {
+  for (const auto& [set_id, set] : configuration.get_sets()) {
+    if (!is_removed(set)) weights_.insert(set.weight());
+  }
+}
+
+std::uint64_t WeightChooser::choose_weight(std::uint64_t capacity_bytes) {
+  for (const std::uint64_t weight : weights_) {
+    if (!differ_by_more_than(weight, capacity_bytes, kWeightTolerancePercent)) return weight;
+  }
+  weights_.insert(capacity_bytes);
+  return capacity_bytes;
+}
+
+}  // namespace shoal

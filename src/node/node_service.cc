@@ -1,0 +1,46 @@
+#include "node/node_service.h"
+
+#include "layout/outcome.h"
+#include "rpc/message_codec.h"
+
+namespace shoal {
+
+NodeService::NodeService(Transport& transport, Replica& replica, NodeCallbacks callbacks)
+    : transport_(transport), replica_(replica), callbacks_(std::move(callbacks)) {
+  transport_.set_handler(Service::kNode, [this](const Peer& peer, Message message, Responder responder) {
+    tasks_.spawn(serve_request(peer.role, std::move(message.body), std::move(responder)));
+  });
+}
+
+NodeService::~NodeService() { transport_.set_handler(Service::kNode, nullptr); }
+
+Task<> NodeService::serve_request(Role role, Bytes body, Responder responder) {
+  pb::NodeResponse response;
+  const Status status = co_await execute_request(role, std::move(body), response);
+  if (!responder) co_return;
+  set_status(*response.mutable_outcome(), status);
+  if (status.code() == ErrorCode::kNotLeader) response.set_leader_address(replica_.get_leader_address());
+  responder(encode_message(response));
+}
+
+Task<Status> NodeService::execute_request(Role role, Bytes body, pb::NodeResponse& response) {
+  if (role != Role::kServer && role != Role::kAdministrator) {
+    co_return Error{ErrorCode::kAccessDenied, "node requests need a server or administrator credential"};
+  }
+  SHOAL_CO_ASSIGN(const pb::NodeRequest request, decode_body<pb::NodeRequest>(body));
+  if (request.has_get_status()) {
+    *response.mutable_status() = callbacks_.get_status();
+  } else if (request.has_compare_replicas()) {
+    SHOAL_CO_ASSIGN(*response.mutable_comparison(),
+                    co_await replica_.compare_replicas(request.compare_replicas().scrub()));
+  } else if (request.has_update() && callbacks_.on_update) {
+    if (role != Role::kServer)
+      co_return Error{ErrorCode::kAccessDenied, "an update needs a server credential"};
+    callbacks_.on_update(request.update());
+  } else {
+    co_return Error{ErrorCode::kUnsupported, "unknown node request"};
+  }
+  co_return {};
+}
+
+}  // namespace shoal

@@ -1,0 +1,35 @@
+// Answers Service::kNode for a storage or configuration server, for as long as it exists.
+#pragma once
+
+#include <functional>
+
+#include "proto/config.pb.h"
+#include "raft/replica.h"
+#include "rpc/transport.h"
+#include "runtime/task_scope.h"
+
+namespace shoal {
+
+struct NodeCallbacks {
+  std::function<pb::NodeStatus()> get_status;
+  std::function<void(const pb::ServerUpdate&)> on_update;  // May be empty.
+};
+
+class NodeService {
+ public:
+  NodeService(Transport& transport, Replica& replica, NodeCallbacks callbacks);
+  NodeService(const NodeService&) = delete;
+  NodeService& operator=(const NodeService&) = delete;
+  ~NodeService();
+
+ private:
+  Task<> serve_request(Role role, Bytes body, Responder responder);
+  Task<Status> execute_request(Role role, Bytes body, pb::NodeResponse& response);
+
+  Transport& transport_;
+  Replica& replica_;
+  NodeCallbacks callbacks_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

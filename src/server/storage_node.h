@@ -1,0 +1,55 @@
+// The part of a storage server that is bound to one member id. Erasing the data directory replaces it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "node/node_service.h"
+#include "server/config_link.h"
+#include "server/set_host.h"
+#include "server/storage_server.h"
+#include "storage/storage_engine.h"
+
+namespace shoal {
+
+pb::ServerRecord make_server_record(const StorageServerOptions& options);
+
+struct StorageNodeCallbacks {
+  std::function<std::uint64_t()> get_volume_id;
+  // Must not destroy the node.
+  std::function<void(const pb::ServerUpdate&)> on_update;
+};
+
+class StorageNode {
+ public:
+  StorageNode(Transport& transport, std::unique_ptr<StorageEngine> engine, VolumeLayout& layout,
+              const StorageServerOptions& options, StorageNodeCallbacks callbacks);
+
+  // Passes the desired members and the marks to the replica. With `may_found`, a founder founds its set.
+  void follow_set(const pb::SetRecord& set, bool may_found);
+  void add_high_water_mark(const pb::HighWaterMark& mark) { replica_.add_high_water_mark(mark); }
+  void request_heartbeat();
+  Task<> prepare_to_stop();
+
+  [[nodiscard]] std::uint64_t get_member_id() const { return replica_.get_status().member_id(); }
+  [[nodiscard]] pb::NodeStatus get_status() const;
+
+ private:
+  ReplicaOptions make_replica_options();
+  Task<> start_heartbeats();
+  [[nodiscard]] pb::Heartbeat make_heartbeat() const;
+
+  Transport& transport_;
+  const VolumeLayout& layout_;
+  const StorageServerOptions& options_;
+  StorageNodeCallbacks callbacks_;
+  std::unique_ptr<StorageEngine> engine_;
+  Replica replica_;
+  SetHost set_host_;
+  NodeService node_service_;
+  std::optional<ConfigLink> config_link_;  // Present once the member id is durable.
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

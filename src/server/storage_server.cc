@@ -1,0 +1,138 @@
+#include "server/storage_server.h"
+
+#include "node/server_identity.h"
+#include "routing/layout_service.h"
+#include "server/disk_job.h"
+#include "server/local_state_file.h"
+#include "server/storage_node.h"
+
+namespace shoal {
+namespace {
+
+class RunningStorageServer final : public StorageServer {
+ public:
+  RunningStorageServer(Disk& disk, IndexFactory& index_factory, Transport& transport,
+                       StorageServerOptions options, pb::LocalState state)
+      : loop_(transport.get_loop()),
+        disk_(disk),
+        index_factory_(index_factory),
+        transport_(transport),
+        options_(std::move(options)),
+        state_(std::move(state)),
+        state_file_(loop_, disk, [this] { return get_local_state(); }),
+        layout_service_(transport, layout_) {
+    layout_.merge(state_.layout());
+    state_.clear_layout();
+    saved_layout_version_ = layout_.get_version();
+    layout_service_.set_usage(state_.usage());
+  }
+
+  Status start_node() {
+    SHOAL_ASSIGN(auto engine, open_storage_engine(loop_, disk_, index_factory_, options_.storage));
+    node_.emplace(transport_, std::move(engine), layout_, options_,
+                  StorageNodeCallbacks{[this] { return state_.volume_id(); },
+                                       [this](const pb::ServerUpdate& update) { handle_update(update); }});
+    const pb::Assignment& assignment = state_.assignment();
+    if (assignment.has_set() && assignment.member_id() == node_->get_member_id()) {
+      // The disk may be an old copy, from before its set was founded.
+      node_->follow_set(assignment.set(), /*may_found=*/false);
+    }
+    return {};
+  }
+
+  Task<> prepare_to_stop() override {
+    is_stopping_ = true;
+    if (tasks_.empty() && node_) co_await node_->prepare_to_stop();
+    co_await state_file_.flush();
+  }
+
+  [[nodiscard]] pb::NodeStatus get_status() const override {
+    if (node_) return node_->get_status();
+    pb::NodeStatus status;
+    status.set_name(options_.name);
+    status.set_layout_version(layout_.get_version());
+    return status;
+  }
+
+ private:
+  void handle_update(const pb::ServerUpdate& update) {
+    if (update.volume_id() == 0 || (state_.volume_id() != 0 && state_.volume_id() != update.volume_id()))
+      return;
+    state_.set_volume_id(update.volume_id());
+    if (update.has_usage()) layout_service_.set_usage(*state_.mutable_usage() = update.usage());
+    layout_.merge(update.layout_delta());
+    if (layout_.get_version() < update.layout_delta().version()) node_->request_heartbeat();
+    for (const pb::HighWaterMark& mark : update.high_water_marks()) node_->add_high_water_mark(mark);
+    // The store's version also advances with changes that do not concern this server.
+    bool must_save = std::exchange(saved_layout_version_, layout_.get_version()) != layout_.get_version();
+    const pb::Assignment& assignment = update.assignment();
+    if (assignment.member_id() == node_->get_member_id() &&
+        assignment.version() >= state_.assignment().version()) {
+      must_save |= assignment.set().is_initialized() != state_.assignment().set().is_initialized();
+      follow_assignment(assignment);
+    }
+    if (must_save) state_file_.request_save();
+  }
+
+  void follow_assignment(const pb::Assignment& assignment) {
+    *state_.mutable_assignment() = assignment;
+    if (assignment.has_set()) node_->follow_set(assignment.set(), /*may_found=*/true);
+    if (assignment.must_erase() && tasks_.empty() && !is_stopping_) tasks_.spawn(become_spare());
+  }
+
+  Task<> become_spare() {
+    loop_.get_logger().info("erasing the data of former set {}", node_->get_status().replica().group_id());
+    co_await sleep_for(loop_, Duration::zero());  // Leaves the node's call stack.
+    node_.reset();
+    Status status = co_await erase_data();
+    if (status) status = start_node();
+    if (!status) options_.on_fatal_error(status.error());
+  }
+
+  Task<Status> erase_data() {
+    for (const DiskQueue queue : {DiskQueue::kRead, DiskQueue::kLog, DiskQueue::kBackground}) {
+      co_await wait_for_disk_queue(loop_, disk_, queue);
+    }
+    co_return co_await run_disk_job(loop_, disk_, DiskQueue::kBackground,
+                                    [&disk = disk_, &index_factory = index_factory_] {
+                                      return erase_storage_engine(disk, index_factory);
+                                    });
+  }
+
+  [[nodiscard]] pb::LocalState get_local_state() const {
+    pb::LocalState state = state_;
+    *state.mutable_layout() = layout_.get_delta(0);
+    return state;
+  }
+
+  EventLoop& loop_;
+  Disk& disk_;
+  IndexFactory& index_factory_;
+  Transport& transport_;
+  StorageServerOptions options_;
+  pb::LocalState state_;  // Without the layout.
+  VolumeLayout layout_;
+  std::uint64_t saved_layout_version_ = 0;
+  bool is_stopping_ = false;
+  LocalStateFile state_file_;
+  LayoutService layout_service_;
+  std::optional<StorageNode> node_;  // Absent while the data directory is being erased.
+  TaskScope tasks_;                  // Holds become_spare only.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StorageServer>> StorageServer::open(EventLoop& loop, Disk& disk,
+                                                           IndexFactory& index_factory, Transport& transport,
+                                                           StorageServerOptions options) {
+  SHOAL_TRY(validate_server_identity(make_server_record(options)));
+  if (options.config_addresses.empty())
+    return Error{ErrorCode::kInvalidArgument, "config_addresses is empty"};
+  SHOAL_ASSIGN(pb::LocalState state, LocalStateFile::load(loop, disk));
+  auto server = std::make_unique<RunningStorageServer>(disk, index_factory, transport, std::move(options),
+                                                       std::move(state));
+  SHOAL_TRY(server->start_node());
+  return {std::move(server)};
+}
+
+}  // namespace shoal
