@@ -1,4 +1,4 @@
-// The commands of the shoal executable. Each is defined in NAME_command.cc and registered in main.cc.
+// The commands of the shoal executable. main.cc registers them in the order of --help.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -6,10 +6,20 @@
 namespace shoal {
 
 // Nodes and local clusters.
+void add_cluster_command(CLI::App& parent);
+void add_server_command(CLI::App& parent);
+void add_config_server_command(CLI::App& parent);
 
 // Clients.
 void add_mount_command(CLI::App& parent);
 
 // Administration.
+void add_status_commands(CLI::App& parent);
+void add_fsck_command(CLI::App& parent);
+void add_rebalance_command(CLI::App& parent);
+void add_locate_command(CLI::App& parent);
+void add_membership_commands(CLI::App& parent);
+void add_backup_commands(CLI::App& parent);
+void add_credentials_command(CLI::App& parent);
 
 }  // namespace shoal

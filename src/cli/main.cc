@@ -1,4 +1,5 @@
-#include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include "cli/command_line.h"
 #include "cli/commands.h"
@@ -16,9 +17,11 @@ void add_commands(CLI::App& application) {
 }
 
 int run_application(int argument_count, char** arguments) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("shoal"));
   CLI::App application("ShoalFS, a scale-out file system", "shoal");
   application.option_defaults()->always_capture_default();
   application.require_subcommand(1);
+  application.get_formatter()->column_width(34);
   add_commands(application);
   try {
     application.parse(argument_count, arguments);

@@ -1,0 +1,64 @@
+#include "admin/fsck.h"
+#include "cli/admin_command.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+
+namespace shoal {
+namespace {
+
+void print_report_json(const FsckReport& report) {
+  Json faults = Json::array();
+  for (const Fault& fault : report.faults)
+    faults.push_back({{"kind", get_fault_name(fault.kind)}, {"message", fault.message}});
+  print_json({{"clean", report.is_clean()},
+              {"fault_count", report.fault_count},
+              {"faults", faults},
+              {"skipped_replicas", report.skipped_replicas},
+              {"leaked_chunk_count", report.leaked_chunk_count},
+              {"unverified_count", report.unverified_count},
+              {"replica_set_count", report.set_count},
+              {"directory_count", report.directory_count},
+              {"file_count", report.file_count},
+              {"entry_count", report.entry_count},
+              {"data_bytes", report.blob_bytes},
+              {"orphan_count", report.orphan_count},
+              {"intent_count", report.intent_count},
+              {"scan_count", report.scan_count}});
+}
+
+void print_report_text(const FsckReport& report) {
+  for (const Fault& fault : report.faults)
+    fmt::print("FAULT {}: {}\n", get_fault_name(fault.kind), fault.message);
+  for (const std::string& message : report.skipped_replicas) fmt::print("Not compared: {}\n", message);
+  if (report.leaked_chunk_count > 0)
+    fmt::print("Leaked space: {} chunks of removed files\n", report.leaked_chunk_count);
+  if (report.unverified_count > 0)
+    fmt::print("Not verified: {} objects changed during every scan\n", report.unverified_count);
+  fmt::print("{}: {} replica sets, {} directories, {} files, {} of data\n",
+             report.is_clean() ? "Clean" : "Damaged", report.set_count, report.directory_count,
+             report.file_count, format_rounded_size(report.blob_bytes));
+}
+
+Task<Status> check_volume(const AdminContext& context, FsckOptions options) {
+  options.settle_timeout = context.request_timeout;
+  SHOAL_CO_ASSIGN(const FsckReport report, co_await run_fsck(context.client, options));
+  (context.prints_json ? print_report_json : print_report_text)(report);
+  if (report.is_clean()) co_return {};
+  co_return make_error(ErrorCode::kCorruption, "the volume is not clean: fault_count={}", report.fault_count);
+}
+
+}  // namespace
+
+void add_fsck_command(CLI::App& parent) {
+  const auto options = std::make_shared<FsckOptions>();
+  CLI::App& command = add_admin_command(
+      parent, "fsck", "Check every invariant and compare replicas; safe while the volume is in use",
+      {"shoal fsck --config admin.toml", "shoal fsck --config admin.toml --scrub --require-all-replicas"},
+      [options](const AdminContext& context) { return check_volume(context, *options); },
+      options->settle_timeout);
+  command.add_flag("--scrub", options->scrub, "Also verify the checksums of all file data on every replica");
+  command.add_flag("--require-all-replicas", options->require_all_replicas,
+                   "Count a replica that is down or being rebuilt as a fault");
+}
+
+}  // namespace shoal

@@ -1,0 +1,119 @@
+// The commands that create the volume and change which servers hold it.
+#include "cli/admin_command.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+
+namespace shoal {
+namespace {
+
+CLI::Option* add_names_option(CLI::App& command, google::protobuf::RepeatedPtrField<std::string>& names,
+                              const std::string& description) {
+  return command.add_option_function<std::vector<std::string>>(
+      "SERVER",
+      [&names](const std::vector<std::string>& values) { names.Assign(values.begin(), values.end()); },
+      description);
+}
+
+void add_server_selection_options(CLI::App& command, pb::AddServers& servers) {
+  add_names_option(command, *servers.mutable_server_names(),
+                   "Server names; default: every running server that has not been added");
+  command.add_option_function<std::uint32_t>(
+      "--spares", [&servers](std::uint32_t count) { servers.set_min_spare_count(count); },
+      "Keep at least this many of them as spares");
+  command.add_flag_callback(
+      "--allow-shared-failure-domains", [&servers] { servers.set_allow_shared_failure_domains(true); },
+      "Also form sets that one failure can make unavailable");
+}
+
+void add_create_volume_command(CLI::App& parent) {
+  const auto request = std::make_shared<pb::ConfigRequest>();
+  CLI::App& command =
+      add_change_command(parent, "create-volume", "Create the volume on the running storage servers",
+                         {"shoal create-volume --config admin.toml --dry-run",
+                          "shoal create-volume --config admin.toml --spares 3"},
+                         request);
+  add_server_selection_options(command, *request->mutable_create_volume()->mutable_servers());
+  add_volume_options(command, *request->mutable_create_volume()->mutable_options());
+}
+
+void add_add_servers_command(CLI::App& parent) {
+  const auto request = std::make_shared<pb::ConfigRequest>();
+  CLI::App& command = add_change_command(parent, "add-servers",
+                                         "Form new replica sets from running servers and start a rebalance",
+                                         {"shoal add-servers --config admin.toml --dry-run",
+                                          "shoal add-servers --config admin.toml node13 node14 node15"},
+                                         request);
+  add_server_selection_options(command, *request->mutable_add_servers());
+}
+
+void add_replace_server_command(CLI::App& parent) {
+  const auto request = std::make_shared<pb::ConfigRequest>();
+  CLI::App& command = add_change_command(parent, "replace-server", "Move a server's replica to a spare",
+                                         {"shoal replace-server --config admin.toml node7",
+                                          "shoal replace-server --config admin.toml node7 --spare node40"},
+                                         request);
+  pb::ReplaceServer& replace = *request->mutable_replace_server();
+  command.add_option("SERVER", *replace.mutable_server_name(), "The server to replace; it becomes a spare")
+      ->required();
+  command.add_option("--spare", *replace.mutable_spare_name(),
+                     "The replacement; default: the most suitable spare");
+}
+
+void add_remove_server_command(CLI::App& parent) {
+  const auto request = std::make_shared<pb::ConfigRequest>();
+  CLI::App& command = add_change_command(parent, "remove-server",
+                                         "Withdraw a server from the volume; a spare takes over its replica",
+                                         {"shoal remove-server --config admin.toml node7"}, request);
+  command.add_option("SERVER", *request->mutable_remove_server()->mutable_server_name(), "Server name")
+      ->required();
+}
+
+void add_drain_set_command(CLI::App& parent) {
+  const auto request = std::make_shared<pb::ConfigRequest>();
+  CLI::App& command = add_change_command(
+      parent, "drain-set", "Move a replica set's data to the others and turn its servers into spares",
+      {"shoal drain-set --config admin.toml 4 && shoal rebalance wait --config admin.toml",
+       "shoal drain-set --config admin.toml 4 --cancel"},
+      request);
+  pb::DrainSet& drain = *request->mutable_drain_set();
+  command
+      .add_option_function<SetId>(
+          "SET", [&drain](SetId set_id) { drain.set_set_id(set_id); }, "Replica set id")
+      ->required();
+  command.add_flag_callback(
+      "--cancel", [&drain] { drain.set_cancel(true); }, "Stop draining the set and give it back its share");
+}
+
+Task<Status> check_stop(const AdminContext& context, pb::ConfigRequest request) {
+  const Status status = to_status(co_await context.client.call(std::move(request)));
+  if (status.code() != ErrorCode::kNotPermitted) SHOAL_CO_TRY(status);
+  if (context.prints_json) {
+    print_json({{"safe", static_cast<bool>(status)}, {"reason", status ? "" : status.error().message}});
+  } else if (status) {
+    fmt::print("Safe to stop: every replica set keeps its majority.\n");
+  }
+  co_return status;
+}
+
+void add_safe_to_stop_command(CLI::App& parent) {
+  const auto request = std::make_shared<pb::ConfigRequest>();
+  CLI::App& command = add_admin_command(
+      parent, "safe-to-stop", "Exit with 0 if every replica set keeps its majority without these servers",
+      {"shoal safe-to-stop --config admin.toml node7 node8 && echo proceed"},
+      [request](const AdminContext& context) { return check_stop(context, *request); });
+  add_names_option(command, *request->mutable_check_stop()->mutable_server_names(), "Server names")
+      ->required();
+}
+
+}  // namespace
+
+void add_membership_commands(CLI::App& parent) {
+  add_create_volume_command(parent);
+  add_add_servers_command(parent);
+  add_replace_server_command(parent);
+  add_remove_server_command(parent);
+  add_drain_set_command(parent);
+  add_safe_to_stop_command(parent);
+}
+
+}  // namespace shoal

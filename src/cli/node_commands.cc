@@ -1,0 +1,87 @@
+// `shoal server` and `shoal config-server`: one node in the foreground, until SIGTERM or SIGINT.
+#include <spdlog/spdlog.h>
+
+#include "cli/command_line.h"
+#include "cli/commands.h"
+#include "cli/credential_file.h"
+#include "cli/node/node_settings.h"
+#include "cli/node/pid_file.h"
+#include "config/config_server.h"
+#include "rpc/tcp_transport.h"
+#include "runtime/local_disk.h"
+#include "server/storage_server.h"
+#include "storage/rocksdb_index.h"
+
+namespace shoal {
+namespace {
+
+template <typename Server, typename Options>
+Status run_node(const NodeSettings& settings, Options options) {
+  spdlog::set_level(spdlog::level::from_str(settings.log_level));
+  SHOAL_ASSIGN(TlsContext tls_context, load_credential(settings.credential, Role::kServer));
+  if (!settings.pid_file.empty()) SHOAL_TRY(lock_pid_file(settings.pid_file));
+  AsioEventLoop loop;
+  loop.set_termination_handler([&loop] { loop.stop(); });
+  // The index and the engine's own caches share the memory setting equally.
+  options.storage.memory_bytes = settings.memory / 2;
+  const auto index_factory = create_rocksdb_index_factory(settings.data_directory, settings.memory / 2);
+  SHOAL_ASSIGN(const auto disk, LocalDisk::open(loop, settings.data_directory));
+  TcpTransport transport(loop, std::move(tls_context));
+  SHOAL_TRY(transport.listen(settings.listen));
+
+  Status status;
+  options.address = settings.advertise;
+  options.config_addresses = settings.config_servers;
+  options.on_fatal_error = [&status, &loop](const Error& error) {
+    status = error;
+    loop.stop();
+  };
+  SHOAL_ASSIGN(const auto server, Server::open(loop, *disk, *index_factory, transport, std::move(options)));
+  spdlog::info("started: pid={} address={} data_directory={}", ::getpid(), settings.advertise,
+               settings.data_directory.string());
+  loop.run();
+  SHOAL_TRY(status);
+  loop.run_until_complete(server->prepare_to_stop());
+  spdlog::info("stopped");
+  return status;
+}
+
+Status run_storage_server(const NodeSettings& given_settings) {
+  SHOAL_ASSIGN(const NodeSettings settings, complete_node_settings(NodeKind::kStorageServer, given_settings));
+  return run_node<StorageServer>(settings,
+                                 StorageServerOptions{.name = settings.name,
+                                                      .failure_domain = settings.failure_domain,
+                                                      .storage = {.capacity_bytes = settings.capacity}});
+}
+
+Status run_config_server(const NodeSettings& given_settings) {
+  SHOAL_ASSIGN(const NodeSettings settings, complete_node_settings(NodeKind::kConfigServer, given_settings));
+  return run_node<ConfigServer>(
+      settings, ConfigServerOptions{.controller = {.replacement_delay = settings.replacement_delay}});
+}
+
+}  // namespace
+
+void add_server_command(CLI::App& parent) {
+  const auto settings = std::make_shared<NodeSettings>();
+  CLI::App& command = add_command(
+      parent, "server", "Run one storage server in the foreground",
+      {"shoal server --config /etc/shoal/server.toml",
+       "shoal server --listen node1:7100 --config-servers cfg1:7000,cfg2:7000,cfg3:7000 \\",
+       "    --data-directory /srv/disk1/shoal --credential /etc/shoal/server.pem --failure-domain rack1"},
+      [settings] { return run_storage_server(*settings); });
+  add_node_options(command, NodeKind::kStorageServer, *settings);
+}
+
+void add_config_server_command(CLI::App& parent) {
+  const auto settings = std::make_shared<NodeSettings>();
+  CLI::App& command =
+      add_command(parent, "config-server", "Run one configuration server in the foreground",
+                  {"shoal config-server --config /etc/shoal/config-server.toml",
+                   "shoal config-server --listen cfg1:7000 --config-servers cfg1:7000,cfg2:7000,cfg3:7000 \\",
+                   "    --data-directory /var/lib/shoal/config --credential /etc/shoal/server.pem"},
+                  [settings] { return run_config_server(*settings); });
+  add_node_options(command, NodeKind::kConfigServer, *settings);
+}
+
+}  // namespace shoal

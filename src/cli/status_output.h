@@ -1,0 +1,20 @@
+// Presents the status of a cluster.
+#pragma once
+
+#include "cli/output.h"
+#include "proto/config.pb.h"
+
+namespace shoal {
+
+// A status without config_replica comes from the storage servers, while the configuration store is down.
+
+// "no_volume", "unavailable", "degraded" or "healthy".
+std::string get_health_name(const pb::ClusterStatus& status);
+
+Json to_json(const pb::ClusterStatus& status);
+// At most 24 lines, whatever the size of the cluster.
+void print_status_summary(const pb::ClusterStatus& status);
+void print_set_table(const pb::ClusterStatus& status);
+void print_server_table(const pb::ClusterStatus& status);
+
+}  // namespace shoal
