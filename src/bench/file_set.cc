@@ -88,10 +88,9 @@ Expectation FileSet::get_expectation(FileId file_id) const {
 
 std::optional<FileId> FileSet::parse_name(std::string_view name) const {
   FileId file_id;
-  const char* const end = name.data() + name.size();
-  const char* const separator = std::from_chars(name.data(), end, file_id.writer_index).ptr;
-  if (separator == end) return std::nullopt;
-  std::from_chars(separator + 1, end, file_id.sequence);
+  const char* const separator = std::from_chars(name.begin(), name.end(), file_id.writer_index).ptr;
+  if (separator == name.end()) return std::nullopt;
+  std::from_chars(separator + 1, name.end(), file_id.sequence);
   return get_name(file_id) == name ? std::optional(file_id) : std::nullopt;
 }
 
