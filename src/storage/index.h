@@ -1,6 +1,6 @@
 // An ordered key-value store without a write-ahead log: RocksDB, or a map in the simulator.
 // After a crash it holds a prefix of the written batches that includes every batch before the last flush.
-// Thread safety: flush and IndexSnapshot may be used inside Disk::submit; the rest on the event loop.
+// Thread safety: write and flush are called by one thread at a time; everything else by any thread.
 #pragma once
 
 #include <absl/functional/function_ref.h>

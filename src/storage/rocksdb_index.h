@@ -9,8 +9,8 @@
 
 namespace shoal {
 
-// Each index is a subdirectory of `directory`. `memory_bytes` bounds the write buffers and the block cache,
-// filters included, of all of them together.
+// Each index is a subdirectory of `directory`. `memory_bytes` bounds the write buffers of one index and the
+// block cache, filters included, which all of them share.
 std::unique_ptr<IndexFactory> create_rocksdb_index_factory(std::string directory, std::uint64_t memory_bytes);
 
 }  // namespace shoal

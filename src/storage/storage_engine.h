@@ -59,7 +59,8 @@ struct CheckpointBatch {
   bool is_last = false;
 };
 
-// All state at one applied index. It delays the freeing of space while it exists.
+// All state at one applied index. It delays the freeing of space while it exists; if that keeps the disk
+// full, its reads start to fail with kUnavailable.
 class Checkpoint {
  public:
   virtual ~Checkpoint() = default;
@@ -79,6 +80,8 @@ class CheckpointInstaller {
   // Atomically and durably replaces the state and empties the log: every index becomes `position.index`.
   // Append, truncate and apply nothing while it runs. Call StateMachine::load_state afterwards.
   // Earlier checkpoints, log reads and blob reads complete on the old state or fail with kUnavailable.
+  // Cancel it only to destroy the engine. Committing position 0 without batches discards the state, which
+  // makes room for a rebuild that failed with kNoSpace; it is recorded as data loss.
   virtual Task<Status> commit(AppliedPosition position) = 0;
 };
 
@@ -159,7 +162,8 @@ class StorageEngine : public Store {
   // Makes the applied state durable, so that the next start replays nothing. For a planned stop.
   virtual Task<Status> flush_applied_state() = 0;
 
-  // Rebuild. The checkpoint is at the current applied index. At most one installer exists at a time.
+  // Rebuild. The checkpoint is at the current applied index; create it between entries.
+  // At most one installer exists at a time.
   virtual std::unique_ptr<Checkpoint> create_checkpoint() = 0;
   virtual Task<Result<std::unique_ptr<CheckpointInstaller>>> create_installer() = 0;
 

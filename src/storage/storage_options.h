@@ -28,7 +28,7 @@ struct StorageOptions {
   // Read rate of the background scrub. 0 disables it.
   std::uint64_t scrub_bytes_per_second = 16 * kMiB;
   // Pause before each background scrub pass.
-  Duration scrub_interval = 24h;
+  Duration scrub_interval = 1h;
 };
 
 }  // namespace shoal

@@ -1,0 +1,104 @@
+#include "storage/blob_catalog.h"
+
+#include "common/escape.h"
+#include "proto/storage.pb.h"
+#include "storage/index_keys.h"
+
+namespace shoal::storage {
+
+std::string encode_usage(const SegmentUsage& usage) {
+  pb::SegmentUsageRecord record;
+  record.set_allocated_bytes(usage.allocated_bytes);
+  record.set_small_bytes(usage.small_bytes);
+  record.set_bulk_bytes(usage.bulk_bytes);
+  record.set_tolerated_garbage_bytes(usage.tolerated_garbage_bytes);
+  record.set_has_dead_bulk(usage.has_dead_bulk);
+  return record.SerializeAsString();
+}
+
+Result<UsageTable> load_usage_table(IndexReader& index) {
+  UsageTable table;
+  bool is_valid = true;
+  SHOAL_TRY(index.scan(kUsageKeyPrefix, kUsageKeyEnd, [&](std::string_view key, std::string_view value) {
+    pb::SegmentUsageRecord record;
+    is_valid = record.ParseFromArray(value.data(), static_cast<int>(value.size()));
+    table[read_big_endian<SegmentId>(key, kUsageKeyPrefix.size())] = {
+        record.allocated_bytes(), record.small_bytes(), record.bulk_bytes(), record.tolerated_garbage_bytes(),
+        record.has_dead_bulk()};
+    return is_valid;
+  }));
+  if (!is_valid) return make_error(ErrorCode::kCorruption, "malformed segment usage record in the index");
+  return table;
+}
+
+BlobCatalog::BlobCatalog(BufferedIndex& index, UsageTable usage_table)
+    : index_(index), usage_table_(std::move(usage_table)) {
+  if (!usage_table_.empty()) next_pack_id_ = std::max(kFirstPackId, usage_table_.rbegin()->first + 1);
+}
+
+std::optional<BlobLocation> BlobCatalog::find_blob(std::string_view key) {
+  const std::optional<std::string> value = index_.get(key);
+  if (!value) return std::nullopt;
+  std::optional<BlobLocation> location = decode_location(*value);
+  if (!location) {
+    index_.report_error(
+        make_error(ErrorCode::kCorruption, "malformed blob location: key={}", escape_name(key)));
+  }
+  return location;
+}
+
+void BlobCatalog::put_blob(std::string_view key, const BlobLocation& location) {
+  if (const std::optional<BlobLocation> replaced = find_blob(key)) remove_extent(*replaced);
+  add_extent(key, location);
+}
+
+void BlobCatalog::remove_blob(std::string_view key) {
+  if (const std::optional<BlobLocation> location = find_blob(key)) {
+    remove_extent(*location);
+    index_.remove(key);
+  }
+}
+
+void BlobCatalog::move_blob(std::string_view key, SegmentPosition source, SegmentPosition destination) {
+  std::optional<BlobLocation> location = find_blob(key);
+  if (!location || location->position != source || location->size == 0) return;
+  remove_extent(*location);
+  location->position = destination;
+  add_extent(key, *location);
+}
+
+void BlobCatalog::add_extent(std::string_view key, const BlobLocation& location) {
+  index_.put(key, encode_location(location));
+  if (location.size == 0) return;
+  index_.put(make_extent_key(location.position), make_extent_value(location.size, key));
+  modify_usage(location.position.segment_id).add_blob(location.size);
+}
+
+void BlobCatalog::remove_extent(const BlobLocation& location) {
+  if (location.size == 0) return;
+  index_.remove(make_extent_key(location.position));
+  modify_usage(location.position.segment_id).remove_blob(location.size);
+}
+
+SegmentUsage& BlobCatalog::modify_usage(SegmentId segment_id) {
+  changed_segment_ids_.insert(segment_id);
+  return usage_table_[segment_id];
+}
+
+void BlobCatalog::remove_segment(SegmentId segment_id) {
+  changed_segment_ids_.insert(segment_id);
+  usage_table_.erase(segment_id);
+}
+
+void BlobCatalog::write_usage_records() {
+  for (const SegmentId segment_id : changed_segment_ids_) {
+    if (const auto usage = usage_table_.find(segment_id); usage != usage_table_.end()) {
+      index_.put(make_usage_key(segment_id), encode_usage(usage->second));
+    } else {
+      index_.remove(make_usage_key(segment_id));
+    }
+  }
+  changed_segment_ids_.clear();
+}
+
+}  // namespace shoal::storage

@@ -1,0 +1,93 @@
+#include "storage/blob_reader.h"
+
+#include "common/escape.h"
+
+namespace shoal::storage {
+namespace {
+
+constexpr int kMaxFetchAttemptCount = 4;
+constexpr std::uint64_t kCacheDivisor = 4;  // Of StorageOptions::memory_bytes.
+constexpr std::uint64_t kCachedBlobOverheadBytes = 512;
+
+}  // namespace
+
+void BlobReader::add_to_cache(SegmentPosition position, Bytes content) {
+  const CacheKey key{position.segment_id, position.offset};
+  const std::size_t size = content.size();
+  if (size == 0 || !cache_.try_emplace(key, std::move(content)).second) return;
+  insertion_order_.push_back(key);
+  cached_bytes_ += size + kCachedBlobOverheadBytes;
+  while (cached_bytes_ > context_.options.memory_bytes / kCacheDivisor) {
+    cached_bytes_ -= cache_.extract(insertion_order_.front()).mapped().size() + kCachedBlobOverheadBytes;
+    insertion_order_.pop_front();
+  }
+}
+
+std::optional<Bytes> BlobReader::find_cached_blob(const BlobLocation& location) const {
+  if (location.size == 0) return Bytes();
+  const auto cached = cache_.find(CacheKey{location.position.segment_id, location.position.offset});
+  return cached == cache_.end() ? std::nullopt : std::optional(cached->second);
+}
+
+Task<Result<Bytes>> BlobReader::read_from_disk(BlobLocation location, std::uint64_t offset,
+                                               std::uint64_t length) {
+  Result<Bytes> content =
+      co_await context_.run_on_disk(DiskQueue::kRead, [files = files_, location, offset, length] {
+        return files->read_blob(location, offset, length, choose_read_mode(location));
+      });
+  if (content && length == location.size) add_to_cache(location.position, *content);
+  co_return content;
+}
+
+Task<Result<Bytes>> BlobReader::read_or_repair(std::string key, BlobLocation location, std::uint64_t offset,
+                                               std::uint64_t length) {
+  Result<Bytes> content = co_await read_from_disk(location, offset, length);
+  if (content) co_return content;
+  context_.loop.get_logger().warn("blob read failed: {}", content.error().to_string());
+  SHOAL_CO_ASSIGN(const Bytes blob, co_await repair_blob(std::move(key), std::move(location)));
+  co_return blob.slice(offset, length);
+}
+
+Task<Result<Bytes>> BlobReader::repair_blob(std::string key, BlobLocation location) {
+  ++context_.statistics.checksum_failure_count;
+  std::optional<Bytes> content = find_cached_blob(location);
+  if (!content || !verify_blocks(location, 0, content->view()))
+    content = co_await fetch_verified_blob(key, location);
+  if (!content) {
+    const Error error = make_error(ErrorCode::kCorruption,
+                                   "blob is damaged and no peer supplied a copy: key={}", escape_name(key));
+    context_.loop.get_logger().error("{}", error.message);
+    co_return error;
+  }
+  co_await store_copy(std::move(key), {std::move(location), *content});
+  co_return *std::move(content);
+}
+
+Task<std::optional<Bytes>> BlobReader::fetch_verified_blob(std::string key, BlobLocation location) {
+  for (int attempt_index = 0; attempt_index < kMaxFetchAttemptCount && context_.callbacks.fetch_blob;
+       ++attempt_index) {
+    const Result<Bytes> content = co_await context_.callbacks.fetch_blob(key, attempt_index);
+    if (content && content->size() == location.size && verify_blocks(location, 0, content->view()))
+      co_return *content;
+  }
+  co_return std::nullopt;
+}
+
+// The copy gets a pack of its own: writing in place would put the synced neighbours in its blocks at risk.
+Task<> BlobReader::store_copy(std::string key, BlobContent blob) {
+  BlobCatalog& catalog = state_.get_catalog();
+  const SegmentId pack_id = catalog.allocate_pack_id();
+  const Result<PackAppend> written = co_await context_.run_on_disk(
+      DiskQueue::kBackground,
+      [files = files_, pack_id, blob] { return files->append_to_pack({pack_id, 0}, {&blob, 1}); });
+  catalog.modify_usage(pack_id).allocated_bytes = written ? written->end_offset : 0;
+  if (!written) {
+    context_.loop.get_logger().warn("cannot store a repaired blob: {}", written.error().to_string());
+    co_return;
+  }
+  catalog.move_blob(key, blob.location.position, written->locations.front().position);
+  ++context_.statistics.repair_count;
+  context_.loop.get_logger().info("repaired blob: key={} size={}", escape_name(key), blob.location.size);
+}
+
+}  // namespace shoal::storage

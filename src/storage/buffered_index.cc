@@ -1,0 +1,161 @@
+#include "storage/buffered_index.h"
+
+#include "common/hash.h"
+
+namespace shoal::storage {
+namespace {
+
+constexpr std::size_t kReadCacheSlotCount = 2048;
+constexpr std::size_t kMaxCachedReadBytes = 512;
+constexpr std::uint64_t kWriteOverheadBytes = 128;
+// Fractions of StorageOptions::memory_bytes.
+constexpr std::uint64_t kActiveLayerDivisor = 16;
+constexpr std::uint64_t kBacklogDivisor = 4;
+
+std::size_t get_value_size(const std::optional<std::string>& value) { return value ? value->size() : 0; }
+
+}  // namespace
+
+BufferedIndex::BufferedIndex(EngineContext& context, std::shared_ptr<Index> index,
+                             std::shared_ptr<SegmentFiles> files)
+    : context_(context),
+      index_(std::move(index)),
+      files_(std::move(files)),
+      read_cache_(kReadCacheSlotCount),
+      layer_frozen_(context.loop),
+      layer_written_(context.loop) {
+  start_layer();
+  tasks_.spawn(write_frozen_layers());
+}
+
+BufferedIndex::CachedRead& BufferedIndex::get_cache_slot(std::string_view key) {
+  return read_cache_[hash_bytes(key) % kReadCacheSlotCount];
+}
+
+LowerState BufferedIndex::invalidate_cached_read(std::string_view key, LowerState default_state) {
+  CachedRead& slot = get_cache_slot(key);
+  if (!slot.is_valid || slot.key != key) return default_state;
+  slot.is_valid = false;
+  return slot.value ? LowerState::kProbablyPresent : LowerState::kAbsent;
+}
+
+std::optional<std::string> BufferedIndex::get(std::string_view key) {
+  CachedRead& slot = get_cache_slot(key);
+  if (slot.is_valid && slot.key == key) return slot.value;
+  Result<std::optional<std::string>> value = get_from_layers(layers_, *index_, key);
+  if (!value) {
+    report_error(value.error());
+    return std::nullopt;
+  }
+  if (key.size() + get_value_size(*value) <= kMaxCachedReadBytes) {
+    slot.is_valid = true;
+    slot.key = key;
+    slot.value = *value;
+  }
+  return *std::move(value);
+}
+
+void BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
+  if (const Status status = scan_layers(layers_, *index_, begin, end, visitor); !status)
+    report_error(status.error());
+}
+
+void BufferedIndex::put(std::string_view key, std::string value) {
+  const LowerState lower_state = invalidate_cached_read(key, LowerState::kUnknown);
+  const auto [write, is_new] =
+      active_layer_->writes.try_emplace(key, BufferedWrite{std::nullopt, lower_state});
+  if (is_new) active_layer_->byte_count += key.size() + kWriteOverheadBytes;
+  active_layer_->byte_count += value.size() - get_value_size(write->second.value);
+  write->second.value = std::move(value);
+}
+
+void BufferedIndex::remove(std::string_view key) {
+  const LowerState lower_state = invalidate_cached_read(key, LowerState::kProbablyPresent);
+  if (lower_state == LowerState::kAbsent) return;
+  const auto [write, is_new] =
+      active_layer_->writes.try_emplace(key, BufferedWrite{std::nullopt, lower_state});
+  if (is_new) active_layer_->byte_count += key.size() + kWriteOverheadBytes;
+  active_layer_->byte_count -= get_value_size(write->second.value);
+  write->second.value.reset();
+  if (write->second.lower_state == LowerState::kAbsent) {
+    active_layer_->byte_count -= key.size() + kWriteOverheadBytes;
+    active_layer_->writes.erase(write);
+  }
+}
+
+bool BufferedIndex::should_freeze() const {
+  return active_layer_->byte_count >= context_.options.memory_bytes / kActiveLayerDivisor;
+}
+
+bool BufferedIndex::is_backlogged() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& layer : layers_) byte_count += layer->byte_count;
+  return layers_.size() > 2 && byte_count > context_.options.memory_bytes / kBacklogDivisor;
+}
+
+void BufferedIndex::start_layer() {
+  active_layer_ = std::make_shared<WriteLayer>();
+  layers_.push_back(active_layer_);
+}
+
+void BufferedIndex::freeze() {
+  // After a failed read, the active layer may hold writes that were derived from missing data.
+  if (context_.has_failed || active_layer_->writes.empty()) return;
+  start_layer();
+  layer_frozen_.notify_all();
+}
+
+std::shared_ptr<IndexReader> BufferedIndex::create_snapshot() {
+  return create_layered_reader({layers_.begin(), layers_.end() - 1}, index_->create_snapshot());
+}
+
+Task<> BufferedIndex::write_frozen_layers() {
+  while (!context_.has_failed) {
+    if (layers_.size() == 1) {
+      co_await layer_frozen_.wait();
+      continue;
+    }
+    const Status status = co_await context_.run_on_disk(
+        DiskQueue::kBackground,
+        [layer = layers_.front(), index = index_] { return write_layer(*layer, *index); });
+    if (status) {
+      // Freeing a layer takes milliseconds, so that happens off the event loop too.
+      context_.disk.submit(
+          DiskQueue::kBackground, [layer = std::move(layers_.front())]() mutable { layer.reset(); }, [] {});
+      layers_.erase(layers_.begin());
+      ++written_layer_count_;
+      layer_written_.notify_all();
+    } else if (status.code() == ErrorCode::kNoSpace) {
+      co_await sleep_for(context_.loop, kNoSpaceRetryDelay);
+    } else {
+      report_error(status.error());
+    }
+  }
+  layer_written_.notify_all();
+}
+
+Task<Status> BufferedIndex::flush() {
+  const std::uint64_t target_count = written_layer_count_ + layers_.size() - 1;
+  while (written_layer_count_ < target_count && !context_.has_failed) co_await layer_written_.wait();
+  if (context_.has_failed) co_return make_error(ErrorCode::kIo, "the storage engine has stopped");
+  const Status status =
+      co_await context_.run_on_disk(DiskQueue::kBackground, [index = index_] { return index->flush(); });
+  if (status) {
+    ++context_.statistics.index_flush_count;
+  } else if (status.code() != ErrorCode::kNoSpace) {
+    report_error(status.error());
+  }
+  co_return status;
+}
+
+void BufferedIndex::report_error(const Error& error) {
+  if (error.code == ErrorCode::kCorruption && !context_.has_failed) {
+    // This blocks the event loop, because the owner may end the process inside the callback.
+    if (const Status status = files_->mark_damaged(); !status) {
+      context_.loop.get_logger().error("cannot mark the index as damaged: {}", status.error().to_string());
+    }
+  }
+  context_.report_fatal_error(error);
+}
+
+}  // namespace shoal::storage

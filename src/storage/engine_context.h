@@ -1,0 +1,46 @@
+// What the parts of one storage engine share. It belongs to the event loop's thread.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <type_traits>
+
+#include "runtime/async.h"
+#include "storage/storage_engine.h"
+
+namespace shoal::storage {
+
+// The pause before a write that failed with kNoSpace is repeated.
+constexpr Duration kNoSpaceRetryDelay = 100ms;
+
+struct EngineContext {
+  EventLoop& loop;
+  Disk& disk;
+  IndexFactory& index_factory;
+  const StorageOptions options;
+  StorageCallbacks callbacks;
+  StorageStatistics statistics;
+  StorageSpace space;
+  bool has_failed = false;  // Once true, nothing more is written.
+
+  void report_fatal_error(const Error& error) {
+    if (std::exchange(has_failed, true)) return;
+    loop.get_logger().error("storage engine stopped: {}", error.to_string());
+    if (callbacks.on_fatal_error) callbacks.on_fatal_error(error);
+  }
+
+  // Runs `work` on `queue` and returns its result. `work` may outlive the engine, so it must own
+  // everything that it uses except the disk and the index factory.
+  template <typename Work>
+  Future<std::invoke_result_t<Work&>> run_on_disk(DiskQueue queue, Work work) {
+    using Value = std::invoke_result_t<Work&>;
+    const Promise<Value> promise(loop);
+    auto value = std::make_shared<std::optional<Value>>();
+    disk.submit(
+        queue, [value, work = std::move(work)]() mutable { value->emplace(work()); },
+        [value, promise] { promise.set_value(std::move(**value)); });
+    return promise.get_future();
+  }
+};
+
+}  // namespace shoal::storage

@@ -1,0 +1,84 @@
+#include "storage/engine_startup.h"
+
+#include "storage/space_monitor.h"
+
+namespace shoal {
+namespace storage {
+namespace {
+
+Status save_next_version(OpenedSuperblock& superblock) {
+  superblock.content.set_sequence(superblock.content.sequence() + 1);
+  return save_superblock(*superblock.file, superblock.content);
+}
+
+Result<LoadedGeneration> load_current_generation(Disk& disk, IndexFactory& index_factory,
+                                                 const StorageOptions& options,
+                                                 OpenedSuperblock& superblock) {
+  SHOAL_ASSIGN(GenerationFiles files,
+               open_generation_files(disk, index_factory, superblock.content.generation()));
+  return load_generation(std::move(files), superblock.content.salt(), options.min_segment_bytes,
+                         [&superblock] {
+                           superblock.content.set_has_data_loss(true);
+                           return save_next_version(superblock);
+                         });
+}
+
+// A generation that this replaces is kept for manual salvage until the replica has caught up.
+Status create_empty_generation(Disk& disk, IndexFactory& index_factory, OpenedSuperblock& superblock) {
+  pb::Superblock& content = superblock.content;
+  const GenerationId generation_id = allocate_generation(content);
+  SHOAL_TRY(save_next_version(superblock));
+  SHOAL_ASSIGN(GenerationFiles files, open_generation_files(disk, index_factory, generation_id));
+  SHOAL_TRY(GenerationBuilder(std::move(files), 0).finish({}));
+  if (content.generation() != 0) {
+    content.set_has_data_loss(true);
+    if (content.damaged_generation() == 0) content.set_damaged_generation(content.generation());
+  }
+  switch_generation(content, generation_id);
+  return save_next_version(superblock);
+}
+
+}  // namespace
+
+Result<StartupState> load_data_directory(EventLoop& loop, Disk& disk, IndexFactory& index_factory,
+                                         const StorageOptions& options) {
+  SHOAL_ASSIGN(OpenedSuperblock superblock, open_superblock(disk, loop.generate_random()));
+  // On a full disk this releases the ballast, because opening an index writes files.
+  SHOAL_TRY(measure_space(disk, options, 0));
+  RecoveryReport report{.is_new = superblock.content.generation() == 0};
+  SHOAL_ASSIGN(report.disk_identity, superblock.file->get_identity());
+  if (report.is_new) SHOAL_TRY(create_empty_generation(disk, index_factory, superblock));
+  Result<LoadedGeneration> generation = load_current_generation(disk, index_factory, options, superblock);
+  if (generation.code() == ErrorCode::kCorruption) {
+    loop.get_logger().error("starting with an empty state, because the index is damaged: {}",
+                            generation.error().to_string());
+    SHOAL_TRY(create_empty_generation(disk, index_factory, superblock));
+    generation = load_current_generation(disk, index_factory, options, superblock);
+  }
+  SHOAL_TRY(generation);
+  report.has_data_loss = superblock.content.has_data_loss();
+  if (report.has_data_loss) {
+    loop.get_logger().warn("synced entries may be missing: last_index={}",
+                           generation->directory.get_last_index());
+  }
+  return StartupState{std::move(superblock), *std::move(generation), report};
+}
+
+}  // namespace storage
+
+Status erase_storage_engine(Disk& disk, IndexFactory& index_factory) {
+  SHOAL_ASSIGN(storage::OpenedSuperblock superblock, storage::open_superblock(disk, 0));
+  pb::Superblock& content = superblock.content;
+  storage::switch_generation(content, 0);
+  content.clear_metadata();
+  content.clear_has_data_loss();
+  content.clear_damaged_generation();
+  SHOAL_TRY(storage::save_next_version(superblock));
+  for (const storage::GenerationId generation_id : content.obsolete_generations()) {
+    SHOAL_TRY(storage::remove_generation_files(disk, index_factory, generation_id));
+  }
+  content.clear_obsolete_generations();
+  return storage::save_next_version(superblock);
+}
+
+}  // namespace shoal

@@ -1,0 +1,115 @@
+#include "storage/generation.h"
+
+#include <algorithm>
+
+namespace shoal::storage {
+namespace {
+
+// Replaying an entry takes about as long as reading this much log.
+constexpr std::uint64_t kReplayBytesPerEntry = 4 * kKiB;
+// A replica that is being rebuilt needs the log that is written meanwhile.
+constexpr std::uint64_t kRetentionFactorDuringCheckpoint = 16;
+constexpr std::uint64_t kDiskBytesPerRetainedByte = 8;
+
+}  // namespace
+
+Generation::Generation(EngineContext& context, std::uint64_t salt, LoadedGeneration loaded)
+    : context_(context),
+      files_(std::move(loaded.files.segments)),
+      state_(context, std::move(loaded.files.index), files_, std::move(loaded.usage_table),
+             std::move(loaded.position)),
+      allocator_(context, files_, state_.get_catalog(), std::move(loaded.first_segment)),
+      log_(context, files_, salt, std::move(loaded.directory), allocator_, state_.get_index()),
+      blob_reader_(context, files_, state_),
+      reclaimer_(context, files_, state_, log_, allocator_),
+      logged_bytes_at_flush_(context.statistics.logged_bytes),
+      applied_index_at_flush_(state_.get_position().index) {}
+
+void Generation::begin_entry(LogIndex index) {
+  LogDirectory& directory = log_.get_directory();
+  const std::optional<Term> term = directory.get_term(index);
+  SHOAL_CHECK(term && index == directory.get_applied_index() + 1,
+              "index={} applied_index={} durable_index={}", index, directory.get_applied_index(),
+              directory.get_last_index());
+  state_.begin_entry(*term);
+  payload_locations_ = directory.pop_unapplied_entry();
+}
+
+void Generation::put_blob(std::string_view key, std::size_t payload_index) {
+  SHOAL_CHECK(
+      payload_index < payload_locations_.size() && payload_locations_[payload_index].position.segment_id != 0,
+      "payload is missing or already has a key: payload_index={}", payload_index);
+  const BlobLocation location = std::exchange(payload_locations_[payload_index], {});
+  state_.get_catalog().put_blob(key, location);
+  if (const LogEntryPointer entry = log_.find_cached_entry(state_.get_position().index + 1)) {
+    blob_reader_.add_to_cache(location.position, entry->payloads[payload_index]);
+  }
+}
+
+void Generation::finish_entry() {
+  payload_locations_.clear();
+  state_.finish_entry();
+  start_flush_if_due(context_.options.index_flush_log_bytes);
+}
+
+void Generation::start_flush_if_due(std::uint64_t threshold_bytes) {
+  const std::uint64_t entry_count = state_.get_position().index - applied_index_at_flush_;
+  const std::uint64_t replay_bytes =
+      std::max(context_.statistics.logged_bytes - logged_bytes_at_flush_, entry_count * kReplayBytesPerEntry);
+  if (entry_count > 0 && replay_bytes >= threshold_bytes && flush_task_.empty())
+    flush_task_.spawn(flush_applied_state());
+}
+
+Task<Status> Generation::flush_applied_state() {
+  logged_bytes_at_flush_ = context_.statistics.logged_bytes;
+  applied_index_at_flush_ = state_.get_position().index;
+  state_.store_recovery_point(log_.get_directory().get_recovery_point());
+  co_return co_await state_.get_index().flush();
+}
+
+Task<Result<StateBatch>> Generation::read_batch(std::shared_ptr<IndexReader> snapshot, std::string first_key,
+                                                std::uint64_t max_bytes, BatchContent content) {
+  Result<StateBatch> batch = co_await context_.run_on_disk(
+      DiskQueue::kBackground, [snapshot, files = files_, first_key, max_bytes, content] {
+        return read_state_batch(*snapshot, *files, first_key, max_bytes, content);
+      });
+  if (!batch) state_.get_index().report_error(batch.error());
+  if (context_.has_failed) co_return make_error(ErrorCode::kIo, "the storage engine has stopped");
+  for (StateRecord& record : batch->records) {
+    if (!record.is_damaged || !record.location) continue;
+    Result<Bytes> blob = co_await blob_reader_.repair_blob(record.key, *record.location);
+    if (!blob) continue;
+    record.content = *std::move(blob);
+    record.is_damaged = false;
+    ++batch->repaired_count;
+  }
+  co_return batch;
+}
+
+std::uint64_t Generation::get_max_retained_bytes() {
+  if (context_.space.is_out_of_space) return 0;
+  const std::uint64_t factor = state_.get_pins().has_revocable_pin() ? kRetentionFactorDuringCheckpoint : 1;
+  return std::min(context_.options.max_retained_log_bytes * factor,
+                  context_.space.total_bytes / kDiskBytesPerRetainedByte);
+}
+
+void Generation::handle_tick(LogIndex retention_index) {
+  if (is_stopped_) return;
+  log_.get_directory().drop_prefix(retention_index, get_max_retained_bytes());
+  allocator_.handle_tick();
+  log_.handle_tick();
+  // When the load ends, a flush releases the write buffers and lets the index drop its tombstones.
+  const bool is_idle =
+      std::exchange(applied_index_at_tick_, state_.get_position().index) == state_.get_position().index;
+  if (is_idle) start_flush_if_due(context_.options.min_segment_bytes);
+  if (reclaim_task_.empty()) reclaim_task_.spawn(reclaimer_.run_pass());
+}
+
+void Generation::stop() {
+  is_stopped_ = true;
+  log_.stop();
+  flush_task_.cancel_all();
+  reclaim_task_.cancel_all();
+}
+
+}  // namespace shoal::storage

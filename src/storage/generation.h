@@ -1,0 +1,59 @@
+// One open generation: its log, its applied state, and their background maintenance.
+// A replaced generation stays readable for as long as a checkpoint or a read refers to it.
+#pragma once
+
+#include "storage/blob_reader.h"
+#include "storage/generation_files.h"
+#include "storage/segmented_log.h"
+#include "storage/space_reclaimer.h"
+#include "storage/state_batch.h"
+
+namespace shoal::storage {
+
+class Generation {
+ public:
+  Generation(EngineContext& context, std::uint64_t salt, LoadedGeneration loaded);
+
+  SegmentedLog& get_log() { return log_; }
+  AppliedState& get_state() { return state_; }
+  BlobReader& get_blob_reader() { return blob_reader_; }
+
+  // As in StorageEngine and Store.
+  void begin_entry(LogIndex index);
+  void put_blob(std::string_view key, std::size_t payload_index);
+  void finish_entry();
+  Task<Status> flush_applied_state();
+
+  // Reads a batch of `snapshot` in the background, and repairs its damaged blobs. A record that is still
+  // marked as damaged could not be repaired. The caller holds a pin for the snapshot.
+  Task<Result<StateBatch>> read_batch(std::shared_ptr<IndexReader> snapshot, std::string first_key,
+                                      std::uint64_t max_bytes, BatchContent content);
+
+  // Call once per reclaim_interval.
+  void handle_tick(LogIndex retention_index);
+  // Ends the writing of the log and the maintenance.
+  void stop();
+
+ private:
+  [[nodiscard]] std::uint64_t get_max_retained_bytes();
+  void start_flush_if_due(std::uint64_t threshold_bytes);
+
+  EngineContext& context_;
+  std::shared_ptr<SegmentFiles> files_;
+  AppliedState state_;
+  SegmentAllocator allocator_;
+  SegmentedLog log_;
+  BlobReader blob_reader_;
+  SpaceReclaimer reclaimer_;
+
+  std::vector<BlobLocation> payload_locations_;  // Of the entry being applied.
+  // The replay work since the last flush is the larger of the logged bytes and a charge per entry.
+  std::uint64_t logged_bytes_at_flush_;
+  LogIndex applied_index_at_flush_;
+  LogIndex applied_index_at_tick_ = 0;
+  bool is_stopped_ = false;
+  TaskScope flush_task_;
+  TaskScope reclaim_task_;
+};
+
+}  // namespace shoal::storage

@@ -1,0 +1,61 @@
+// Building, loading and removing the files of a generation. Every call blocks.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "storage/blob_catalog.h"
+#include "storage/log_directory.h"
+#include "storage/segment_allocator.h"
+
+namespace shoal::storage {
+
+struct GenerationFiles {
+  std::shared_ptr<Index> index;
+  std::shared_ptr<SegmentFiles> segments;
+};
+
+// Creates an empty index if there is none.
+Result<GenerationFiles> open_generation_files(Disk& disk, IndexFactory& index_factory,
+                                              GenerationId generation_id);
+// Requires that the index is closed.
+Status remove_generation_files(Disk& disk, IndexFactory& index_factory, GenerationId generation_id);
+
+// Fills a new generation from checkpoint batches. After a failure, the generation must be abandoned.
+class GenerationBuilder {
+ public:
+  GenerationBuilder(GenerationFiles files, std::uint64_t max_pack_bytes)
+      : files_(std::move(files)), max_pack_bytes_(max_pack_bytes) {}
+
+  [[nodiscard]] const GenerationFiles& get_files() const { return files_; }
+  Status add_batch(const Bytes& content);
+  // Makes the generation durable, with an empty log after `position`.
+  Status finish(const AppliedPosition& position);
+
+ private:
+  using KeyValues = std::vector<std::pair<std::string, std::string>>;
+
+  Status add_blobs(std::span<const std::string> keys, std::span<const BlobContent> blobs, KeyValues& writes);
+  Status write_to_index(const KeyValues& writes);
+
+  GenerationFiles files_;
+  std::uint64_t max_pack_bytes_;
+  SegmentPosition pack_end_{kFirstPackId, 0};
+  UsageTable usage_table_;
+  std::optional<std::string> last_key_;
+};
+
+struct LoadedGeneration {
+  GenerationFiles files;
+  AppliedPosition position;
+  UsageTable usage_table;
+  LogDirectory directory;
+  WritableSegment first_segment;
+};
+
+// Recovers the log and creates a segment to continue it. If synced entries were lost, `record_data_loss`
+// runs before anything hides that. Fails with kCorruption if the index is unusable.
+Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t salt,
+                                         std::uint64_t first_segment_bytes,
+                                         absl::FunctionRef<Status()> record_data_loss);
+
+}  // namespace shoal::storage

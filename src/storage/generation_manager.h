@@ -1,0 +1,44 @@
+// Owns the superblock and the current generation: switches to a rebuilt one and removes obsolete ones.
+#pragma once
+
+#include <map>
+
+#include "storage/generation.h"
+#include "storage/superblock.h"
+
+namespace shoal::storage {
+
+class GenerationManager {
+ public:
+  GenerationManager(EngineContext& context, OpenedSuperblock superblock, LoadedGeneration loaded);
+
+  [[nodiscard]] const std::shared_ptr<Generation>& get_current() const { return current_; }
+  [[nodiscard]] const pb::Superblock& get_superblock() const { return superblock_.content; }
+
+  // As in StorageEngine.
+  Future<Status> save_metadata(std::string metadata);
+  void clear_data_loss();
+  Task<Result<std::unique_ptr<CheckpointInstaller>>> create_installer();
+
+  // Removes the obsolete generations that nothing refers to. One call at a time.
+  Task<> remove_obsolete_generations();
+
+ private:
+  class Installer;
+
+  // Expires when no object and no disk job uses the generation's files.
+  using FileUsers = std::pair<std::weak_ptr<const void>, std::weak_ptr<const void>>;
+
+  Future<Status> save_superblock();
+  Task<> report_save_result(Future<Status> save, Promise<Status> promise);
+  Task<Status> commit_generation(std::shared_ptr<GenerationBuilder> builder, AppliedPosition position);
+  [[nodiscard]] bool can_remove(GenerationId generation_id) const;
+
+  EngineContext& context_;
+  OpenedSuperblock superblock_;
+  std::map<GenerationId, FileUsers> file_users_;
+  std::shared_ptr<Generation> current_;
+  TaskScope saves_;
+};
+
+}  // namespace shoal::storage

@@ -1,0 +1,54 @@
+// Tracks readers of blob locations, so that space is freed only after every reader that could know it.
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+namespace shoal::storage {
+
+// Keeps readable every location that was current when the pin was acquired, or later.
+using ReadPin = std::shared_ptr<const void>;
+// A pin that is held for long. It becomes null when it is revoked.
+using RevocablePin = std::shared_ptr<ReadPin>;
+
+class ReadPins {
+ public:
+  [[nodiscard]] ReadPin acquire_pin() const { return epoch_; }
+
+  RevocablePin acquire_revocable_pin() {
+    std::erase_if(revocable_pins_, [](const auto& pin) { return pin.expired(); });
+    auto pin = std::make_shared<ReadPin>(epoch_);
+    revocable_pins_.push_back(pin);
+    return pin;
+  }
+
+  [[nodiscard]] bool has_revocable_pin() const {
+    for (const auto& pin : revocable_pins_) {
+      if (!pin.expired()) return true;
+    }
+    return false;
+  }
+
+  void revoke_pins() {
+    for (const auto& weak_pin : std::exchange(revocable_pins_, {})) {
+      if (const RevocablePin pin = weak_pin.lock()) pin->reset();
+    }
+  }
+
+  // The result expires once all pins acquired so far are released.
+  std::weak_ptr<const void> end_epoch() {
+    epoch_->next = std::make_shared<Epoch>();
+    return std::exchange(epoch_, epoch_->next);
+  }
+
+ private:
+  struct Epoch {
+    std::shared_ptr<Epoch> next;
+  };
+
+  std::shared_ptr<Epoch> epoch_ = std::make_shared<Epoch>();
+  std::vector<std::weak_ptr<ReadPin>> revocable_pins_;
+};
+
+}  // namespace shoal::storage

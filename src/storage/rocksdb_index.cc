@@ -1,0 +1,191 @@
+#include "storage/rocksdb_index.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+
+#include <filesystem>
+
+#include "common/units.h"
+
+namespace shoal {
+namespace {
+
+// Two write buffers take half of the memory, and the block cache the other half.
+constexpr std::uint64_t kWriteBufferDivisor = 4;
+constexpr std::uint64_t kBlockCacheDivisor = 2;
+constexpr double kFilterBitsPerKey = 10;
+// A table is compacted early if any window of its keys holds this many tombstones.
+constexpr std::size_t kTombstoneWindowSize = 8192;
+constexpr std::size_t kTombstoneTriggerCount = 4096;
+
+Status convert_status(const rocksdb::Status& status, std::string_view operation) {
+  if (status.ok()) return {};
+  ErrorCode code = ErrorCode::kIo;
+  if (status.IsCorruption()) code = ErrorCode::kCorruption;
+  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
+  return make_error(code, "index {} failed: {}", operation, status.ToString());
+}
+
+Result<std::optional<std::string>> get_value(rocksdb::DB& database, const rocksdb::ReadOptions& options,
+                                             std::string_view key) {
+  std::string value;
+  const rocksdb::Status status = database.Get(options, key, &value);
+  if (status.IsNotFound()) return std::optional<std::string>();
+  SHOAL_TRY(convert_status(status, "read"));
+  return std::optional(std::move(value));
+}
+
+Status scan_range(rocksdb::DB& database, rocksdb::ReadOptions options, std::string_view begin,
+                  std::string_view end, ScanVisitor visitor) {
+  const rocksdb::Slice upper_bound(end);
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
+  for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+    if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
+  }
+  return convert_status(iterator->status(), "scan");
+}
+
+class RocksDbIndex final : public Index, public std::enable_shared_from_this<RocksDbIndex> {
+ public:
+  explicit RocksDbIndex(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) override {
+    return get_value(*database_, read_options_, key);
+  }
+
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+    return scan_range(*database_, read_options_, begin, end, visitor);
+  }
+
+  Status write(std::span<const IndexWrite> writes) override {
+    rocksdb::WriteBatch batch;
+    for (const IndexWrite& write : writes) {
+      SHOAL_TRY(convert_status(write.value ? batch.Put(write.key, *write.value) : batch.Delete(write.key),
+                               "write"));
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    options.memtable_insert_hint_per_batch = true;
+    return run_resuming("write", [&] { return database_->Write(options, &batch); });
+  }
+
+  Status flush() override {
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    return run_resuming("flush", [&] { return database_->Flush(options); });
+  }
+
+  std::shared_ptr<IndexReader> create_snapshot() override {
+    return std::make_shared<Snapshot>(shared_from_this());
+  }
+
+ private:
+  class Snapshot final : public IndexReader {
+   public:
+    explicit Snapshot(std::shared_ptr<RocksDbIndex> index) : index_(std::move(index)) {
+      options_.snapshot = index_->database_->GetSnapshot();
+      options_.fill_cache = false;
+    }
+    Snapshot(const Snapshot&) = delete;
+    Snapshot& operator=(const Snapshot&) = delete;
+    ~Snapshot() override { index_->database_->ReleaseSnapshot(options_.snapshot); }
+
+    Result<std::optional<std::string>> get(std::string_view key) override {
+      return get_value(*index_->database_, options_, key);
+    }
+    Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+      return scan_range(*index_->database_, options_, begin, end, visitor);
+    }
+
+   private:
+    std::shared_ptr<RocksDbIndex> index_;
+    rocksdb::ReadOptions options_;
+  };
+
+  // RocksDB refuses writes after a full disk until it is resumed.
+  Status run_resuming(std::string_view operation, absl::FunctionRef<rocksdb::Status()> run) {
+    rocksdb::Status status = run();
+    if (status.IsNoSpace() && database_->Resume().ok()) status = run();
+    return convert_status(status, operation);
+  }
+
+  std::unique_ptr<rocksdb::DB> database_;
+  rocksdb::ReadOptions read_options_;
+};
+
+rocksdb::BlockBasedTableOptions make_table_options(std::uint64_t memory_bytes) {
+  rocksdb::BlockBasedTableOptions options;
+  options.block_cache = rocksdb::NewLRUCache(memory_bytes / kBlockCacheDivisor, /*num_shard_bits=*/0,
+                                             /*strict_capacity_limit=*/false, /*high_pri_pool_ratio=*/0.9);
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kFilterBitsPerKey));
+  options.checksum = rocksdb::kXXH3;
+  // Filters and block indexes are partitioned and cached, so memory does not grow with the key count.
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  options.cache_index_and_filter_blocks = true;
+  options.pin_l0_filter_and_index_blocks_in_cache = true;
+  return options;
+}
+
+rocksdb::Options make_options(std::uint64_t memory_bytes) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(memory_bytes)));
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kTombstoneWindowSize, kTombstoneTriggerCount));
+  options.write_buffer_size = memory_bytes / kWriteBufferDivisor;
+  options.max_write_buffer_number = 2;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.compression = rocksdb::kNoCompression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_background_jobs = 2;
+  options.max_file_opening_threads = 1;
+  options.max_open_files = 512;
+  options.allow_fallocate = false;
+  options.bytes_per_sync = kMiB;
+  options.avoid_flush_during_shutdown = true;
+  options.avoid_unnecessary_blocking_io = true;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_log_file_size = kMiB;
+  options.keep_log_file_num = 2;
+  options.max_manifest_file_size = 16 * kMiB;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+class RocksDbIndexFactory final : public IndexFactory {
+ public:
+  RocksDbIndexFactory(std::string directory, std::uint64_t memory_bytes)
+      : directory_(std::move(directory)), options_(make_options(memory_bytes)) {}
+
+  Result<std::shared_ptr<Index>> open_index(const std::string& name) override {
+    rocksdb::DB* database = nullptr;
+    SHOAL_TRY(convert_status(rocksdb::DB::Open(options_, directory_ / name, &database), "open"));
+    return std::shared_ptr<Index>(std::make_shared<RocksDbIndex>(std::unique_ptr<rocksdb::DB>(database)));
+  }
+
+  Status destroy_index(const std::string& name) override {
+    std::error_code error;
+    std::filesystem::remove_all(directory_ / name, error);
+    return error ? Status(make_system_error(error.value(), (directory_ / name).native())) : Status();
+  }
+
+ private:
+  std::filesystem::path directory_;
+  rocksdb::Options options_;
+};
+
+}  // namespace
+
+std::unique_ptr<IndexFactory> create_rocksdb_index_factory(std::string directory,
+                                                           std::uint64_t memory_bytes) {
+  return std::make_unique<RocksDbIndexFactory>(std::move(directory), memory_bytes);
+}
+
+}  // namespace shoal

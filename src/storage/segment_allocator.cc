@@ -1,0 +1,135 @@
+#include "storage/segment_allocator.h"
+
+#include <algorithm>
+
+#include "storage/aligned_buffer.h"
+
+namespace shoal::storage {
+namespace {
+
+// A sync of blocks that were written before needs no extent update, which lowers its latency. Writing them
+// twice only pays while frames are small (journal/storage.md).
+constexpr std::uint64_t kMaxZeroFillFrameBytes = 32 * kKiB;
+constexpr std::uint64_t kMaxZeroFillSegmentBytes = 32 * kMiB;
+constexpr std::uint64_t kZeroFillWriteBytes = 512 * kKiB;
+
+constexpr std::uint64_t kIntervalsPerSegment = 4;
+constexpr std::uint64_t kMinSegmentsPerDisk = 64;
+constexpr std::uint64_t kStoredBytesPerBaseSize = 256;
+// In units of min_segment_bytes per interval.
+constexpr std::uint64_t kBusyRate = 4;
+// In units of the base size.
+constexpr std::uint64_t kMaxIdleSize = 4;
+
+Status write_zeros(File& file, std::uint64_t size) {
+  AlignedBuffer buffer;
+  const std::span<char> zeros = buffer.allocate(std::min(size, kZeroFillWriteBytes));
+  std::ranges::fill(zeros, 0);
+  for (std::uint64_t offset = 0; offset < size; offset += zeros.size()) {
+    SHOAL_TRY(file.write(offset, {zeros.data(), std::min(zeros.size(), size - offset)}));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<WritableSegment> create_log_segment(SegmentFiles& files, SegmentId segment_id, std::uint64_t size,
+                                           bool zero_fill) {
+  SHOAL_ASSIGN(std::shared_ptr<File> file, files.create_segment(segment_id));
+  Status status = file->allocate(size);
+  if (status && zero_fill) status = write_zeros(*file, size);
+  if (status.code() == ErrorCode::kNoSpace) {
+    size = 0;
+    status = file->truncate(0);
+  }
+  SHOAL_TRY(status);
+  SHOAL_TRY(file->sync());
+  return WritableSegment{segment_id, std::move(file), size};
+}
+
+SegmentAllocator::SegmentAllocator(EngineContext& context, std::shared_ptr<SegmentFiles> files,
+                                   BlobCatalog& catalog, WritableSegment first_segment)
+    : context_(context),
+      files_(std::move(files)),
+      catalog_(catalog),
+      active_(std::move(first_segment)),
+      next_segment_id_(active_.id + 1) {
+  catalog_.modify_usage(active_.id).allocated_bytes = active_.size;
+}
+
+std::uint64_t SegmentAllocator::get_max_size() const {
+  const StorageOptions& options = context_.options;
+  if (context_.space.is_out_of_space) return options.min_segment_bytes;
+  return std::clamp(context_.space.total_bytes / kMinSegmentsPerDisk, options.min_segment_bytes,
+                    options.max_segment_bytes);
+}
+
+std::uint64_t SegmentAllocator::get_base_size() const {
+  return std::clamp(context_.statistics.blob_bytes / kStoredBytesPerBaseSize,
+                    context_.options.min_segment_bytes, get_max_size());
+}
+
+bool SegmentAllocator::is_busy() const {
+  return previous_interval_bytes_ >= kBusyRate * context_.options.min_segment_bytes;
+}
+
+SegmentPosition SegmentAllocator::begin_frame() {
+  if (spare_ && (is_replacing_ || offset_ >= std::max(active_.size, context_.options.min_segment_bytes))) {
+    active_ = *std::exchange(spare_, std::nullopt);
+    offset_ = 0;
+    frame_count_ = 0;
+    is_replacing_ = false;
+  }
+  return {active_.id, offset_};
+}
+
+void SegmentAllocator::finish_frame(std::uint64_t frame_size) {
+  offset_ += frame_size;
+  ++frame_count_;
+  current_interval_bytes_ += frame_size;
+  if (offset_ > active_.size) catalog_.modify_usage(active_.id).allocated_bytes = offset_;
+  if (!spare_ && preparation_.empty() &&
+      offset_ >= std::max(active_.size, context_.options.min_segment_bytes) / 2) {
+    const std::uint64_t rate_limit =
+        kIntervalsPerSegment * std::max(current_interval_bytes_, previous_interval_bytes_);
+    const std::uint64_t size = std::min(2 * std::max(active_.size, offset_), rate_limit);
+    preparation_.spawn(prepare_spare(std::clamp(size, get_base_size(), get_max_size())));
+  }
+}
+
+bool SegmentAllocator::should_replace_active_segment() const {
+  if (std::max(active_.size, spare_ ? spare_->size : 0) > kMaxIdleSize * get_base_size()) return true;
+  const std::uint64_t garbage_bytes = offset_ - catalog_.get_usage_table().at(active_.id).get_live_bytes();
+  return garbage_bytes >= std::max(context_.options.min_segment_bytes / 2, offset_ / 4);
+}
+
+void SegmentAllocator::handle_tick() {
+  previous_interval_bytes_ = std::exchange(current_interval_bytes_, 0);
+  if ((is_busy() && !context_.space.is_out_of_space) || !preparation_.empty() ||
+      !should_replace_active_segment())
+    return;
+  is_replacing_ = true;
+  // An abandoned spare is deleted like any other segment, once the log has passed it.
+  if (spare_ && spare_->size > kMaxIdleSize * get_base_size()) spare_.reset();
+  if (!spare_) preparation_.spawn(prepare_spare(get_base_size()));
+}
+
+Task<> SegmentAllocator::prepare_spare(std::uint64_t size) {
+  const bool zero_fill = offset_ <= frame_count_ * kMaxZeroFillFrameBytes;
+  size = align_up(zero_fill ? std::min(size, kMaxZeroFillSegmentBytes) : size);
+  const SegmentId segment_id = next_segment_id_++;
+  Result<WritableSegment> segment =
+      co_await context_.run_on_disk(DiskQueue::kBackground, [files = files_, segment_id, size, zero_fill] {
+        return create_log_segment(*files, segment_id, size, zero_fill);
+      });
+  catalog_.modify_usage(segment_id).allocated_bytes = segment ? segment->size : 0;
+  if (segment) {
+    spare_ = *std::move(segment);
+  } else if (segment.code() == ErrorCode::kNoSpace) {
+    co_await sleep_for(context_.loop, context_.options.reclaim_interval);
+  } else {
+    context_.report_fatal_error(segment.error());
+  }
+}
+
+}  // namespace shoal::storage

@@ -1,0 +1,62 @@
+// Chooses where the next log frame goes, and prepares the next segment in the background.
+//
+// A segment's size is a soft limit: frames extend the file until its successor is ready, so a commit never
+// waits for a file to be created. A segment is written by one process only, in ascending offsets.
+#pragma once
+
+#include "storage/blob_catalog.h"
+#include "storage/engine_context.h"
+#include "storage/segment_files.h"
+
+namespace shoal::storage {
+
+struct WritableSegment {
+  SegmentId id = 0;
+  std::shared_ptr<File> file;
+  std::uint64_t size = 0;  // Preallocated.
+};
+
+// Blocks. On a full disk the result has less preallocated space than `size`.
+Result<WritableSegment> create_log_segment(SegmentFiles& files, SegmentId segment_id, std::uint64_t size,
+                                           bool zero_fill);
+
+class SegmentAllocator {
+ public:
+  SegmentAllocator(EngineContext& context, std::shared_ptr<SegmentFiles> files, BlobCatalog& catalog,
+                   WritableSegment first_segment);
+
+  // Returns the position of the next frame in get_file(). Call finish_frame before the next call.
+  SegmentPosition begin_frame();
+  [[nodiscard]] const std::shared_ptr<File>& get_file() const { return active_.file; }
+  void finish_frame(std::uint64_t frame_size);
+
+  // Call once per reclaim_interval. While the load is low, replaces an oversized or mostly dead segment,
+  // because only the space of earlier segments can be freed.
+  void handle_tick();
+  // True if the last interval logged so much that background work should yield.
+  [[nodiscard]] bool is_busy() const;
+  // True if the next frame, even an empty one, would leave a segment that should be freed.
+  [[nodiscard]] bool has_pending_replacement() const { return is_replacing_ && spare_.has_value(); }
+
+ private:
+  // The size of segments at a low write rate. It grows with the stored bytes, to bound the file count.
+  [[nodiscard]] std::uint64_t get_base_size() const;
+  [[nodiscard]] std::uint64_t get_max_size() const;
+  [[nodiscard]] bool should_replace_active_segment() const;
+  Task<> prepare_spare(std::uint64_t size);
+
+  EngineContext& context_;
+  std::shared_ptr<SegmentFiles> files_;
+  BlobCatalog& catalog_;
+  WritableSegment active_;
+  std::uint64_t offset_ = 0;
+  std::uint64_t frame_count_ = 0;  // In the active segment.
+  std::optional<WritableSegment> spare_;
+  SegmentId next_segment_id_;
+  bool is_replacing_ = false;
+  std::uint64_t current_interval_bytes_ = 0;
+  std::uint64_t previous_interval_bytes_ = 0;
+  TaskScope preparation_;
+};
+
+}  // namespace shoal::storage

@@ -1,0 +1,98 @@
+#include "storage/segment_cleaning.h"
+
+#include <algorithm>
+
+#include "storage/aligned_buffer.h"
+
+namespace shoal::storage {
+namespace {
+
+// The cost of moving a blob apart from its content, and of moving any at all, in bytes of garbage.
+// They also keep a freshly written pack, with its padding, from qualifying again.
+constexpr std::uint64_t kMoveCostPerBlob = 64;
+constexpr std::uint64_t kMoveCostPerSegment = 2 * kDiskBlockSize;
+constexpr std::uint64_t kMaxReadBytes = kMiB;
+
+struct Hole {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+std::vector<Hole> find_holes(std::span<const Extent> extents, std::uint64_t file_size) {
+  std::vector<Hole> holes;
+  std::uint64_t begin = 0;
+  const auto add_hole = [&](std::uint64_t end) {
+    if (end >= begin + kMinBulkBytes) holes.push_back({begin, end - begin});
+  };
+  for (const Extent& extent : extents) {
+    add_hole(align_down(extent.offset));
+    begin = align_up(extent.offset + extent.size);
+  }
+  add_hole(align_down(file_size));
+  return holes;
+}
+
+}  // namespace
+
+Result<std::vector<Extent>> load_extents(IndexReader& snapshot, SegmentId segment_id) {
+  std::vector<Extent> extents;
+  SHOAL_TRY(snapshot.scan(make_extent_key({segment_id, 0}), make_extent_key({segment_id + 1, 0}),
+                          [&](std::string_view key, std::string_view value) {
+                            extents.push_back(decode_extent(key, value));
+                            return true;
+                          }));
+  return extents;
+}
+
+Result<CleaningResult> clean_segment(SegmentFiles& files, SegmentId segment_id,
+                                     std::vector<Extent> live_extents) {
+  SHOAL_ASSIGN(const std::shared_ptr<File> file, files.open_segment(segment_id));
+  SHOAL_ASSIGN(const std::uint64_t file_size, file->get_size());
+  const std::vector<Hole> holes = find_holes(live_extents, file_size);
+  std::uint64_t live_bytes = 0;
+  std::uint64_t move_cost = kMoveCostPerSegment;
+  for (const Extent& extent : live_extents) {
+    live_bytes += get_extent_size(extent.size);
+    if (!is_bulk(extent.size)) move_cost += extent.size + kMoveCostPerBlob;
+  }
+  const bool has_bulk =
+      std::erase_if(live_extents, [](const Extent& extent) { return is_bulk(extent.size); }) > 0;
+
+  CleaningResult result{.allocated_bytes = file_size};
+  if (has_bulk || file_size <= live_bytes + move_cost) {
+    for (const Hole& hole : holes) {
+      SHOAL_TRY(file->punch_hole(hole.offset, hole.length));
+      result.allocated_bytes -= hole.length;
+    }
+    // Otherwise a power loss could restore blocks that the usage record counts as freed.
+    if (!holes.empty()) SHOAL_TRY(file->sync());
+  }
+  result.garbage_bytes = result.allocated_bytes - std::min(result.allocated_bytes, live_bytes);
+  if (result.garbage_bytes > move_cost) result.extents_to_move = std::move(live_extents);
+  return result;
+}
+
+Result<PackAppend> copy_extents(SegmentFiles& files, SegmentId segment_id, std::span<const Extent> extents,
+                                SegmentPosition pack_end) {
+  std::vector<BlobContent> blobs;
+  while (!extents.empty()) {
+    const std::uint64_t begin = extents.front().offset;
+    const auto neighbours = extents.first(
+        std::ranges::lower_bound(extents, begin + kMaxReadBytes, {}, &Extent::offset) - extents.begin());
+    const std::uint64_t length = neighbours.back().offset + neighbours.back().size - begin;
+    SHOAL_ASSIGN(const Bytes content, files.read_range({segment_id, begin}, length, ReadMode::kDirect));
+    if (content.size() != length) {
+      return make_error(ErrorCode::kCorruption, "segment is truncated: segment_id={} offset={}", segment_id,
+                        begin);
+    }
+    for (const Extent& extent : neighbours) {
+      // A copy, so that the garbage between the extents does not accumulate in memory.
+      blobs.push_back({{.size = extent.size},
+                       Bytes(std::string(content.view().substr(extent.offset - begin, extent.size)))});
+    }
+    extents = extents.subspan(neighbours.size());
+  }
+  return files.append_to_pack(pack_end, blobs);
+}
+
+}  // namespace shoal::storage

@@ -1,0 +1,42 @@
+// Frees the space of removed and never-referenced payloads, and of old log entries.
+//
+// Space is freed only when all of these hold: the log no longer includes the segment, a flushed index state
+// no longer points to the space, and every reader that started before that state has finished.
+#pragma once
+
+#include "storage/applied_state.h"
+#include "storage/segment_cleaning.h"
+#include "storage/segmented_log.h"
+
+namespace shoal::storage {
+
+class SpaceReclaimer {
+ public:
+  SpaceReclaimer(EngineContext& context, std::shared_ptr<SegmentFiles> files, AppliedState& state,
+                 SegmentedLog& log, const SegmentAllocator& allocator)
+      : context_(context), files_(std::move(files)), state_(state), log_(log), allocator_(allocator) {}
+
+  // Does nothing if no segment is worth it. One call at a time.
+  Task<> run_pass();
+
+ private:
+  struct Candidate {
+    SegmentId segment_id = 0;
+    SegmentUsage usage;
+  };
+
+  [[nodiscard]] std::vector<Candidate> select_candidates();
+  Task<> wait_for_readers(std::weak_ptr<const void> epoch, std::uint64_t garbage_bytes);
+  Task<Status> delete_segment(SegmentId segment_id);
+  Task<Status> shrink_segment(Candidate candidate, std::shared_ptr<IndexReader> snapshot);
+  Task<Status> move_extents(SegmentId segment_id, std::vector<Extent> extents);
+
+  EngineContext& context_;
+  std::shared_ptr<SegmentFiles> files_;
+  AppliedState& state_;
+  SegmentedLog& log_;
+  const SegmentAllocator& allocator_;
+  std::optional<SegmentPosition> pack_end_;  // The pack that receives moved blobs.
+};
+
+}  // namespace shoal::storage

@@ -1,0 +1,43 @@
+// A bounded, consecutive part of a snapshot, with the contents of its blobs.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/index.h"
+#include "storage/segment_files.h"
+
+namespace shoal::storage {
+
+struct StateRecord {
+  std::string key;
+  Bytes content;                         // The value, or the content of the blob.
+  std::optional<BlobLocation> location;  // Set for a blob that was read from this replica.
+  bool is_damaged = false;               // The blob could not be read, and `content` is empty.
+};
+
+struct StateBatch {
+  std::vector<StateRecord> records;
+  std::optional<std::string> next_key;  // Absent at the end.
+  std::uint64_t byte_count = 0;
+  std::uint64_t repaired_count = 0;
+};
+
+enum class BatchContent : std::uint8_t {
+  kLocations,      // Blobs are not read.
+  kBlobs,          // Small blobs may come from the page cache.
+  kBlobsFromDisk,  // For verifying the disk.
+};
+
+// Reads the keys of the Store from `first_key` on. Fails only if the index does. Blocks.
+Result<StateBatch> read_state_batch(IndexReader& snapshot, SegmentFiles& files, std::string_view first_key,
+                                    std::uint64_t max_bytes, BatchContent content);
+
+// The versioned, checksummed form in which records travel to another replica.
+Bytes encode_records(std::span<const StateRecord> records);
+Result<std::vector<StateRecord>> decode_records(const Bytes& input);
+
+// Folds `records` into `digest`. Independent of blob positions and of the division into batches.
+std::uint64_t update_digest(std::uint64_t digest, std::span<const StateRecord> records);
+
+}  // namespace shoal::storage

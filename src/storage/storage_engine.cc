@@ -1,0 +1,268 @@
+#include "storage/storage_engine.h"
+
+#include "common/escape.h"
+#include "storage/checkpoint.h"
+#include "storage/engine_startup.h"
+#include "storage/generation_manager.h"
+#include "storage/index_keys.h"
+#include "storage/space_monitor.h"
+
+namespace shoal {
+namespace storage {
+namespace {
+
+class Engine final : public StorageEngine {
+ public:
+  Engine(EngineContext context, StartupState startup)
+      : context_(std::move(context)),
+        report_(startup.report),
+        generations_(context_, std::move(startup.superblock), std::move(startup.generation)) {}
+
+  Status start() {
+    update_usage_statistics();
+    SHOAL_ASSIGN(context_.space,
+                 measure_space(context_.disk, context_.options, context_.statistics.segment_bytes));
+    tasks_.spawn(run_ticks());
+    if (context_.options.scrub_bytes_per_second > 0) tasks_.spawn(run_background_scrub());
+    return {};
+  }
+
+  std::optional<std::string> get(std::string_view key) override { return get_state().get_index().get(key); }
+
+  void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+    get_state().get_index().scan(begin, std::min(end, kFirstLocalKey), visitor);
+  }
+
+  void put(std::string_view key, std::string value) override {
+    check_writable(key);
+    SHOAL_CHECK(!is_blob_key(key), "key={}", escape_name(key));
+    get_state().get_index().put(key, std::move(value));
+  }
+
+  void put_blob(std::string_view key, std::size_t payload_index) override {
+    SHOAL_CHECK(is_blob_key(key), "key={}", escape_name(key));
+    get_generation().put_blob(key, payload_index);
+  }
+
+  void remove(std::string_view key) override {
+    check_writable(key);
+    if (is_blob_key(key)) {
+      get_state().get_catalog().remove_blob(key);
+    } else {
+      get_state().get_index().remove(key);
+    }
+  }
+
+  [[nodiscard]] std::uint64_t get_blob_size(std::string_view location) const override {
+    return decode_location(location).value_or(BlobLocation()).size;
+  }
+
+  Future<Result<Bytes>> read_blob(std::string_view key, std::uint64_t offset, std::uint64_t length) override {
+    const Promise<Result<Bytes>> promise(context_.loop);
+    if (Result<BlobLocation> location = find_location(key); !location) {
+      promise.set_value(location.error());
+    } else {
+      offset = std::min<std::uint64_t>(offset, location->size);
+      length = std::min(length, location->size - offset);
+      if (const std::optional<Bytes> blob = get_generation().get_blob_reader().find_cached_blob(*location);
+          blob || length == 0) {
+        promise.set_value(blob ? blob->slice(offset, length) : Bytes());
+      } else {
+        tasks_.spawn(read_uncached_blob(std::string(key), *std::move(location), offset, length, promise));
+      }
+    }
+    return promise.get_future();
+  }
+
+  void set_callbacks(StorageCallbacks callbacks) override { context_.callbacks = std::move(callbacks); }
+  [[nodiscard]] const RecoveryReport& get_recovery_report() const override { return report_; }
+
+  void clear_data_loss() override {
+    report_.has_data_loss = false;
+    generations_.clear_data_loss();
+  }
+
+  [[nodiscard]] const std::string& get_metadata() const override {
+    return generations_.get_superblock().metadata();
+  }
+  Future<Status> save_metadata(std::string metadata) override {
+    return generations_.save_metadata(std::move(metadata));
+  }
+
+  [[nodiscard]] LogIndex get_first_index() const override {
+    return get_log().get_directory().get_first_index();
+  }
+  [[nodiscard]] LogIndex get_last_index() const override { return get_log().get_last_index(); }
+  [[nodiscard]] LogIndex get_durable_index() const override {
+    return get_log().get_directory().get_last_index();
+  }
+  [[nodiscard]] std::optional<Term> get_term(LogIndex index) const override {
+    return get_log().get_term(index);
+  }
+  void append(LogEntryPointer entry) override { get_log().append(std::move(entry)); }
+  void request_sync() override { get_log().request_sync(); }
+  [[nodiscard]] std::uint64_t get_unsynced_bytes() const override { return get_log().get_unsynced_bytes(); }
+  void truncate_suffix(LogIndex first_removed_index) override {
+    get_log().truncate_suffix(first_removed_index);
+  }
+  [[nodiscard]] LogEntryPointer find_cached_entry(LogIndex index) const override {
+    return get_log().find_cached_entry(index);
+  }
+  void set_retention_index(LogIndex index) override { retention_index_ = index; }
+
+  Task<Result<std::vector<LogEntryPointer>>> read_entries(LogIndex first_index,
+                                                          std::uint64_t max_bytes) override {
+    const std::shared_ptr<Generation> generation = generations_.get_current();
+    const ReadPin pin = generation->get_state().get_pins().acquire_pin();
+    Result<std::vector<LogEntryPointer>> entries =
+        co_await generation->get_log().read_entries(first_index, max_bytes);
+    if (generation != generations_.get_current()) {
+      co_return make_error(ErrorCode::kUnavailable, "the log was replaced during a read: index={}",
+                           first_index);
+    }
+    co_return entries;
+  }
+
+  [[nodiscard]] const AppliedPosition& get_applied_position() const override {
+    return get_state().get_position();
+  }
+  void begin_entry(LogIndex index) override { get_generation().begin_entry(index); }
+  void set_applied_record(std::string record) override { get_state().set_record(std::move(record)); }
+  void finish_entry() override { get_generation().finish_entry(); }
+
+  Task<Status> flush_applied_state() override {
+    const std::shared_ptr<Generation> generation = generations_.get_current();
+    co_return co_await generation->flush_applied_state();
+  }
+
+  std::unique_ptr<Checkpoint> create_checkpoint() override {
+    return storage::create_checkpoint(context_, generations_.get_current());
+  }
+  Task<Result<std::unique_ptr<CheckpointInstaller>>> create_installer() override {
+    return generations_.create_installer();
+  }
+
+  Task<Result<Bytes>> read_local_blob(std::string key) override {
+    const std::shared_ptr<Generation> generation = generations_.get_current();
+    const ReadPin pin = generation->get_state().get_pins().acquire_pin();
+    SHOAL_CO_ASSIGN(const BlobLocation location, find_location(key));
+    if (std::optional<Bytes> blob = generation->get_blob_reader().find_cached_blob(location))
+      co_return *std::move(blob);
+    co_return co_await generation->get_blob_reader().read_from_disk(location, 0, location.size);
+  }
+
+  Task<Result<ScrubReport>> scrub() override { return scrub_state(context_, generations_.get_current(), 0); }
+
+  [[nodiscard]] StorageSpace get_space() const override {
+    const std::uint64_t added_bytes =
+        context_.statistics.logged_bytes - logged_bytes_at_measurement_ + get_unsynced_bytes();
+    return subtract_space(context_.space, context_.options, added_bytes);
+  }
+
+  [[nodiscard]] StorageStatistics get_statistics() const override {
+    StorageStatistics statistics = context_.statistics;
+    statistics.blob_bytes = statistics.segment_bytes = 0;
+    const UsageTable& table = get_state().get_catalog().get_usage_table();
+    for (const auto& [segment_id, usage] : table) {
+      statistics.blob_bytes += usage.get_live_bytes();
+      statistics.segment_bytes += usage.allocated_bytes;
+    }
+    statistics.segment_count = table.size();
+    return statistics;
+  }
+
+ private:
+  [[nodiscard]] Generation& get_generation() const { return *generations_.get_current(); }
+  [[nodiscard]] AppliedState& get_state() const { return get_generation().get_state(); }
+  [[nodiscard]] SegmentedLog& get_log() const { return get_generation().get_log(); }
+
+  void check_writable(std::string_view key) const {
+    SHOAL_CHECK(get_state().is_applying() && key < kFirstLocalKey, "key={}", escape_name(key));
+  }
+
+  Result<BlobLocation> find_location(std::string_view key) {
+    std::optional<BlobLocation> location =
+        is_blob_key(key) ? get_state().get_catalog().find_blob(key) : std::nullopt;
+    if (!location) return context_.has_failed ? ErrorCode::kIo : ErrorCode::kNotFound;
+    return *std::move(location);
+  }
+
+  Task<> read_uncached_blob(std::string key, BlobLocation location, std::uint64_t offset,
+                            std::uint64_t length, Promise<Result<Bytes>> promise) {
+    const std::shared_ptr<Generation> generation = generations_.get_current();
+    const ReadPin pin = generation->get_state().get_pins().acquire_pin();
+    promise.set_value(co_await generation->get_blob_reader().read_or_repair(
+        std::move(key), std::move(location), offset, length));
+  }
+
+  void update_usage_statistics() { context_.statistics = get_statistics(); }
+
+  Task<> refresh_space() {
+    const std::uint64_t logged_bytes = context_.statistics.logged_bytes;
+    // Not on the background queue, where a write may be waiting for the ballast to be released.
+    const Result<StorageSpace> space = co_await context_.run_on_disk(
+        DiskQueue::kRead,
+        [&disk = context_.disk, options = context_.options, used_bytes = context_.statistics.segment_bytes] {
+          return measure_space(disk, options, used_bytes);
+        });
+    if (!space) {
+      context_.loop.get_logger().warn("cannot measure the disk space: {}", space.error().to_string());
+      co_return;
+    }
+    context_.space = *space;
+    logged_bytes_at_measurement_ = logged_bytes;
+  }
+
+  Task<> run_ticks() {
+    while (true) {
+      co_await sleep_for(context_.loop, context_.options.reclaim_interval);
+      update_usage_statistics();
+      co_await refresh_space();
+      if (context_.has_failed) co_return;
+      get_generation().handle_tick(retention_index_);
+      if (cleanup_task_.empty()) cleanup_task_.spawn(generations_.remove_obsolete_generations());
+    }
+  }
+
+  Task<> run_background_scrub() {
+    while (!context_.has_failed) {
+      // The jitter keeps the servers that share a disk from scrubbing together.
+      const Duration interval = context_.options.scrub_interval;
+      co_await sleep_for(context_.loop, interval / 2 + generate_jitter(context_.loop, interval));
+      static_cast<void>(co_await scrub_state(context_, generations_.get_current(),
+                                             context_.options.scrub_bytes_per_second));
+    }
+  }
+
+  EngineContext context_;
+  RecoveryReport report_;
+  GenerationManager generations_;
+  LogIndex retention_index_ = 0;
+  std::uint64_t logged_bytes_at_measurement_ = 0;
+  TaskScope cleanup_task_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+}  // namespace storage
+
+Result<std::unique_ptr<StorageEngine>> open_storage_engine(EventLoop& loop, Disk& disk,
+                                                           IndexFactory& index_factory,
+                                                           const StorageOptions& options) {
+  if (options.min_segment_bytes < kDiskBlockSize || options.min_segment_bytes > options.max_segment_bytes ||
+      options.reclaim_interval <= Duration::zero()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "invalid storage options: min_segment_bytes={} max_segment_bytes={} reclaim_interval={}ns",
+        options.min_segment_bytes, options.max_segment_bytes, options.reclaim_interval.count());
+  }
+  SHOAL_ASSIGN(storage::StartupState startup,
+               storage::load_data_directory(loop, disk, index_factory, options));
+  auto engine = std::make_unique<storage::Engine>(
+      storage::EngineContext{.loop = loop, .disk = disk, .index_factory = index_factory, .options = options},
+      std::move(startup));
+  SHOAL_TRY(engine->start());
+  return std::unique_ptr<StorageEngine>(std::move(engine));
+}
+
+}  // namespace shoal

@@ -1,0 +1,110 @@
+#include "storage/superblock.h"
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "common/big_endian.h"
+#include "common/hash.h"
+#include "storage/segment_files.h"
+#include "storage/storage_engine.h"
+
+namespace shoal::storage {
+namespace {
+
+constexpr const char* kPath = "superblock";
+constexpr const char* kTemporaryPath = "superblock.tmp";
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::size_t kCopyBytes = kMaxMetadataBytes + kDiskBlockSize;
+constexpr std::size_t kPrefixBytes = 8 + 4;  // Checksum and size of the message.
+
+Status write_copy(File& file, std::size_t copy_index, const pb::Superblock& content) {
+  const std::string message = content.SerializeAsString();
+  SHOAL_CHECK(kPrefixBytes + message.size() <= kCopyBytes, "superblock size={}", message.size());
+  std::string copy;
+  append_big_endian(copy, hash_bytes(message));
+  append_big_endian(copy, static_cast<std::uint32_t>(message.size()));
+  copy += message;
+  copy.resize(kCopyBytes);
+  SHOAL_TRY(file.write(copy_index * kCopyBytes, copy));
+  return file.sync();
+}
+
+std::optional<pb::Superblock> read_copy(File& file, std::size_t copy_index) {
+  std::string copy(kCopyBytes, '\0');
+  if (!file.read(copy_index * kCopyBytes, copy)) return std::nullopt;
+  const std::string message = copy.substr(kPrefixBytes, read_big_endian<std::uint32_t>(copy, 8));
+  pb::Superblock content;
+  if (hash_bytes(message) != read_big_endian<std::uint64_t>(copy, 0) || !content.ParseFromString(message)) {
+    return std::nullopt;
+  }
+  return content;
+}
+
+Result<OpenedSuperblock> create_superblock(Disk& disk, std::uint64_t salt) {
+  SHOAL_ASSIGN(const std::vector<std::string> segment_names, disk.list_directory(kSegmentDirectory));
+  if (!segment_names.empty()) {
+    return make_error(ErrorCode::kCorruption, "the file '{}' is missing, but the directory '{}' is not empty",
+                      kPath, kSegmentDirectory);
+  }
+  OpenedSuperblock superblock;
+  superblock.content.set_format_version(kFormatVersion);
+  superblock.content.set_salt(salt);
+  SHOAL_ASSIGN(superblock.file, disk.open_file(kTemporaryPath, {.create = true}));
+  SHOAL_TRY(save_superblock(*superblock.file, superblock.content));
+  SHOAL_TRY(disk.rename_file(kTemporaryPath, kPath));
+  return superblock;
+}
+
+Result<OpenedSuperblock> load_superblock(std::shared_ptr<File> file) {
+  const std::array copies{read_copy(*file, 0), read_copy(*file, 1)};
+  const std::size_t newest =
+      !copies[0] || (copies[1] && copies[1]->sequence() > copies[0]->sequence()) ? 1 : 0;
+  const std::optional<pb::Superblock>& content = copies[newest];
+  if (!content) return make_error(ErrorCode::kCorruption, "both copies in the file '{}' are damaged", kPath);
+  if (content->format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported, "data directory has format_version={}, expected {}",
+                      content->format_version(), kFormatVersion);
+  }
+  SHOAL_TRY(file->sync());
+  SHOAL_TRY(write_copy(*file, 1 - newest, *content));
+  return OpenedSuperblock{std::move(file), *content};
+}
+
+}  // namespace
+
+Result<OpenedSuperblock> open_superblock(Disk& disk, std::uint64_t new_salt) {
+  SHOAL_TRY(disk.create_directory(kSegmentDirectory));
+  Result<std::shared_ptr<File>> file = disk.open_file(kPath, {});
+  if (!file && file.code() != ErrorCode::kNotFound) return file.error();
+  SHOAL_ASSIGN(OpenedSuperblock superblock,
+               file ? load_superblock(*std::move(file)) : create_superblock(disk, new_salt));
+  // A previous process may have crashed between changing a directory and syncing it.
+  SHOAL_TRY(disk.sync_directory("."));
+  SHOAL_TRY(disk.sync_directory(kSegmentDirectory));
+  return superblock;
+}
+
+Status save_superblock(File& file, const pb::Superblock& content) {
+  SHOAL_TRY(write_copy(file, 0, content));
+  return write_copy(file, 1, content);
+}
+
+std::uint64_t allocate_generation(pb::Superblock& content) {
+  content.set_last_allocated_generation(content.last_allocated_generation() + 1);
+  content.add_obsolete_generations(content.last_allocated_generation());
+  return content.last_allocated_generation();
+}
+
+void switch_generation(pb::Superblock& content, std::uint64_t generation_id) {
+  if (content.generation() != 0) content.add_obsolete_generations(content.generation());
+  content.set_generation(generation_id);
+  remove_obsolete_generation(content, generation_id);
+}
+
+void remove_obsolete_generation(pb::Superblock& content, std::uint64_t generation_id) {
+  auto& ids = *content.mutable_obsolete_generations();
+  ids.erase(std::remove(ids.begin(), ids.end(), generation_id), ids.end());
+}
+
+}  // namespace shoal::storage

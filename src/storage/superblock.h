@@ -1,0 +1,29 @@
+// The root record of a data directory, stored twice in one file. A save writes and syncs one copy after
+// the other, so a completed save survives a later torn write and damage to either copy. Every call blocks.
+#pragma once
+
+#include <memory>
+
+#include "proto/storage.pb.h"
+#include "runtime/disk.h"
+
+namespace shoal::storage {
+
+struct OpenedSuperblock {
+  std::shared_ptr<File> file;
+  pb::Superblock content;
+};
+
+// Creates the file with `new_salt` if the directory is new. Both copies are valid and durable afterwards.
+Result<OpenedSuperblock> open_superblock(Disk& disk, std::uint64_t new_salt);
+
+// Requires a greater sequence than that of the previous save.
+Status save_superblock(File& file, const pb::Superblock& content);
+
+// Returns a new id. The generation counts as obsolete until switch_generation, so a crash leaks no files.
+std::uint64_t allocate_generation(pb::Superblock& content);
+// Makes `generation_id` current and the previous generation obsolete.
+void switch_generation(pb::Superblock& content, std::uint64_t generation_id);
+void remove_obsolete_generation(pb::Superblock& content, std::uint64_t generation_id);
+
+}  // namespace shoal::storage
