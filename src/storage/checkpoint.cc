@@ -1,7 +1,6 @@
 #include "storage/checkpoint.h"
 
 #include "common/escape.h"
-#include "common/safety_rule.h"
 
 namespace shoal::storage {
 namespace {
@@ -26,8 +25,6 @@ class GenerationCheckpoint final : public Checkpoint {
     if (!pin)
       co_return make_error(ErrorCode::kUnavailable, "checkpoint was released to free disk space: index={}",
                            position_.index);
-    if (!is_enforced(SafetyRule::kRebuildFromOneIndex))
-      snapshot_ = generation_->get_state().create_snapshot();
     SHOAL_CO_ASSIGN(StateBatch batch, co_await generation_->read_batch(snapshot_, std::move(cursor),
                                                                        max_bytes, BatchContent::kBlobs));
     for (const StateRecord& record : batch.records) {

@@ -42,12 +42,15 @@ Status create_empty_generation(Disk& disk, IndexFactory& index_factory, OpenedSu
 
 Result<StartupState> load_data_directory(EventLoop& loop, Disk& disk, IndexFactory& index_factory,
                                          const StorageOptions& options) {
-  SHOAL_ASSIGN(OpenedSuperblock superblock, open_superblock(disk, loop.generate_random()));
+  SHOAL_ASSIGN(OpenedSuperblock superblock, open_superblock(disk));
   // On a full disk this releases the ballast, because opening an index writes files.
   SHOAL_TRY(measure_space(disk, options, 0));
   RecoveryReport report{.is_new = superblock.content.generation() == 0};
   SHOAL_ASSIGN(report.disk_identity, superblock.file->get_identity());
-  if (report.is_new) SHOAL_TRY(create_empty_generation(disk, index_factory, superblock));
+  if (report.is_new) {
+    superblock.content.set_salt(loop.generate_random());
+    SHOAL_TRY(create_empty_generation(disk, index_factory, superblock));
+  }
   Result<LoadedGeneration> generation = load_current_generation(disk, index_factory, options, superblock);
   if (generation.code() == ErrorCode::kCorruption) {
     loop.get_logger().error("starting with an empty state, because the index is damaged: {}",
@@ -67,7 +70,7 @@ Result<StartupState> load_data_directory(EventLoop& loop, Disk& disk, IndexFacto
 }  // namespace storage
 
 Status erase_storage_engine(Disk& disk, IndexFactory& index_factory) {
-  SHOAL_ASSIGN(storage::OpenedSuperblock superblock, storage::open_superblock(disk, 0));
+  SHOAL_ASSIGN(storage::OpenedSuperblock superblock, storage::open_superblock(disk));
   pb::Superblock& content = superblock.content;
   storage::switch_generation(content, 0);
   content.clear_metadata();

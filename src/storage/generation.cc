@@ -7,8 +7,6 @@ namespace {
 
 // Replaying an entry takes about as long as reading this much log.
 constexpr std::uint64_t kReplayBytesPerEntry = 4 * kKiB;
-// A replica that is being rebuilt needs the log that is written meanwhile.
-constexpr std::uint64_t kRetentionFactorDuringCheckpoint = 16;
 constexpr std::uint64_t kDiskBytesPerRetainedByte = 8;
 
 }  // namespace
@@ -86,16 +84,16 @@ Task<Result<StateBatch>> Generation::read_batch(std::shared_ptr<IndexReader> sna
   co_return batch;
 }
 
-std::uint64_t Generation::get_max_retained_bytes() {
+std::uint64_t Generation::get_max_retained_bytes(LogRetention retention) const {
   if (context_.space.is_out_of_space) return 0;
-  const std::uint64_t factor = state_.get_pins().has_revocable_pin() ? kRetentionFactorDuringCheckpoint : 1;
-  return std::min(context_.options.max_retained_log_bytes * factor,
-                  context_.space.total_bytes / kDiskBytesPerRetainedByte);
+  const std::uint64_t disk_limit = context_.space.total_bytes / kDiskBytesPerRetainedByte;
+  return retention.ignore_size_limit ? disk_limit
+                                     : std::min(disk_limit, context_.options.max_retained_log_bytes);
 }
 
-void Generation::handle_tick(LogIndex retention_index) {
+void Generation::handle_tick(LogRetention retention) {
   if (is_stopped_) return;
-  log_.get_directory().drop_prefix(retention_index, get_max_retained_bytes());
+  log_.get_directory().drop_prefix(retention.first_index, get_max_retained_bytes(retention));
   allocator_.handle_tick();
   log_.handle_tick();
   // When the load ends, a flush releases the write buffers and lets the index drop its tombstones.

@@ -30,12 +30,12 @@ class Generation {
                                       std::uint64_t max_bytes, BatchContent content);
 
   // Call once per reclaim_interval.
-  void handle_tick(LogIndex retention_index);
+  void handle_tick(LogRetention retention);
   // Ends the writing of the log and the maintenance.
   void stop();
 
  private:
-  [[nodiscard]] std::uint64_t get_max_retained_bytes();
+  [[nodiscard]] std::uint64_t get_max_retained_bytes(LogRetention retention) const;
   void start_flush_if_due(std::uint64_t threshold_bytes);
 
   EngineContext& context_;

@@ -23,13 +23,6 @@ class ReadPins {
     return pin;
   }
 
-  [[nodiscard]] bool has_revocable_pin() const {
-    for (const auto& pin : revocable_pins_) {
-      if (!pin.expired()) return true;
-    }
-    return false;
-  }
-
   void revoke_pins() {
     for (const auto& weak_pin : std::exchange(revocable_pins_, {})) {
       if (const RevocablePin pin = weak_pin.lock()) pin->reset();

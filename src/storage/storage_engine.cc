@@ -108,7 +108,7 @@ class Engine final : public StorageEngine {
   [[nodiscard]] LogEntryPointer find_cached_entry(LogIndex index) const override {
     return get_log().find_cached_entry(index);
   }
-  void set_retention_index(LogIndex index) override { retention_index_ = index; }
+  void set_retention(LogRetention retention) override { retention_ = retention; }
 
   Task<Result<std::vector<LogEntryPointer>>> read_entries(LogIndex first_index,
                                                           std::uint64_t max_bytes) override {
@@ -219,7 +219,7 @@ class Engine final : public StorageEngine {
       update_usage_statistics();
       co_await refresh_space();
       if (context_.has_failed) co_return;
-      get_generation().handle_tick(retention_index_);
+      get_generation().handle_tick(retention_);
       if (cleanup_task_.empty()) cleanup_task_.spawn(generations_.remove_obsolete_generations());
     }
   }
@@ -237,7 +237,7 @@ class Engine final : public StorageEngine {
   EngineContext context_;
   RecoveryReport report_;
   GenerationManager generations_;
-  LogIndex retention_index_ = 0;
+  LogRetention retention_;
   std::uint64_t logged_bytes_at_measurement_ = 0;
   TaskScope cleanup_task_;
   TaskScope tasks_;

@@ -85,6 +85,11 @@ class CheckpointInstaller {
   virtual Task<Status> commit(AppliedPosition position) = 0;
 };
 
+struct LogRetention {
+  LogIndex first_index = 0;
+  bool ignore_size_limit = false;
+};
+
 struct StorageSpace {
   std::uint64_t total_bytes = 0;
   std::uint64_t available_bytes = 0;
@@ -148,9 +153,13 @@ class StorageEngine : public Store {
   // kCorruption if the entry is damaged (a follower that needs it is then rebuilt from a checkpoint).
   virtual Task<Result<std::vector<LogEntryPointer>>> read_entries(LogIndex first_index,
                                                                   std::uint64_t max_bytes) = 0;
-  // Keeps the entries from `index` on, within max_retained_log_bytes and unless space is short. Retained
-  // entries delay the freeing of their payloads. The default, 0, keeps as much as the limit allows.
-  virtual void set_retention_index(LogIndex index) = 0;
+  // Keeps the entries from `index` on, unless space is short or they exceed max_retained_log_bytes. That
+  // limit may be ignored while a replica is rebuilt. Retained entries delay the freeing of their payloads.
+  // The initial index, 0, keeps as much as the limits allow.
+  void set_retention_index(LogIndex index, bool ignore_size_limit = false) {
+    set_retention({index, ignore_size_limit});
+  }
+  virtual void set_retention(LogRetention retention) = 0;
 
   // Applying. After a restart the position may be older than before; the log holds the entries after it.
   [[nodiscard]] virtual const AppliedPosition& get_applied_position() const = 0;

@@ -41,7 +41,7 @@ std::optional<pb::Superblock> read_copy(File& file, std::size_t copy_index) {
   return content;
 }
 
-Result<OpenedSuperblock> create_superblock(Disk& disk, std::uint64_t salt) {
+Result<OpenedSuperblock> create_superblock(Disk& disk) {
   SHOAL_ASSIGN(const std::vector<std::string> segment_names, disk.list_directory(kSegmentDirectory));
   if (!segment_names.empty()) {
     return make_error(ErrorCode::kCorruption, "the file '{}' is missing, but the directory '{}' is not empty",
@@ -49,7 +49,7 @@ Result<OpenedSuperblock> create_superblock(Disk& disk, std::uint64_t salt) {
   }
   OpenedSuperblock superblock;
   superblock.content.set_format_version(kFormatVersion);
-  superblock.content.set_salt(salt);
+
   SHOAL_ASSIGN(superblock.file, disk.open_file(kTemporaryPath, {.create = true}));
   SHOAL_TRY(save_superblock(*superblock.file, superblock.content));
   SHOAL_TRY(disk.rename_file(kTemporaryPath, kPath));
@@ -73,12 +73,12 @@ Result<OpenedSuperblock> load_superblock(std::shared_ptr<File> file) {
 
 }  // namespace
 
-Result<OpenedSuperblock> open_superblock(Disk& disk, std::uint64_t new_salt) {
+Result<OpenedSuperblock> open_superblock(Disk& disk) {
   SHOAL_TRY(disk.create_directory(kSegmentDirectory));
   Result<std::shared_ptr<File>> file = disk.open_file(kPath, {});
   if (!file && file.code() != ErrorCode::kNotFound) return file.error();
   SHOAL_ASSIGN(OpenedSuperblock superblock,
-               file ? load_superblock(*std::move(file)) : create_superblock(disk, new_salt));
+               file ? load_superblock(*std::move(file)) : create_superblock(disk));
   // A previous process may have crashed between changing a directory and syncing it.
   SHOAL_TRY(disk.sync_directory("."));
   SHOAL_TRY(disk.sync_directory(kSegmentDirectory));

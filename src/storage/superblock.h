@@ -14,8 +14,8 @@ struct OpenedSuperblock {
   pb::Superblock content;
 };
 
-// Creates the file with `new_salt` if the directory is new. Both copies are valid and durable afterwards.
-Result<OpenedSuperblock> open_superblock(Disk& disk, std::uint64_t new_salt);
+// Creates the file  if the directory is new. Both copies are valid and durable afterwards.
+Result<OpenedSuperblock> open_superblock(Disk& disk);
 
 // Requires a greater sequence than that of the previous save.
 Status save_superblock(File& file, const pb::Superblock& content);
