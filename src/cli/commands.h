@@ -12,6 +12,7 @@ void add_config_server_command(CLI::App& parent);
 
 // Clients.
 void add_mount_command(CLI::App& parent);
+void add_bench_command(CLI::App& parent);
 
 // Administration.
 void add_status_commands(CLI::App& parent);
