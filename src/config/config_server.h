@@ -23,7 +23,8 @@ struct ConfigServerOptions {
   StorageOptions storage;
   ReplicaOptions replica;  // The server sets replace_empty_disks and on_status_change.
   ControllerOptions controller;
-  // Posted to the event loop after a storage failure. The server has stopped answering; destroy it.
+  // Called after a storage failure, possibly inside a read that then returns no data. It must end the
+  // process before any further message is sent, and must not destroy the server.
   std::function<void(const Error&)> on_fatal_error;
 };
 

@@ -41,6 +41,7 @@ ServerGroup take_group(std::vector<DomainServers>& domains) {
     member = std::move(domain.back());
     domain.pop_back();
   }
+  std::ranges::sort(group, {}, &pb::ServerRecord::name);
   std::erase_if(domains, std::mem_fn(&DomainServers::empty));
   return group;
 }

@@ -86,7 +86,7 @@ class RunningStorageServer final : public StorageServer {
     node_.reset();
     Status status = co_await erase_data();
     if (status) status = start_node();
-    if (!status) options_.on_fatal_error(status.error());
+    if (!status && options_.on_fatal_error) options_.on_fatal_error(status.error());
   }
 
   Task<Status> erase_data() {

@@ -26,7 +26,8 @@ struct StorageServerOptions {
   Duration heartbeat_interval = 1s;
   StorageOptions storage;
   ReplicaOptions replica;  // The server sets on_status_change.
-  // Posted to the event loop after a storage failure. The server has stopped answering; destroy it.
+  // Called after a storage failure, possibly inside a read that then returns no data. It must end the
+  // process before any further message is sent, and must not destroy the server.
   std::function<void(const Error&)> on_fatal_error;
 };
 

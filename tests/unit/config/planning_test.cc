@@ -1,0 +1,300 @@
+// Tests of the control plane's decisions, with heartbeats written by the test and no running server.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "config/admin_changes.h"
+#include "config/cluster_status.h"
+#include "config/membership_changes.h"
+#include "config/stop_check.h"
+#include "simulator/simulation.h"
+
+namespace shoal {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::uint64_t kCapacityBytes = 1000 * kGiB;
+constexpr std::uint64_t kVolumeId = 7;
+constexpr Duration kLivenessTimeout = 5s;
+constexpr Duration kReplacementDelay = 1min;
+
+class PlanningTest : public testing::Test {
+ protected:
+  void start_server(const std::string& name, const std::string& domain,
+                    std::uint64_t capacity = kCapacityBytes) {
+    pb::ServerRecord& server = *(heartbeats_[name] = {}).mutable_server();
+    server.set_name(name);
+    server.set_address(name + ":1");
+    server.set_failure_domain(domain);
+    server.set_capacity_bytes(capacity);
+    server.set_member_id(++last_member_id_);
+    heartbeats_[name].mutable_replica()->set_disk_available_bytes(capacity);
+    run_controller();
+  }
+
+  // Starts servers a<suffix>, b<suffix> and c<suffix> in the failure domains a, b and c.
+  void start_three_servers(int suffix, std::uint64_t capacity = kCapacityBytes) {
+    for (const std::string domain : {"a", "b", "c"})
+      start_server(domain + std::to_string(suffix), domain, capacity);
+  }
+
+  // Makes the servers of a set report that they have reached its desired members, led by the first.
+  void converge_set(SetId set_id) {
+    const pb::SetRecord set = get_set(set_id);
+    for (const pb::RaftMember& member : set.members()) {
+      heartbeats_.at(member.name()).set_volume_id(kVolumeId);
+      heartbeats_.at(member.name()).mutable_replica()->set_group_id(set_id);
+    }
+    pb::ReplicaStatus& leader = *heartbeats_.at(set.members(0).name()).mutable_replica();
+    leader.set_role(pb::ReplicaStatus::LEADER);
+    leader.set_converged_version(set.membership_version());
+    leader.clear_members();
+    for (const pb::RaftMember& member : set.members()) {
+      pb::MemberStatus& status = *leader.add_members();
+      *status.mutable_member() = member;
+      status.set_is_voter(true);
+      status.set_is_alive(true);
+    }
+    run_controller();
+  }
+
+  void kill_server(const std::string& name) {
+    heartbeats_.erase(name);
+    for (auto& [other_name, heartbeat] : heartbeats_) {
+      for (pb::MemberStatus& member : *heartbeat.mutable_replica()->mutable_members()) {
+        if (member.member().name() == name) member.set_is_alive(false);
+      }
+    }
+  }
+
+  void run_controller(Duration delay = 0s) {
+    simulation_.run_for(delay);
+    for (const auto& [name, heartbeat] : heartbeats_) ASSERT_TRUE(monitor_.record_heartbeat(heartbeat, 0));
+    for (const auto plan_change : {plan_registrations, plan_set_repairs}) {
+      pb::ConfigurationChange change = configuration_.begin_change();
+      plan_change(monitor_, kReplacementDelay, change);
+      ASSERT_TRUE(configuration_.apply_change(change));
+    }
+  }
+
+  Result<pb::ChangePlan> execute(const std::function<void(pb::ConfigRequest&)>& fill_request) {
+    pb::ConfigRequest request;
+    fill_request(request);
+    pb::ConfigurationChange change = configuration_.begin_change();
+    SHOAL_TRY(plan_admin_change(monitor_, request, kVolumeId, change));
+    pb::ChangePlan plan = describe_change(configuration_, change);
+    SHOAL_TRY(configuration_.apply_change(change));
+    return plan;
+  }
+  Result<pb::ChangePlan> create_volume() {
+    return execute([](auto& request) { request.mutable_create_volume(); });
+  }
+  Result<pb::ChangePlan> add_servers() {
+    return execute([](auto& request) { request.mutable_add_servers(); });
+  }
+  Result<pb::ChangePlan> drain_set(SetId set_id) {
+    return execute([&](auto& request) { request.mutable_drain_set()->set_set_id(set_id); });
+  }
+  Result<pb::ChangePlan> remove_server(const std::string& name) {
+    return execute([&](auto& request) { request.mutable_remove_server()->set_server_name(name); });
+  }
+
+  // Creates set 1 from a1, b1 and c1, with the servers that were started before as spares.
+  void create_one_set() {
+    start_three_servers(1);
+    ASSERT_TRUE(execute([](pb::ConfigRequest& request) {
+      for (const char* name : {"a1", "b1", "c1"}) {
+        request.mutable_create_volume()->mutable_servers()->add_server_names(name);
+      }
+    }));
+    if (heartbeats_.size() > kReplicaCount) ASSERT_TRUE(add_servers());
+    converge_set(1);
+  }
+
+  [[nodiscard]] const pb::SetRecord& get_set(SetId set_id) const { return *configuration_.find_set(set_id); }
+  [[nodiscard]] std::set<std::string> get_member_names(SetId set_id) const {
+    std::set<std::string> names;
+    for (const pb::RaftMember& member : get_set(set_id).members()) names.insert(member.name());
+    return names;
+  }
+  [[nodiscard]] bool must_erase(const std::string& name) const {
+    return make_server_assignment(configuration_, heartbeats_.at(name)).must_erase();
+  }
+
+  simulator::Simulation simulation_{1};
+  Configuration configuration_;
+  ServerMonitor monitor_{simulation_.add_machine("config:1").start_process().get_loop(), configuration_,
+                         kLivenessTimeout};
+  std::map<std::string, pb::Heartbeat> heartbeats_;
+  std::uint64_t last_member_id_ = 0;
+};
+
+TEST_F(PlanningTest, FortyServersInUnevenDomainsFormThirteenSetsAndOneSpare) {
+  for (int index = 0; index < 40; ++index) {
+    start_server(fmt::format("s{}", index), index < 13 ? "large" : fmt::format("rack{}", index % 4));
+  }
+  const pb::ChangePlan plan = *create_volume();
+  EXPECT_EQ(plan.sets_size(), 13);
+  EXPECT_EQ(plan.spare_names_size(), 1);
+  EXPECT_EQ(plan.moved_slot_count(), 0);
+  const pb::ClusterStatus status = build_cluster_status(monitor_, {});
+  for (const pb::SetStatus& set : status.sets()) {
+    EXPECT_FALSE(set.shares_failure_domain());
+    EXPECT_NEAR(set.slot_count(), kSlotCount / 13.0, 1);
+  }
+  EXPECT_FALSE(status.is_serving());
+  EXPECT_EQ(create_volume().code(), ErrorCode::kExists);
+}
+
+TEST_F(PlanningTest, SharedFailureDomainsNeedPermission) {
+  for (const char* name : {"s1", "s2", "s3"}) start_server(name, "host");
+  EXPECT_THAT(create_volume().error().message, HasSubstr("different failure domains"));
+  ASSERT_TRUE(execute([](auto& request) {
+    request.mutable_create_volume()->mutable_servers()->set_allow_shared_failure_domains(true);
+  }));
+  EXPECT_TRUE(build_cluster_status(monitor_, {}).sets(0).shares_failure_domain());
+}
+
+TEST_F(PlanningTest, SlotsFollowCapacityButNotNoise) {
+  create_one_set();
+  start_three_servers(2, kCapacityBytes - 7 * kGiB);
+  start_three_servers(3, 2 * kCapacityBytes);
+  EXPECT_EQ(add_servers()->moved_slot_count(), kSlotCount / 4 * 3);
+
+  heartbeats_["b1"].mutable_server()->set_capacity_bytes(kCapacityBytes - 30 * kGiB);
+  run_controller();
+  EXPECT_EQ(get_set(1).weight(), kCapacityBytes);
+  heartbeats_["b1"].mutable_server()->set_capacity_bytes(kCapacityBytes / 2);
+  run_controller();
+  EXPECT_EQ(get_set(1).weight(), kCapacityBytes / 2);
+}
+
+TEST_F(PlanningTest, DeadMemberIsReplacedAfterTheDelayAndErasedAfterConvergence) {
+  start_server("a-spare", "a");
+  start_server("c-spare", "c");
+  create_one_set();
+  pb::Heartbeat dead_server = heartbeats_["c1"];
+  kill_server("c1");
+  run_controller(kReplacementDelay - 1s);
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "c1"));
+  run_controller(1s);
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "c-spare"));
+  EXPECT_EQ(configuration_.get_layout().find_set(1)->servers_size(), 4);
+
+  heartbeats_["c1"] = dead_server;
+  run_controller();
+  EXPECT_FALSE(must_erase("c1"));
+  converge_set(1);
+  EXPECT_TRUE(must_erase("c1"));
+  EXPECT_FALSE(must_erase("b1"));
+  EXPECT_EQ(configuration_.get_layout().find_set(1)->servers_size(), 3);
+}
+
+TEST_F(PlanningTest, EmptyDiskRejoinsItsSetAtOnce) {
+  start_server("another-spare", "b");
+  create_one_set();
+  kill_server("b1");
+  start_server("b1", "b");
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "c1"));
+  EXPECT_TRUE(has_member(get_set(1), last_member_id_));
+  EXPECT_NE(get_set(1).membership_version(), 0);
+}
+
+TEST_F(PlanningTest, MemberThatItsLeaderHearsIsNotReplaced) {
+  start_server("spare", "d");
+  create_one_set();
+  heartbeats_.erase("b1");
+  run_controller(2 * kReplacementDelay);
+  EXPECT_EQ(get_set(1).membership_version(), 0);
+}
+
+TEST_F(PlanningTest, SetWithoutLeaderKeepsItsMembers) {
+  start_server("spare", "d");
+  create_one_set();
+  kill_server("a1");
+  kill_server("b1");
+  run_controller(2 * kReplacementDelay);
+  EXPECT_EQ(get_set(1).membership_version(), 0);
+  EXPECT_THAT(remove_server("c1").error().message, HasSubstr("no leader"));
+}
+
+TEST_F(PlanningTest, StopAndRemovalThatCostAMajorityAreRefused) {
+  start_server("spare", "d");
+  create_one_set();
+  pb::ReplicaStatus config_leader = heartbeats_["a1"].replica();
+  for (pb::MemberStatus& member : *config_leader.mutable_members()) {
+    member.mutable_member()->set_name("config-" + member.member().name());
+  }
+  EXPECT_TRUE(check_stop(monitor_, config_leader, {"b1", "spare", "config-a1"}));
+  EXPECT_THAT(check_stop(monitor_, config_leader, {"b1", "c1"}).error().message, HasSubstr("set 1"));
+  EXPECT_THAT(check_stop(monitor_, config_leader, {"config-a1", "config-b1"}).error().message,
+              HasSubstr("configuration store"));
+  EXPECT_EQ(check_stop(monitor_, config_leader, {"unknown"}).code(), ErrorCode::kNotFound);
+
+  kill_server("c1");
+  run_controller(kLivenessTimeout);
+  EXPECT_EQ(check_stop(monitor_, config_leader, {"b1"}).code(), ErrorCode::kNotPermitted);
+  EXPECT_EQ(remove_server("b1").code(), ErrorCode::kNotPermitted);
+  EXPECT_TRUE(remove_server("c1"));
+  EXPECT_EQ(configuration_.find_server("c1"), nullptr);
+}
+
+TEST_F(PlanningTest, RemovalWithoutSpareIsRefused) {
+  create_one_set();
+  EXPECT_THAT(remove_server("b1").error().message, HasSubstr("no live spare"));
+}
+
+TEST_F(PlanningTest, DrainNeedsRoomOnOtherSets) {
+  create_one_set();
+  EXPECT_EQ(drain_set(1).code(), ErrorCode::kNotPermitted);
+  EXPECT_EQ(drain_set(2).code(), ErrorCode::kNotFound);
+  start_three_servers(2, 10 * kGiB);
+  ASSERT_TRUE(add_servers());
+  heartbeats_["a1"].set_stored_bytes(11 * kGiB);
+  run_controller();
+  EXPECT_EQ(drain_set(1).code(), ErrorCode::kNoSpace);
+  heartbeats_["a1"].set_stored_bytes(9 * kGiB);
+  run_controller();
+  EXPECT_EQ(drain_set(1)->moved_slot_count(), kSlotCount);
+}
+
+TEST_F(PlanningTest, BadHeartbeatsAreRefused) {
+  create_one_set();
+  pb::Heartbeat heartbeat = heartbeats_["b1"];
+  heartbeat.set_volume_id(kVolumeId + 1);
+  EXPECT_EQ(monitor_.record_heartbeat(heartbeat, 0).code(), ErrorCode::kNotPermitted);
+  heartbeat.set_volume_id(0);
+  heartbeat.mutable_server()->set_address("other:1");
+  EXPECT_EQ(monitor_.record_heartbeat(heartbeat, 0).code(), ErrorCode::kExists);
+  heartbeat.mutable_server()->set_name("two words");
+  EXPECT_EQ(monitor_.record_heartbeat(heartbeat, 0).code(), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(PlanningTest, ChangedAddressReachesTheLayout) {
+  create_one_set();
+  heartbeats_["c1"].mutable_server()->set_address("other:1");
+  run_controller(kLivenessTimeout);
+  EXPECT_THAT(configuration_.get_layout().find_set(1)->DebugString(), HasSubstr("other:1"));
+}
+
+TEST_F(PlanningTest, OnlyTheFirstOfTwoChangesOfOneVersionApplies) {
+  const pb::ConfigurationChange change = configuration_.begin_change();
+  EXPECT_TRUE(configuration_.apply_change(change));
+  EXPECT_EQ(configuration_.apply_change(change).code(), ErrorCode::kConflict);
+}
+
+TEST_F(PlanningTest, SnapshotKeepsEveryRecordAndDetectsDamage) {
+  create_one_set();
+  const std::string snapshot = configuration_.encode();
+  EXPECT_EQ(Configuration::decode(snapshot)->encode(), snapshot);
+  for (std::size_t index = 0; index < snapshot.size(); ++index) {
+    std::string damaged = snapshot;
+    damaged[index] ^= 1;
+    EXPECT_EQ(Configuration::decode(damaged).code(), ErrorCode::kCorruption) << index;
+  }
+  EXPECT_EQ(Configuration::decode("").code(), ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace shoal
