@@ -1,0 +1,104 @@
+#include "engine_test_base.h"
+
+namespace shoal::storage {
+namespace {
+
+using EngineSpaceTest = EngineTest;
+
+constexpr std::uint64_t kIdleOverheadBytes = 700 * kKiB;
+
+TEST_F(EngineSpaceTest, PunchesHolesForBulkBlobsWithoutCopying) {
+  commit_blobs("B", 60, 128 * kKiB);
+  for (int index = 0; index < 60; index += 2) commit({{fmt::format("B{}", index), std::nullopt}});
+  simulation_.run_for(1s);
+  EXPECT_LT(get_image().get_used_bytes(), 30 * 128 * kKiB + kIdleOverheadBytes);
+  EXPECT_EQ(engine_->get_statistics().compacted_bytes, 0U);
+  engine_.restart();
+  EXPECT_TRUE(engine_.read_state() == model_);
+}
+
+TEST_F(EngineSpaceTest, CompactsSparseSmallBlobsAndThenStops) {
+  commit_blobs("B", 1000, 500);
+  simulation_.run_for(2s);
+  EXPECT_LT(get_image().get_used_bytes(), 2 * 1000 * 500 + kIdleOverheadBytes);
+  const StorageStatistics settled = engine_->get_statistics();
+  simulation_.run_for(10s);
+  EXPECT_EQ(engine_->get_statistics().compacted_bytes, settled.compacted_bytes);
+  EXPECT_EQ(engine_->get_statistics().sync_count, settled.sync_count);
+  EXPECT_EQ(engine_->get_statistics().index_flush_count, settled.index_flush_count);
+  engine_.restart();
+  EXPECT_TRUE(engine_.read_state() == model_);
+}
+
+TEST_F(EngineSpaceTest, FreesPayloadsThatNeverGotAKey) {
+  for (int index = 0; index < 20; ++index)
+    commit({{"", generate(200 * kKiB)}, {fmt::format("B{}", index), generate(64 * kKiB)}});
+  simulation_.run_for(1s);
+  EXPECT_LT(get_image().get_used_bytes(), 20 * 64 * kKiB + kIdleOverheadBytes);
+}
+
+TEST_F(EngineSpaceTest, CompletesASlowReadOfARemovedBlob) {
+  commit({{"Bkey", generate(kMiB)}});
+  simulator::DiskConditions& conditions = engine_.get_machine().get_disk_conditions();
+  const simulator::DiskConditions normal_conditions = conditions;
+  conditions.min_latency = conditions.max_latency = 5s;
+  Future<Result<Bytes>> read = engine_->read_blob("Bkey", 0, kMiB);
+  conditions = normal_conditions;
+  engine_.commit({{"Bkey", std::nullopt}});
+  EXPECT_TRUE(simulation_.run_task(std::move(read))->view() == model_["Bkey"]);
+  simulation_.run_for(1s);
+  EXPECT_LT(get_image().get_used_bytes(), kIdleOverheadBytes);
+}
+
+TEST_F(EngineSpaceTest, KeepsAReserveForRemovals) {
+  engine_.get_machine().get_disk_conditions().capacity_bytes = 16 * kMiB;
+  simulation_.run_for(100ms);
+  for (int index = 0; !engine_->get_space().is_out_of_space; ++index)
+    commit({{fmt::format("B{}", index), generate(100 * kKiB)}});
+  EXPECT_GT(engine_->get_statistics().blob_bytes, 12 * kMiB);
+  remove_all_keys();
+  simulation_.run_for(1s);
+  EXPECT_FALSE(engine_.get_fatal_error());
+  EXPECT_GT(engine_->get_space().available_bytes, 14 * kMiB);
+}
+
+TEST_F(EngineSpaceTest, RemovesOnADiskThatAnotherProgramFilled) {
+  commit_blobs("B", 40, 100 * kKiB);
+  simulation_.run_for(1s);
+  engine_.get_machine().get_disk_conditions().capacity_bytes = get_image().get_used_bytes();
+  for (int index = 0; index < 40; ++index) commit({{fmt::format("B{}", index), std::nullopt}});
+  simulation_.run_for(1s);
+  EXPECT_FALSE(engine_.get_fatal_error());
+  EXPECT_LT(get_image().get_used_bytes(), kIdleOverheadBytes);
+}
+
+TEST_F(EngineSpaceTest, RestartsOnAFullDiskAndResumesAWriteThatFoundItFull) {
+  commit_blobs("B", 10, 100 * kKiB);
+  simulator::DiskConditions& conditions = engine_.get_machine().get_disk_conditions();
+  conditions.capacity_bytes = get_image().get_used_bytes();
+  engine_.restart();
+  engine_->append(make_entry(11, 1, {{"Blarge", generate(4 * kMiB)}}));
+  engine_->request_sync();
+  simulation_.run_for(1s);
+  EXPECT_EQ(engine_->get_durable_index(), 10U);
+  conditions.capacity_bytes = kGiB;
+  engine_.sync();
+  EXPECT_FALSE(engine_.get_fatal_error());
+}
+
+TEST_F(EngineSpaceTest, AppliesTheConfiguredCapacity) {
+  StorageOptions options = make_small_options();
+  options.capacity_bytes = 4 * kMiB;
+  EngineFixture engine(simulation_, "limited", options);
+  EXPECT_EQ(engine->get_space().total_bytes, 4 * kMiB);
+  EXPECT_FALSE(engine->get_space().is_out_of_space);
+  engine.commit({{"Bkey", generate(4 * kMiB)}});
+  simulation_.run_for(1s);
+  EXPECT_TRUE(engine->get_space().is_out_of_space);
+  engine.commit({{"Bkey", std::nullopt}});
+  simulation_.run_for(1s);
+  EXPECT_FALSE(engine->get_space().is_out_of_space);
+}
+
+}  // namespace
+}  // namespace shoal::storage
