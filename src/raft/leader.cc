@@ -41,7 +41,7 @@ void Leader::handle_tick() {
   }
   for (auto& [id, member] : quorum_.get_members()) {
     member.silent_tick_count = std::min(member.silent_tick_count, RemoteMember::kMaxSilentTickCount) + 1;
-    member.replicator.handle_tick(member.is_alive());
+    member.replicator.handle_tick(member.is_silent());
   }
   check_disk();
   converge_membership();
@@ -80,7 +80,7 @@ void Leader::observe_incarnation(RemoteMember& member, const wire::Envelope& rep
 }
 
 void Leader::handle_durable() {
-  slow_disk_tick_count_ = 0;
+  disk_lag_ = Duration::zero();
   advance_commit_index();
 }
 
@@ -105,15 +105,22 @@ void Leader::handle_applied_entry(const LogEntry& entry, std::any result) {
   }
 }
 
-// A disk counts as hung only if a follower's is not, so that a slow shared disk causes no handover.
+// A disk counts as hung only if a follower's is several times faster, so that a slow disk that the members
+// share causes no handover.
 void Leader::check_disk() {
+  constexpr int kMinSlowdownFactor = 4;
+  const LogIndex durable_index = node_.engine.get_durable_index();
+  if (durable_index >= proposals_.get_released_index()) return;
   const RemoteMember* successor = select_successor();
-  if (successor == nullptr || successor->replicator.get_match_index() <= node_.engine.get_durable_index())
+  if (successor == nullptr || successor->replicator.get_match_index() <= durable_index) {
+    disk_lag_ -= kMinSlowdownFactor * node_.options.heartbeat_interval;
     return;
-  if (++slow_disk_tick_count_ * node_.options.heartbeat_interval < node_.options.disk_timeout) return;
+  }
+  disk_lag_ += node_.options.heartbeat_interval;
+  if (disk_lag_ < node_.options.disk_timeout) return;
   if (!is_transferring_) {
     node_.loop.get_logger().warn("raft: the disk does not complete writes, handing over: durable_index={}",
-                                 node_.engine.get_durable_index());
+                                 durable_index);
     start_transfer();
   }
   if (successor->replicator.get_match_index() == node_.engine.get_last_index()) {

@@ -60,7 +60,7 @@ class Leader {
   bool is_transferring_ = false;
   std::uint64_t transfer_round_ = 0;
   LogIndex previous_tick_commit_index_ = 0;
-  int slow_disk_tick_count_ = 0;
+  Duration disk_lag_{};  // Since the last local sync; negative while the followers are as slow.
   // Removed by the latest membership; notified once that is applied.
   std::vector<pb::RaftMember> removed_members_;
   Timer tick_timer_;

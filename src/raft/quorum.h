@@ -34,9 +34,8 @@ struct RemoteMember {
       : replicator(node, member, next_index) {}
 
   // Silence is counted in ticks, not in time, so that a stall of the leader itself does not count.
-  [[nodiscard]] bool is_alive() const {
-    return contact.incarnation != 0 && silent_tick_count <= kMaxSilentTickCount;
-  }
+  [[nodiscard]] bool is_silent() const { return silent_tick_count > kMaxSilentTickCount; }
+  [[nodiscard]] bool is_alive() const { return contact.incarnation != 0 && !is_silent(); }
   [[nodiscard]] bool is_available() const { return is_alive() && !contact.is_rejoining; }
 
   static constexpr int kMaxSilentTickCount = 5;

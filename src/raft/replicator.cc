@@ -114,9 +114,9 @@ void Replicator::restart() {
   send_probe();
 }
 
-void Replicator::handle_tick(bool is_member_alive) {
+void Replicator::handle_tick(bool is_member_silent) {
   if (rebuild_index_ || (!is_probing_ && match_index_ + 1 == next_index_)) return;
-  if (!is_member_alive) {
+  if (is_member_silent) {
     is_probing_ = true;
   } else if (is_probing_ || ++stalled_tick_count_ >= kMaxStalledTickCount) {
     send_probe();

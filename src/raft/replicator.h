@@ -26,7 +26,7 @@ class Replicator {
   // Forgets what the member holds: it has restarted or has been rebuilt.
   void restart();
   // Call once per heartbeat interval. Recovers from lost messages.
-  void handle_tick(bool is_member_alive);
+  void handle_tick(bool is_member_silent);
   void handle_accepted(const wire::AppendAccepted& accepted);
   void handle_rejected(const wire::AppendRejected& rejected);
 

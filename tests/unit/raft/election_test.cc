@@ -1,0 +1,124 @@
+#include "group_fixture.h"
+
+namespace shoal::raft_test {
+namespace {
+
+using ElectionTest = GroupFixture;
+
+TEST(FailoverTest, SilentLeaderIsReplacedWithinOneSecond) {
+  std::vector<Duration> outages;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Group group(seed, 3);
+    group.found(3);
+    group.simulation.run_for(group.simulation.get_random().generate_duration(0ms, 200ms));
+    group.write_commands(3);
+    group.wait_for_leader().machine.lose_power();
+    const Duration start_time = group.simulation.now();
+    group.write_commands(1);
+    outages.push_back(group.simulation.now() - start_time);
+    EXPECT_EQ(group.checker.get_first_violation(), "");
+  }
+  std::ranges::sort(outages);
+  fmt::print("outage: median_ms={} max_ms={}\n", outages[outages.size() / 2] / 1ms, outages.back() / 1ms);
+  EXPECT_LT(outages[outages.size() * 95 / 100], 500ms);
+  EXPECT_LT(outages.back(), 1s);
+}
+
+TEST_F(ElectionTest, ReconnectedFollowerDoesNotDeposeLeader) {
+  const Term term = leader->replica->get_term();
+  network.isolate(first_follower->get_address());
+  simulation.run_for(10s);
+  network.heal();
+  simulation.run_for(2s);
+  EXPECT_EQ(group.find_leader(), leader);
+  EXPECT_EQ(first_follower->replica->get_term(), term);
+}
+
+TEST_F(ElectionTest, IsolatedLeaderStepsDownAndAnswersNothing) {
+  network.isolate(leader->get_address());
+  EXPECT_EQ(simulation.run_task(group.write(*leader, 0)).code(), ErrorCode::kUnavailable);
+  EXPECT_FALSE(leader->state_machine->is_leading());
+  EXPECT_EQ(simulation.run_task(group.read(*leader, 0)).code(), ErrorCode::kNotLeader);
+  EXPECT_NE(&group.wait_for_leader(), leader);
+}
+
+TEST_F(ElectionTest, PausedLeaderServesNoStaleRead) {
+  leader->get_loop().pause();
+  simulation.run_for(600ms);
+  group.write_commands(1);
+  leader->get_loop().resume();
+  EXPECT_EQ(simulation.run_task(group.read(*leader, 0)).code(), ErrorCode::kNotLeader);
+}
+
+TEST_F(ElectionTest, ReadIndexServesWhenRoundTripExceedsLease) {
+  network.set_filter([](const simulator::Packet& packet) { return packet.is_to_server() ? 0ms : 280ms; });
+  simulation.run_for(2s);
+  EXPECT_FALSE(leader->replica->has_leader_lease());
+  EXPECT_TRUE(simulation.run_task(group.read(*leader, 0)));
+}
+
+TEST_F(ElectionTest, StallOfAllProcessesCausesNoElection) {
+  const Term term = leader->replica->get_term();
+  for (int stall_index = 0; stall_index < 5; ++stall_index) {
+    for (Server& server : group.servers) server.get_loop().pause();
+    simulation.run_for(2s);
+    first_follower->get_loop().resume();
+    second_follower->get_loop().resume();
+    simulation.run_for(100ms);
+    for (Server& server : group.servers) server.get_loop().resume();
+    simulation.run_for(500ms);
+  }
+  EXPECT_EQ(group.wait_for_leader().replica->get_term(), term);
+}
+
+TEST_F(ElectionTest, RepeatedLeaderStallsCauseFewElections) {
+  const Term term = leader->replica->get_term();
+  for (int stall_index = 0; stall_index < 20; ++stall_index) {
+    simulator::SimulatedEventLoop& loop = group.wait_for_leader().get_loop();
+    loop.pause();
+    simulation.run_for(600ms);
+    loop.resume();
+    simulation.run_for(300ms);
+  }
+  EXPECT_LE(group.wait_for_leader().replica->get_term(), term + 4);
+}
+
+TEST_F(ElectionTest, SlowDisksEverywhereCauseNoElection) {
+  const Term term = leader->replica->get_term();
+  for (Server& server : group.servers) {
+    server.machine.get_disk_conditions() = {.min_latency = 1500ms, .max_latency = 1600ms};
+  }
+  group.write_commands(5);
+  EXPECT_EQ(group.wait_for_leader().replica->get_term(), term);
+  for (Server& server : group.servers) server.machine.get_disk_conditions() = {};
+}
+
+TEST_F(ElectionTest, LeaderWithHungDiskHandsOver) {
+  leader->machine.get_disk_conditions() = {.min_latency = 20s, .max_latency = 20s};
+  const Duration start_time = simulation.now();
+  EXPECT_EQ(simulation.run_task(group.write(*leader, 0)).code(), ErrorCode::kUnavailable);
+  group.write_commands(1);
+  EXPECT_LT(simulation.now() - start_time, 2s);
+  leader->machine.lose_power();
+  leader->machine.get_disk_conditions() = {};
+}
+
+TEST_F(ElectionTest, PlannedStopFinishesProposalsAndStallsBriefly) {
+  const Duration start_time = simulation.now();
+  auto proposal = leader->replica->propose(Command{.id = 1000}.encode(), {}, Urgency::kDeferred);
+  simulation.run_task(leader->replica->prepare_to_stop());
+  EXPECT_TRUE(simulation.run_task(std::move(proposal)));
+  leader->machine.crash();
+  group.write_commands(1);
+  EXPECT_LT(simulation.now() - start_time, 50ms);
+}
+
+TEST_F(ElectionTest, FailedSyncStopsTheReplica) {
+  leader->machine.get_disk_conditions().fail_next_sync = true;
+  leader->machine.get_process().spawn(group.write(*leader, 0));
+  EXPECT_TRUE(group.wait_until([this] { return !leader->is_running(); }));
+  group.write_commands(1);
+}
+
+}  // namespace
+}  // namespace shoal::raft_test

@@ -1,0 +1,131 @@
+#include "group_fixture.h"
+
+namespace shoal::raft_test {
+namespace {
+
+class MembershipTest : public GroupFixture {
+ protected:
+  MembershipTest() { group.replica_options.replace_empty_disks = true; }
+
+  [[nodiscard]] bool converges_to(std::uint64_t version) {
+    return group.wait_until([&] {
+      return group.is_healthy() && group.find_leader()->get_status().converged_version() == version;
+    });
+  }
+  [[nodiscard]] bool learns_of_removal(const Server& server) {
+    return group.wait_until([&] { return server.get_status().role() == pb::ReplicaStatus::REMOVED; });
+  }
+};
+
+TEST_F(MembershipTest, DeadMemberIsReplacedAndLearnsOfItLater) {
+  first_follower->machine.lose_power();
+  group.set_desired_members(1, {leader, second_follower, &spare});
+  ASSERT_TRUE(converges_to(1));
+  EXPECT_EQ(spare.get_status().role(), pb::ReplicaStatus::FOLLOWER);
+  group.start(*first_follower);
+  EXPECT_TRUE(learns_of_removal(*first_follower));
+}
+
+TEST_F(MembershipTest, LeaderHandsOverBeforeItIsRemoved) {
+  group.set_desired_members(1, {first_follower, second_follower, &spare});
+  EXPECT_TRUE(converges_to(1));
+  EXPECT_TRUE(learns_of_removal(*leader));
+}
+
+TEST_F(MembershipTest, NoVoterIsRemovedWhileItsReplacementIsDown) {
+  spare.machine.crash();
+  group.set_desired_members(1, {leader, second_follower, &spare});
+  simulation.run_for(10s);
+  EXPECT_EQ(std::ranges::count_if(leader->get_status().members(), &pb::MemberStatus::is_voter), 3);
+  EXPECT_EQ(first_follower->get_status().role(), pb::ReplicaStatus::FOLLOWER);
+  group.start(spare);
+  EXPECT_TRUE(converges_to(1));
+}
+
+TEST_F(MembershipTest, OlderDesiredVersionIsIgnored) {
+  group.set_desired_members(2, {leader, first_follower, second_follower});
+  ASSERT_TRUE(converges_to(2));
+  for (Server& server : group.servers) server.machine.crash();
+  group.start_stopped_servers();
+  group.set_desired_members(1, {leader, first_follower, &spare});
+  simulation.run_for(5s);
+  EXPECT_EQ(spare.get_status().role(), pb::ReplicaStatus::UNASSIGNED);
+}
+
+TEST_F(MembershipTest, MemberMovesToAnotherAddress) {
+  first_follower->machine.crash();
+  Group::erase_disk(spare);
+  std::swap(spare.machine.get_disk_image(), first_follower->machine.get_disk_image());
+  first_follower->member_id = 0;
+  group.start(spare);
+  group.set_desired_members(1, {leader, second_follower, &spare});
+  EXPECT_TRUE(converges_to(1));
+}
+
+TEST_F(MembershipTest, EmptyDiskAtTheSameAddressReplacesTheOldMember) {
+  const std::uint64_t old_id = leader->member_id;
+  Group::erase_disk(*leader);
+  group.start(*leader);
+  EXPECT_NE(leader->member_id, old_id);
+  ASSERT_TRUE(becomes_healthy());
+  EXPECT_EQ(group.find_leader()->get_status().members_size(), 3);
+  EXPECT_EQ(leader->get_status().role(), pb::ReplicaStatus::FOLLOWER);
+}
+
+TEST_F(MembershipTest, FoundingIsIdempotentAndRefusesOtherDisks) {
+  const std::vector founders{leader->get_member(), first_follower->get_member(),
+                             second_follower->get_member()};
+  EXPECT_TRUE(leader->replica->found_group(kGroupId, founders));
+  EXPECT_EQ(leader->replica->found_group(kGroupId + 1, founders).code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(spare.replica->found_group(kGroupId, founders).code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(spare.replica->found_group(kGroupId, {spare.get_member(), spare.get_member()}).code(),
+            ErrorCode::kInvalidArgument);
+}
+
+class FoundingByAddressTest : public testing::Test {
+ protected:
+  FoundingByAddressTest() {
+    group.replica_options.replace_empty_disks = true;
+    group.on_start = [this](Server& server) {
+      std::vector<Address> addresses;
+      for (const Server& founder : group.servers) addresses.push_back(founder.get_address());
+      server.replica->found_group_by_addresses(addresses, server.get_address());
+    };
+  }
+
+  Group group{1, 3};
+};
+
+TEST_F(FoundingByAddressTest, WaitsForEveryAddress) {
+  group.start(group.servers[0]);
+  group.start(group.servers[1]);
+  group.simulation.run_for(30s);
+  EXPECT_EQ(group.servers[0].get_status().role(), pb::ReplicaStatus::UNASSIGNED);
+  group.start(group.servers[2]);
+  EXPECT_EQ(group.check_convergence(), "");
+}
+
+TEST_F(FoundingByAddressTest, WipedFounderJoinsTheExistingGroup) {
+  group.start_stopped_servers();
+  group.write_commands(5);
+  const std::uint64_t group_id = group.servers[0].get_status().group_id();
+  Group::erase_disk(group.servers[0]);
+  group.start(group.servers[0]);
+  EXPECT_EQ(group.check_convergence(), "");
+  EXPECT_EQ(group.servers[0].get_status().group_id(), group_id);
+}
+
+TEST_F(FoundingByAddressTest, TwoEmptyDisksNeverFormAGroup) {
+  group.start_stopped_servers();
+  group.write_commands(5);
+  Group::erase_disk(group.servers[0]);
+  Group::erase_disk(group.servers[1]);
+  group.servers[2].machine.crash();
+  group.start_stopped_servers();
+  group.simulation.run_for(60s);
+  EXPECT_EQ(group.find_leader(), nullptr);
+  EXPECT_EQ(group.servers[0].get_status().role(), pb::ReplicaStatus::UNASSIGNED);
+}
+
+}  // namespace
+}  // namespace shoal::raft_test

@@ -1,0 +1,88 @@
+#include "group_fixture.h"
+
+namespace shoal::raft_test {
+namespace {
+
+constexpr std::size_t kPayloadSize = 16 * kKiB;
+
+class RebuildTest : public GroupFixture {
+ protected:
+  RebuildTest() { group.replica_options.rebuild_bytes_per_second = 128 * kKiB; }
+
+  // Returns with about a quarter of the checkpoint's 16 blobs transferred.
+  void start_rebuild() {
+    first_follower->machine.crash();
+    group.write_commands(100, kPayloadSize);
+    simulation.run_for(5s);
+    group.start(*first_follower);
+    ASSERT_TRUE(group.wait_until([this] { return get_rebuilt_bytes() > 4 * kPayloadSize; }));
+  }
+  [[nodiscard]] std::uint64_t get_rebuilt_bytes() const {
+    return first_follower->get_status().rebuilt_bytes();
+  }
+};
+
+TEST_F(RebuildTest, RebuildUnderLoadIsThrottled) {
+  start_rebuild();
+  const Duration start_time = simulation.now();
+  group.write_commands(50);
+  EXPECT_TRUE(becomes_healthy());
+  EXPECT_GT(simulation.now() - start_time, 1s);
+}
+
+TEST_F(RebuildTest, RebuildFromSeveralIndexesIsDetected) {
+  disabled_safety_rule = SafetyRule::kRebuildFromOneIndex;
+  start_rebuild();
+  group.write_commands(50);
+  EXPECT_NE(group.check_convergence(), "");
+}
+
+TEST_F(RebuildTest, RebuildResumesAfterAPartition) {
+  start_rebuild();
+  network.isolate(first_follower->get_address());
+  simulation.run_for(3s);
+  network.heal();
+  std::uint64_t previous_bytes = 0;
+  EXPECT_TRUE(group.wait_until([&] {
+    EXPECT_LE(std::exchange(previous_bytes, get_rebuilt_bytes()), get_rebuilt_bytes());
+    return group.is_healthy();
+  }));
+}
+
+TEST_F(RebuildTest, RebuildStartsAgainWhenItsSourceRestarts) {
+  start_rebuild();
+  second_follower->machine.crash();
+  group.start(*second_follower);
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(RebuildTest, RebuildStartsAgainAfterPowerLoss) {
+  start_rebuild();
+  first_follower->machine.lose_power();
+  group.start(*first_follower);
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(RebuildTest, DamagedBlobIsRepairedFromAPeer) {
+  constexpr std::uint32_t kKey = 25;
+  const Bytes payload = Group::create_payload(kKey, kPayloadSize);
+  ASSERT_TRUE(simulation.run_task(group.write(*leader, kKey, kPayloadSize)));
+  group.write_commands(100, kPayloadSize);
+  simulation.run_for(5s);
+  for (const auto& [path, node] : leader->machine.get_disk_image().get_entries()) {
+    for (const std::uint64_t offset : node->content.list_data_block_offsets()) {
+      std::string block(kDiskBlockSize, 0);
+      node->content.read(offset, block);
+      if (payload.view().starts_with(block)) node->content.flip_bit(offset, 0);
+    }
+  }
+  const auto comparison = simulation.run_task(leader->replica->compare_replicas(/*scrub=*/true));
+  EXPECT_TRUE(comparison->is_consistent()) << comparison->ShortDebugString();
+  EXPECT_EQ(leader->engine->get_statistics().repair_count, 1U);
+  EXPECT_EQ(
+      *simulation.run_task(leader->engine->read_blob(KeyValueMachine::get_blob_key(kKey), 0, kPayloadSize)),
+      payload);
+}
+
+}  // namespace
+}  // namespace shoal::raft_test
