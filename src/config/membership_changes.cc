@@ -63,14 +63,32 @@ class SetRepairPlanner {
     if (status != nullptr && status->is_alive()) return false;
     const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member.name());
     if (heartbeat == nullptr) return monitor_.get_silence(member.name()) >= replacement_delay_;
-    return heartbeat->server().member_id() != member.id() ||
-           heartbeat->replica().role() == pb::ReplicaStatus::REMOVED;
+    return heartbeat->server().member_id() != member.id();
   }
 
   bool replace_lost_member(pb::SetRecord& set, const pb::ReplicaStatus& leader) {
     if (set.members_size() < kReplicaCount) return assign_spare(set, {});
     for (const pb::RaftMember& member : set.members()) {
-      if (is_lost(member, leader) && assign_spare(set, member)) return true;
+      if (is_lost(member, leader) && (reinstate_member(set, member, leader) || assign_spare(set, member)))
+        return true;
+    }
+    return false;
+  }
+
+  // A departing member that has returned needs no rebuild.
+  bool reinstate_member(pb::SetRecord& set, const pb::RaftMember& replaced,
+                        const pb::ReplicaStatus& leader) const {
+    auto& departing_members = *set.mutable_departing_members();
+    for (auto position = departing_members.begin(); position != departing_members.end(); ++position) {
+      const pb::MemberStatus* status = find_member_status(leader, position->id());
+      const pb::ServerRecord* server = configuration_.find_server(position->name());
+      if (status == nullptr || !is_working_voter(*status) || server == nullptr || !server->is_added() ||
+          server->member_id() != position->id()) {
+        continue;
+      }
+      departing_members.erase(position);
+      replace_member(set, replaced.id(), *server, version_);
+      return true;
     }
     return false;
   }

@@ -33,6 +33,7 @@ ReplicaOptions StorageNode::make_replica_options() {
   options.on_status_change = [this] {
     set_host_.start_service();
     request_heartbeat();
+    if (replica_.get_status().role() == pb::ReplicaStatus::REMOVED) callbacks_.on_removal();
   };
   return options;
 }

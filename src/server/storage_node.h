@@ -17,8 +17,9 @@ pb::ServerRecord make_server_record(const StorageServerOptions& options);
 
 struct StorageNodeCallbacks {
   std::function<std::uint64_t()> get_volume_id;
-  // Must not destroy the node.
+  // Neither may destroy the node.
   std::function<void(const pb::ServerUpdate&)> on_update;
+  std::function<void()> on_removal;  // The set's log has removed this member.
 };
 
 class StorageNode {

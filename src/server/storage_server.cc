@@ -31,7 +31,8 @@ class RunningStorageServer final : public StorageServer {
     SHOAL_ASSIGN(auto engine, open_storage_engine(loop_, disk_, index_factory_, options_.storage));
     node_.emplace(transport_, std::move(engine), layout_, options_,
                   StorageNodeCallbacks{[this] { return state_.volume_id(); },
-                                       [this](const pb::ServerUpdate& update) { handle_update(update); }});
+                                       [this](const pb::ServerUpdate& update) { handle_update(update); },
+                                       [this] { start_erasing(); }});
     const pb::Assignment& assignment = state_.assignment();
     if (assignment.has_set() && assignment.member_id() == node_->get_member_id()) {
       // The disk may be an old copy, from before its set was founded.
@@ -77,7 +78,11 @@ class RunningStorageServer final : public StorageServer {
   void follow_assignment(const pb::Assignment& assignment) {
     *state_.mutable_assignment() = assignment;
     if (assignment.has_set()) node_->follow_set(assignment.set(), /*may_found=*/true);
-    if (assignment.must_erase() && tasks_.empty() && !is_stopping_) tasks_.spawn(become_spare());
+    if (assignment.must_erase()) start_erasing();
+  }
+
+  void start_erasing() {
+    if (tasks_.empty() && !is_stopping_) tasks_.spawn(become_spare());
   }
 
   Task<> become_spare() {

@@ -201,6 +201,19 @@ TEST_F(PlanningTest, EmptyDiskRejoinsItsSetAtOnce) {
   EXPECT_NE(get_set(1).membership_version(), 0);
 }
 
+TEST_F(PlanningTest, OriginalDiskThatReturnsIsReinstated) {
+  create_one_set();
+  const pb::Heartbeat original_disk = heartbeats_["b1"];
+  const pb::Heartbeat leader = heartbeats_["a1"];
+  kill_server("b1");
+  start_server("b1", "b");
+  heartbeats_["b1"] = original_disk;
+  heartbeats_["a1"] = leader;
+  run_controller();
+  EXPECT_TRUE(has_member(get_set(1), original_disk.server().member_id()));
+  EXPECT_FALSE(must_erase("b1"));
+}
+
 TEST_F(PlanningTest, MemberThatItsLeaderHearsIsNotReplaced) {
   start_server("spare", "d");
   create_one_set();
