@@ -58,6 +58,9 @@ Task<> Controller::serve_request(pb::ConfigRequest request, ConnectionId connect
 
 Task<Status> Controller::execute_request(const pb::ConfigRequest& request, ConnectionId connection_id,
                                          pb::ConfigResponse& response) {
+  while (!request.has_heartbeat() && !monitor_.has_complete_view()) {
+    co_await sleep_for(loop_, options_.batch_interval);
+  }
   SHOAL_CO_TRY(co_await replica_.confirm_leadership());
   switch (request.operation_case()) {
     case pb::ConfigRequest::kHeartbeat:

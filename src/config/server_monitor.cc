@@ -70,6 +70,12 @@ void ServerMonitor::remove_obsolete_reports() {
   });
 }
 
+bool ServerMonitor::has_complete_view() const {
+  return loop_.now() - started_at_ >= liveness_timeout_ / 2 ||
+         std::ranges::all_of(configuration_.get_servers(),
+                             [this](const auto& item) { return reports_.contains(item.first); });
+}
+
 Duration ServerMonitor::get_silence(const std::string& name) const {
   const auto position = reports_.find(name);
   return loop_.now() - (position == reports_.end() ? started_at_ : position->second.received_at);

@@ -32,6 +32,8 @@ class ServerMonitor {
 
   [[nodiscard]] const Configuration& get_configuration() const { return configuration_; }
   [[nodiscard]] const std::map<std::string, ServerReport>& get_reports() const { return reports_; }
+  // False for a new leader until every server has reported, for at most half of the liveness timeout.
+  [[nodiscard]] bool has_complete_view() const;
   [[nodiscard]] Duration get_silence(const std::string& name) const;
   // Returns the last heartbeat of a live server, or null.
   [[nodiscard]] const pb::Heartbeat* find_heartbeat(const std::string& name) const;

@@ -1,25 +1,16 @@
 #include "config/server_updater.h"
 
-#include <algorithm>
-
 #include "config/membership_changes.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
-namespace {
-
-// How long a new leader waits for a report from every set before it publishes a partial usage.
-constexpr Duration kUsageGracePeriod = 5s;
-
-}  // namespace
 
 ServerUpdater::ServerUpdater(Transport& transport, ConfigStore& store, const ServerMonitor& monitor)
     : transport_(transport),
       store_(store),
       configuration_(store.get_configuration()),
       monitor_(monitor),
-      pushed_version_(configuration_.get_layout().get_version()),
-      started_at_(transport.get_loop().now()) {}
+      pushed_version_(configuration_.get_layout().get_version()) {}
 
 bool ServerUpdater::can_publish() const {
   return configuration_.has_volume() && !configuration_.get_volume().is_reconciling();
@@ -57,13 +48,7 @@ void ServerUpdater::push_layout() {
 }
 
 void ServerUpdater::refresh_usage() {
-  const auto has_reported = [this](const auto& item) {
-    return is_removed(item.second) || monitor_.get_set_usage(item.second).available_bytes() > 0;
-  };
-  if (transport_.get_loop().now() - started_at_ >= kUsageGracePeriod ||
-      std::ranges::all_of(configuration_.get_sets(), has_reported)) {
-    usage_ = monitor_.get_volume_usage();
-  }
+  if (monitor_.has_complete_view()) usage_ = monitor_.get_volume_usage();
 }
 
 pb::HighWaterMark ServerUpdater::get_high_water_mark(const pb::RaftMember& member) const {

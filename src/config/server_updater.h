@@ -31,7 +31,6 @@ class ServerUpdater {
   const Configuration& configuration_;
   const ServerMonitor& monitor_;
   std::uint64_t pushed_version_;
-  MonotonicTime started_at_;
   std::optional<pb::VolumeUsage> usage_;
 };
 
