@@ -59,6 +59,8 @@ class Client {
   // Resolves a path from the root. Symbolic links are not followed.
   Task<Result<Attributes>> lookup_path(std::string path);
   Task<Result<Attributes>> get_attributes(InodeId inode_id);
+  // Of the result, only the id, mode, uid and gid are current.
+  Task<Result<Attributes>> get_permissions(InodeId inode_id);
   // One request per replica set. The result has the order of `inode_ids`, and no value for a missing inode.
   Task<Result<std::vector<std::optional<Attributes>>>> get_many_attributes(std::vector<InodeId> inode_ids);
   Task<Result<Attributes>> set_attributes(InodeId inode_id, AttributeChanges changes);

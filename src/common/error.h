@@ -42,6 +42,8 @@ enum class ErrorCode : std::uint8_t {
   kNotLeader = 65,
   kStaleLayout = 66,
   kRetryExpired = 67,
+  kBlocked = 68,     // Between a leader and its state machine; never sent.
+  kFragmented = 69,  // Likewise.
 
   // Results after which the caller plans the operation again.
   kConflict = 96,

@@ -2,13 +2,13 @@
 #pragma once
 
 #include <array>
-#include <compare>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "common/big_endian.h"
 #include "layout/placement.h"
+#include "layout/transaction_id.h"
 #include "storage/store.h"
 
 namespace shoal {
@@ -29,7 +29,7 @@ enum class Table : char {
   kRetry = 'r',            // session id, lane -> RetryRecord
   kIntent = 't',           // slot, transaction id, step index -> Intent
   kWideEntry = 'w',        // directory id, name hash, name -> Entry
-  kTruncated = 'x',        // inode id -> empty
+  kTruncated = 'x',        // inode id -> empty, or the StripeState of a removed inode
 
   // Records that belong to the set.
   kAttachment = 'A',    // directory id -> timestamp of attaching
@@ -39,7 +39,7 @@ enum class Table : char {
   kIdentity = 'M',      // -> SetIdentity
   kOutgoingMove = 'O',  // -> OutgoingMove
   kListingPin = 'P',    // directory id, listing id -> ListingPin
-  kChangeLog = 'Y',     // change id -> key
+  kChangeLog = 'Y',     // change id -> key; without a change id -> the last change id
 };
 
 // In key order.
@@ -47,16 +47,6 @@ constexpr std::array kSlotTables = {Table::kBlob,        Table::kChunk,        T
                                     Table::kWidening,    Table::kRemovedEntry, Table::kInode,
                                     Table::kNarrowEntry, Table::kOrphan,       Table::kRetry,
                                     Table::kIntent,      Table::kWideEntry,    Table::kTruncated};
-
-struct TransactionId {
-  std::uint64_t session_id = 0;
-  std::uint64_t sequence = 0;
-
-  friend auto operator<=>(const TransactionId&, const TransactionId&) = default;
-};
-
-// Works for pb::Transaction and pb::Resolution.
-TransactionId get_transaction_id(const auto& message) { return {message.session_id(), message.sequence()}; }
 
 struct EntryKeyParts {
   InodeId directory_id = 0;

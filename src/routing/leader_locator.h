@@ -5,6 +5,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "layout/volume_layout.h"
@@ -18,8 +19,8 @@ class LeaderLocator {
  public:
   LeaderLocator(Transport& transport, VolumeLayout& layout, std::vector<Address> seed_addresses);
 
-  // Sends `request` once and merges the reply's layout. Fails with kUnavailable or kTimeout if the leader
-  // is unknown or did not answer; a kNotLeader reply is reported as kUnavailable.
+  // Sends `request` at most once and merges the reply's layout. Fails with kTimeout if the leader did not
+  // answer, and with kNotLeader, after a delay where one is due, if the next attempt may follow at once.
   Task<Status> call_leader(SetId set_id, Channel channel, Message request, Duration timeout,
                            pb::SetResponse& response, std::vector<Bytes>& payloads);
 
@@ -29,29 +30,33 @@ class LeaderLocator {
  private:
   struct Attempt
       : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    explicit Attempt(EventLoop& loop) : reply(loop) {}
+    Attempt(EventLoop& loop, Address destination) : reply(loop), address(std::move(destination)) {}
     Promise<Result<Message>> reply;
+    Address address;
   };
 
   struct SetState {
     explicit SetState(EventLoop& loop) : leader_found(loop) {}
-    Address leader;  // Empty while it is unknown.
-    bool is_guess = true;
+    Address leader;               // Empty while it is unknown.
+    bool may_follow_hint = true;  // Two servers may name each other; only a search breaks that cycle.
     bool is_searching = false;
     bool is_watched = false;
     MonotonicTime last_progress;
     MonotonicTime last_demand;
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
+    std::set<Address> probed_addresses;  // Those with a probe in flight.
     Notifier leader_found;
   };
 
   SetState& get_state(SetId set_id);
   static void set_leader(SetState& state, const Address& leader);
-  void handle_failure(SetState& state, const Address& address, const Address& leader_hint);
+  static void handle_failure(SetState& state, const Address& address, const Address& leader_hint);
+  Task<> wait_for_leader(SetId set_id, SetState& state);
   void start_search(SetId set_id, SetState& state);
   Task<> search_for_leader(SetId set_id, SetState& state);
-  Task<bool> probe_members(SetId set_id, SetState& state);
-  Task<bool> probe_server(SetId set_id, Address address);
+  void probe_members(SetId set_id, SetState& state);
+  void start_probe(SetId set_id, SetState& state, const Address& address);
+  Task<> probe_server(SetId set_id, SetState& state, Address address);
   Task<> watch_for_silence(SetId set_id, SetState& state);
   Address choose_layout_source();
 
@@ -60,7 +65,7 @@ class LeaderLocator {
   VolumeLayout& layout_;
   std::vector<Address> seed_addresses_;
   std::size_t layout_fetch_count_ = 0;
-  std::size_t first_seed_index_;
+  std::size_t next_seed_index_;
   std::map<SetId, SetState> states_;
   TaskScope tasks_;
 };

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "layout/outcome.h"
@@ -22,6 +23,8 @@ struct SetReply {
   [[nodiscard]] ErrorCode get_code() const { return get_error_code(response.outcome()); }
   [[nodiscard]] Status get_status() const { return to_status(response.outcome()); }
 };
+
+SetReply make_reply(const Status& status);
 
 struct RouterOptions {
   std::vector<Address> seed_addresses;  // Any storage servers, for the first layout.
@@ -46,6 +49,28 @@ class Router {
   Task<SetReply> call_set(SetId set_id, pb::SetRequest request, std::vector<Bytes> payloads = {});
   // Calls the owners of `slots` concurrently. The replies cover each slot exactly once; any error fails all.
   Task<Result<std::vector<SetReply>>> call_owners(SlotSet slots, RequestFactory make_request);
+  Task<Result<std::vector<SetReply>>> call_owners(SlotSet slots, pb::SetRequest request) {
+    return call_owners(std::move(slots), [request = std::move(request)](const SlotSet&) { return request; });
+  }
+
+  // Calls the owners of the items' slots, each with its items, which `add_item` puts into a copy of
+  // `request`. Requires at most kMaxBatchItemCount items, which outlive the call.
+  template <typename Item>
+  Task<Result<std::vector<SetReply>>> call_item_owners(const std::multimap<Slot, Item>& items,
+                                                       pb::SetRequest request, auto add_item) {
+    SlotSet slots;
+    for (const auto& [slot, item] : items) slots.add(slot);
+    return call_owners(std::move(slots), [&items, request, add_item](const SlotSet& owned_slots) {
+      pb::SetRequest owner_request = request;
+      for (const Interval& interval : owned_slots.get_intervals()) {
+        for (auto item = items.lower_bound(interval.begin); item != items.end() && item->first < interval.end;
+             ++item) {
+          add_item(owner_request, item->second);
+        }
+      }
+      return owner_request;
+    });
+  }
 
   // Asks the seed servers and known servers for the layout until one has it, or `timeout` passes.
   Task<Result<pb::VolumeUsage>> fetch_layout(Duration timeout);

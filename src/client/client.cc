@@ -1,0 +1,29 @@
+// The life cycle of a Client. Its operations are in the other files of this directory.
+#include "client/client.h"
+
+#include "client/session.h"
+
+namespace shoal {
+
+Client::Client(Transport& transport, RouterOptions options)
+    : session_(std::make_unique<Session>(transport, std::move(options))) {}
+
+Client::~Client() = default;
+
+Task<Status> Client::connect(Duration timeout) {
+  co_return to_status(co_await session_->router.fetch_layout(timeout));
+}
+
+Task<Result<pb::VolumeUsage>> Client::get_usage() {
+  return session_->router.fetch_layout(session_->router.get_request_timeout());
+}
+
+Task<> Client::disconnect(Duration timeout) {
+  EventLoop& loop = session_->get_loop();
+  const MonotonicTime deadline = loop.now() + timeout;
+  while (session_->has_pending_cleanup() && loop.now() < deadline) co_await sleep_for(loop, 10ms);
+}
+
+const Router& Client::get_router() const { return session_->router; }
+
+}  // namespace shoal

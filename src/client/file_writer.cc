@@ -1,0 +1,159 @@
+#include "client/file_writer.h"
+
+#include "client/chunk_range.h"
+
+namespace shoal {
+namespace {
+
+// Reservations grow with the file, so that a sequential writer makes few.
+constexpr ChunkIndex kMaxReservedAheadCount = 256;
+// Another client's unfinished append is cancelled after this long, doubled with each cancellation.
+constexpr Duration kAppendGracePeriod = 1s;
+
+Status check_range(std::uint64_t offset, std::uint64_t length) {
+  if (offset <= kMaxFileSize && length <= kMaxFileSize - offset) return {};
+  return make_error(ErrorCode::kFileTooLarge, "offset {} with length {} exceeds the file size limit {}",
+                    offset, length, kMaxFileSize);
+}
+
+// Returns the part of `content`, which starts at `offset` of the file, in `range`.
+std::vector<Bytes> slice_payload(const Bytes& content, std::uint64_t offset, const ChunkRange& range) {
+  if (content.empty()) return {};
+  return {content.slice(range.get_file_offset() - offset, range.get_length())};
+}
+
+}  // namespace
+
+Task<Status> FileWriter::write(std::uint64_t offset, Bytes content) {
+  SHOAL_CO_TRY(check_range(offset, content.size()));
+  const std::uint64_t end = offset + content.size();
+  co_return co_await modify({.offset = offset, .end = end, .content = std::move(content)});
+}
+
+Task<Status> FileWriter::punch_hole(std::uint64_t offset, std::uint64_t length) {
+  SHOAL_CO_TRY(check_range(offset, length));
+  stripes_.reset();
+  co_return co_await modify({.offset = offset, .end = offset + length});
+}
+
+Task<Status> FileWriter::modify(Modification modification) {
+  if (modification.offset == modification.end) co_return {};
+  if (modification.end <= kChunkSize) co_return co_await modify_inode(modification, nullptr);
+  // A hole concerns only the chunks that are already reserved.
+  const Interval indexes =
+      modification.content.empty()
+          ? Interval()
+          : get_chunk_indexes(std::max(modification.offset, kChunkSize), modification.end);
+  while (true) {
+    SHOAL_CO_ASSIGN(const pb::StripeState stripes, co_await reserve(indexes));
+    const Status status = co_await modify_chunks(modification, stripes);
+    if (status.code() != ErrorCode::kStaleDataEpoch) co_return status;
+    if (stripes_ && stripes_->data_epoch() == stripes.data_epoch()) stripes_.reset();
+  }
+}
+
+Task<Result<pb::StripeState>> FileWriter::reserve(Interval chunk_indexes) {
+  const IntervalSet reserved = stripes_ ? IntervalSet(stripes_->reserved_bounds()) : IntervalSet();
+  if (reserved.contains(chunk_indexes)) co_return *stripes_;
+  const bool is_sequential = chunk_indexes.begin > 1 && reserved.contains(chunk_indexes.begin - 1);
+  const ChunkIndex ahead_count = is_sequential ? std::min(chunk_indexes.end, kMaxReservedAheadCount) : 0;
+  pb::SetRequest request;
+  pb::ReserveChunks& reservation = *request.mutable_reserve_chunks();
+  reservation.set_inode_id(inode_id_);
+  reservation.set_begin_index(chunk_indexes.begin);
+  reservation.set_end_index(std::min(chunk_indexes.end + ahead_count, get_chunk_index(kMaxFileSize)));
+  const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  stripes_ = reply.response.outcome().attributes().stripes();
+  co_return *stripes_;
+}
+
+Task<Status> FileWriter::modify_chunks(const Modification& modification, const pb::StripeState& stripes) {
+  const IntervalSet indexes = IntervalSet(get_chunk_indexes(modification.offset, modification.end))
+                                  .intersect(IntervalSet(stripes.reserved_bounds()));
+  std::vector<Task<Status>> writes;
+  for (const Interval& interval : indexes.get_intervals()) {
+    for (ChunkIndex index = interval.begin; index < interval.end; ++index) {
+      writes.push_back(modify_later_chunk(modification, stripes, index));
+    }
+  }
+  for (const Status& status :
+       co_await await_all(session_.get_loop(), std::move(writes), kMaxConcurrentChunkCount)) {
+    SHOAL_CO_TRY(status);
+  }
+  co_return co_await modify_inode(modification, &stripes);
+}
+
+Task<Status> FileWriter::modify_later_chunk(const Modification& modification, const pb::StripeState& stripes,
+                                            ChunkIndex index) {
+  const ChunkRange range = get_chunk_range(index, modification.offset, modification.end);
+  pb::SetRequest request;
+  pb::WriteChunk& write = *request.mutable_write_chunk();
+  write.set_inode_id(inode_id_);
+  write.set_chunk_index(index);
+  write.set_offset(range.bytes.begin);
+  if (modification.content.empty()) write.set_hole_length(range.get_length());
+  write.mutable_stripes()->set_data_epoch(stripes.data_epoch());
+  *write.mutable_stripes()->mutable_truncations() = stripes.truncations();
+  const SetReply reply =
+      co_await session_.call_mutation(get_chunk_slot(inode_id_, index), std::move(request),
+                                      slice_payload(modification.content, modification.offset, range));
+  co_return reply.get_status();
+}
+
+Task<Status> FileWriter::modify_inode(const Modification& modification, const pb::StripeState* stripes) {
+  pb::SetRequest request;
+  pb::WriteInode& write = *request.mutable_write_inode();
+  write.set_inode_id(inode_id_);
+  write.set_offset(modification.offset);
+  write.set_finishes_append(modification.finishes_append);
+  if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
+  if (!modification.content.empty()) write.set_end(modification.end);
+  std::vector<Bytes> payloads;
+  if (modification.offset < kChunkSize) {
+    const ChunkRange range = get_chunk_range(0, modification.offset, modification.end);
+    payloads = slice_payload(modification.content, modification.offset, range);
+    if (payloads.empty()) write.set_hole_length(range.get_length());
+  }
+  co_return (co_await session_.call_mutation(get_slot(inode_id_), std::move(request), std::move(payloads)))
+      .get_status();
+}
+
+Task<Result<std::uint64_t>> FileWriter::append(Bytes content) {
+  if (content.empty()) co_return Error{ErrorCode::kInvalidArgument, "an append needs at least one byte"};
+  EventLoop& loop = session_.get_loop();
+  Backoff backoff(loop, 200us, 20ms);
+  Duration grace_period = kAppendGracePeriod;
+  std::uint64_t pending_epoch = 0;
+  MonotonicTime cancel_time;
+  std::vector<Bytes> payloads;
+  if (content.size() <= kChunkSize) payloads.push_back(content);
+  while (true) {
+    pb::SetRequest request;
+    request.mutable_append()->set_inode_id(inode_id_);
+    request.mutable_append()->set_length(content.size());
+    if (loop.now() >= cancel_time) request.mutable_append()->set_cancelled_epoch(pending_epoch);
+    const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request), payloads);
+    const std::uint64_t offset = reply.response.outcome().offset();
+    const pb::StripeState& stripes = reply.response.outcome().attributes().stripes();
+    if (reply.get_code() == ErrorCode::kConflict) {
+      if (std::exchange(pending_epoch, stripes.data_epoch()) != stripes.data_epoch())
+        cancel_time = loop.now() + grace_period;
+      co_await backoff.wait();
+      continue;
+    }
+    Status status = reply.get_status();
+    if (status.code() == ErrorCode::kNeedsTransaction) {
+      const Modification modification{offset, offset + content.size(), content, true};
+      status = co_await modify_chunks(modification, stripes);
+    }
+    if (status) co_return offset;
+    if (status.code() != ErrorCode::kStaleDataEpoch) co_return status.error();
+    // This attempt may still be pending; the next one cancels it at once.
+    pending_epoch = stripes.data_epoch();
+    cancel_time = loop.now();
+    grace_period *= 2;
+  }
+}
+
+}  // namespace shoal

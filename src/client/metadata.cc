@@ -1,0 +1,65 @@
+// The Client operations on one inode's attributes, symbolic link target and extended attributes.
+#include "client/client.h"
+#include "client/session.h"
+
+namespace shoal {
+namespace {
+
+Task<Result<pb::Inode>> fetch_inode(Session& session, InodeId inode_id) {
+  pb::SetRequest request;
+  request.set_get_inode(inode_id);
+  SetReply reply = co_await session.router.call_slot(get_slot(inode_id), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  co_return std::move(*reply.response.mutable_inode());
+}
+
+}  // namespace
+
+Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChanges changes) {
+  pb::SetRequest request;
+  pb::SetAttributes& update = *request.mutable_set_attributes();
+  update.set_inode_id(inode_id);
+  if (changes.permissions) update.set_permissions(*changes.permissions);
+  if (changes.uid) update.set_uid(*changes.uid);
+  if (changes.gid) update.set_gid(*changes.gid);
+  if (changes.size) update.set_size(*changes.size);
+  update.set_access_time_now(changes.access_time == kCurrentTime);
+  update.set_modification_time_now(changes.modification_time == kCurrentTime);
+  if (changes.access_time && !update.access_time_now()) update.set_access_time(*changes.access_time);
+  if (changes.modification_time && !update.modification_time_now()) {
+    update.set_modification_time(*changes.modification_time);
+  }
+  const SetReply reply = co_await session_->call_mutation(get_slot(inode_id), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  co_return session_->import_attributes(reply.response.outcome().attributes());
+}
+
+Task<Result<std::string>> Client::read_symlink(InodeId inode_id) {
+  SHOAL_CO_ASSIGN(const pb::Inode inode, co_await fetch_inode(*session_, inode_id));
+  if (!S_ISLNK(inode.attributes().mode())) co_return ErrorCode::kInvalidArgument;
+  co_return inode.symlink_target();
+}
+
+Task<Result<std::vector<std::pair<std::string, std::string>>>> Client::get_extended_attributes(
+    InodeId inode_id) {
+  SHOAL_CO_ASSIGN(const pb::Inode inode, co_await fetch_inode(*session_, inode_id));
+  std::vector<std::pair<std::string, std::string>> attributes;
+  for (const pb::ExtendedAttribute& attribute : inode.extended_attributes()) {
+    attributes.emplace_back(attribute.name(), attribute.value());
+  }
+  co_return attributes;
+}
+
+Task<Status> Client::set_extended_attribute(InodeId inode_id, std::string name,
+                                            std::optional<std::string> value, ExtendedAttributeMode mode) {
+  pb::SetRequest request;
+  pb::SetExtendedAttribute& update = *request.mutable_set_extended_attribute();
+  update.set_inode_id(inode_id);
+  update.set_name(std::move(name));
+  if (value) update.set_value(*std::move(value));
+  update.set_must_exist(mode == ExtendedAttributeMode::kReplace);
+  update.set_must_not_exist(mode == ExtendedAttributeMode::kCreate);
+  co_return (co_await session_->call_mutation(get_slot(inode_id), std::move(request))).get_status();
+}
+
+}  // namespace shoal

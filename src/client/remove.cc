@@ -1,0 +1,82 @@
+// Client::unlink and Client::remove_directory.
+#include "client/client.h"
+#include "client/lookup.h"
+#include "client/steps.h"
+
+namespace shoal {
+namespace {
+
+using RemoveEntry = pb::Step::RemoveEntry;
+
+// What an attempt assumes of the name. A refused attempt corrects it.
+struct Expectation {
+  std::optional<pb::Entry> entry;
+  bool is_inode_remote = false;
+};
+
+Task<Status> fetch_expectation(Session& session, const Location& location, Expectation& expectation) {
+  SHOAL_CO_ASSIGN(pb::Outcome outcome, co_await fetch_entry(session, location));
+  expectation.entry = std::move(*outcome.mutable_entry());
+  co_return {};
+}
+
+Task<Status> try_unlink(Transaction& transaction, const Location& location, Expectation& expectation) {
+  Session& session = transaction.get_session();
+  // In a wide directory the inode is often on another set, and a read is cheaper than a refused commit.
+  if (!expectation.entry && session.is_wide(location.directory_id)) {
+    SHOAL_CO_TRY(co_await fetch_expectation(session, location, expectation));
+  }
+  pb::EntryName name = session.make_entry_name(location);
+  const std::optional<pb::Entry> entry = std::exchange(expectation.entry, std::nullopt);
+  InodeId dropped_id = 0;
+  if (entry && !S_ISDIR(entry->file_type()) &&
+      (expectation.is_inode_remote ||
+       !session.is_same_set(get_entry_slot(name), get_slot(entry->inode_id())))) {
+    dropped_id = entry->inode_id();
+    transaction.set_decision_slot(get_entry_slot(name));
+    SHOAL_CO_TRY(co_await prepare_drop_link(transaction, dropped_id));
+  }
+  const Status status = co_await transaction.commit(
+      {make_remove_entry(std::move(name), RemoveEntry::PURPOSE_UNLINK, dropped_id)});
+  if (status.code() == ErrorCode::kNeedsTransaction) expectation = {get_examined_entry(transaction), true};
+  co_return status;
+}
+
+Task<Status> try_remove_directory(Transaction& transaction, const Location& location,
+                                  Expectation& expectation) {
+  Session& session = transaction.get_session();
+  if (!expectation.entry) SHOAL_CO_TRY(co_await fetch_expectation(session, location, expectation));
+  const InodeId directory_id = expectation.entry->inode_id();
+  transaction.set_decision_slot(get_slot(directory_id));
+  const Status status = co_await transaction.prepare(make_remove_entry(
+      session.make_entry_name(location), RemoveEntry::PURPOSE_REMOVE_DIRECTORY, directory_id));
+  if (status.code() == ErrorCode::kNeedsTransaction) expectation.entry = get_examined_entry(transaction);
+  SHOAL_CO_TRY(status);
+  std::vector<pb::Step> steps;
+  if (session.is_wide(directory_id)) {
+    SHOAL_CO_TRY(co_await prepare_remove_directory(transaction, directory_id));
+  } else {
+    steps.emplace_back().set_remove_directory(directory_id);
+  }
+  co_return co_await transaction.commit(std::move(steps));
+}
+
+Task<Status> remove_name(Session& session, Location location, decltype(try_unlink)* try_remove) {
+  SHOAL_CO_TRY(validate_name(location.name));
+  Expectation expectation{.entry = session.find_hint(location)};
+  session.set_hint(location, nullptr);
+  co_return co_await Transaction::run(
+      session, [&](Transaction& transaction) { return try_remove(transaction, location, expectation); });
+}
+
+}  // namespace
+
+Task<Status> Client::unlink(Location location) {
+  return remove_name(*session_, std::move(location), try_unlink);
+}
+
+Task<Status> Client::remove_directory(Location location) {
+  return remove_name(*session_, std::move(location), try_remove_directory);
+}
+
+}  // namespace shoal

@@ -1,0 +1,132 @@
+// Client::rename. On one set it is one log entry. Across sets the source entry is prepared and the
+// destination commits: two serial commits.
+#include "client/client.h"
+#include "client/lookup.h"
+#include "client/steps.h"
+#include "common/safety_rule.h"
+
+namespace shoal {
+namespace {
+
+class Rename {
+ public:
+  Rename(Session& session, Location source, Location destination, RenameMode mode)
+      : session_(session),
+        source_(std::move(source)),
+        destination_(std::move(destination)),
+        may_replace_(mode == RenameMode::kReplace),
+        target_(may_replace_ ? session.find_hint(destination_) : std::nullopt) {}
+
+  Task<Status> try_once(Transaction& transaction) {
+    pb::Step remove =
+        make_remove_entry(session_.make_entry_name(source_), pb::Step::RemoveEntry::PURPOSE_RENAME);
+    pb::Step insert;
+    *insert.mutable_insert_entry()->mutable_name() = session_.make_entry_name(destination_);
+    insert.mutable_insert_entry()->set_replace(may_replace_);
+    const Slot destination_slot = get_step_slot(insert);
+    const bool is_target_local =
+        !target_ || (!S_ISDIR(target_->file_type()) && !was_refused_ &&
+                     session_.is_same_set(destination_slot, get_slot(target_->inode_id())));
+    if (!was_refused_ && is_target_local && session_.is_same_set(get_step_slot(remove), destination_slot)) {
+      std::vector<pb::Step> steps;
+      steps.push_back(std::move(remove));
+      steps.push_back(std::move(insert));
+      SHOAL_CO_TRY(record_refusal(transaction, co_await transaction.commit(std::move(steps))));
+      untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
+      co_return {};
+    }
+
+    transaction.set_decision_slot(destination_slot);
+    SHOAL_CO_TRY(co_await transaction.prepare(std::move(remove)));
+    untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
+    const pb::Entry entry = transaction.get_outcome().entry();
+    *insert.mutable_insert_entry()->mutable_entry() = entry;
+    const bool replaces_target = !is_target_local && target_->inode_id() != entry.inode_id() &&
+                                 S_ISDIR(target_->file_type()) == S_ISDIR(entry.file_type());
+    const InodeId replaced_id = replaces_target ? target_->inode_id() : 0;
+    insert.mutable_insert_entry()->set_replaced_inode_id(replaced_id);
+    if (S_ISDIR(entry.file_type()) &&
+        (replaces_target || source_.directory_id != destination_.directory_id)) {
+      co_return co_await move_directory(transaction, std::move(insert), entry.inode_id(), replaced_id);
+    }
+    if (replaces_target) {
+      target_.reset();
+      SHOAL_CO_TRY(co_await prepare_drop_link(transaction, replaced_id));
+    }
+    co_return record_refusal(transaction, co_await transaction.commit({std::move(insert)}));
+  }
+
+  // The renamed inode, if no server has updated its change time.
+  [[nodiscard]] InodeId get_untouched_inode_id() const { return untouched_inode_id_; }
+
+ private:
+  Status record_refusal(const Transaction& transaction, Status status) {
+    if (status.code() == ErrorCode::kNeedsTransaction) target_ = get_examined_entry(transaction);
+    was_refused_ |= status.code() == ErrorCode::kNeedsTransaction || status.code() == ErrorCode::kConflict;
+    return status;
+  }
+
+  Task<Status> move_directory(Transaction& transaction, pb::Step insert, InodeId directory_id,
+                              InodeId replaced_id) {
+    SHOAL_CO_TRY(record_refusal(transaction, co_await transaction.prepare(std::move(insert))));
+    if (source_.directory_id != destination_.directory_id) {
+      SHOAL_CO_TRY(co_await hold_ancestors(transaction, directory_id));
+      pb::Step set_parent;
+      set_parent.mutable_set_parent()->set_directory_id(directory_id);
+      set_parent.mutable_set_parent()->set_parent_id(destination_.directory_id);
+      SHOAL_CO_TRY(co_await transaction.prepare(std::move(set_parent)));
+    }
+    if (replaced_id == source_.directory_id) co_return ErrorCode::kNotEmpty;
+    if (replaced_id != 0) SHOAL_CO_TRY(co_await prepare_remove_directory(transaction, replaced_id));
+    co_return co_await transaction.commit({});
+  }
+
+  // Locks the chain of parents above the destination, so that no concurrent move can close a cycle. The
+  // chain can end at the source's parent, since the moved directory is not above that.
+  Task<Status> hold_ancestors(Transaction& transaction, InodeId moved_id) {
+    for (InodeId ancestor_id = destination_.directory_id;
+         ancestor_id != kRootInodeId && ancestor_id != source_.directory_id;) {
+      if (ancestor_id == moved_id) {
+        co_return Error{ErrorCode::kInvalidArgument, "a directory cannot be moved into itself"};
+      }
+      if (!is_enforced(SafetyRule::kLockAncestors)) break;
+      pb::Step step;
+      step.set_hold_parent(ancestor_id);
+      SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
+      ancestor_id = transaction.get_outcome().attributes().directory().parent_id();
+    }
+    co_return {};
+  }
+
+  Session& session_;
+  Location source_;
+  Location destination_;
+  bool may_replace_;
+  std::optional<pb::Entry> target_;  // What the destination name is expected to refer to.
+  bool was_refused_ = false;         // Then nothing is assumed to be on the same set.
+  InodeId untouched_inode_id_ = 0;
+};
+
+}  // namespace
+
+Task<Status> Client::rename(Location source, Location destination, RenameMode mode) {
+  SHOAL_CO_TRY(validate_name(source.name));
+  SHOAL_CO_TRY(validate_name(destination.name));
+  if (source == destination) {
+    SHOAL_CO_TRY(co_await fetch_entry(*session_, source));
+    co_return mode == RenameMode::kNoReplace ? ErrorCode::kExists : Status();
+  }
+  Rename rename(*session_, source, destination, mode);
+  session_->set_hint(source, nullptr);
+  session_->set_hint(destination, nullptr);
+  const Status status = co_await Transaction::run(
+      *session_, [&](Transaction& transaction) { return rename.try_once(transaction); });
+  // Two links of one file both stay, as POSIX specifies.
+  if (status.code() == ErrorCode::kSameFile) co_return {};
+  if (status && rename.get_untouched_inode_id() != 0) {
+    static_cast<void>(co_await set_attributes(rename.get_untouched_inode_id(), {}));
+  }
+  co_return status;
+}
+
+}  // namespace shoal

@@ -1,0 +1,131 @@
+#include "client/session.h"
+
+#include <algorithm>
+
+#include "layout/protocol_limits.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kWideDirectoryCacheSize = 16384;
+constexpr std::size_t kHintCacheSize = 256;
+
+}  // namespace
+
+Session::Session(Transport& transport, RouterOptions options)
+    : router(transport, layout, std::move(options)),
+      id_(transport.get_loop().generate_random()),
+      wide_directories_(kWideDirectoryCacheSize),
+      hints_(kHintCacheSize) {}
+
+Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+  if (free_lanes_.empty()) free_lanes_.push_back(lane_count_++);
+  const std::uint32_t lane = free_lanes_.back();
+  free_lanes_.pop_back();
+  pb::RetryId& retry_id = *request.mutable_retry_id();
+  retry_id.set_session_id(id_);
+  retry_id.set_lane(lane);
+  retry_id.set_sequence(allocate_sequence());
+  retry_id.set_started_at(router.get_clock());
+  SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
+  // A request that timed out may still be on its way, and needs its lane's record to take effect only once.
+  if (reply.get_code() != ErrorCode::kTimeout) free_lanes_.push_back(lane);
+  co_return reply;
+}
+
+bool Session::is_same_set(Slot left, Slot right) const {
+  return layout.get_slot_map().find_owner(left).set_id == layout.get_slot_map().find_owner(right).set_id;
+}
+
+pb::EntryName Session::make_entry_name(const Location& location) {
+  pb::EntryName name;
+  name.set_directory_id(location.directory_id);
+  name.set_name(location.name);
+  name.set_wide(is_wide(location.directory_id));
+  return name;
+}
+
+void Session::record_wide_directory(InodeId directory_id, Timestamp changed_at) {
+  Timestamp& last_changed_at = wide_directories_[directory_id];
+  last_changed_at = std::max(last_changed_at, changed_at);
+}
+
+Attributes Session::import_attributes(const pb::Attributes& attributes) {
+  Attributes result{.inode_id = attributes.inode_id(),
+                    .mode = attributes.mode(),
+                    .uid = attributes.uid(),
+                    .gid = attributes.gid(),
+                    .link_count = attributes.link_count(),
+                    .size = attributes.size(),
+                    .access_time = attributes.access_time(),
+                    .modification_time = attributes.modification_time(),
+                    .change_time = attributes.change_time(),
+                    .device = attributes.device(),
+                    .parent_id = attributes.directory().parent_id()};
+  if (attributes.directory().spread() != pb::SPREAD_WIDE) return result;
+  if (const Timestamp changed_at = wide_directories_[result.inode_id];
+      changed_at > attributes.directory().modified_at()) {
+    result.modification_time = static_cast<std::int64_t>(changed_at);
+    result.change_time = std::max(result.change_time, result.modification_time);
+  }
+  return result;
+}
+
+std::optional<pb::Entry> Session::find_hint(const Location& location) {
+  const Hint* hint = hints_.find(hash_name(location.directory_id, location.name));
+  if (hint == nullptr) return std::nullopt;
+  pb::Entry entry;
+  entry.set_inode_id(hint->inode_id);
+  entry.set_file_type(hint->file_type);
+  return entry;
+}
+
+void Session::set_hint(const Location& location, const pb::Entry* entry) {
+  const std::uint64_t hash = hash_name(location.directory_id, location.name);
+  if (entry == nullptr) {
+    hints_.erase(hash);
+  } else {
+    hints_[hash] = {entry->inode_id(), entry->file_type()};
+  }
+}
+
+void Session::add_handle(InodeId inode_id) {
+  ++handle_counts_[inode_id];
+  if (!is_renewing_) renewal_tasks_.spawn(renew_handles());
+}
+
+void Session::remove_handle(InodeId inode_id) {
+  if (--handle_counts_[inode_id] == 0) handle_counts_.erase(inode_id);
+}
+
+Task<> Session::renew_handles() {
+  is_renewing_ = true;
+  do {
+    co_await sleep_for(get_loop(), kOrphanGracePeriod / 5);
+    std::multimap<Slot, InodeId> inode_ids;
+    for (const auto& [inode_id, count] : handle_counts_) {
+      inode_ids.emplace(get_slot(inode_id), inode_id);
+      if (std::ssize(inode_ids) == kMaxBatchItemCount)
+        renewal_tasks_.spawn(send_renewals(std::exchange(inode_ids, {})));
+    }
+    renewal_tasks_.spawn(send_renewals(std::move(inode_ids)));
+  } while (!handle_counts_.empty());
+  is_renewing_ = false;
+}
+
+Task<> Session::send_renewals(std::multimap<Slot, InodeId> inode_ids) {
+  const auto add_inode = [](pb::SetRequest& request, InodeId inode_id) {
+    request.mutable_renew_handles()->add_inode_ids(inode_id);
+  };
+  static_cast<void>(co_await router.call_item_owners(inode_ids, {}, add_inode));
+}
+
+void Session::send_cleanup(Slot slot, pb::SetRequest request) {
+  cleanup_tasks_.spawn(router.call_slot(slot, std::move(request)));
+}
+
+void Session::send_cleanup(SlotSet slots, pb::SetRequest request) {
+  cleanup_tasks_.spawn(router.call_owners(std::move(slots), std::move(request)));
+}
+
+}  // namespace shoal

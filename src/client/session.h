@@ -1,0 +1,74 @@
+// The state that a client's operations share: routing, retry ids, what it knows of directories, its open
+// handles and its background work.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "client/types.h"
+#include "common/generation_cache.h"
+#include "routing/router.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class Session {
+ public:
+  Session(Transport& transport, RouterOptions options);
+
+  [[nodiscard]] EventLoop& get_loop() const { return router.get_loop(); }
+  [[nodiscard]] std::uint64_t get_id() const { return id_; }
+  std::uint64_t allocate_sequence() { return ++last_sequence_; }
+
+  // Sends a mutation with a retry id, so that it takes effect once.
+  Task<SetReply> call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
+  [[nodiscard]] bool is_same_set(Slot left, Slot right) const;
+
+  // Uses the layout that the directory is known to have; a server answers kDirectoryIsWide if it is wrong.
+  pb::EntryName make_entry_name(const Location& location);
+  bool is_wide(InodeId directory_id) { return wide_directories_.find(directory_id) != nullptr; }
+  // `changed_at` is the time of this session's change of the directory, which its home learns later.
+  void record_wide_directory(InodeId directory_id, Timestamp changed_at = 0);
+  // Also records a directory's layout.
+  Attributes import_attributes(const pb::Attributes& attributes);
+
+  // What a name last referred to. A hint saves a round trip when a plan is made, and servers verify it.
+  std::optional<pb::Entry> find_hint(const Location& location);
+  void set_hint(const Location& location, const pb::Entry* entry);
+
+  // An inode with an open handle is renewed, so that it outlives its last link.
+  void add_handle(InodeId inode_id);
+  void remove_handle(InodeId inode_id);
+
+  // Sends an idempotent request without waiting. Servers do the same work later if it fails.
+  void send_cleanup(Slot slot, pb::SetRequest request);
+  void send_cleanup(SlotSet slots, pb::SetRequest request);
+  [[nodiscard]] bool has_pending_cleanup() const { return !cleanup_tasks_.empty(); }
+
+  VolumeLayout layout;
+  Router router;
+
+ private:
+  struct Hint {
+    InodeId inode_id = 0;
+    std::uint32_t file_type = 0;
+  };
+
+  Task<> renew_handles();
+  Task<> send_renewals(std::multimap<Slot, InodeId> inode_ids);
+
+  std::uint64_t id_;
+  std::uint64_t last_sequence_ = 0;
+  std::uint32_t lane_count_ = 0;
+  std::vector<std::uint32_t> free_lanes_;
+  GenerationCache<InodeId, Timestamp> wide_directories_;
+  GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
+  absl::btree_map<InodeId, std::size_t> handle_counts_;
+  bool is_renewing_ = false;
+  TaskScope renewal_tasks_;
+  TaskScope cleanup_tasks_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,113 @@
+#include "client/transaction.h"
+
+#include <algorithm>
+
+#include "layout/transaction_id.h"
+
+namespace shoal {
+namespace {
+
+bool needs_new_plan(ErrorCode code) {
+  return code == ErrorCode::kConflict || code == ErrorCode::kDirectoryIsWide ||
+         code == ErrorCode::kNeedsTransaction;
+}
+
+}  // namespace
+
+Transaction::Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index)
+    : session_(session) {
+  identity_.set_session_id(session.get_id());
+  identity_.set_sequence(session.allocate_sequence());
+  identity_.set_started_at(session.router.get_clock());
+  identity_.set_priority(priority);
+  identity_.set_attempt_index(attempt_index);
+}
+
+Task<Status> Transaction::run(Session& session, Plan plan) {
+  const MonotonicTime deadline = session.get_loop().now() + session.router.get_request_timeout();
+  const Timestamp priority = session.router.get_clock();
+  Backoff backoff(session.get_loop(), 1ms, 200ms);
+  for (std::uint32_t conflict_count = 0; session.get_loop().now() < deadline;) {
+    Transaction transaction(session, priority, conflict_count);
+    Status status = co_await plan(transaction);
+    if (!transaction.participant_slots_.empty()) status = co_await transaction.finish(std::move(status));
+    if (!needs_new_plan(status.code())) co_return status;
+    if (status.code() == ErrorCode::kConflict && ++conflict_count > 1) co_await backoff.wait();
+  }
+  co_return Error{ErrorCode::kTimeout,
+                  "the operation kept conflicting with others until the request timeout"};
+}
+
+Task<Status> Transaction::send(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+  SetReply reply = co_await session_.call_mutation(slot, std::move(request), std::move(payloads));
+  outcome_ = std::move(*reply.response.mutable_outcome());
+  if (get_error_code(outcome_) == ErrorCode::kDirectoryIsWide) {
+    session_.record_wide_directory(outcome_.attributes().inode_id());
+  }
+  co_return to_status(outcome_);
+}
+
+void Transaction::record_steps(std::span<const pb::Step> steps) {
+  for (const pb::Step& step : steps) {
+    const pb::EntryName* name = find_entry_name(step);
+    if (name != nullptr && name->wide()) changed_wide_directories_.push_back(name->directory_id());
+  }
+}
+
+Task<Status> Transaction::prepare(pb::Step step) {
+  const Slot slot = get_step_slot(step);
+  record_steps({&step, 1});
+  pb::SetRequest request;
+  pb::Prepare& prepare = *request.mutable_prepare();
+  *prepare.mutable_transaction() = identity_;
+  *prepare.mutable_step() = std::move(step);
+  prepare.set_step_index(participant_slots_.size());
+  const Status status = co_await send(slot, std::move(request), {});
+  if (status) participant_slots_.push_back(slot);
+  co_return status;
+}
+
+Task<Status> Transaction::commit(std::vector<pb::Step> steps, std::vector<Bytes> payloads) {
+  const Slot slot = steps.empty() ? identity_.decision_slot() : get_step_slot(steps.front());
+  record_steps(steps);
+  pb::SetRequest request;
+  pb::Execute& execute = *request.mutable_execute();
+  for (pb::Step& step : steps) *execute.add_steps() = std::move(step);
+  if (!participant_slots_.empty()) {
+    *execute.mutable_transaction() = identity_;
+    execute.mutable_participant_slots()->Add(participant_slots_.begin(), participant_slots_.end());
+  }
+  const Status status = co_await send(slot, std::move(request), std::move(payloads));
+  if (!status) {
+    phase_ = status.code() == ErrorCode::kTimeout ? Phase::kUnknown : Phase::kRefused;
+    co_return status;
+  }
+  phase_ = Phase::kCommitted;
+  for (const InodeId directory_id : changed_wide_directories_) {
+    session_.record_wide_directory(directory_id, outcome_.decision().timestamp());
+  }
+  co_return {};
+}
+
+Task<Status> Transaction::finish(Status status) {
+  if (phase_ == Phase::kUnknown) co_return status;
+  if (phase_ == Phase::kPreparing && !needs_new_plan(status.code()) && status.code() != ErrorCode::kTimeout) {
+    // The error is right only if the earlier steps were still locked when it was found.
+    pb::SetRequest request;
+    *request.mutable_check_undecided() = identity_;
+    const SetReply reply = co_await session_.router.call_slot(identity_.decision_slot(), std::move(request));
+    if (!reply.get_status()) status = reply.get_status();
+  }
+  std::ranges::sort(participant_slots_);
+  const auto duplicates = std::ranges::unique(participant_slots_);
+  participant_slots_.erase(duplicates.begin(), duplicates.end());
+  for (const Slot slot : participant_slots_) {
+    pb::SetRequest request;
+    *request.mutable_resolve()->add_resolutions() = make_resolution(
+        get_transaction_id(identity_), slot, phase_ == Phase::kCommitted, outcome_.decision().timestamp());
+    session_.send_cleanup(slot, std::move(request));
+  }
+  co_return status;
+}
+
+}  // namespace shoal

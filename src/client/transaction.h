@@ -1,0 +1,51 @@
+// Runs the steps of one namespace operation atomically, on one set or on several.
+// The client drives the transaction but holds no state that recovery needs: servers finish or abort it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "client/session.h"
+
+namespace shoal {
+
+class Transaction {
+ public:
+  using Plan = absl::FunctionRef<Task<Status>(Transaction&)>;
+
+  // Runs `plan`, and runs it again with a new transaction for as long as it returns kConflict,
+  // kDirectoryIsWide or kNeedsTransaction. A plan ends with commit, or with an error.
+  static Task<Status> run(Session& session, Plan plan);
+
+  // Call it before the first prepare. The committed step must be in this slot.
+  void set_decision_slot(Slot slot) { identity_.set_decision_slot(slot); }
+
+  // Checks `step` and locks what it concerns.
+  Task<Status> prepare(pb::Step step);
+  // Runs `steps`, which are on one set, and with them every prepared step.
+  Task<Status> commit(std::vector<pb::Step> steps, std::vector<Bytes> payloads = {});
+
+  // That of the latest prepare or commit, successful or not.
+  [[nodiscard]] const pb::Outcome& get_outcome() const { return outcome_; }
+  [[nodiscard]] Session& get_session() const { return session_; }
+
+ private:
+  enum class Phase : std::uint8_t { kPreparing, kCommitted, kRefused, kUnknown };
+
+  Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index);
+
+  Task<Status> send(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads);
+  void record_steps(std::span<const pb::Step> steps);
+  // Tells the participants the decision. Returns the operation's result.
+  Task<Status> finish(Status status);
+
+  Session& session_;
+  pb::Transaction identity_;
+  Phase phase_ = Phase::kPreparing;
+  std::vector<Slot> participant_slots_;
+  std::vector<InodeId> changed_wide_directories_;
+  pb::Outcome outcome_;
+};
+
+}  // namespace shoal

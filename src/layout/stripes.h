@@ -1,0 +1,27 @@
+// How a reader or a chunk interprets a file's StripeState.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "layout/placement.h"
+
+namespace shoal {
+
+constexpr std::uint64_t get_chunk_start(ChunkIndex chunk_index) { return chunk_index * kChunkSize; }
+constexpr ChunkIndex get_chunk_index(std::uint64_t offset) {
+  return static_cast<ChunkIndex>(offset / kChunkSize);
+}
+
+// Returns how many leading bytes of a chunk with `chunk_epoch` survive the truncations that it has not seen.
+inline std::uint32_t get_visible_length(const pb::StripeState& stripes, ChunkIndex chunk_index,
+                                        std::uint64_t chunk_epoch) {
+  const std::uint64_t start = get_chunk_start(chunk_index);
+  for (const pb::Truncation& truncation : stripes.truncations()) {
+    if (truncation.epoch() > chunk_epoch)
+      return std::clamp(truncation.size(), start, start + kChunkSize) - start;
+  }
+  return kChunkSize;
+}
+
+}  // namespace shoal

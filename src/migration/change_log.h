@@ -1,0 +1,45 @@
+// A Store that also logs the key of every write to a slot that is being moved. The log is replicated
+// state, so a new leader of the source continues the move where the destination has got to.
+#pragma once
+
+#include <cstdint>
+
+#include "layout/interval_set.h"
+#include "storage/store.h"
+
+namespace shoal {
+
+class ChangeLoggingStore final : public Store {
+ public:
+  explicit ChangeLoggingStore(Store& store) : store_(store) {}
+
+  // Logs the changes to `slots` from now on; none if it is empty.
+  void set_logged_slots(SlotSet slots);
+  // Change ids start at 1 in each move.
+  [[nodiscard]] std::uint64_t get_last_change_id() const { return last_change_id_; }
+  // For writes that are not changes: imports and purges.
+  Store& get_unlogged_store() { return store_; }
+
+  std::optional<std::string> get(std::string_view key) override { return store_.get(key); }
+  void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+    store_.scan(begin, end, visitor);
+  }
+  void put(std::string_view key, std::string value) override;
+  void put_blob(std::string_view key, std::size_t payload_index) override;
+  void remove(std::string_view key) override;
+  [[nodiscard]] std::uint64_t get_blob_size(std::string_view location) const override {
+    return store_.get_blob_size(location);
+  }
+  Future<Result<Bytes>> read_blob(std::string_view key, std::uint64_t offset, std::uint64_t length) override {
+    return store_.read_blob(key, offset, length);
+  }
+
+ private:
+  void log_change(std::string_view key, std::optional<std::string_view> value);
+
+  Store& store_;
+  SlotSet logged_slots_;
+  std::uint64_t last_change_id_ = 0;
+};
+
+}  // namespace shoal

@@ -1,0 +1,88 @@
+#include "migration/export_batch.h"
+
+#include "migration/slot_scan.h"
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+// A batch is one log entry at the destination; these bounds limit how long it delays other commits.
+constexpr std::uint64_t kMaxBatchBytes = kMiB;
+constexpr int kMaxBatchRecordCount = 1024;
+constexpr std::size_t kMaxScannedKeyCount = 4096;
+
+// Returns false once the batch is full.
+bool add_record(Store& store, ExportBatch& output, std::string_view key,
+                std::optional<std::string_view> value) {
+  pb::Record& record = *output.batch.add_records();
+  record.set_key(key.data(), key.size());
+  output.byte_count += key.size();
+  if (value && is_blob_key(key)) {
+    const std::uint64_t size = store.get_blob_size(*value);
+    record.set_value("");
+    output.blob_reads.push_back(store.read_blob(key, 0, size));
+    output.byte_count += size;
+  } else if (value) {
+    record.set_value(value->data(), value->size());
+    output.byte_count += value->size();
+  }
+  return output.byte_count < kMaxBatchBytes && output.batch.records_size() < kMaxBatchRecordCount;
+}
+
+void add_scanned_records(Store& store, ExportBatch& output) {
+  pb::ImportProgress& next = *output.batch.mutable_next();
+  const std::optional<std::string> cursor = scan_slots(
+      store, SlotSet(output.batch.move().slots()), next.scan_cursor(), kMaxScannedKeyCount,
+      [&](std::string_view key, std::string_view value) { return add_record(store, output, key, value); });
+  next.set_scan_cursor(cursor.value_or(""));
+  next.set_scan_finished(!cursor);
+}
+
+void add_changed_records(Store& store, ExportBatch& output) {
+  pb::ImportProgress& next = *output.batch.mutable_next();
+  absl::btree_set<std::string> added_keys;
+  std::size_t change_count = 0;
+  store.scan(make_key(Table::kChangeLog, next.change_id() + 1), get_prefix_end(make_key(Table::kChangeLog)),
+             [&](std::string_view change_key, std::string_view key) {
+               next.set_change_id(read_big_endian<std::uint64_t>(change_key, 1));
+               if (added_keys.emplace(key).second) {
+                 const std::optional<std::string> value = store.get(key);
+                 // A retry record expires at the destination by itself.
+                 const bool is_needed = value || get_table(key) != Table::kRetry;
+                 if (is_needed && !add_record(store, output, key, value)) return false;
+               }
+               return ++change_count < kMaxScannedKeyCount;
+             });
+}
+
+void add_handoff(const SetState& state, pb::ImportBatch& batch) {
+  pb::ImportBatch::Handoff& handoff = *batch.mutable_handoff();
+  *handoff.mutable_counters() = state.get_counters();
+  for (auto [pin_id, pin] : state.pins.get_all()) {
+    const SlotSet slots = SlotSet(pin.slots()).intersect(SlotSet(batch.move().slots()));
+    *pin.mutable_slots() = slots.to_slot_list();
+    if (!slots.empty()) *handoff.add_pins() = std::move(pin);
+  }
+}
+
+}  // namespace
+
+ExportBatch build_export_batch(SetState& state, const MoveState& moves, const pb::ImportProgress& progress) {
+  const pb::OutgoingMove& outgoing = *moves.get_outgoing();
+  ExportBatch output;
+  *output.batch.mutable_move() = outgoing.move();
+  *output.batch.mutable_previous() = progress;
+  *output.batch.mutable_next() = progress;
+  if (!progress.scan_finished()) {
+    add_scanned_records(state.store, output);
+    return output;
+  }
+  add_changed_records(state.store, output);
+  if (outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF &&
+      output.batch.next().change_id() == moves.get_last_change_id()) {
+    add_handoff(state, output.batch);
+  }
+  return output;
+}
+
+}  // namespace shoal

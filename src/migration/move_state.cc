@@ -1,0 +1,145 @@
+#include "migration/move_state.h"
+
+#include "common/safety_rule.h"
+#include "migration/slot_scan.h"
+#include "namespace/records.h"
+#include "namespace/retry_records.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kPurgeBatchKeyCount = 512;
+
+}  // namespace
+
+void MoveState::load() {
+  outgoing_ = get_record<pb::OutgoingMove>(store_, make_key(Table::kOutgoingMove));
+  const bool is_copying = outgoing_ && outgoing_->phase() == pb::MOVE_PHASE_COPYING;
+  store_.set_logged_slots(is_copying ? SlotSet(outgoing_->move().slots()) : SlotSet());
+}
+
+void MoveState::save() {
+  if (outgoing_) {
+    put_record(store_, make_key(Table::kOutgoingMove), *outgoing_);
+  } else {
+    store_.remove(make_key(Table::kOutgoingMove));
+  }
+  load();
+}
+
+bool MoveState::has_passed(const pb::Move& move) const {
+  return state_.get_slot_map().get_max_epoch(SlotSet(move.slots())) >= move.epoch();
+}
+
+Status MoveState::begin(const pb::Move& move) {
+  if (has_passed(move) || (outgoing_ && outgoing_->move().epoch() == move.epoch())) return {};
+  if (outgoing_) return ErrorCode::kConflict;
+  if (!state_.get_owned_slots().contains(SlotSet(move.slots()))) {
+    return make_error(ErrorCode::kInvalidArgument, "replica set {} does not own the slots of move {}",
+                      state_.get_set_id(), move.epoch());
+  }
+  *outgoing_.emplace().mutable_move() = move;
+  save();
+  return {};
+}
+
+void MoveState::advance(const pb::AdvanceMove& request) {
+  if (!outgoing_ || outgoing_->move().epoch() != request.epoch()) return;
+  const pb::Move& move = outgoing_->move();
+  if (outgoing_->phase() == pb::MOVE_PHASE_TRANSFERRED) {
+    if (request.phase() == pb::MOVE_PHASE_TRANSFERRED) purge_batch();
+  } else if (request.phase() == outgoing_->phase() + 1) {
+    outgoing_->set_phase(request.phase());
+    const pb::MovePhase last_serving_phase = is_enforced(SafetyRule::kStopServingAtHandoff)
+                                                 ? pb::MOVE_PHASE_HANDED_OFF
+                                                 : pb::MOVE_PHASE_TRANSFERRED;
+    if (request.phase() == last_serving_phase) {
+      state_.change_owner(SlotSet(move.slots()), move.destination().id(), move.epoch());
+    }
+    if (request.phase() == pb::MOVE_PHASE_TRANSFERRED) state_.pins.retain_slots(state_.get_owned_slots());
+  }
+  save();
+}
+
+void MoveState::purge_batch() {
+  Store& store = store_.get_unlogged_store();
+  std::vector<std::string> keys;
+  const auto collect_key = [&keys](std::string_view key, std::string_view /*value*/) {
+    // A retry record also refuses its lane's earlier requests, which may concern slots that stay.
+    if (get_table(key) != Table::kRetry) keys.emplace_back(key);
+    return keys.size() < kPurgeBatchKeyCount;
+  };
+  // The change log goes first, from its last record down, so that no scan steps over removed keys.
+  if (const std::uint64_t last_id = store_.get_last_change_id(); last_id != 0) {
+    const std::uint64_t remaining_count = last_id - std::min<std::uint64_t>(last_id, 4 * kPurgeBatchKeyCount);
+    for (std::uint64_t id = last_id; id > remaining_count; --id)
+      store.remove(make_key(Table::kChangeLog, id));
+    store.put(make_key(Table::kChangeLog), encode_integer(remaining_count));
+    return;
+  }
+  const std::optional<std::string> cursor =
+      scan_slots(store, SlotSet(outgoing_->move().slots()), outgoing_->purge_cursor(),
+                 4 * kPurgeBatchKeyCount, collect_key);
+  for (const std::string& key : keys) store.remove(key);
+  if (cursor) {
+    outgoing_->set_purge_cursor(*cursor);
+  } else {
+    outgoing_.reset();
+  }
+}
+
+Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
+  const pb::Move& move = batch.move();
+  const bool is_guarded = is_enforced(SafetyRule::kRefuseDuplicateImport);
+  pb::MoveStatus status;
+  status.set_transferred(has_passed(move));
+  if (status.transferred()) {
+    if (!is_guarded) import_records(batch);
+    return status;
+  }
+  // The slots may be coming back while their former copy is still being removed.
+  if (outgoing_ && !SlotSet(outgoing_->move().slots()).intersect(SlotSet(move.slots())).empty()) {
+    return ErrorCode::kConflict;
+  }
+  const std::string key = make_key(Table::kImport, move.epoch(), move.source_set_id());
+  const std::string progress = store_.get(key).value_or("");
+  if (progress != batch.previous().SerializeAsString()) {
+    if (!is_guarded) import_records(batch);
+    *status.mutable_progress() = parse_record<pb::ImportProgress>(progress);
+    return status;
+  }
+  import_records(batch);
+  *status.mutable_progress() = batch.next();
+  if (batch.has_handoff()) {
+    store_.remove(key);
+    take_ownership(move, batch.handoff());
+    status.set_transferred(true);
+  } else {
+    put_record(store_, key, batch.next());
+  }
+  return status;
+}
+
+void MoveState::import_records(const pb::ImportBatch& batch) {
+  Store& store = store_.get_unlogged_store();
+  std::size_t payload_index = 0;
+  for (const pb::Record& record : batch.records()) {
+    if (!record.has_value()) {
+      store.remove(record.key());
+    } else if (is_blob_key(record.key())) {
+      store.put_blob(record.key(), payload_index++);
+    } else if (get_table(record.key()) == Table::kRetry) {
+      import_retry_record(state_, record.key(), record.value());
+    } else {
+      store.put(record.key(), record.value());
+    }
+  }
+}
+
+void MoveState::take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff) {
+  state_.raise_counters(handoff.counters());
+  for (const pb::ListingPin& pin : handoff.pins()) state_.pins.add(pin);
+  state_.change_owner(SlotSet(move.slots()), state_.get_set_id(), move.epoch());
+}
+
+}  // namespace shoal

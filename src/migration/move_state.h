@@ -1,0 +1,45 @@
+// The replicated state of slot moves on one set, as their source and as their destination.
+//
+// The source logs the move, copies while it serves, logs the handoff and sends the last changes. The
+// destination takes ownership with that last batch. No step is ever undone, each may be repeated, and
+// none needs the configuration store. A slot has at most one owner, and none only between the last two steps.
+#pragma once
+
+#include <optional>
+
+#include "migration/change_log.h"
+#include "namespace/set_state.h"
+
+namespace shoal {
+
+class MoveState {
+ public:
+  // `store` is the Store of `state`.
+  MoveState(SetState& state, ChangeLoggingStore& store) : state_(state), store_(store) {}
+
+  void load();
+
+  [[nodiscard]] const std::optional<pb::OutgoingMove>& get_outgoing() const { return outgoing_; }
+  [[nodiscard]] std::uint64_t get_last_change_id() const { return store_.get_last_change_id(); }
+  // True if this set has seen `move`, or a later move of its slots, change their owner.
+  [[nodiscard]] bool has_passed(const pb::Move& move) const;
+
+  // Fails with kConflict while another outgoing move is unfinished.
+  Status begin(const pb::Move& move);
+  void advance(const pb::AdvanceMove& request);
+
+  // Returns the destination's progress, whether or not the batch applied.
+  Result<pb::MoveStatus> import_batch(const pb::ImportBatch& batch);
+
+ private:
+  void save();
+  void purge_batch();
+  void import_records(const pb::ImportBatch& batch);
+  void take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff);
+
+  SetState& state_;
+  ChangeLoggingStore& store_;
+  std::optional<pb::OutgoingMove> outgoing_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,96 @@
+#include "namespace/blockers.h"
+
+#include <algorithm>
+
+#include "namespace/wide_directories.h"
+
+namespace shoal {
+namespace {
+
+// An exclusive lock on a directory's inode also conflicts with the intents on its narrow entries.
+LockList get_locks(const SetState& state, const pb::SetRequest& request) {
+  switch (request.operation_case()) {
+    case pb::SetRequest::kLookup:
+      // A lock on the directory may be that of its creation.
+      return {{make_entry_key(request.lookup()), false},
+              {make_inode_key(request.lookup().directory_id()), false}};
+    case pb::SetRequest::kGetAttributes:
+      return {{make_inode_key(request.get_attributes()), true}};
+    case pb::SetRequest::kGetPermissions:
+      return {{make_inode_key(request.get_permissions()), false}};
+    case pb::SetRequest::kGetInode:
+      return {{make_inode_key(request.get_inode()), false}};
+    case pb::SetRequest::kListNarrowDirectory:
+      return {{make_inode_key(request.list_narrow_directory()), true}};
+    case pb::SetRequest::kFetchDirectory: {
+      const InodeId directory_id = request.fetch_directory().directory_id();
+      return {{make_inode_key(directory_id), state.widening_directories.contains(directory_id)}};
+    }
+    case pb::SetRequest::kSetAttributes:
+      return {{make_inode_key(request.set_attributes().inode_id()), true}};
+    case pb::SetRequest::kSetExtendedAttribute:
+      return {{make_inode_key(request.set_extended_attribute().inode_id()), false}};
+    default: {
+      LockList locks;
+      for (const pb::Step* step : get_steps(request)) append_step_locks(*step, locks);
+      return locks;
+    }
+  }
+}
+
+bool is_frozen(const SetState& state, const pb::Step& step) {
+  const pb::EntryName* name = find_entry_name(step);
+  if (name != nullptr) return !name->wide() && state.widening_directories.contains(name->directory_id());
+  return step.has_remove_directory() && state.widening_directories.contains(step.remove_directory());
+}
+
+}  // namespace
+
+const pb::Transaction* find_transaction(const pb::SetRequest& request) {
+  if (request.has_prepare()) return &request.prepare().transaction();
+  return request.execute().has_transaction() ? &request.execute().transaction() : nullptr;
+}
+
+absl::InlinedVector<const pb::Step*, 2> get_steps(const pb::SetRequest& request) {
+  if (request.has_prepare()) return {&request.prepare().step()};
+  absl::InlinedVector<const pb::Step*, 2> steps;
+  for (const pb::Step& step : request.execute().steps()) steps.push_back(&step);
+  return steps;
+}
+
+std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& request) {
+  for (const pb::Step* step : get_steps(request)) {
+    if (is_frozen(state, *step)) return Blocker{};
+  }
+  if (state.transactions.get_intents().empty()) return std::nullopt;
+
+  if (request.has_list_wide_directory() || request.has_detach_directory()) {
+    const bool is_listing = request.has_list_wide_directory();
+    const pb::ListWideDirectory& listing = request.list_wide_directory();
+    const pb::Transaction* holder = state.transactions.find_entry_lock(
+        is_listing ? listing.listing().directory_id() : request.detach_directory(), SlotSet(request.slots()),
+        is_listing ? listing.timestamp() : UINT64_MAX);
+    return holder != nullptr ? std::optional(Blocker{holder}) : std::nullopt;
+  }
+  const pb::Transaction* requester = find_transaction(request);
+  for (const Lock& lock : get_locks(state, request)) {
+    const pb::Transaction* holder = state.transactions.find_conflict(
+        lock, requester != nullptr ? get_transaction_id(*requester) : TransactionId());
+    if (holder != nullptr) return Blocker{holder};
+  }
+  return std::nullopt;
+}
+
+absl::InlinedVector<InodeId, 2> find_missing_attachments(SetState& state, const pb::SetRequest& request) {
+  absl::InlinedVector<InodeId, 2> directory_ids;
+  InodeId checked_id = 0;
+  for (const pb::Step* step : get_steps(request)) {
+    const pb::EntryName* name = find_entry_name(*step);
+    if (name == nullptr || !name->wide() || name->directory_id() == checked_id) continue;
+    checked_id = name->directory_id();
+    if (!is_attached(state, checked_id)) directory_ids.push_back(checked_id);
+  }
+  return directory_ids;
+}
+
+}  // namespace shoal

@@ -1,0 +1,26 @@
+// Decides whether a request must wait. The leader asks before it reads or proposes, and the state machine
+// asks again when it applies a mutation.
+#pragma once
+
+#include <optional>
+
+#include "namespace/set_state.h"
+
+namespace shoal {
+
+struct Blocker {
+  // The holder of a conflicting lock, valid until the state changes. Null for a widening directory.
+  const pb::Transaction* transaction = nullptr;
+};
+
+std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& request);
+
+// Returns the transaction that `request` is part of, or null.
+const pb::Transaction* find_transaction(const pb::SetRequest& request);
+// Returns the steps of an Execute or Prepare request.
+absl::InlinedVector<const pb::Step*, 2> get_steps(const pb::SetRequest& request);
+
+// Returns the wide directories to which the set must attach before it applies `request`.
+absl::InlinedVector<InodeId, 2> find_missing_attachments(SetState& state, const pb::SetRequest& request);
+
+}  // namespace shoal

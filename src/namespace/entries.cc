@@ -1,0 +1,68 @@
+#include "namespace/entries.h"
+
+#include <algorithm>
+
+#include "common/safety_rule.h"
+#include "namespace/inodes.h"
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+void update_narrow_directory(SetState& state, InodeId directory_id, const EntryChange& change) {
+  pb::Inode inode = *get_inode(state, directory_id);
+  pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
+  directory.set_entry_count(directory.entry_count() + (change.next ? 1 : 0) - (change.previous ? 1 : 0));
+  directory.set_created_count(
+      std::max<std::int64_t>(0, std::int64_t{directory.created_count()} + change.created_count_difference));
+  // The time advances with every change, also when a transaction is resolved with an earlier timestamp.
+  update_modification_time(*inode.mutable_attributes(),
+                           std::max(change.timestamp, directory.modified_at() + 1));
+  put_inode(state, inode);
+  const std::uint32_t threshold = state.get_identity().options().widening_threshold();
+  if (directory.spread() == pb::SPREAD_NARROW &&
+      std::max(directory.entry_count(), directory.created_count()) >= threshold) {
+    state.widening_candidates.insert(directory_id);
+  }
+}
+
+void update_wide_directory(SetState& state, const pb::EntryName& name, const EntryChange& change) {
+  if (change.previous && state.pins.find_oldest(name.directory_id())) {
+    put_record(state.store, make_removed_entry_key(name, change.timestamp), *change.previous);
+  }
+  Timestamp& changed_at = state.changed_wide_directories[name.directory_id()];
+  changed_at = std::max(changed_at, change.timestamp);
+}
+
+}  // namespace
+
+std::optional<pb::Entry> find_entry(SetState& state, const pb::EntryName& name) {
+  return get_record<pb::Entry>(state.store, make_entry_key(name));
+}
+
+Status check_directory_layout(SetState& state, const pb::EntryName& name, pb::Outcome& outcome) {
+  if (name.wide()) return {};
+  SHOAL_ASSIGN(const pb::Inode directory, get_directory(state, name.directory_id()));
+  if (directory.attributes().directory().spread() == pb::SPREAD_WIDE &&
+      is_enforced(SafetyRule::kCheckDirectoryLayout)) {
+    *outcome.mutable_attributes() = directory.attributes();
+    return ErrorCode::kDirectoryIsWide;
+  }
+  return {};
+}
+
+void change_entry(SetState& state, const pb::EntryName& name, EntryChange change) {
+  if (change.next) {
+    change.next->set_created_at(change.timestamp);
+    put_record(state.store, make_entry_key(name), *change.next);
+  } else {
+    state.store.remove(make_entry_key(name));
+  }
+  if (name.wide()) {
+    update_wide_directory(state, name, change);
+  } else {
+    update_narrow_directory(state, name.directory_id(), change);
+  }
+}
+
+}  // namespace shoal

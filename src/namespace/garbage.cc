@@ -1,0 +1,63 @@
+#include "namespace/garbage.h"
+
+#include "namespace/file_data.h"
+#include "namespace/inodes.h"
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+void collect_orphan(SetState& state, const std::string& key) {
+  Result<pb::Inode> inode = get_inode(state, parse_inode_id(key));
+  if (inode && inode->attributes().link_count() == 0) remove_file(state, *std::move(inode));
+  state.store.remove(key);
+}
+
+void collect_record(SetState& state, const std::string& key) {
+  const Timestamp retry_floor = state.get_counters().retry_floor();
+  switch (get_table(key)) {
+    case Table::kOrphan:
+      return collect_orphan(state, key);
+    case Table::kDecision: {
+      const pb::Decision* decision = state.transactions.find_decision(key);
+      if (decision != nullptr && (decision->committed() || decision->timestamp() < retry_floor)) {
+        state.transactions.remove_decision(key);
+      }
+      return;
+    }
+    case Table::kRetry: {
+      const std::optional<pb::RetryRecord> record = get_record<pb::RetryRecord>(state.store, key);
+      if (record && record->recorded_at() < retry_floor) state.store.remove(key);
+      return;
+    }
+    case Table::kRemovedEntry:
+      if (is_unpinned(state, key)) state.store.remove(key);
+      return;
+    case Table::kTruncated:
+      return state.store.remove(key);
+    case Table::kListingPin:
+      return state.pins.remove(
+          {read_big_endian<InodeId>(key, 1), read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId))});
+    default:
+      SHOAL_CHECK(false, "table {} has no garbage", key.front());
+  }
+}
+
+}  // namespace
+
+bool is_unpinned(const SetState& state, std::string_view key) {
+  return parse_removal_time(key) <=
+         state.pins.find_oldest(parse_entry_key(key).directory_id).value_or(UINT64_MAX);
+}
+
+void collect_garbage(SetState& state, const pb::CollectGarbage& request) {
+  pb::SetCounters counters;
+  counters.set_retry_floor(request.retry_floor());
+  state.raise_counters(counters);
+  for (const std::string& key : request.keys()) {
+    const std::optional<Slot> slot = find_record_slot(key, std::nullopt);
+    if (!slot || state.owns(*slot)) collect_record(state, key);
+  }
+}
+
+}  // namespace shoal

@@ -1,0 +1,149 @@
+#include "namespace/inodes.h"
+
+#include <algorithm>
+
+#include "layout/protocol_limits.h"
+#include "namespace/file_data.h"
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::uint32_t kPermissionBits = 07777;
+
+std::int64_t to_time(Timestamp timestamp) { return static_cast<std::int64_t>(timestamp); }
+
+void set_times(pb::Attributes& attributes, const pb::SetAttributes& request, Timestamp now) {
+  if (request.has_access_time()) attributes.set_access_time(request.access_time());
+  if (request.access_time_now()) attributes.set_access_time(to_time(now));
+  if (request.has_modification_time() || request.modification_time_now()) {
+    update_modification_time(attributes, now);
+  }
+  if (request.has_modification_time()) attributes.set_modification_time(request.modification_time());
+  update_change_time(attributes, now);
+}
+
+}  // namespace
+
+Result<pb::Inode> get_inode(SetState& state, InodeId inode_id) {
+  std::optional<pb::Inode> inode = get_record<pb::Inode>(state.store, make_inode_key(inode_id));
+  if (!inode) return ErrorCode::kNotFound;
+  return *std::move(inode);
+}
+
+Result<pb::Inode> get_directory(SetState& state, InodeId directory_id) {
+  Result<pb::Inode> inode = get_inode(state, directory_id);
+  if (inode && !is_directory(*inode)) return ErrorCode::kNotDirectory;
+  return inode;
+}
+
+Result<pb::Inode> get_regular_file(SetState& state, InodeId inode_id) {
+  Result<pb::Inode> inode = get_inode(state, inode_id);
+  if (!inode) return ErrorCode::kStaleHandle;
+  if (is_directory(*inode)) return ErrorCode::kIsDirectory;
+  if (!S_ISREG(inode->attributes().mode())) return ErrorCode::kInvalidArgument;
+  return inode;
+}
+
+void put_inode(SetState& state, const pb::Inode& inode) {
+  put_record(state.store, make_inode_key(inode.attributes().inode_id()), inode);
+}
+
+pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
+                     const pb::NewInode& new_inode, Timestamp timestamp) {
+  pb::Inode inode;
+  inode.set_symlink_target(new_inode.symlink_target());
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_inode_id(inode_id);
+  attributes.set_mode(new_inode.mode());
+  attributes.set_uid(new_inode.uid());
+  attributes.set_gid(new_inode.gid());
+  attributes.set_device(new_inode.device());
+  attributes.set_link_count(1);
+  attributes.set_size(new_inode.symlink_target().size());
+  attributes.set_access_time(to_time(timestamp));
+  if (is_directory(inode)) {
+    attributes.mutable_directory()->set_parent_id(parent_id);
+    const bool is_always_wide = state.get_identity().options().widening_threshold() == 0;
+    attributes.mutable_directory()->set_spread(is_always_wide ? pb::SPREAD_WIDE : pb::SPREAD_NARROW);
+  }
+  update_modification_time(attributes, timestamp);
+  return inode;
+}
+
+void create_root_directory(SetState& state) {
+  pb::NewInode root;
+  root.set_mode(S_IFDIR | 0755);
+  root.set_uid(state.get_identity().options().root_uid());
+  root.set_gid(state.get_identity().options().root_gid());
+  put_inode(state, make_inode(state, kRootInodeId, kRootInodeId, root, state.get_clock()));
+}
+
+void update_change_time(pb::Attributes& attributes, Timestamp timestamp) {
+  attributes.set_change_time(std::max(attributes.change_time(), to_time(timestamp)));
+}
+
+void update_modification_time(pb::Attributes& attributes, Timestamp timestamp) {
+  if (attributes.has_directory()) {
+    if (timestamp <= attributes.directory().modified_at()) return;
+    attributes.mutable_directory()->set_modified_at(timestamp);
+  }
+  attributes.set_modification_time(to_time(timestamp));
+  update_change_time(attributes, timestamp);
+}
+
+void change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp) {
+  pb::Inode inode = *get_inode(state, inode_id);
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_link_count(attributes.link_count() + difference);
+  update_change_time(attributes, timestamp);
+  put_inode(state, inode);
+  if (attributes.link_count() == 0)
+    state.store.put(make_key(Table::kOrphan, state.get_clock(), inode_id), {});
+}
+
+Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Outcome& outcome) {
+  SHOAL_ASSIGN(pb::Inode inode, request.has_size() ? get_regular_file(state, request.inode_id())
+                                                   : get_inode(state, request.inode_id()));
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  if (request.has_permissions()) {
+    attributes.set_mode((attributes.mode() & S_IFMT) | (request.permissions() & kPermissionBits));
+  }
+  if (request.has_uid()) attributes.set_uid(request.uid());
+  if (request.has_gid()) attributes.set_gid(request.gid());
+  if (request.has_size()) resize_file(state, inode, request.size());
+  set_times(attributes, request, state.get_clock());
+  put_inode(state, inode);
+  *outcome.mutable_attributes() = std::move(attributes);
+  return {};
+}
+
+Status set_extended_attribute(SetState& state, const pb::SetExtendedAttribute& request) {
+  SHOAL_ASSIGN(pb::Inode inode, get_inode(state, request.inode_id()));
+  auto& attributes = *inode.mutable_extended_attributes();
+  const auto existing = std::ranges::find(attributes, request.name(), &pb::ExtendedAttribute::name);
+  if (existing != attributes.end()) {
+    if (request.must_not_exist()) return ErrorCode::kExists;
+    attributes.erase(existing);
+  } else if (request.must_exist() || !request.has_value()) {
+    return ErrorCode::kNoAttribute;
+  }
+  if (request.has_value()) {
+    pb::ExtendedAttribute& added = *attributes.Add();
+    added.set_name(request.name());
+    added.set_value(request.value());
+  }
+  std::size_t total_size = 0;
+  for (const pb::ExtendedAttribute& attribute : attributes) {
+    total_size += attribute.name().size() + attribute.value().size();
+  }
+  if (total_size > kMaxExtendedAttributeBytes) {
+    return make_error(ErrorCode::kNoSpace, "extended attributes would have {} bytes; the limit is {}",
+                      total_size, kMaxExtendedAttributeBytes);
+  }
+  update_change_time(*inode.mutable_attributes(), state.get_clock());
+  put_inode(state, inode);
+  return {};
+}
+
+}  // namespace shoal

@@ -1,0 +1,36 @@
+// Inode records: creation, link counts and extended attributes.
+// A file whose last link is dropped stays readable as an orphan until the leader collects it.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "namespace/set_state.h"
+
+namespace shoal {
+
+inline bool is_directory(const pb::Inode& inode) { return S_ISDIR(inode.attributes().mode()); }
+
+// Fails with kNotFound.
+Result<pb::Inode> get_inode(SetState& state, InodeId inode_id);
+// Fails with kNotFound or kNotDirectory.
+Result<pb::Inode> get_directory(SetState& state, InodeId directory_id);
+// Fails with kStaleHandle if the inode is gone, or with the error of reading or writing its file type.
+Result<pb::Inode> get_regular_file(SetState& state, InodeId inode_id);
+void put_inode(SetState& state, const pb::Inode& inode);
+
+// Returns an inode with one link. It is not saved.
+pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
+                     const pb::NewInode& new_inode, Timestamp timestamp);
+void create_root_directory(SetState& state);
+
+// Times never decrease, although a transaction is resolved with its earlier commit timestamp.
+void update_change_time(pb::Attributes& attributes, Timestamp timestamp);
+void update_modification_time(pb::Attributes& attributes, Timestamp timestamp);
+
+// `difference` is 1 or -1. Requires that the inode exists.
+void change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp);
+
+Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Outcome& outcome);
+Status set_extended_attribute(SetState& state, const pb::SetExtendedAttribute& request);
+
+}  // namespace shoal

@@ -1,0 +1,75 @@
+#include "namespace/listing_pins.h"
+
+#include <algorithm>
+
+#include "namespace/records.h"
+
+namespace shoal {
+
+void ListingPins::load() {
+  pins_.clear();
+  scan_prefix(store_, make_key(Table::kListingPin), [this](std::string_view /*key*/, std::string_view value) {
+    const auto pin = parse_record<pb::ListingPin>(value);
+    pins_.emplace(get_pin_id(pin), pin);
+    return true;
+  });
+}
+
+void ListingPins::save(pb::ListingPin pin) {
+  const PinId pin_id = get_pin_id(pin);
+  put_record(store_, make_key(Table::kListingPin, pin_id.first, pin_id.second), pin);
+  pins_.insert_or_assign(pin_id, std::move(pin));
+}
+
+void ListingPins::add(pb::ListingPin pin) {
+  SlotSet slots(pin.slots());
+  if (find_covering(get_pin_id(pin), slots) != nullptr) return;
+  if (const auto existing = pins_.find(get_pin_id(pin)); existing != pins_.end()) {
+    slots.add(SlotSet(existing->second.slots()));
+    *pin.mutable_slots() = slots.to_slot_list();
+    pin.set_pinned_at(std::max(pin.pinned_at(), existing->second.pinned_at()));
+  }
+  save(std::move(pin));
+}
+
+void ListingPins::add(const pb::ListingId& listing, const pb::SlotList& slots, Timestamp pinned_at) {
+  pb::ListingPin pin;
+  pin.set_directory_id(listing.directory_id());
+  pin.set_listing_id(listing.listing_id());
+  *pin.mutable_slots() = slots;
+  pin.set_pinned_at(pinned_at);
+  add(std::move(pin));
+}
+
+void ListingPins::remove(PinId pin_id) {
+  if (pins_.erase(pin_id) != 0) store_.remove(make_key(Table::kListingPin, pin_id.first, pin_id.second));
+}
+
+void ListingPins::retain_slots(const SlotSet& slots) {
+  for (auto [pin_id, pin] : std::map(pins_)) {
+    const SlotSet remaining = SlotSet(pin.slots()).intersect(slots);
+    *pin.mutable_slots() = remaining.to_slot_list();
+    if (remaining.empty()) {
+      remove(pin_id);
+    } else {
+      save(std::move(pin));
+    }
+  }
+}
+
+const pb::ListingPin* ListingPins::find_covering(PinId pin_id, const SlotSet& slots) const {
+  const auto position = pins_.find(pin_id);
+  if (position == pins_.end() || !SlotSet(position->second.slots()).contains(slots)) return nullptr;
+  return &position->second;
+}
+
+std::optional<Timestamp> ListingPins::find_oldest(InodeId directory_id) const {
+  std::optional<Timestamp> oldest;
+  for (auto position = pins_.lower_bound({directory_id, 0});
+       position != pins_.end() && position->first.first == directory_id; ++position) {
+    oldest = std::min(oldest.value_or(UINT64_MAX), position->second.pinned_at());
+  }
+  return oldest;
+}
+
+}  // namespace shoal

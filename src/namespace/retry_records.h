@@ -1,0 +1,18 @@
+// Makes a repeated mutation take effect once. Each lane of a session has one record, of its latest request.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "namespace/set_state.h"
+
+namespace shoal {
+
+// Runs `mutate` and records the outcome, unless the request has run before or may have. kBlocked and
+// kFragmented are not recorded; every other result is final.
+void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
+              absl::FunctionRef<Status()> mutate);
+
+// Merges a record from another set. Its retention period starts again.
+void import_retry_record(SetState& state, std::string_view key, std::string_view value);
+
+}  // namespace shoal

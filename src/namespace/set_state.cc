@@ -1,0 +1,113 @@
+#include "namespace/set_state.h"
+
+#include <algorithm>
+
+#include "common/safety_rule.h"
+#include "namespace/inodes.h"
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+// A follower keeps directory changes this long, to report them if its leader fails.
+constexpr Timestamp kHintRetentionNs = Duration(10s).count();
+
+}  // namespace
+
+SetState::SetState(SetId set_id, Store& backing_store)
+    : store(backing_store), transactions(backing_store), pins(backing_store), set_id_(set_id) {}
+
+void SetState::load() {
+  identity_ = get_record<pb::SetIdentity>(store, make_key(Table::kIdentity)).value_or(pb::SetIdentity());
+  SHOAL_CHECK(identity_.format_version() <= kSetFormatVersion,
+              "the data has format version {}; this program reads up to {}", identity_.format_version(),
+              kSetFormatVersion);
+  counters_ = get_record<pb::SetCounters>(store, make_key(Table::kCounters)).value_or(pb::SetCounters());
+  slot_map_ = {};
+  for (const pb::SlotAssignment& assignment : identity_.assignments()) slot_map_.merge(assignment);
+  pins.load();
+  load_slot_records();
+}
+
+void SetState::load_slot_records() {
+  owned_slots_ = slot_map_.group_by_owner(kAllSlots)[set_id_];
+  transactions.load(owned_slots_);
+  widening_directories.clear();
+  scan_owned_records(store, Table::kWidening, owned_slots_, [this](std::string_view key, std::string_view) {
+    widening_directories.insert(parse_inode_id(key));
+    return true;
+  });
+}
+
+void SetState::save_identity() {
+  identity_.clear_assignments();
+  slot_map_.visit(kAllSlots, [this](Interval slots, const SlotOwner& owner) {
+    if (owner.set_id != kNoSet) *identity_.add_assignments() = make_assignment(slots, owner);
+  });
+  put_record(store, make_key(Table::kIdentity), identity_);
+  load_slot_records();
+}
+
+void SetState::initialize(const pb::InitializeSet& request) {
+  if (is_initialized()) return;
+  identity_.set_format_version(kSetFormatVersion);
+  identity_.set_set_id(set_id_);
+  *identity_.mutable_options() = request.options();
+  for (const pb::SlotAssignment& assignment : request.assignments()) {
+    if (assignment.set_id() == set_id_) slot_map_.merge(assignment);
+  }
+  counters_.set_last_id(kRootInodeId);
+  save_identity();
+  if (owns(get_slot(kRootInodeId))) create_root_directory(*this);
+}
+
+void SetState::start_command(Timestamp wall_time, Timestamp observed_clock) {
+  counters_.set_clock(std::max({counters_.clock() + 1, observed_clock + 1, wall_time}));
+}
+
+void SetState::finish_command() {
+  put_record(store, make_key(Table::kCounters), counters_);
+  if (get_clock() - hints_pruned_at_ < kHintRetentionNs) return;
+  absl::erase_if(changed_wide_directories,
+                 [this](const auto& change) { return change.second < hints_pruned_at_; });
+  hints_pruned_at_ = get_clock();
+}
+
+void SetState::raise_counters(const pb::SetCounters& counters) {
+  counters_.set_clock(std::max(counters_.clock(), counters.clock()));
+  counters_.set_retry_floor(std::max(counters_.retry_floor(), counters.retry_floor()));
+  if (is_enforced(SafetyRule::kMoveIdCounter)) {
+    counters_.set_last_id(std::max(counters_.last_id(), counters.last_id()));
+  }
+}
+
+std::uint64_t SetState::allocate_id() {
+  counters_.set_last_id(counters_.last_id() + 1);
+  SHOAL_CHECK(get_slot(counters_.last_id()) == 0, "replica set {} has used all ids", set_id_);
+  return counters_.last_id();
+}
+
+Status SetState::check_ownership(const pb::SetRequest& request) const {
+  bool is_current = true;
+  if (request.has_slots()) {
+    const SlotSet slots(request.slots());
+    is_current = owned_slots_.contains(slots) && slot_map_.get_max_epoch(slots) <= request.slot_epoch();
+  } else if (request.has_slot()) {
+    const SlotOwner& owner = slot_map_.find_owner(request.slot());
+    is_current = owner.set_id == set_id_ && owner.epoch <= request.slot_epoch();
+  }
+  return is_current ? Status() : ErrorCode::kStaleLayout;
+}
+
+void SetState::change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
+  slot_map_.merge(slots, {.set_id = owner_id, .epoch = epoch});
+  if (owner_id == set_id_) identity_.set_last_acquired_at(get_clock());
+  save_identity();
+}
+
+SlotSet get_request_slots(const pb::SetRequest& request) {
+  if (request.has_slots()) return SlotSet(request.slots());
+  return request.has_slot() ? SlotSet(Interval{request.slot(), request.slot() + 1}) : SlotSet();
+}
+
+}  // namespace shoal

@@ -1,0 +1,70 @@
+// The replicated state of one set: the Store, and the part of it that is mirrored in memory.
+// The operations in this directory are deterministic functions of a SetState. Those that change it run
+// only while a command is applied, between start_command and finish_command.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "layout/slot_map.h"
+#include "namespace/listing_pins.h"
+#include "namespace/transaction_table.h"
+#include "proto/set_service.pb.h"
+
+namespace shoal {
+
+class SetState {
+ public:
+  SetState(SetId set_id, Store& backing_store);
+
+  void load();
+  void initialize(const pb::InitializeSet& request);
+
+  // Gives the command a timestamp that is greater than every earlier one and than `observed_clock`.
+  void start_command(Timestamp wall_time, Timestamp observed_clock);
+  void finish_command();
+
+  [[nodiscard]] Timestamp get_clock() const { return counters_.clock(); }
+  [[nodiscard]] const pb::SetCounters& get_counters() const { return counters_; }
+  // Raises each counter to at least its value in `counters`.
+  void raise_counters(const pb::SetCounters& counters);
+  // Returns a number that no owner of this set's slots has returned before.
+  std::uint64_t allocate_id();
+  InodeId allocate_inode_id(Slot slot) { return get_first_hash(slot) | allocate_id(); }
+
+  [[nodiscard]] bool is_initialized() const { return identity_.has_options(); }
+  [[nodiscard]] const pb::SetIdentity& get_identity() const { return identity_; }
+  [[nodiscard]] SetId get_set_id() const { return set_id_; }
+  [[nodiscard]] const SlotMap& get_slot_map() const { return slot_map_; }
+  [[nodiscard]] const SlotSet& get_owned_slots() const { return owned_slots_; }
+  [[nodiscard]] bool owns(Slot slot) const { return owned_slots_.contains(slot); }
+  // Fails with kStaleLayout unless the set owns the request's slots, since an epoch that the sender knows.
+  [[nodiscard]] Status check_ownership(const pb::SetRequest& request) const;
+  // Acquires or gives up slots.
+  void change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch);
+
+  Store& store;
+  TransactionTable transactions;
+  ListingPins pins;
+  absl::btree_set<InodeId> widening_directories;
+
+  // Hints for the leader. They are not saved, and replicas may differ in them.
+  absl::btree_set<InodeId> widening_candidates;
+  absl::btree_map<InodeId, Timestamp> changed_wide_directories;  // Not yet reported to their homes.
+
+ private:
+  void save_identity();
+  void load_slot_records();
+
+  SetId set_id_;
+  pb::SetIdentity identity_;
+  pb::SetCounters counters_;
+  SlotMap slot_map_;
+  SlotSet owned_slots_;
+  Timestamp hints_pruned_at_ = 0;
+};
+
+// Returns the slots that `request` uses.
+SlotSet get_request_slots(const pb::SetRequest& request);
+
+}  // namespace shoal

@@ -1,0 +1,28 @@
+// The steps of which every namespace mutation is made. A step that passed check_step cannot fail in
+// apply_step, provided that its locks were held in between.
+#pragma once
+
+#include <optional>
+
+#include "namespace/set_state.h"
+
+namespace shoal {
+
+// Shared by the steps of one request.
+struct StepContext {
+  pb::Outcome& outcome;
+  // False for a prepared step, which holds no lock on the inode that its entry names.
+  bool may_drop_local_link = false;
+  std::uint32_t payload_size = 0;
+  std::optional<pb::Entry> renamed_entry;  // Passed from RemoveEntry to InsertEntry.
+  InodeId renamed_from = 0;
+};
+
+// Changes nothing. Puts the entry or the attributes that it examined into the outcome.
+Status check_step(SetState& state, const pb::Step& step, StepContext& context);
+void apply_step(SetState& state, const pb::Step& step, StepContext& context, Timestamp timestamp);
+
+// Updates the change time of the inode that is being renamed, or tells the client to.
+void touch_renamed_inode(SetState& state, StepContext& context);
+
+}  // namespace shoal

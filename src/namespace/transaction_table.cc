@@ -1,0 +1,134 @@
+#include "namespace/transaction_table.h"
+
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+InodeId get_step_inode_id(const pb::Step& step) {
+  switch (step.action_case()) {
+    case pb::Step::kCreateDirectory:
+      return step.create_directory().directory_id();
+    case pb::Step::kRemoveDirectory:
+      return step.remove_directory();
+    case pb::Step::kAddLink:
+      return step.add_link();
+    case pb::Step::kDropLink:
+      return step.drop_link();
+    case pb::Step::kSetParent:
+      return step.set_parent().directory_id();
+    default:
+      return step.hold_parent();
+  }
+}
+
+}  // namespace
+
+void append_step_locks(const pb::Step& step, LockList& locks) {
+  if (const pb::EntryName* name = find_entry_name(step)) {
+    locks.push_back({make_entry_key(*name), true});
+    if (!name->wide()) locks.push_back({make_inode_key(name->directory_id()), false});
+  } else {
+    locks.push_back({make_inode_key(get_step_inode_id(step)), !step.has_hold_parent()});
+  }
+}
+
+void TransactionTable::load(const SlotSet& owned_slots) {
+  intents_.clear();
+  decisions_.clear();
+  locks_.clear();
+  scan_owned_records(store_, Table::kIntent, owned_slots,
+                     [this](std::string_view key, std::string_view value) {
+                       index_intent(std::string(key), parse_record<pb::Intent>(value));
+                       return true;
+                     });
+  scan_owned_records(store_, Table::kDecision, owned_slots,
+                     [this](std::string_view key, std::string_view value) {
+                       decisions_.emplace(key, parse_record<pb::Decision>(value));
+                       return true;
+                     });
+}
+
+void TransactionTable::add_intent(Slot slot, std::uint32_t step_index, pb::Intent intent) {
+  std::string key = make_intent_prefix(slot, get_transaction_id(intent.transaction()));
+  append_big_endian(key, step_index);
+  if (intents_.contains(key)) return;
+  put_record(store_, key, intent);
+  index_intent(std::move(key), std::move(intent));
+}
+
+void TransactionTable::index_intent(std::string key, pb::Intent intent) {
+  const pb::Intent& stored = intents_.emplace(std::move(key), std::move(intent)).first->second;
+  LockList locks;
+  append_step_locks(stored.step(), locks);
+  for (Lock& lock : locks) locks_.emplace(std::move(lock.key), LockHolder{&stored, lock.is_exclusive});
+}
+
+void TransactionTable::release_locks(const pb::Intent& intent) {
+  LockList locks;
+  append_step_locks(intent.step(), locks);
+  for (const Lock& lock : locks) {
+    auto position = locks_.lower_bound(lock.key);
+    while (position->second.intent != &intent) ++position;
+    locks_.erase(position);
+  }
+}
+
+bool TransactionTable::has_intents(Slot slot, TransactionId transaction_id) const {
+  const std::string prefix = make_intent_prefix(slot, transaction_id);
+  const auto position = intents_.lower_bound(prefix);
+  return position != intents_.end() && position->first.starts_with(prefix);
+}
+
+std::vector<pb::Intent> TransactionTable::take_intents(Slot slot, TransactionId transaction_id) {
+  const std::string prefix = make_intent_prefix(slot, transaction_id);
+  std::vector<pb::Intent> intents;
+  auto position = intents_.lower_bound(prefix);
+  while (position != intents_.end() && position->first.starts_with(prefix)) {
+    store_.remove(position->first);
+    release_locks(position->second);
+    intents.push_back(std::move(position->second));
+    position = intents_.erase(position);
+  }
+  return intents;
+}
+
+const pb::Transaction* TransactionTable::find_conflict(const Lock& lock, TransactionId requester) const {
+  for (auto position = locks_.lower_bound(lock.key); position != locks_.end() && position->first == lock.key;
+       ++position) {
+    const pb::Transaction& holder = position->second.intent->transaction();
+    if ((lock.is_exclusive || position->second.is_exclusive) && get_transaction_id(holder) != requester) {
+      return &holder;
+    }
+  }
+  return nullptr;
+}
+
+const pb::Transaction* TransactionTable::find_entry_lock(InodeId directory_id, const SlotSet& slots,
+                                                         Timestamp timestamp) const {
+  const std::string prefix = make_key(Table::kWideEntry, directory_id);
+  for (auto position = locks_.lower_bound(prefix);
+       position != locks_.end() && position->first.starts_with(prefix); ++position) {
+    if (position->second.intent->prepared_at() < timestamp &&
+        slots.contains(get_slot(parse_entry_key(position->first).hash))) {
+      return &position->second.intent->transaction();
+    }
+  }
+  return nullptr;
+}
+
+const pb::Decision* TransactionTable::find_decision(const std::string& key) const {
+  const auto position = decisions_.find(key);
+  return position == decisions_.end() ? nullptr : &position->second;
+}
+
+const pb::Decision& TransactionTable::add_decision(std::string key, pb::Decision decision) {
+  put_record(store_, key, decision);
+  return decisions_.insert_or_assign(std::move(key), std::move(decision)).first->second;
+}
+
+void TransactionTable::remove_decision(const std::string& key) {
+  if (decisions_.erase(key) != 0) store_.remove(key);
+}
+
+}  // namespace shoal

@@ -1,0 +1,66 @@
+// The intents and decisions of the slots that a set owns, with the locks that the intents hold.
+// It writes through to the Store, and mirrors those records in memory.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "layout/interval_set.h"
+#include "namespace/keys.h"
+
+namespace shoal {
+
+// A lock on the record with `key`.
+struct Lock {
+  std::string key;
+  bool is_exclusive = false;
+};
+using LockList = absl::InlinedVector<Lock, 4>;
+
+// A step in a narrow directory also shares the lock on the directory's inode.
+void append_step_locks(const pb::Step& step, LockList& locks);
+
+class TransactionTable {
+ public:
+  explicit TransactionTable(Store& store) : store_(store) {}
+
+  void load(const SlotSet& owned_slots);
+
+  void add_intent(Slot slot, std::uint32_t step_index, pb::Intent intent);
+  [[nodiscard]] bool has_intents(Slot slot, TransactionId transaction_id) const;
+  // Removes the intents and returns them in step order.
+  std::vector<pb::Intent> take_intents(Slot slot, TransactionId transaction_id);
+  [[nodiscard]] const std::map<std::string, pb::Intent>& get_intents() const { return intents_; }
+
+  // Returns a transaction other than `requester` that holds a conflicting lock, or null.
+  [[nodiscard]] const pb::Transaction* find_conflict(const Lock& lock, TransactionId requester = {}) const;
+  // Returns a transaction that holds a lock on an entry of a wide directory in `slots`, and that was
+  // prepared before `timestamp`, or null.
+  [[nodiscard]] const pb::Transaction* find_entry_lock(InodeId directory_id, const SlotSet& slots,
+                                                       Timestamp timestamp) const;
+
+  [[nodiscard]] const pb::Decision* find_decision(const std::string& key) const;
+  const pb::Decision& add_decision(std::string key, pb::Decision decision);
+  void remove_decision(const std::string& key);
+  [[nodiscard]] const std::map<std::string, pb::Decision>& get_decisions() const { return decisions_; }
+
+ private:
+  struct LockHolder {
+    const pb::Intent* intent;
+    bool is_exclusive;
+  };
+
+  void index_intent(std::string key, pb::Intent intent);
+  void release_locks(const pb::Intent& intent);
+
+  Store& store_;
+  std::map<std::string, pb::Intent> intents_;
+  std::map<std::string, pb::Decision> decisions_;
+  absl::btree_multimap<std::string, LockHolder> locks_;
+};
+
+}  // namespace shoal

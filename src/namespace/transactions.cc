@@ -1,0 +1,92 @@
+#include "namespace/transactions.h"
+
+#include "common/safety_rule.h"
+#include "namespace/inodes.h"
+#include "namespace/steps.h"
+
+namespace shoal {
+namespace {
+
+std::string make_decision_key(const pb::Transaction& transaction) {
+  return make_decision_key(transaction.decision_slot(), get_transaction_id(transaction));
+}
+
+}  // namespace
+
+Status check_undecided(const SetState& state, const pb::Transaction& transaction) {
+  if (transaction.started_at() < state.get_counters().retry_floor() ||
+      state.transactions.find_decision(make_decision_key(transaction)) != nullptr) {
+    return ErrorCode::kConflict;
+  }
+  return {};
+}
+
+Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t payload_size,
+                     pb::Outcome& outcome) {
+  if (request.has_transaction()) SHOAL_TRY(check_undecided(state, request.transaction()));
+  StepContext context{.outcome = outcome, .may_drop_local_link = true, .payload_size = payload_size};
+  for (const pb::Step& step : request.steps()) {
+    if (!state.owns(get_step_slot(step))) return ErrorCode::kConflict;
+    SHOAL_TRY(check_step(state, step, context));
+  }
+  // Only the client can check that a wide directory is empty, while the step is prepared.
+  if (request.steps_size() == 1 && request.steps(0).has_remove_directory() &&
+      outcome.attributes().directory().spread() == pb::SPREAD_WIDE) {
+    return ErrorCode::kDirectoryIsWide;
+  }
+  for (const pb::Step& step : request.steps()) apply_step(state, step, context, state.get_clock());
+  touch_renamed_inode(state, context);
+  if (request.has_transaction()) {
+    pb::Decision decision;
+    decision.set_committed(true);
+    decision.set_timestamp(state.get_clock());
+    *decision.mutable_participant_slots() = request.participant_slots();
+    state.transactions.add_decision(make_decision_key(request.transaction()), std::move(decision));
+  }
+  outcome.mutable_decision()->set_timestamp(state.get_clock());
+  return {};
+}
+
+Status prepare_step(SetState& state, const pb::Prepare& request, pb::Outcome& outcome) {
+  const Slot slot = get_step_slot(request.step());
+  StepContext context{.outcome = outcome};
+  SHOAL_TRY(check_step(state, request.step(), context));
+  touch_renamed_inode(state, context);
+  pb::Intent intent;
+  *intent.mutable_transaction() = request.transaction();
+  *intent.mutable_step() = request.step();
+  intent.set_prepared_at(state.get_clock());
+  if (request.step().has_create_directory()) {
+    pb::Step::CreateDirectory& create = *intent.mutable_step()->mutable_create_directory();
+    create.set_directory_id(state.allocate_inode_id(slot));
+    *outcome.mutable_attributes() =
+        make_inode(state, create.directory_id(), create.parent_id(), create.inode(), state.get_clock())
+            .attributes();
+  }
+  state.transactions.add_intent(slot, request.step_index(), std::move(intent));
+  return {};
+}
+
+void resolve_intents(SetState& state, const pb::Resolve& request) {
+  for (const pb::Resolution& resolution : request.resolutions()) {
+    for (const pb::Intent& intent :
+         state.transactions.take_intents(resolution.slot(), get_transaction_id(resolution))) {
+      if (!resolution.committed()) continue;
+      pb::Outcome unused_outcome;
+      StepContext context{.outcome = unused_outcome};
+      apply_step(state, intent.step(), context, resolution.timestamp());
+    }
+  }
+}
+
+pb::Decision recover_transaction(SetState& state, const pb::Transaction& transaction) {
+  std::string key = make_decision_key(transaction);
+  if (const pb::Decision* decision = state.transactions.find_decision(key)) return *decision;
+  pb::Decision decision;
+  decision.set_timestamp(std::max(state.get_clock(), transaction.started_at()));
+  if (is_enforced(SafetyRule::kRecordAbortDecision))
+    state.transactions.add_decision(std::move(key), decision);
+  return decision;
+}
+
+}  // namespace shoal

@@ -1,0 +1,24 @@
+// Atomic execution of steps, on one set or on several.
+//
+// A client prepares steps, which become intents, and then executes the last step at the decision slot.
+// That log entry is the commit point. Only the decision slot commits or aborts a transaction. A commit record
+// stays until every participant has resolved; an abort record stays until the retry floor has passed it.
+// The caller has checked that no other transaction holds a conflicting lock.
+#pragma once
+
+#include "namespace/set_state.h"
+
+namespace shoal {
+
+// Fails with kConflict if the transaction was aborted, or if this set does not own the slot of every step.
+Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t payload_size,
+                     pb::Outcome& outcome);
+Status prepare_step(SetState& state, const pb::Prepare& request, pb::Outcome& outcome);
+void resolve_intents(SetState& state, const pb::Resolve& request);
+
+// Fails with kConflict if the transaction is decided, after which its locks may have been released.
+Status check_undecided(const SetState& state, const pb::Transaction& transaction);
+// Returns the decision. If there is none, decides to abort.
+pb::Decision recover_transaction(SetState& state, const pb::Transaction& transaction);
+
+}  // namespace shoal

@@ -1,0 +1,25 @@
+#include "routing/chunk_content.h"
+
+#include <algorithm>
+
+namespace shoal {
+
+Bytes assemble_chunk_content(const SetReply& reply, Interval range, std::uint32_t visible_length) {
+  const std::uint32_t length = range.end - range.begin;
+  const auto& offsets = reply.response.payload_offsets();
+  const auto piece_count = std::min<std::size_t>(offsets.size(), reply.payloads.size());
+  if (piece_count != 0 && offsets[0] == range.begin && reply.payloads[0].size() >= length &&
+      range.end <= visible_length) {
+    return reply.payloads[0].slice(0, length);
+  }
+  std::string content(length, '\0');
+  const std::uint32_t end = std::min(range.end, visible_length);
+  for (std::size_t index = 0; index < piece_count; ++index) {
+    const std::uint32_t offset = offsets[static_cast<int>(index)];
+    if (offset >= range.begin && offset < end)
+      reply.payloads[index].view().copy(&content[offset - range.begin], end - offset);
+  }
+  return Bytes(std::move(content));
+}
+
+}  // namespace shoal

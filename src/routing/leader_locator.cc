@@ -1,0 +1,177 @@
+#include "routing/leader_locator.h"
+
+#include <algorithm>
+
+#include "layout/outcome.h"
+#include "rpc/message_codec.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kSilenceLimit = 200ms;
+constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kLeaderWaitTimeout = 250ms;
+constexpr Duration kLayoutFetchTimeout = 2s;
+// The set's members may all have been replaced, or the set removed, so a long search refetches the layout.
+constexpr int kRoundsPerLayoutFetch = 8;
+
+}  // namespace
+
+LeaderLocator::LeaderLocator(Transport& transport, VolumeLayout& layout, std::vector<Address> seed_addresses)
+    : transport_(transport),
+      loop_(transport.get_loop()),
+      layout_(layout),
+      seed_addresses_(std::move(seed_addresses)),
+      next_seed_index_(static_cast<std::uint32_t>(loop_.generate_random())) {}
+
+LeaderLocator::SetState& LeaderLocator::get_state(SetId set_id) {
+  const auto [position, inserted] = states_.try_emplace(set_id, loop_);
+  const pb::ReplicaSet* replica_set = inserted ? layout_.find_set(set_id) : nullptr;
+  if (replica_set != nullptr && replica_set->servers_size() > 0) {
+    position->second.leader = replica_set->servers(0).address();
+  }
+  return position->second;
+}
+
+Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message request, Duration timeout,
+                                        pb::SetResponse& response, std::vector<Bytes>& payloads) {
+  SetState& state = get_state(set_id);
+  if (state.leader.empty()) {
+    co_await wait_for_leader(set_id, state);
+    co_return ErrorCode::kNotLeader;
+  }
+  Attempt attempt(loop_, state.leader);
+  const Address& address = attempt.address;
+  if (state.attempts.empty()) state.last_progress = loop_.now();
+  state.attempts.push_back(attempt);
+  if (!state.is_watched) tasks_.spawn(watch_for_silence(set_id, state));
+  transport_.start_call(address, channel, Service::kSet, std::move(request), timeout, attempt.reply);
+  Result<Message> reply = co_await attempt.reply.get_future();
+
+  if (reply.code() == ErrorCode::kUnavailable) handle_failure(state, address, {});
+  SHOAL_CO_TRY(reply);
+  SHOAL_CO_ASSIGN(response, decode_body<pb::SetResponse>(reply->body));
+  payloads = std::move(reply->payloads);
+  if (response.has_layout_delta()) layout_.merge(response.layout_delta());
+  if (get_error_code(response.outcome()) == ErrorCode::kNotLeader) {
+    handle_failure(state, address, response.leader_address());
+    co_return ErrorCode::kUnavailable;
+  }
+  state.last_progress = loop_.now();
+  state.may_follow_hint = true;
+  co_return {};
+}
+
+Task<> LeaderLocator::wait_for_leader(SetId set_id, SetState& state) {
+  start_search(set_id, state);
+  co_await state.leader_found.wait_for(kLeaderWaitTimeout);
+}
+
+void LeaderLocator::handle_failure(SetState& state, const Address& address, const Address& leader_hint) {
+  if (state.leader != address) return;
+  if (state.may_follow_hint && !leader_hint.empty() && leader_hint != address) {
+    state.may_follow_hint = false;
+    state.leader = leader_hint;
+  } else {
+    state.leader.clear();
+  }
+}
+
+void LeaderLocator::set_leader(SetState& state, const Address& leader) {
+  state.leader = leader;
+  state.leader_found.notify_all();
+  for (const Attempt& attempt : state.attempts) {
+    if (attempt.address != leader) attempt.reply.set_value(ErrorCode::kNotLeader);
+  }
+}
+
+void LeaderLocator::start_search(SetId set_id, SetState& state) {
+  state.last_demand = loop_.now();
+  if (!state.is_searching) tasks_.spawn(search_for_leader(set_id, state));
+}
+
+Task<> LeaderLocator::search_for_leader(SetId set_id, SetState& state) {
+  state.is_searching = true;
+  Backoff backoff(loop_, 4ms, 60ms);
+  for (int round = 1; loop_.now() - state.last_demand < 2 * kLeaderWaitTimeout; ++round) {
+    const MonotonicTime round_start = loop_.now();
+    probe_members(set_id, state);
+    if (round % kRoundsPerLayoutFetch == 0) tasks_.spawn(fetch_layout_once());
+    co_await backoff.wait();
+    if (!state.leader.empty() && state.last_progress >= round_start) break;
+  }
+  state.is_searching = false;
+}
+
+void LeaderLocator::probe_members(SetId set_id, SetState& state) {
+  const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
+  if (replica_set == nullptr) return;
+  for (const pb::ServerEndpoint& server : replica_set->servers())
+    start_probe(set_id, state, server.address());
+}
+
+void LeaderLocator::start_probe(SetId set_id, SetState& state, const Address& address) {
+  if (state.probed_addresses.insert(address).second) tasks_.spawn(probe_server(set_id, state, address));
+}
+
+Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address address) {
+  pb::SetRequest request;
+  request.set_set_id(set_id);
+  request.set_layout_version(layout_.get_version());
+  request.mutable_ping();
+  const Result<Message> reply = co_await transport_.call(address, Channel::kDefault, Service::kSet,
+                                                         encode_message(request), kProbeTimeout);
+  const Result<pb::SetResponse> response = reply ? decode_body<pb::SetResponse>(reply->body) : reply.error();
+  if (response) layout_.merge(response->layout_delta());
+  if (response && response->outcome().error_code() == 0) {
+    state.last_progress = loop_.now();
+    set_leader(state, address);
+  } else if (response && !response->leader_address().empty()) {
+    // The leader may be a member that this layout no longer lists, or does not list yet.
+    start_probe(set_id, state, response->leader_address());
+    co_await sleep_for(loop_, 1ms);
+  }
+  state.probed_addresses.erase(address);
+}
+
+Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
+  state.is_watched = true;
+  while (!state.attempts.empty()) {
+    co_await sleep_for(loop_, kSilenceLimit / 2);
+    if (!state.attempts.empty() && loop_.now() - state.last_progress >= kSilenceLimit) {
+      start_search(set_id, state);
+    }
+  }
+  state.is_watched = false;
+}
+
+Address LeaderLocator::choose_layout_source() {
+  const std::size_t fetch_index = layout_fetch_count_++;
+  const std::map<SetId, pb::ReplicaSet>& sets = layout_.get_sets();
+  if (!sets.empty() && (seed_addresses_.empty() || fetch_index % 4 != 0)) {
+    const auto offset = static_cast<std::ptrdiff_t>(loop_.generate_random() % sets.size());
+    const auto& servers = std::next(sets.begin(), offset)->second.servers();
+    if (!servers.empty())
+      return servers[static_cast<int>(loop_.generate_random() % servers.size())].address();
+  }
+  if (seed_addresses_.empty()) return {};
+  return seed_addresses_[next_seed_index_++ % seed_addresses_.size()];
+}
+
+Task<Result<pb::VolumeUsage>> LeaderLocator::fetch_layout_once() {
+  const Address address = choose_layout_source();
+  if (address.empty()) co_return Error{ErrorCode::kUnavailable, "no server address is known"};
+  pb::LayoutRequest request;
+  request.set_layout_version(layout_.get_version());
+  SHOAL_CO_ASSIGN(const Message reply,
+                  co_await transport_.call(address, Channel::kDefault, Service::kLayout,
+                                           encode_message(request), kLayoutFetchTimeout));
+  SHOAL_CO_ASSIGN(const auto response, decode_body<pb::LayoutResponse>(reply.body));
+  layout_.merge(response.layout_delta());
+  if (layout_.get_slot_map().find_owner(0).set_id == kNoSet) {
+    co_return make_error(ErrorCode::kUnavailable, "{} has no volume layout", address);
+  }
+  co_return response.usage();
+}
+
+}  // namespace shoal

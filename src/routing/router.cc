@@ -1,0 +1,149 @@
+#include "routing/router.h"
+
+#include <algorithm>
+
+#include "layout/protocol_limits.h"
+#include "rpc/message_codec.h"
+
+namespace shoal {
+namespace {
+
+// A lost message costs one attempt timeout. A silent leader is noticed much earlier by LeaderLocator.
+constexpr Duration kFirstAttemptTimeout = 3s;
+constexpr Duration kMaxAttemptTimeout = 30s;
+constexpr std::size_t kBulkThreshold = 64 * kKiB;
+
+Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
+  const bool is_bulk = request.has_import_batch() || request.read_chunk().length() >= kBulkThreshold ||
+                       (!payloads.empty() && payloads.front().size() >= kBulkThreshold);
+  return is_bulk ? Channel::kBulk : Channel::kDefault;
+}
+
+}  // namespace
+
+SetReply make_reply(const Status& status) {
+  SetReply reply;
+  set_status(*reply.response.mutable_outcome(), status);
+  return reply;
+}
+
+Router::Router(Transport& transport, VolumeLayout& layout, RouterOptions options)
+    : loop_(transport.get_loop()),
+      layout_(layout),
+      options_(std::move(options)),
+      locator_(transport, layout, options_.seed_addresses) {}
+
+Task<SetReply> Router::call_slot(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+  request.set_slot(slot);
+  return call(std::move(request), std::move(payloads));
+}
+
+Task<SetReply> Router::call_set(SetId set_id, pb::SetRequest request, std::vector<Bytes> payloads) {
+  request.set_set_id(set_id);
+  return call(std::move(request), std::move(payloads));
+}
+
+bool Router::address_request(pb::SetRequest& request) const {
+  const SlotMap& slot_map = layout_.get_slot_map();
+  request.set_layout_version(layout_.get_version());
+  request.set_clock(std::max(request.clock(), clock_));
+  if (request.has_slots()) {
+    const SlotSet slots(request.slots());
+    const std::map<SetId, SlotSet> owners = slot_map.group_by_owner(slots);
+    if (owners.size() != 1) return false;
+    request.set_set_id(owners.begin()->first);
+    request.set_slot_epoch(slot_map.get_max_epoch(slots));
+  } else if (request.has_slot()) {
+    const SlotOwner& owner = slot_map.find_owner(request.slot());
+    request.set_set_id(owner.set_id);
+    request.set_slot_epoch(owner.epoch);
+  }
+  return true;
+}
+
+Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads) {
+  const MonotonicTime start_time = loop_.now();
+  const Channel channel = choose_channel(request, payloads);
+  Duration attempt_timeout = kFirstAttemptTimeout;
+  Backoff backoff(loop_, 1ms, 100ms);
+  for (int refusal_count = 0;;) {
+    const Duration remaining_time = start_time + options_.request_timeout - loop_.now();
+    if (remaining_time <= 0s) {
+      co_return make_reply(make_error(ErrorCode::kTimeout, "replica set {} did not answer within {} s",
+                                      request.set_id(), options_.request_timeout / 1s));
+    }
+    if (!address_request(request)) co_return make_reply(ErrorCode::kStaleLayout);
+
+    SetReply reply;
+    ++statistics_.request_count;
+    const Status delivery = co_await locator_.call_leader(
+        request.set_id(), channel, encode_message(request, payloads),
+        std::min(attempt_timeout, remaining_time), reply.response, reply.payloads);
+    observe_clock(reply.response.clock());
+    switch (delivery ? reply.get_code() : delivery.code()) {
+      case ErrorCode::kTimeout:
+        attempt_timeout = std::min(attempt_timeout * 2, kMaxAttemptTimeout);
+        continue;
+      case ErrorCode::kNotLeader:
+        continue;
+      case ErrorCode::kStaleLayout:
+        ++statistics_.stale_layout_count;
+        break;
+      case ErrorCode::kUnavailable:
+        break;
+      case ErrorCode::kRetryExpired:
+        // Within the retention period, the absence of a record proves that no attempt took effect.
+        if (loop_.now() - start_time > kRetryRetention / 2) {
+          co_return make_reply(Error{ErrorCode::kTimeout, "the outcome of the request is no longer known"});
+        }
+        request.mutable_retry_id()->set_started_at(clock_);
+        break;
+      default:
+        if (!delivery) co_return make_reply(delivery.error());
+        co_return reply;
+    }
+    if (++refusal_count > 1) co_await backoff.wait();
+  }
+}
+
+Task<Result<std::vector<SetReply>>> Router::call_one_owner(SlotSet slots,
+                                                           const RequestFactory& make_request) {
+  pb::SetRequest request = make_request(slots);
+  *request.mutable_slots() = slots.to_slot_list();
+  std::vector<SetReply> replies;
+  replies.push_back(co_await call(std::move(request), {}));
+  if (replies.front().get_code() == ErrorCode::kStaleLayout) {
+    co_return co_await call_owners(std::move(slots), make_request);
+  }
+  SHOAL_CO_TRY(replies.front().get_status());
+  co_return replies;
+}
+
+Task<Result<std::vector<SetReply>>> Router::call_owners(SlotSet slots, RequestFactory make_request) {
+  std::vector<Task<Result<std::vector<SetReply>>>> calls;
+  for (auto& [set_id, owned_slots] : layout_.get_slot_map().group_by_owner(slots)) {
+    calls.push_back(call_one_owner(std::move(owned_slots), make_request));
+  }
+  std::vector<SetReply> replies;
+  for (Result<std::vector<SetReply>>& result : co_await await_all(loop_, std::move(calls))) {
+    SHOAL_CO_TRY(result);
+    std::ranges::move(*result, std::back_inserter(replies));
+  }
+  co_return replies;
+}
+
+Task<Result<pb::VolumeUsage>> Router::fetch_layout(Duration timeout) {
+  const MonotonicTime deadline = loop_.now() + timeout;
+  Backoff backoff(loop_, 2ms, 200ms);
+  while (true) {
+    Result<pb::VolumeUsage> usage = co_await locator_.fetch_layout_once();
+    if (usage || usage.code() == ErrorCode::kAccessDenied) co_return usage;
+    if (loop_.now() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout, "no storage server returned the layout within {} s: {}",
+                           timeout / 1s, usage.error().to_string());
+    }
+    co_await backoff.wait();
+  }
+}
+
+}  // namespace shoal

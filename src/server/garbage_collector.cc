@@ -1,0 +1,235 @@
+#include "server/garbage_collector.h"
+
+#include <algorithm>
+
+#include "common/safety_rule.h"
+#include "layout/protocol_limits.h"
+#include "layout/stripes.h"
+#include "namespace/garbage.h"
+#include "namespace/inodes.h"
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+// One batch occupies the event loop of each replica for about a millisecond.
+constexpr std::size_t kBatchKeyCount = 256;
+constexpr std::size_t kMaxConcurrentFileCount = 8;
+
+}  // namespace
+
+GarbageCollector::GarbageCollector(LeaderContext& context) : context_(context) {
+  tasks_.spawn(repeat(&GarbageCollector::sample_clock, 2s));
+  tasks_.spawn(repeat(&GarbageCollector::collect_decisions, 1s));
+  tasks_.spawn(repeat(&GarbageCollector::collect_orphans, 2s));
+  tasks_.spawn(repeat(&GarbageCollector::collect_chunks, 2s));
+  tasks_.spawn(repeat(&GarbageCollector::collect_listings, 10s));
+  tasks_.spawn(repeat(&GarbageCollector::collect_retry_records, 5min));
+}
+
+Task<> GarbageCollector::repeat(Collection collect, Duration period) {
+  while (true) {
+    co_await sleep_for(context_.loop, period);
+    if (const Status status = co_await (this->*collect)(); !status) {
+      context_.loop.get_logger().debug("garbage collection will be repeated: {}", status.error().to_string());
+    }
+  }
+}
+
+void GarbageCollector::renew_handles(const pb::InodeList& inodes) {
+  for (const InodeId inode_id : inodes.inode_ids()) handle_renewals_[inode_id] = context_.loop.now();
+}
+
+void GarbageCollector::renew_pin(const pb::ListingId& listing) {
+  pin_renewals_[ListingPins::get_pin_id(listing)] = context_.loop.now();
+}
+
+Task<Status> GarbageCollector::sample_clock() {
+  const MonotonicTime now = context_.loop.now();
+  // After a pause, renewals have not been received, so ages start again.
+  if (!clock_samples_.empty() && now - clock_samples_.back().first > kOrphanGracePeriod / 4)
+    clock_samples_.clear();
+  clock_samples_.emplace_back(now, context_.state.get_clock());
+  while (clock_samples_.size() > 1 && now - clock_samples_[1].first >= kRetryRetention)
+    clock_samples_.pop_front();
+  absl::erase_if(handle_renewals_,
+                 [&](const auto& renewal) { return now - renewal.second > kOrphanGracePeriod; });
+  co_return {};
+}
+
+Timestamp GarbageCollector::get_past_clock(Duration age) const {
+  if (clock_samples_.empty()) return 0;
+  const auto next = std::ranges::upper_bound(clock_samples_, clock_samples_.back().first - age, {},
+                                             &std::pair<MonotonicTime, Timestamp>::first);
+  return next == clock_samples_.begin() ? 0 : std::prev(next)->second;
+}
+
+Task<Status> GarbageCollector::remove_keys(std::vector<std::string> keys, Timestamp retry_floor) {
+  for (std::size_t index = 0; index < keys.size();) {
+    pb::SetCommand command;
+    pb::CollectGarbage& garbage = *command.mutable_collect_garbage();
+    garbage.set_retry_floor(retry_floor);
+    for (std::size_t count = 0; count < kBatchKeyCount && index < keys.size(); ++count) {
+      garbage.add_keys(std::move(keys[index++]));
+    }
+    const Urgency urgency = keys.size() < kBatchKeyCount ? Urgency::kDeferred : Urgency::kImmediate;
+    SHOAL_CO_TRY(to_status((co_await context_.propose(command, {}, urgency)).outcome()));
+  }
+  co_return {};
+}
+
+Task<Status> GarbageCollector::collect_range(std::string begin, std::string end, Predicate is_garbage,
+                                             Timestamp retry_floor) {
+  while (begin < end) {
+    std::vector<std::string> keys;
+    std::size_t key_count = 0;
+    const std::string scan_begin = std::exchange(begin, end);
+    context_.state.store.scan(scan_begin, end, [&](std::string_view key, std::string_view value) {
+      if (key_count++ == kBatchKeyCount) {
+        begin = key;
+        return false;
+      }
+      const std::optional<Slot> slot = find_record_slot(key, std::nullopt);
+      if ((!slot || context_.state.owns(*slot)) && is_garbage(key, value)) keys.emplace_back(key);
+      return true;
+    });
+    if (keys.empty() && begin < end) co_await sleep_for(context_.loop, 1ms);
+    SHOAL_CO_TRY(co_await remove_keys(std::move(keys), retry_floor));
+  }
+  co_return {};
+}
+
+Task<Status> GarbageCollector::collect_decisions() {
+  // Batches continue from a cursor, so that new decisions cannot keep one round going.
+  for (std::string cursor;;) {
+    const auto& decisions = context_.state.transactions.get_decisions();
+    std::vector<std::string> keys;
+    std::multimap<Slot, pb::Resolution> resolutions;
+    for (auto position = decisions.upper_bound(cursor); position != decisions.end(); ++position) {
+      const auto& [key, decision] = *position;
+      if (!keys.empty() && resolutions.size() + decision.participant_slots_size() > 8 * kBatchKeyCount) break;
+      cursor = key;
+      if (!decision.committed()) continue;
+      keys.push_back(key);
+      for (const Slot slot : decision.participant_slots()) {
+        resolutions.emplace(slot,
+                            make_resolution(parse_transaction_id(key), slot, true, decision.timestamp()));
+      }
+    }
+    if (keys.empty()) co_return {};
+    if (is_enforced(SafetyRule::kKeepCommitDecisionUntilResolved)) {
+      context_.router.observe_clock(context_.state.get_clock());
+      const auto add_resolution = [](pb::SetRequest& request, const pb::Resolution& resolution) {
+        *request.mutable_resolve()->add_resolutions() = resolution;
+      };
+      SHOAL_CO_TRY(co_await context_.router.call_item_owners(resolutions, {}, add_resolution));
+    }
+    SHOAL_CO_TRY(co_await remove_keys(std::move(keys)));
+  }
+}
+
+Task<Status> GarbageCollector::collect_orphans() {
+  // Renewals for acquired slots went to their former owner, so the grace period starts again.
+  const Timestamp deadline = get_past_clock(kOrphanGracePeriod);
+  const Timestamp last_acquired_at = context_.state.get_identity().last_acquired_at();
+  if (deadline == 0 || deadline < last_acquired_at) co_return {};
+  if (orphan_cursor_set_at_ <= last_acquired_at) orphan_cursor_ = make_key(Table::kOrphan);
+  SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
+
+  const std::string end = make_key(Table::kOrphan, deadline + 1);
+  std::string first_kept_key = end;
+  const auto is_closed = [&](std::string_view key, std::string_view /*value*/) {
+    if (!handle_renewals_.contains(parse_inode_id(key)) &&
+        context_.state.get_identity().last_acquired_at() == last_acquired_at) {
+      return true;
+    }
+    if (key < first_kept_key) first_kept_key = key;
+    return false;
+  };
+  SHOAL_CO_TRY(co_await collect_range(orphan_cursor_, end, is_closed));
+  orphan_cursor_ = first_kept_key;
+  orphan_cursor_set_at_ = deadline;
+  co_return {};
+}
+
+Task<Status> GarbageCollector::collect_chunks() {
+  for (std::string cursor;;) {
+    std::vector<Task<Status>> files;
+    const auto add_file = [&](std::string_view key, std::string_view value) {
+      files.push_back(collect_file_chunks(parse_inode_id(key), std::string(value)));
+      cursor = std::string(key) + '\0';
+      return files.size() < kBatchKeyCount;
+    };
+    scan_owned_records(context_.state.store, Table::kTruncated, context_.state.get_owned_slots(), add_file,
+                       std::string(cursor));
+    if (files.empty()) co_return {};
+    co_await await_all(context_.loop, std::move(files), kMaxConcurrentFileCount);
+  }
+}
+
+Task<Status> GarbageCollector::collect_file_chunks(InodeId inode_id, std::string record) {
+  const Result<pb::Inode> inode = get_inode(context_.state, inode_id);
+  const pb::StripeState stripes =
+      inode ? inode->attributes().stripes() : parse_record<pb::StripeState>(record);
+  if (inode ? stripes.truncations().empty() : record.empty()) co_return ErrorCode::kConflict;
+  pb::SetRequest request;
+  request.mutable_trim_chunks()->set_inode_id(inode_id);
+  if (inode) *request.mutable_trim_chunks()->mutable_stripes() = stripes;
+  const ChunkIndex first_index = inode ? get_chunk_index(stripes.truncations(0).size()) : 0;
+  const IntervalSet chunk_indexes =
+      IntervalSet(stripes.reserved_bounds()).intersect(IntervalSet({first_index, UINT32_MAX}));
+
+  const auto add_chunk = [](pb::SetRequest& owner_request, ChunkIndex index) {
+    owner_request.mutable_trim_chunks()->add_chunk_indexes(index);
+  };
+  std::multimap<Slot, ChunkIndex> chunks;
+  std::uint64_t remaining_count = chunk_indexes.count_values();
+  for (const Interval& interval : chunk_indexes.get_intervals()) {
+    for (ChunkIndex index = interval.begin; index < interval.end; ++index) {
+      chunks.emplace(get_chunk_slot(inode_id, index), index);
+      if (--remaining_count != 0 && chunks.size() < 4 * kBatchKeyCount) continue;
+      SHOAL_CO_TRY(co_await context_.router.call_item_owners(chunks, request, add_chunk));
+      chunks.clear();
+    }
+  }
+  if (!inode) co_return co_await remove_keys({make_key(Table::kTruncated, inode_id)});
+  pb::SetCommand command;
+  command.mutable_finish_truncation()->set_inode_id(inode_id);
+  command.mutable_finish_truncation()->set_data_epoch(stripes.data_epoch());
+  co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
+}
+
+Task<Status> GarbageCollector::collect_retry_records() {
+  const Timestamp retry_floor = get_past_clock(kRetryRetention) + 1;
+  if (retry_floor == 1) co_return {};
+  std::vector<std::string> abort_keys;
+  for (const auto& [key, decision] : context_.state.transactions.get_decisions()) {
+    if (!decision.committed() && decision.timestamp() < retry_floor) abort_keys.push_back(key);
+  }
+  SHOAL_CO_TRY(co_await remove_keys(std::move(abort_keys), retry_floor));
+  const auto is_expired = [&](std::string_view /*key*/, std::string_view value) {
+    return parse_record<pb::RetryRecord>(value).recorded_at() < retry_floor;
+  };
+  const std::string prefix = make_key(Table::kRetry);
+  co_return co_await collect_range(prefix, get_prefix_end(prefix), is_expired, retry_floor);
+}
+
+Task<Status> GarbageCollector::collect_listings() {
+  const MonotonicTime now = context_.loop.now();
+  const auto& pins = context_.state.pins.get_all();
+  absl::erase_if(pin_renewals_, [&](const auto& renewal) { return !pins.contains(renewal.first); });
+  std::vector<std::string> expired_keys;
+  for (const auto& [pin_id, pin] : pins) {
+    if (now - pin_renewals_.try_emplace(pin_id, now).first->second > kListingPinTimeout) {
+      expired_keys.push_back(make_key(Table::kListingPin, pin_id.first, pin_id.second));
+    }
+  }
+  SHOAL_CO_TRY(co_await remove_keys(std::move(expired_keys)));
+  const auto is_unneeded = [this](std::string_view key, std::string_view) {
+    return is_unpinned(context_.state, key);
+  };
+  const std::string prefix = make_key(Table::kRemovedEntry);
+  co_return co_await collect_range(prefix, get_prefix_end(prefix), is_unneeded);
+}
+
+}  // namespace shoal

@@ -1,0 +1,32 @@
+// What the parts of a set's leader share. It and they exist for one term, so their tasks end with it.
+#pragma once
+
+#include <vector>
+
+#include "raft/replicated_log.h"
+#include "routing/router.h"
+#include "runtime/async.h"
+#include "server/set_state_machine.h"
+
+namespace shoal {
+
+struct LeaderContext {
+  LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated_log, Transport& transport,
+                VolumeLayout& volume_layout);
+
+  // Returns the state machine's response, or the log's error as its outcome.
+  Task<pb::SetResponse> propose(pb::SetCommand& command, std::vector<Bytes> payloads = {},
+                                Urgency urgency = Urgency::kImmediate);
+  // Proposes the leader's own work, which applies only if the set then owns `slot`.
+  Task<Status> propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads = {});
+
+  EventLoop& loop;
+  SetState& state;
+  const MoveState& moves;
+  ReplicatedLog& log;
+  VolumeLayout& layout;
+  Router router;
+  Notifier command_applied;
+};
+
+}  // namespace shoal

@@ -1,0 +1,111 @@
+#include "server/mutation_proposer.h"
+
+#include "namespace/extents.h"
+#include "namespace/file_data.h"
+#include "routing/chunk_content.h"
+#include "server/read_operations.h"
+
+namespace shoal {
+namespace {
+
+bool consumes_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
+  if (!payloads.empty() || request.has_append() || request.set_extended_attribute().has_value()) return true;
+  return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
+    return step->has_create_entry() || step->has_create_directory() || step->has_add_link();
+  });
+}
+
+bool is_final_refusal(ErrorCode code) {
+  return code == ErrorCode::kConflict || code == ErrorCode::kNotFound || code == ErrorCode::kNotDirectory ||
+         code == ErrorCode::kInvalidArgument || code == ErrorCode::kNoSpace;
+}
+
+}  // namespace
+
+Task<pb::SetResponse> MutationProposer::propose(pb::SetRequest request, std::vector<Bytes> payloads,
+                                                Urgency urgency) {
+  pb::SetCommand command;
+  *command.mutable_request() = std::move(request);
+  while (true) {
+    Status status = ErrorCode::kNoSpace;
+    if (!context_.log.is_out_of_space() || !consumes_space(command.request(), payloads)) {
+      status = co_await prepare_command(command);
+    }
+    if (!status) {
+      if (!command.request().has_retry_id() || !is_final_refusal(status.code()))
+        co_return make_reply(status).response;
+      command.set_refusal_code(static_cast<std::uint32_t>(status.code()));
+      payloads.clear();
+    }
+    pb::SetResponse response = co_await context_.propose(command, payloads, urgency);
+    const ErrorCode code = get_error_code(response.outcome());
+    if (code == ErrorCode::kFragmented) {
+      const Status defragmented = co_await defragment(command.request());
+      if (defragmented.code() == ErrorCode::kCorruption) co_return make_reply(defragmented).response;
+      if (!defragmented) co_return make_reply(ErrorCode::kUnavailable).response;
+    } else if (code != ErrorCode::kBlocked) {
+      co_return response;
+    }
+  }
+}
+
+Task<Status> MutationProposer::prepare_command(pb::SetCommand& command) {
+  command.clear_attachments();
+  SHOAL_CO_TRY(co_await gate_.admit(command.request(), false));
+  for (const InodeId directory_id : find_missing_attachments(context_.state, command.request())) {
+    SHOAL_CO_TRY(co_await add_attachment(command, directory_id));
+  }
+  co_return {};
+}
+
+Task<Status> MutationProposer::add_attachment(pb::SetCommand& command, InodeId directory_id) {
+  pb::Attachment attachment;
+  attachment.set_directory_id(directory_id);
+  attachment.set_requested_at(context_.state.get_clock());
+  pb::SetRequest request;
+  request.mutable_fetch_directory()->set_directory_id(directory_id);
+  const SetReply reply = co_await context_.router.call_slot(get_slot(directory_id), std::move(request));
+  if (!reply.get_status())
+    co_return is_final_refusal(reply.get_code()) ? reply.get_code() : ErrorCode::kUnavailable;
+  if (reply.response.outcome().attributes().directory().spread() != pb::SPREAD_WIDE) {
+    co_return ErrorCode::kInvalidArgument;
+  }
+  *command.add_attachments() = std::move(attachment);
+  co_return {};
+}
+
+Task<Status> MutationProposer::defragment(const pb::SetRequest& request) {
+  std::pair chunk_id(request.write_chunk().inode_id(), request.write_chunk().chunk_index());
+  if (request.has_write_inode()) chunk_id.first = request.write_inode().inode_id();
+  if (request.has_append()) chunk_id.first = request.append().inode_id();
+  if (chunks_being_rewritten_.insert(chunk_id).second) {
+    const Status status = co_await rewrite_chunk(chunk_id.first, chunk_id.second);
+    chunks_being_rewritten_.erase(chunk_id);
+    context_.command_applied.notify_all();
+    co_return status;
+  }
+  while (chunks_being_rewritten_.contains(chunk_id)) co_await context_.command_applied.wait();
+  co_return {};
+}
+
+Task<Status> MutationProposer::rewrite_chunk(InodeId inode_id, ChunkIndex chunk_index) {
+  const std::optional<pb::Chunk> chunk = find_chunk(context_.state, inode_id, chunk_index);
+  if (!chunk || chunk->extents_size() < kMaxExtentCount) co_return {};
+  const Interval span = get_extent_span(*chunk);
+  pb::ReadChunk read;
+  read.set_inode_id(inode_id);
+  read.set_chunk_index(chunk_index);
+  read.set_offset(span.begin);
+  read.set_length(span.end - span.begin);
+  SetReply reply;
+  SHOAL_CO_TRY(co_await read_chunk(context_.state, read, reply));
+
+  pb::SetCommand command;
+  command.mutable_defragment_chunk()->set_inode_id(inode_id);
+  command.mutable_defragment_chunk()->set_chunk_index(chunk_index);
+  command.mutable_defragment_chunk()->set_extents_hash(hash_extents(*chunk));
+  co_return co_await context_.propose_for_slot(get_chunk_slot(inode_id, chunk_index), std::move(command),
+                                               {assemble_chunk_content(reply, span)});
+}
+
+}  // namespace shoal

@@ -1,0 +1,165 @@
+#include "server/read_operations.h"
+
+#include <algorithm>
+
+#include "layout/protocol_limits.h"
+#include "namespace/entries.h"
+#include "namespace/file_data.h"
+#include "namespace/inodes.h"
+#include "namespace/listing.h"
+#include "namespace/records.h"
+#include "namespace/transactions.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kMaxScanBytes = 4 * kMiB;
+
+// Returns the attributes unless reading them would have to wait or go to another set.
+std::optional<pb::Attributes> find_settled_attributes(SetState& state, InodeId inode_id) {
+  if (!state.owns(get_slot(inode_id)) ||
+      state.transactions.find_conflict({make_inode_key(inode_id), true}) != nullptr) {
+    return std::nullopt;
+  }
+  Result<pb::Inode> inode = get_inode(state, inode_id);
+  if (!inode) return std::nullopt;
+  return std::move(*inode->mutable_attributes());
+}
+
+Status look_up_name(SetState& state, const pb::EntryName& name, pb::Outcome& outcome) {
+  std::optional<pb::Entry> entry = find_entry(state, name);
+  if (!entry) {
+    SHOAL_TRY(check_directory_layout(state, name, outcome));
+    return ErrorCode::kNotFound;
+  }
+  if (std::optional<pb::Attributes> attributes = find_settled_attributes(state, entry->inode_id())) {
+    *outcome.mutable_attributes() = *std::move(attributes);
+  }
+  *outcome.mutable_entry() = *std::move(entry);
+  return {};
+}
+
+Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) {
+  SHOAL_ASSIGN(pb::Inode inode, get_inode(state, inode_id));
+  *outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
+  return {};
+}
+
+Status list_narrow_directory(SetState& state, InodeId directory_id, pb::SetResponse& response) {
+  SHOAL_ASSIGN(const pb::Inode directory, get_directory(state, directory_id));
+  if (directory.attributes().directory().spread() == pb::SPREAD_WIDE) return ErrorCode::kDirectoryIsWide;
+  list_narrow_entries(state, directory_id, kAllSlots, response);
+  return {};
+}
+
+Status fetch_directory(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response) {
+  SHOAL_ASSIGN(pb::Inode directory, get_directory(state, request.directory_id()));
+  if (directory.attributes().directory().spread() == pb::SPREAD_WIDENING) {
+    list_narrow_entries(state, request.directory_id(), SlotSet(request.entry_slots()), response);
+  }
+  *response.mutable_outcome()->mutable_attributes() = std::move(*directory.mutable_attributes());
+  return {};
+}
+
+void scan_records(SetState& state, const pb::ScanRecords& request, pb::SetResponse& response) {
+  const std::string end = std::min(request.end(), std::string(1, static_cast<char>(kFirstReservedKeyPrefix)));
+  std::uint32_t remaining_count = std::clamp(request.limit(), 1U, kMaxListingPageSize);
+  std::size_t byte_count = 0;
+  state.store.scan(request.begin(), end, [&](std::string_view key, std::string_view value) {
+    if (remaining_count-- == 0 || byte_count >= kMaxScanBytes) {
+      response.set_next_key(std::string(key));
+      return false;
+    }
+    const std::optional<Slot> slot = find_record_slot(key, value);
+    if (!slot || !state.owns(*slot)) return true;
+    pb::Record& record = *response.add_records();
+    record.set_key(std::string(key));
+    record.set_value(is_blob_key(key) ? std::to_string(state.store.get_blob_size(value))
+                                      : std::string(value));
+    byte_count += key.size() + value.size();
+    return true;
+  });
+}
+
+void describe_set(const LeaderContext& context, pb::SetDescription& description) {
+  *description.mutable_identity() = context.state.get_identity();
+  *description.mutable_counters() = context.state.get_counters();
+  if (context.moves.get_outgoing()) *description.mutable_outgoing_move() = *context.moves.get_outgoing();
+  description.set_intent_count(context.state.transactions.get_intents().size());
+  description.set_decision_count(context.state.transactions.get_decisions().size());
+}
+
+}  // namespace
+
+Status read_state(LeaderContext& context, const pb::SetRequest& request, pb::SetResponse& response) {
+  SetState& state = context.state;
+  switch (request.operation_case()) {
+    case pb::SetRequest::kLookup:
+      return look_up_name(state, request.lookup(), *response.mutable_outcome());
+    case pb::SetRequest::kGetAttributes:
+      return read_attributes(state, request.get_attributes(), *response.mutable_outcome());
+    case pb::SetRequest::kGetPermissions:
+      return read_attributes(state, request.get_permissions(), *response.mutable_outcome());
+    case pb::SetRequest::kGetInode: {
+      SHOAL_ASSIGN(*response.mutable_inode(), get_inode(state, request.get_inode()));
+      return {};
+    }
+    case pb::SetRequest::kGetManyAttributes:
+      for (const InodeId inode_id : request.get_many_attributes().inode_ids()) {
+        std::optional<pb::Attributes> attributes = find_settled_attributes(state, inode_id);
+        if (attributes) *response.add_many_attributes() = *std::move(attributes);
+      }
+      return {};
+    case pb::SetRequest::kListNarrowDirectory:
+      return list_narrow_directory(state, request.list_narrow_directory(), response);
+    case pb::SetRequest::kListWideDirectory:
+      return list_wide_entries(state, request.list_wide_directory(), SlotSet(request.slots()), response);
+    case pb::SetRequest::kFetchDirectory:
+      return fetch_directory(state, request.fetch_directory(), response);
+    case pb::SetRequest::kCheckUndecided:
+      return check_undecided(state, request.check_undecided());
+    case pb::SetRequest::kScanRecords:
+      scan_records(state, request.scan_records(), response);
+      return {};
+    case pb::SetRequest::kDescribeSet:
+      describe_set(context, *response.mutable_description());
+      return {};
+    case pb::SetRequest::kPing:
+      return {};
+    default:
+      return ErrorCode::kUnsupported;
+  }
+}
+
+Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply& reply) {
+  std::optional<pb::Chunk> chunk;
+  if (request.chunk_index() == 0) {
+    SHOAL_CO_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
+    *reply.response.mutable_outcome()->mutable_attributes() = std::move(*inode.mutable_attributes());
+    chunk = std::move(*inode.mutable_first_chunk());
+  } else {
+    chunk = find_chunk(state, request.inode_id(), request.chunk_index());
+  }
+  if (!chunk) co_return {};
+  reply.response.set_chunk_epoch(chunk->data_epoch());
+
+  // All reads start before the first suspension, so they see one version of the chunk.
+  const Slot slot = get_chunk_slot(request.inode_id(), request.chunk_index());
+  std::vector<Future<Result<Bytes>>> reads;
+  for (const pb::Extent& extent : chunk->extents()) {
+    const std::uint32_t begin = std::max(extent.offset(), request.offset());
+    const std::uint32_t end =
+        std::min(extent.offset() + extent.length(), request.offset() + request.length());
+    if (begin >= end) continue;
+    reply.response.add_payload_offsets(begin);
+    reads.push_back(state.store.read_blob(make_blob_key(slot, extent.blob_id()),
+                                          extent.blob_offset() + begin - extent.offset(), end - begin));
+  }
+  for (Future<Result<Bytes>>& read : reads) {
+    SHOAL_CO_ASSIGN(Bytes content, co_await read);
+    reply.payloads.push_back(std::move(content));
+  }
+  co_return {};
+}
+
+}  // namespace shoal

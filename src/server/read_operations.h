@@ -1,0 +1,13 @@
+// The requests that only read. The caller has admitted the request, and has not suspended since.
+#pragma once
+
+#include "server/leader_context.h"
+
+namespace shoal {
+
+// Answers every read but read_chunk, without suspending.
+Status read_state(LeaderContext& context, const pb::SetRequest& request, pb::SetResponse& response);
+
+Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply& reply);
+
+}  // namespace shoal

@@ -1,0 +1,131 @@
+#include "server/request_gate.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/safety_rule.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kMaxWait = 2500ms;
+constexpr Duration kAcquisitionWait = 200ms;
+// Most blockers are already committed and about to be resolved, so even a younger transaction waits briefly.
+constexpr Duration kYieldDelay = 10ms;
+constexpr Duration kAbandonmentCheckPeriod = 3s;
+
+// Returns how long a transaction may block a request before it is aborted. It grows with each attempt, so
+// that a slow client still finishes.
+Duration get_grace_period(const pb::Transaction& transaction) {
+  return 250ms * (1 << std::min(transaction.attempt_index(), 3U));
+}
+
+bool must_yield(const pb::SetRequest& request, const Blocker& blocker) {
+  const pb::Transaction* requester = find_transaction(request);
+  const bool holds_locks =
+      requester != nullptr && (request.has_execute() || request.prepare().step_index() > 0);
+  if (!holds_locks) return false;
+  return blocker.transaction == nullptr ||
+         std::tuple(blocker.transaction->priority(), blocker.transaction->session_id()) <=
+             std::tuple(requester->priority(), requester->session_id());
+}
+
+}  // namespace
+
+RequestGate::RequestGate(LeaderContext& context) : context_(context) {
+  if (is_enforced(SafetyRule::kBreakTransactionDeadlock)) tasks_.spawn(recover_abandoned_transactions());
+}
+
+bool RequestGate::is_acquiring(const pb::SetRequest& request) const {
+  return context_.state.get_slot_map().get_max_epoch(get_request_slots(request)) < request.slot_epoch();
+}
+
+Task<Status> RequestGate::admit(const pb::SetRequest& request, bool is_read) {
+  std::optional<Wait> wait;
+  while (true) {
+    if (is_read && !context_.log.has_leader_lease()) SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
+    const Status ownership = context_.state.check_ownership(request);
+    const std::optional<Blocker> blocker = ownership ? find_blocker(context_.state, request) : std::nullopt;
+    if (ownership && !blocker) co_return {};
+
+    if (!wait) wait = Wait{.start_time = context_.loop.now()};
+    Duration delay = kAcquisitionWait;
+    if (blocker) {
+      SHOAL_CO_ASSIGN(delay, handle_blocker(request, *blocker, *wait));
+    } else if (!is_acquiring(request) || context_.loop.now() - wait->start_time >= kAcquisitionWait) {
+      co_return ownership;
+    }
+    context_.log.flush_deferred();
+    ++waiter_count_;
+    co_await context_.command_applied.wait_for(delay);
+    --waiter_count_;
+  }
+}
+
+Result<Duration> RequestGate::handle_blocker(const pb::SetRequest& request, const Blocker& blocker,
+                                             Wait& wait) {
+  const MonotonicTime now = context_.loop.now();
+  if (now - wait.start_time >= kMaxWait) return ErrorCode::kUnavailable;
+  Duration delay = wait.start_time + kMaxWait - now;
+  if (!is_enforced(SafetyRule::kBreakTransactionDeadlock)) return delay;
+  if (blocker.transaction != nullptr) {
+    const TransactionId blocker_id = get_transaction_id(*blocker.transaction);
+    if (std::exchange(wait.blocker_id, blocker_id) != blocker_id) wait.blocked_since = now;
+    const Duration remaining_grace = wait.blocked_since + get_grace_period(*blocker.transaction) - now;
+    if (remaining_grace > 0s) {
+      delay = std::min(delay, remaining_grace);
+    } else {
+      start_recovery(*blocker.transaction);
+    }
+  }
+  if (must_yield(request, blocker)) {
+    // The delay grows with the attempts, in case resolutions take longer than it.
+    const Duration yield_delay =
+        kYieldDelay * (1 << std::min(find_transaction(request)->attempt_index(), 6U));
+    if (now - wait.start_time >= yield_delay) return ErrorCode::kConflict;
+    delay = std::min(delay, wait.start_time + yield_delay - now);
+  }
+  return delay;
+}
+
+void RequestGate::start_recovery(const pb::Transaction& transaction) {
+  if (recovering_.insert(get_transaction_id(transaction)).second) tasks_.spawn(recover(transaction));
+}
+
+Task<> RequestGate::recover(pb::Transaction transaction) {
+  const TransactionId transaction_id = get_transaction_id(transaction);
+  pb::SetRequest request;
+  *request.mutable_recover_transaction() = transaction;
+  const SetReply reply = co_await context_.router.call_slot(transaction.decision_slot(), std::move(request));
+  if (reply.get_status()) {
+    const pb::Decision& decision = reply.response.outcome().decision();
+    std::vector<Task<Status>> resolutions;
+    for (const auto& [key, intent] : context_.state.transactions.get_intents()) {
+      if (get_transaction_id(intent.transaction()) != transaction_id) continue;
+      const Slot slot = get_step_slot(intent.step());
+      pb::SetCommand command;
+      command.mutable_request()->set_clock(decision.timestamp());
+      *command.mutable_request()->mutable_resolve()->add_resolutions() =
+          make_resolution(transaction_id, slot, decision.committed(), decision.timestamp());
+      resolutions.push_back(context_.propose_for_slot(slot, std::move(command)));
+    }
+    co_await await_all(context_.loop, std::move(resolutions));
+  }
+  recovering_.erase(transaction_id);
+}
+
+Task<> RequestGate::recover_abandoned_transactions() {
+  absl::btree_set<TransactionId> previous_ids;
+  while (true) {
+    absl::btree_set<TransactionId> present_ids;
+    for (const auto& [key, intent] : context_.state.transactions.get_intents()) {
+      const TransactionId transaction_id = get_transaction_id(intent.transaction());
+      present_ids.insert(transaction_id);
+      if (previous_ids.contains(transaction_id)) start_recovery(intent.transaction());
+    }
+    previous_ids = std::move(present_ids);
+    co_await sleep_for(context_.loop, kAbandonmentCheckPeriod);
+  }
+}
+
+}  // namespace shoal

@@ -1,0 +1,282 @@
+#include "server/request_validation.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "layout/protocol_limits.h"
+#include "layout/slot_map.h"
+#include "namespace/blockers.h"
+
+namespace shoal {
+namespace {
+
+using Request = pb::SetRequest;
+
+constexpr Timestamp kMaxTimestamp = Timestamp{1} << 62;  // The year 2116.
+constexpr std::uint32_t kSquashedId = 65534;
+constexpr int kMaxSlotBoundCount = kSlotCount;
+
+Status require(bool condition, std::string_view requirement) {
+  if (condition) return {};
+  return make_error(ErrorCode::kInvalidArgument, "invalid request: {}", requirement);
+}
+
+bool needs_retry_id(const Request& request) {
+  return request.has_execute() || request.has_prepare() || request.has_write_inode() ||
+         request.has_write_chunk() || request.has_append() || request.has_reserve_chunks() ||
+         request.has_set_attributes() || request.has_set_extended_attribute();
+}
+
+Status authorize(const Request& request, Role role) {
+  if (role == Role::kServer || role == Role::kAdministrator) return {};
+  if (request.has_fetch_directory() || request.has_recover_transaction() || request.has_pull_entries() ||
+      request.has_touch_directories() || request.has_trim_chunks() || request.has_initialize_set() ||
+      request.has_run_move() || request.has_import_batch() || request.has_scan_records() ||
+      request.has_describe_set()) {
+    return Error{ErrorCode::kAccessDenied, "the request needs a server or administrator credential"};
+  }
+  if (role == Role::kReadOnlyClient &&
+      (needs_retry_id(request) || request.has_resolve() || request.has_detach_directory())) {
+    return Error{ErrorCode::kReadOnly, "the client's credential is read-only"};
+  }
+  return {};
+}
+
+void squash_owner(auto& message) {
+  if (message.uid() == 0) message.set_uid(kSquashedId);
+  if (message.gid() == 0) message.set_gid(kSquashedId);
+}
+
+void squash_step(pb::Step& step) {
+  if (step.has_create_entry()) squash_owner(*step.mutable_create_entry()->mutable_inode());
+  if (step.has_create_directory()) squash_owner(*step.mutable_create_directory()->mutable_inode());
+}
+
+Status squash_root(Request& request) {
+  if (request.has_prepare()) squash_step(*request.mutable_prepare()->mutable_step());
+  if (request.has_execute()) std::ranges::for_each(*request.mutable_execute()->mutable_steps(), squash_step);
+  const pb::SetAttributes& changes = request.set_attributes();
+  if ((changes.has_uid() && changes.uid() == 0) || (changes.has_gid() && changes.gid() == 0)) {
+    return Error{ErrorCode::kNotPermitted, "the client's credential cannot give a file to root"};
+  }
+  return {};
+}
+
+Status validate_slot_list(const pb::SlotList& slots) {
+  const auto& bounds = slots.bounds();
+  return require(!bounds.empty() && bounds.size() % 2 == 0 && bounds.size() <= kMaxSlotBoundCount &&
+                     std::ranges::adjacent_find(bounds, std::greater_equal()) == bounds.end() &&
+                     *bounds.rbegin() <= kSlotCount,
+                 "slot bounds must be increasing pairs up to 65536");
+}
+
+Status validate_new_inode(const pb::NewInode& inode, std::size_t payload_size) {
+  const std::uint32_t mode = inode.mode();
+  if (inode.symlink_target().size() > kMaxSymlinkLength) return ErrorCode::kNameTooLong;
+  SHOAL_TRY(require(
+      mode <= (S_IFMT | 07777) && (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) ||
+                                   S_ISSOCK(mode) || S_ISCHR(mode) || S_ISBLK(mode)),
+      "unknown file type"));
+  SHOAL_TRY(require(S_ISLNK(mode) != inode.symlink_target().empty(), "exactly a symbolic link has a target"));
+  return require(payload_size == 0 || S_ISREG(mode), "only a regular file has content");
+}
+
+Status validate_step(const pb::Step& step, bool is_prepared, std::size_t payload_size) {
+  if (const pb::EntryName* name = find_entry_name(step)) SHOAL_TRY(validate_name(name->name()));
+  SHOAL_TRY(require(step.remove_directory() != kRootInodeId, "the root directory cannot be removed"));
+  if (step.has_create_entry()) {
+    SHOAL_TRY(require(!is_prepared, "CreateEntry cannot be prepared"));
+    return validate_new_inode(step.create_entry().inode(), payload_size);
+  }
+  if (step.has_create_directory()) {
+    SHOAL_TRY(require(is_prepared && S_ISDIR(step.create_directory().inode().mode()),
+                      "CreateDirectory must be prepared, with the mode of a directory"));
+    return validate_new_inode(step.create_directory().inode(), 0);
+  }
+  return require(step.action_case() != pb::Step::ACTION_NOT_SET, "a step has no action");
+}
+
+Status validate_transaction(const pb::Transaction& transaction) {
+  return require(transaction.decision_slot() < kSlotCount && transaction.started_at() < kMaxTimestamp,
+                 "a transaction's decision slot or start time is out of range");
+}
+
+Status validate_steps(const Request& request, std::size_t payload_size) {
+  const auto steps = get_steps(request);
+  for (const pb::Step* step : steps) SHOAL_TRY(validate_step(*step, request.has_prepare(), payload_size));
+  const bool is_rename = steps.size() == 2 && steps[0]->has_remove_entry() && steps[1]->has_insert_entry() &&
+                         steps[0]->remove_entry().purpose() == pb::Step::RemoveEntry::PURPOSE_RENAME;
+  SHOAL_TRY(require(steps.size() <= 1 || is_rename, "only a rename has two steps"));
+  const pb::Transaction* transaction = find_transaction(request);
+  if (transaction == nullptr) return require(!steps.empty(), "no step");
+  SHOAL_TRY(validate_transaction(*transaction));
+  const auto& participant_slots = request.execute().participant_slots();
+  SHOAL_TRY(require(participant_slots.size() <= kMaxBatchItemCount &&
+                        std::ranges::all_of(participant_slots, [](Slot slot) { return slot < kSlotCount; }),
+                    "a participant slot is out of range"));
+  return require(request.has_prepare() || transaction->decision_slot() == request.slot(),
+                 "a commit must go to the decision slot");
+}
+
+bool fits_in_chunk(std::uint64_t offset, std::uint64_t length) {
+  return length == 0 || (offset <= kChunkSize && length <= kChunkSize - offset);
+}
+
+Status validate_fields(const Request& request, std::size_t payload_size) {
+  if (request.write_inode().end() > kMaxFileSize || request.set_attributes().size() > kMaxFileSize ||
+      request.append().length() > kMaxFileSize) {
+    return ErrorCode::kFileTooLarge;
+  }
+  switch (request.operation_case()) {
+    case Request::kLookup:
+      return validate_name(request.lookup().name());
+    case Request::kExecute:
+    case Request::kPrepare:
+      return validate_steps(request, payload_size);
+    case Request::kCheckUndecided:
+      return validate_transaction(request.check_undecided());
+    case Request::kRecoverTransaction:
+      return validate_transaction(request.recover_transaction());
+    case Request::kReadChunk:
+      return require(fits_in_chunk(request.read_chunk().offset(), request.read_chunk().length()),
+                     "a read crosses the end of its chunk");
+    case Request::kWriteInode:
+      return require(
+          fits_in_chunk(request.write_inode().offset(),
+                        std::max<std::uint64_t>(payload_size, request.write_inode().hole_length())),
+          "a write crosses the end of the first chunk");
+    case Request::kWriteChunk:
+      return require(
+          request.write_chunk().chunk_index() != 0 &&
+              fits_in_chunk(request.write_chunk().offset(),
+                            std::max<std::uint64_t>(payload_size, request.write_chunk().hole_length())),
+          "a write must lie within one chunk after the first");
+    case Request::kAppend:
+      return require(request.append().length() != 0, "an append is empty");
+    case Request::kReserveChunks:
+      return require(request.reserve_chunks().end_index() <= kMaxFileSize / kChunkSize,
+                     "a chunk index is too large");
+    case Request::kSetExtendedAttribute:
+      return require(request.set_extended_attribute().ByteSizeLong() <= 2 * kMaxExtendedAttributeBytes,
+                     "an extended attribute is too large");
+    case Request::kListWideDirectory: {
+      const pb::ListWideDirectory& listing = request.list_wide_directory();
+      return require(listing.limit() >= 1 && listing.limit() <= kMaxListingPageSize &&
+                         listing.timestamp() <= request.clock(),
+                     "a listing's limit or timestamp is out of range");
+    }
+    case Request::kRunMove:
+      return validate_slot_list(request.run_move().move().slots());
+    case Request::OPERATION_NOT_SET:
+      return Error{ErrorCode::kUnsupported, "the server does not know the request's operation"};
+    default:
+      return {};
+  }
+}
+
+// Returns the slot of an operation on one slot.
+std::optional<Slot> find_operation_slot(const Request& request) {
+  switch (request.operation_case()) {
+    case Request::kLookup:
+      return get_entry_slot(request.lookup());
+    case Request::kGetAttributes:
+      return get_slot(request.get_attributes());
+    case Request::kGetPermissions:
+      return get_slot(request.get_permissions());
+    case Request::kGetInode:
+      return get_slot(request.get_inode());
+    case Request::kListNarrowDirectory:
+      return get_slot(request.list_narrow_directory());
+    case Request::kFetchDirectory:
+      return get_slot(request.fetch_directory().directory_id());
+    case Request::kReadChunk:
+      return get_chunk_slot(request.read_chunk().inode_id(), request.read_chunk().chunk_index());
+    case Request::kWriteChunk:
+      return get_chunk_slot(request.write_chunk().inode_id(), request.write_chunk().chunk_index());
+    case Request::kExecute:
+      return request.execute().steps().empty() ? request.execute().transaction().decision_slot()
+                                               : get_step_slot(request.execute().steps(0));
+    case Request::kPrepare:
+      return get_step_slot(request.prepare().step());
+    case Request::kCheckUndecided:
+      return request.check_undecided().decision_slot();
+    case Request::kRecoverTransaction:
+      return request.recover_transaction().decision_slot();
+    case Request::kWriteInode:
+      return get_slot(request.write_inode().inode_id());
+    case Request::kAppend:
+      return get_slot(request.append().inode_id());
+    case Request::kReserveChunks:
+      return get_slot(request.reserve_chunks().inode_id());
+    case Request::kSetAttributes:
+      return get_slot(request.set_attributes().inode_id());
+    case Request::kSetExtendedAttribute:
+      return get_slot(request.set_extended_attribute().inode_id());
+    default:
+      return std::nullopt;
+  }
+}
+
+bool covers_items(const SlotSet& slots, const auto& items, auto get_item_slot) {
+  return items.size() <= kMaxBatchItemCount &&
+         std::ranges::all_of(items, [&](const auto& item) { return slots.contains(get_item_slot(item)); });
+}
+
+Status validate_slots(const Request& request) {
+  if (const std::optional<Slot> slot = find_operation_slot(request)) {
+    return require(request.has_slot() && request.slot() == *slot && !request.has_slots(),
+                   "the slot is not that of the operation");
+  }
+  if (request.operation_case() >= Request::kPing) {
+    return require(!request.has_slot() && !request.has_slots(), "a request to a set has no slots");
+  }
+  SHOAL_TRY(request.has_slots()
+                ? validate_slot_list(request.slots())
+                : require(request.has_resolve() && request.has_slot() && request.slot() < kSlotCount,
+                          "the operation needs slots"));
+  const SlotSet slots = get_request_slots(request);
+  const pb::TrimChunks& trim = request.trim_chunks();
+  return require(
+      covers_items(slots, request.resolve().resolutions(),
+                   [](const pb::Resolution& item) {
+                     return item.timestamp() < kMaxTimestamp ? item.slot() : kSlotCount;
+                   }) &&
+          covers_items(slots, request.get_many_attributes().inode_ids(), get_slot) &&
+          covers_items(slots, request.renew_handles().inode_ids(), get_slot) &&
+          covers_items(slots, request.touch_directories().times(),
+                       [](const pb::DirectoryTime& item) { return get_slot(item.directory_id()); }) &&
+          covers_items(slots, trim.chunk_indexes(),
+                       [&](ChunkIndex index) { return get_chunk_slot(trim.inode_id(), index); }),
+      "too many items, or an item outside the request's slots");
+}
+
+Status validate_payloads(const Request& request, std::span<const Bytes> payloads) {
+  if (request.has_import_batch()) {
+    const auto blob_count = std::ranges::count_if(
+        request.import_batch().records(),
+        [](const pb::Record& record) { return record.has_value() && is_blob_key(record.key()); });
+    return require(blob_count == std::ssize(payloads), "an import needs one payload for each blob");
+  }
+  const bool takes_payload =
+      request.has_execute() || request.has_write_inode() || request.has_write_chunk() || request.has_append();
+  return require(payloads.empty() || (takes_payload && payloads.size() == 1 && !payloads.front().empty() &&
+                                      payloads.front().size() <= kChunkSize),
+                 "unexpected, empty or oversized payload");
+}
+
+}  // namespace
+
+Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads, Role role) {
+  SHOAL_TRY(authorize(request, role));
+  SHOAL_TRY(require(request.clock() < kMaxTimestamp && request.retry_id().started_at() < kMaxTimestamp,
+                    "the clock is out of range"));
+  SHOAL_TRY(require(needs_retry_id(request) ? request.retry_id().sequence() != 0 : !request.has_retry_id(),
+                    "exactly a mutation of one slot has a retry id"));
+  SHOAL_TRY(validate_payloads(request, payloads));
+  SHOAL_TRY(validate_fields(request, payloads.empty() ? 0 : payloads.front().size()));
+  SHOAL_TRY(validate_slots(request));
+  return role == Role::kRootSquashClient ? squash_root(request) : Status();
+}
+
+}  // namespace shoal

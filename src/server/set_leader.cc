@@ -1,0 +1,102 @@
+#include "server/set_leader.h"
+
+#include "common/safety_rule.h"
+#include "server/read_operations.h"
+
+namespace shoal {
+
+SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout)
+    : context_(machine, log, transport, layout),
+      gate_(context_),
+      proposer_(context_, gate_),
+      directories_(context_),
+      garbage_collector_(context_),
+      move_sender_(context_) {
+  directories_.start_pending_work();
+}
+
+void SetLeader::handle_applied_command() {
+  context_.command_applied.notify_all();
+  directories_.start_pending_work();
+}
+
+Task<SetReply> SetLeader::handle_request(pb::SetRequest request, std::vector<Bytes> payloads) {
+  if (request.has_slot()) move_sender_.count_request();
+  if (request.has_retry_id())
+    co_return SetReply{.response = co_await proposer_.propose(std::move(request), std::move(payloads))};
+  switch (request.operation_case()) {
+    case pb::SetRequest::kResolve:
+      co_return make_reply(co_await handle_resolve(std::move(request)));
+    case pb::SetRequest::kPinListing:
+      co_return make_reply(co_await handle_pin(std::move(request)));
+    case pb::SetRequest::kPullEntries:
+      if (const Status status = co_await gate_.admit(request, false); !status) co_return make_reply(status);
+      co_return make_reply(co_await directories_.pull_entries(request));
+    case pb::SetRequest::kUnpinListing:
+    case pb::SetRequest::kTouchDirectories:
+      co_return SetReply{.response = co_await proposer_.propose(std::move(request), {}, Urgency::kDeferred)};
+    case pb::SetRequest::kRecoverTransaction:
+    case pb::SetRequest::kDetachDirectory:
+    case pb::SetRequest::kTrimChunks:
+    case pb::SetRequest::kInitializeSet:
+    case pb::SetRequest::kImportBatch:
+      co_return SetReply{.response = co_await proposer_.propose(std::move(request), std::move(payloads))};
+    case pb::SetRequest::kRunMove: {
+      Result<pb::MoveStatus> status = co_await move_sender_.run_move(request);
+      SetReply reply = make_reply(to_status(status));
+      if (status) *reply.response.mutable_move_status() = *std::move(status);
+      co_return reply;
+    }
+    default: {
+      SetReply reply;
+      const Status status = co_await handle_read(request, reply);
+      set_status(*reply.response.mutable_outcome(), status);
+      co_return reply;
+    }
+  }
+}
+
+Task<Status> SetLeader::handle_read(const pb::SetRequest& request, SetReply& reply) {
+  if (request.has_list_wide_directory()) {
+    garbage_collector_.renew_pin(request.list_wide_directory().listing());
+    SHOAL_CO_TRY(co_await raise_clock(request.list_wide_directory().timestamp()));
+  }
+  SHOAL_CO_TRY(co_await gate_.admit(request, true));
+  if (request.has_read_chunk()) co_return co_await read_chunk(context_.state, request.read_chunk(), reply);
+  if (request.has_renew_handles()) {
+    garbage_collector_.renew_handles(request.renew_handles());
+    co_return {};
+  }
+  co_return read_state(context_, request, reply.response);
+}
+
+Task<Status> SetLeader::raise_clock(Timestamp timestamp) {
+  if (context_.state.get_clock() >= timestamp || !is_enforced(SafetyRule::kRaiseClockBeforeListing))
+    co_return {};
+  pb::SetCommand command;
+  command.mutable_request()->set_clock(timestamp);
+  command.mutable_raise_clock();
+  co_return to_status((co_await context_.propose(command)).outcome());
+}
+
+Task<Status> SetLeader::handle_resolve(pb::SetRequest request) {
+  SHOAL_CO_TRY(co_await gate_.admit(request, true));
+  // The state is current and holds only committed entries, so a missing intent is durably resolved.
+  auto& resolutions = *request.mutable_resolve()->mutable_resolutions();
+  const auto resolved = std::ranges::remove_if(resolutions, [this](const pb::Resolution& resolution) {
+    return !context_.state.transactions.has_intents(resolution.slot(), get_transaction_id(resolution));
+  });
+  resolutions.erase(resolved.begin(), resolved.end());
+  if (resolutions.empty()) co_return {};
+  pb::SetCommand command;
+  *command.mutable_request() = std::move(request);
+  const Urgency urgency = gate_.has_waiters() ? Urgency::kImmediate : Urgency::kDeferred;
+  co_return to_status((co_await context_.propose(command, {}, urgency)).outcome());
+}
+
+Task<Status> SetLeader::handle_pin(pb::SetRequest request) {
+  garbage_collector_.renew_pin(request.pin_listing());
+  co_return to_status((co_await proposer_.propose(std::move(request), {})).outcome());
+}
+
+}  // namespace shoal

@@ -1,0 +1,37 @@
+// Serves a replica set's requests for one term of leadership. Destroying it fails the requests in progress.
+#pragma once
+
+#include "server/directory_maintainer.h"
+#include "server/garbage_collector.h"
+#include "server/leader_context.h"
+#include "server/move_sender.h"
+#include "server/mutation_proposer.h"
+#include "server/request_gate.h"
+
+namespace shoal {
+
+class SetLeader {
+ public:
+  SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout);
+
+  // Requires a validated request.
+  Task<SetReply> handle_request(pb::SetRequest request, std::vector<Bytes> payloads);
+  void handle_applied_command();
+
+  [[nodiscard]] std::uint64_t get_exported_bytes() const { return move_sender_.get_exported_bytes(); }
+
+ private:
+  Task<Status> handle_read(const pb::SetRequest& request, SetReply& reply);
+  Task<Status> handle_resolve(pb::SetRequest request);
+  Task<Status> handle_pin(pb::SetRequest request);
+  Task<Status> raise_clock(Timestamp timestamp);
+
+  LeaderContext context_;
+  RequestGate gate_;
+  MutationProposer proposer_;
+  DirectoryMaintainer directories_;
+  GarbageCollector garbage_collector_;
+  MoveSender move_sender_;
+};
+
+}  // namespace shoal

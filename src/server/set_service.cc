@@ -1,0 +1,134 @@
+#include "server/set_service.h"
+
+#include <array>
+#include <optional>
+
+#include "rpc/message_codec.h"
+#include "server/request_validation.h"
+#include "server/set_leader.h"
+
+namespace shoal {
+namespace {
+
+class ReplicaSetService final : public SetService {
+ public:
+  ReplicaSetService(SetId set_id, Transport& transport, VolumeLayout& layout, Store& store,
+                    ReplicatedLog& log)
+      : transport_(transport), layout_(layout), log_(log), machine_(set_id, store) {
+    transport_.set_handler(Service::kSet, [this](const Peer& peer, Message message, Responder responder) {
+      if (responder) handle_message(peer, std::move(message), std::move(responder));
+    });
+  }
+  ~ReplicaSetService() override { transport_.set_handler(Service::kSet, nullptr); }
+
+  void load_state() override {
+    machine_.load();
+    learn_destination();
+  }
+
+  std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) override {
+    const pb::SetCommand parsed = *decode_body<pb::SetCommand>(command);
+    pb::SetResponse response = machine_.apply(parsed, payload_sizes);
+    if (parsed.request().has_run_move()) learn_destination();
+    if (!leader_) return {};
+    leader_->handle_applied_command();
+    return response;
+  }
+
+  void start_leading() override { leader_.emplace(machine_, log_, transport_, layout_); }
+
+  void stop_leading() override {
+    request_tasks_.cancel_all();
+    if (leader_) exported_bytes_ += leader_->get_exported_bytes();
+    leader_.reset();
+  }
+
+  [[nodiscard]] SetStatistics get_statistics() const override {
+    SetStatistics statistics{
+        .stale_layout_count = stale_layout_count_,
+        .exported_bytes = exported_bytes_ + (leader_ ? leader_->get_exported_bytes() : 0)};
+    for (const auto& [field_number, count] : request_counts_) {
+      const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(field_number);
+      statistics.request_counts[field->name()] = count;
+    }
+    return statistics;
+  }
+
+ private:
+  // What a reply needs to know of its request.
+  struct ReplyContext {
+    Responder responder;
+    std::uint64_t layout_version = 0;
+  };
+
+  void learn_destination() {
+    const std::optional<pb::OutgoingMove>& outgoing = machine_.get_moves().get_outgoing();
+    if (outgoing) layout_.merge_set(outgoing->move().destination());
+  }
+
+  void handle_message(const Peer& peer, Message message, Responder responder) {
+    Result<pb::SetRequest> request = decode_body<pb::SetRequest>(message.body);
+    ReplyContext context{std::move(responder), request ? request->layout_version() : layout_.get_version()};
+    const Status status = request ? validate_request(*request, message.payloads, peer.role) : request.error();
+    if (!status) return send_reply(context, make_reply(status));
+    if (!leader_ || request->set_id() != machine_.get_state().get_set_id()) {
+      SetReply reply = make_reply(ErrorCode::kNotLeader);
+      if (request->set_id() == machine_.get_state().get_set_id()) {
+        reply.response.set_leader_address(log_.get_leader_address());
+      }
+      return send_reply(context, std::move(reply));
+    }
+    if (!machine_.get_state().is_initialized() && request->has_import_batch()) {
+      return send_reply(context, make_reply(ErrorCode::kUnavailable));
+    }
+    ++request_counts_[request->operation_case()];
+    request_tasks_.spawn(serve(std::move(context), *std::move(request), std::move(message.payloads)));
+  }
+
+  Task<> serve(ReplyContext context, pb::SetRequest request, std::vector<Bytes> payloads) {
+    send_reply(context, co_await leader_->handle_request(std::move(request), std::move(payloads)));
+  }
+
+  void send_reply(ReplyContext& context, SetReply reply) {
+    pb::SetResponse& response = reply.response;
+    response.set_clock(machine_.get_state().get_clock());
+    if (reply.get_code() == ErrorCode::kStaleLayout) {
+      ++stale_layout_count_;
+      add_redirects(context.layout_version, *response.mutable_layout_delta());
+    } else if (context.layout_version < layout_.get_version()) {
+      *response.mutable_layout_delta() = layout_.get_delta(context.layout_version);
+    }
+    context.responder(encode_message(response, std::move(reply.payloads)));
+  }
+
+  // The set's own record of its slots is the authority, and may be ahead of the configuration.
+  void add_redirects(std::uint64_t layout_version, pb::LayoutDelta& delta) {
+    delta = layout_.get_delta(layout_version);
+    machine_.get_state().get_slot_map().visit(kAllSlots, [&](Interval slots, const SlotOwner& owner) {
+      layout_.get_slot_map().visit(SlotSet(slots), [&](Interval part, const SlotOwner& known_owner) {
+        if (owner.epoch > known_owner.epoch) {
+          *delta.add_assignments() = make_assignment(part, {.set_id = owner.set_id, .epoch = owner.epoch});
+        }
+      });
+    });
+  }
+
+  Transport& transport_;
+  VolumeLayout& layout_;
+  ReplicatedLog& log_;
+  SetStateMachine machine_;
+  absl::btree_map<int, std::uint64_t> request_counts_;
+  std::uint64_t stale_layout_count_ = 0;
+  std::uint64_t exported_bytes_ = 0;
+  std::optional<SetLeader> leader_;
+  TaskScope request_tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<SetService> SetService::create(SetId set_id, Transport& transport, VolumeLayout& layout,
+                                               Store& store, ReplicatedLog& log) {
+  return std::make_unique<ReplicaSetService>(set_id, transport, layout, store, log);
+}
+
+}  // namespace shoal

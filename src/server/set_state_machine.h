@@ -1,0 +1,35 @@
+// Applies the commands of a replica set's log: it checks ownership, locks and retry records, and then
+// calls the operation. Every check that safety depends on is made here, whatever the leader checked before.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "migration/change_log.h"
+#include "migration/move_state.h"
+#include "namespace/set_state.h"
+
+namespace shoal {
+
+class SetStateMachine {
+ public:
+  SetStateMachine(SetId set_id, Store& store)
+      : store_(store), state_(set_id, store_), moves_(state_, store_) {}
+
+  void load();
+  pb::SetResponse apply(const pb::SetCommand& command, std::span<const std::uint32_t> payload_sizes);
+
+  SetState& get_state() { return state_; }
+  [[nodiscard]] const MoveState& get_moves() const { return moves_; }
+
+ private:
+  Status apply_maintenance(const pb::SetCommand& command);
+  Status apply_mutation(const pb::SetCommand& command, std::uint32_t payload_size, pb::Outcome& outcome);
+  Status apply_idempotent_request(const pb::SetRequest& request, pb::SetResponse& response);
+
+  ChangeLoggingStore store_;
+  SetState state_;
+  MoveState moves_;
+};
+
+}  // namespace shoal
