@@ -12,6 +12,7 @@ void add_commands(CLI::App& application) {
   // Nodes and local clusters.
 
   // Clients.
+  add_mount_command(application);
 
   // Administration.
 }

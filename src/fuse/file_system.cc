@@ -53,7 +53,7 @@ Location FileSystem::to_location(const NodeLocation& location) const {
 }
 
 Task<Result<Attributes>> FileSystem::get_permissions(NodeId node_id) {
-  return client_.get_attributes(nodes_.get_inode_id(node_id));
+  return client_.get_permissions(nodes_.get_inode_id(node_id));
 }
 
 const LookupRecord* FileSystem::find_preceding_lookup(Request& request, NodeId node_id) const {
