@@ -71,7 +71,7 @@ class Machine {
   // Stops the process now and completes the crash in the next event.
   void exit_process();
   // Calls `end_process` in the middle of a disk job, once jobs have made `mutation_count` more mutations.
-  // `end_process` must call crash or lose_power.
+  // `end_process` must call crash or lose_power. An empty one cancels the interruption.
   void interrupt_disk_job(std::uint64_t mutation_count, Callback end_process);
 
   // To wipe or roll back the disk, assign an empty or cloned image while no process runs.

@@ -17,8 +17,9 @@ using EventId = std::uint64_t;  // 0 is never a valid id.
 
 class Scheduler {
  public:
-  explicit Scheduler(std::uint64_t seed) : random_(seed) {}
+  explicit Scheduler(std::uint64_t seed) : seed_(seed), random_(seed) {}
 
+  [[nodiscard]] std::uint64_t get_seed() const { return seed_; }
   // The time since the start of the simulation, free of drift.
   [[nodiscard]] Duration now() const { return now_; }
   Random& get_random() { return random_; }
@@ -46,6 +47,7 @@ class Scheduler {
   // Returns false if no event is due by `deadline`.
   bool run_next_event(Duration deadline);
 
+  std::uint64_t seed_;
   Random random_;
   Duration now_{0};
   EventId last_event_id_ = 0;

@@ -24,7 +24,9 @@ class Simulation : public Scheduler {
   explicit Simulation(std::uint64_t seed) : Scheduler(seed) {}
   Simulation(const Simulation&) = delete;
   Simulation& operator=(const Simulation&) = delete;
-  ~Simulation() {
+  ~Simulation() { end_all_processes(); }
+
+  void end_all_processes() {
     network_.set_filter(nullptr);
     for (Machine& machine : machines_) machine.crash();
   }

@@ -1,0 +1,272 @@
+#include "simulation/cluster.h"
+
+#include "admin/fsck.h"
+#include "runtime/async.h"
+#include "simulation/failure.h"
+
+namespace shoal::simulation {
+namespace {
+
+constexpr std::size_t kReplicaCount = 3;
+constexpr Duration kAdminTimeout = 3min;
+constexpr Duration kConvergenceTimeout = 4min;
+
+bool is_healthy(const pb::ClusterStatus& status) {
+  return status.is_serving() && status.is_balanced() &&
+         std::ranges::all_of(status.sets(),
+                             [](const auto& set) { return set.health() == pb::SetStatus::HEALTHY; });
+}
+
+std::string describe_problems(const pb::ClusterStatus& status) {
+  std::string text = fmt::format("remaining_slot_count={}", status.remaining_slot_count());
+  for (const pb::MoveProgress& move : status.moves()) text += "\n  move: " + move.ShortDebugString();
+  for (const pb::SetStatus& set : status.sets()) {
+    if (set.health() != pb::SetStatus::HEALTHY || set.is_draining())
+      text += "\n  set: " + set.ShortDebugString();
+  }
+  return text;
+}
+
+Task<> stop_server(Node& node, Callback on_stopped) {
+  co_await (node.is_config_server ? node.config_server->prepare_to_stop()
+                                  : node.storage_server->prepare_to_stop());
+  node.machine.exit_process();
+  on_stopped();
+}
+
+}  // namespace
+
+ClusterOptions ClusterOptions::generate(simulator::Random& random) {
+  ClusterOptions options;
+  options.set_count = random.choose_value({1, 2, 2, 3, 3, 4});
+  options.spare_count = random.generate_below(2);
+  options.widening_threshold = random.choose_value({0U, 0U, 1U, 2U, 4U, kNeverWideningThreshold});
+  options.has_clock_drift = random.generate_bool();
+  options.storage.memory_bytes = random.choose_value({256 * kKiB, 8 * kMiB});
+  options.storage.min_segment_bytes = random.choose_value({32 * kKiB, 256 * kKiB});
+  options.storage.max_segment_bytes = options.storage.min_segment_bytes * random.choose_value({1, 4});
+  options.storage.index_flush_log_bytes = random.choose_value({16 * kKiB, 256 * kKiB, 4 * kMiB});
+  options.storage.max_retained_log_bytes = random.choose_value({32 * kKiB, 512 * kKiB, 64 * kMiB});
+  options.storage.reclaim_interval = random.choose_value({200ms, 1000ms});
+  options.storage.scrub_interval = random.choose_value({10s, 3600s});
+  options.controller.replacement_delay = random.choose_value({6s, 20s});
+  options.controller.high_water_mark_interval = random.choose_value({1s, 10s});
+  return options;
+}
+
+pb::ReplicaStatus Node::get_replica_status() const {
+  return machine.is_running() && !is_config_server ? storage_server->get_status().replica()
+                                                   : pb::ReplicaStatus();
+}
+
+Cluster::Cluster(Simulation& simulation, ClusterOptions options)
+    : simulation_(simulation),
+      options_(std::move(options)),
+      admin_process_(simulation.add_machine("admin", Role::kAdministrator).start_process()) {
+  for (std::size_t index = 1; index <= kReplicaCount; ++index) {
+    config_addresses_.push_back(add_node(fmt::format("config{}", index), true).get_address());
+  }
+  admin_ =
+      &admin_process_.emplace<AdminClient>(admin_process_.get_transport(), config_addresses_, kAdminTimeout);
+  start_all_nodes();
+  pb::ConfigRequest request;
+  pb::CreateVolume& create = *request.mutable_create_volume();
+  *create.mutable_servers() = start_new_servers(options_.set_count, options_.spare_count);
+  create.mutable_options()->set_widening_threshold(options_.widening_threshold);
+  simulation_.run_task(wait_for_registration(create.servers()));
+  expect_value(simulation_.run_task(admin_->call(request)), "creating the volume");
+  wait_until_healthy();
+}
+
+Node& Cluster::add_node(std::string name, bool is_config_server) {
+  Machine& machine = simulation_.add_machine(name + ":1");
+  machine.get_disk_conditions().capacity_bytes = options_.disk_capacity_bytes;
+  constexpr int kMaxDrift = simulator::kMaxClockDriftPpm;
+  if (options_.has_clock_drift)
+    machine.set_clock_drift(simulation_.get_random().choose_value({-kMaxDrift, 0, kMaxDrift}));
+  return nodes_.emplace_back(
+      Node{.machine = machine, .name = std::move(name), .is_config_server = is_config_server});
+}
+
+pb::AddServers Cluster::start_new_servers(std::size_t set_count, std::size_t spare_count) {
+  pb::AddServers servers;
+  servers.set_min_spare_count(spare_count);
+  for (std::size_t index = 0; index < set_count * kReplicaCount + spare_count; ++index) {
+    Node& node = add_node(fmt::format("server{}", ++storage_node_count_), false);
+    start_node(node);
+    servers.add_server_names(node.name);
+  }
+  return servers;
+}
+
+NodeList Cluster::select_nodes(absl::FunctionRef<bool(const Node&)> predicate) {
+  NodeList nodes;
+  for (Node& node : nodes_) {
+    if (!node.is_destroyed && predicate(node)) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+NodeList Cluster::list_nodes() {
+  return select_nodes([](const Node&) { return true; });
+}
+NodeList Cluster::list_storage_nodes() {
+  return select_nodes([](const Node& node) { return !node.is_config_server; });
+}
+NodeList Cluster::list_config_nodes() {
+  return select_nodes([](const Node& node) { return node.is_config_server; });
+}
+
+NodeList Cluster::list_members(SetId set_id) {
+  return select_nodes([set_id](const Node& node) { return node.get_replica_status().group_id() == set_id; });
+}
+
+Node* Cluster::find_leader(SetId set_id) {
+  NodeList leaders = list_members(set_id);
+  std::erase_if(leaders, [](const Node* node) {
+    return node->get_replica_status().role() != pb::ReplicaStatus::LEADER;
+  });
+  if (leaders.empty()) return nullptr;
+  return std::ranges::max(leaders, {}, [](const Node* node) { return node->get_replica_status().term(); });
+}
+
+Node* Cluster::find_node(const Address& address) {
+  const NodeList nodes = select_nodes([&address](const Node& node) { return node.get_address() == address; });
+  return nodes.empty() ? nullptr : nodes.front();
+}
+
+void Cluster::start_node(Node& node) {
+  if (node.machine.is_running() || node.is_destroyed) return;
+  node.machine.start_process();
+  const Status status = open_server(node);
+  if (status) return;
+  handle_fatal_error(node, status.error());
+  node.machine.crash();
+  if (status.code() == ErrorCode::kCorruption && node.is_damaged) node.machine.get_disk_image() = {};
+}
+
+Status Cluster::open_server(Node& node) {
+  simulator::Process& process = node.machine.get_process();
+  const auto open = [&]<typename Server>(Server*& server, auto options) -> Status {
+    options.address = node.get_address();
+    options.config_addresses = config_addresses_;
+    options.storage = options_.storage;
+    options.replica = options_.replica;
+    options.on_fatal_error = [this, &node](const Error& error) { handle_fatal_error(node, error); };
+    SHOAL_ASSIGN(auto opened,
+                 Server::open(process.get_loop(), process.get_disk(), process.get_index_factory(),
+                              process.get_transport(), std::move(options)));
+    server = &process.adopt(std::move(opened));
+    return {};
+  };
+  if (node.is_config_server)
+    return open(node.config_server, ConfigServerOptions{.controller = options_.controller});
+  return open(node.storage_server, StorageServerOptions{.name = node.name});
+}
+
+void Cluster::handle_fatal_error(Node& node, const Error& error) {
+  const bool is_expected = node.is_damaged || (node.may_fail_writes && error.code != ErrorCode::kCorruption);
+  expect_true(is_expected, "{} failed without a disk fault: {}", node.name, error.to_string());
+  node.machine.get_process().get_loop().get_logger().warn("exits: {}", error.to_string());
+  node.machine.exit_process();
+  simulation_.schedule(simulation_.get_random().generate_duration(10ms, 1s),
+                       [this, &node] { start_node(node); });
+}
+
+void Cluster::start_all_nodes() {
+  for (Node& node : nodes_) start_node(node);
+}
+
+void Cluster::stop_node(Node& node, Callback on_stopped) {
+  node.machine.get_process().spawn(stop_server(node, std::move(on_stopped)));
+}
+
+void Cluster::destroy_node(Node& node) {
+  node.machine.lose_power();
+  node.is_destroyed = true;
+}
+
+Client& Cluster::start_client(Machine& machine, Duration request_timeout) {
+  RouterOptions options{.request_timeout = request_timeout};
+  for (const Node* node : list_storage_nodes()) options.seed_addresses.push_back(node->get_address());
+  simulator::Process& process = machine.start_process();
+  return process.emplace<Client>(process.get_transport(), std::move(options));
+}
+
+Task<> Cluster::wait_for_registration(const pb::AddServers& servers) {
+  while (true) {
+    const pb::ClusterStatus status = expect_value(co_await admin_->get_status(), "get_status");
+    const auto is_requested = [&servers](const pb::ServerStatus& server) {
+      return server.is_alive() && std::ranges::count(servers.server_names(), server.server().name()) > 0;
+    };
+    if (std::ranges::count_if(status.servers(), is_requested) == servers.server_names_size()) co_return;
+    co_await sleep_for(admin_process_.get_loop(), 50ms);
+  }
+}
+
+Task<Status> Cluster::add_servers(std::size_t set_count, std::size_t spare_count) {
+  pb::ConfigRequest request;
+  *request.mutable_add_servers() = start_new_servers(set_count, spare_count);
+  co_await wait_for_registration(request.add_servers());
+  co_return to_status(co_await admin_->call(std::move(request)));
+}
+
+Task<Status> Cluster::add_set_from_spares() {
+  pb::ConfigRequest request;
+  while (request.add_servers().server_names_size() < static_cast<int>(kReplicaCount)) {
+    SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await admin_->get_status());
+    if (status.servers_size() == status.sets_size() * static_cast<int>(kReplicaCount))
+      co_return co_await add_servers(1, 0);
+    request.clear_add_servers();
+    for (const pb::ServerStatus& server : status.servers()) {
+      if (server.state() != pb::ServerStatus::SPARE || !server.is_alive()) continue;
+      request.mutable_add_servers()->add_server_names(server.server().name());
+    }
+    co_await sleep_for(admin_process_.get_loop(), 100ms);
+  }
+  co_return to_status(co_await admin_->call(std::move(request)));
+}
+
+Task<Status> Cluster::drain_set(SetId set_id, bool cancel) {
+  pb::ConfigRequest request;
+  request.mutable_drain_set()->set_set_id(set_id);
+  request.mutable_drain_set()->set_cancel(cancel);
+  co_return to_status(co_await admin_->call(std::move(request)));
+}
+
+Task<std::size_t> Cluster::race_changes(std::uint64_t version) {
+  std::vector<Task<Result<pb::ConfigResponse>>> calls;
+  for (int index = 0; index < 3; ++index) {
+    pb::ConfigRequest request;
+    request.set_expected_version(version);
+    request.mutable_update_rebalance()->set_max_bytes_per_second(
+        kGiB + simulation_.get_random().generate_below(kGiB));
+    calls.push_back(admin_->call(std::move(request)));
+  }
+  const auto responses = co_await await_all(admin_process_.get_loop(), std::move(calls));
+  co_return std::ranges::count(responses, ErrorCode::kOk, &Result<pb::ConfigResponse>::code);
+}
+
+pb::ClusterStatus Cluster::fetch_status() {
+  return expect_value(simulation_.run_task(admin_->get_status()), "get_status");
+}
+
+pb::ClusterStatus Cluster::wait_until_healthy() {
+  const Duration deadline = simulation_.now() + kConvergenceTimeout;
+  while (true) {
+    pb::ClusterStatus status = fetch_status();
+    if (is_healthy(status)) return status;
+    if (simulation_.now() > deadline)
+      fail_scenario("the cluster did not become healthy: {}", describe_problems(status));
+    simulation_.run_for(200ms);
+  }
+}
+
+void Cluster::expect_clean_fsck() {
+  const FsckOptions options{.scrub = true, .require_all_replicas = true, .bucket_count = 1024};
+  const FsckReport report = expect_value(simulation_.run_task(run_fsck(*admin_, options), 1h), "fsck");
+  if (!report.is_clean())
+    fail_scenario("fsck: {}: {}", get_fault_name(report.faults[0].kind), report.faults[0].message);
+}
+
+}  // namespace shoal::simulation

@@ -1,0 +1,114 @@
+// Production storage and configuration servers on simulated machines, with a supervisor and an administrator.
+// The methods that return no Task and wait for something advance the simulation; call them outside events.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "client/client.h"
+#include "config/config_server.h"
+#include "server/storage_server.h"
+#include "simulator/simulation.h"
+
+namespace shoal::simulation {
+
+using simulator::Machine;
+using simulator::Simulation;
+
+// No workload creates this many files in the namespace.
+constexpr std::uint32_t kNeverWideningThreshold = 100000;
+
+struct ClusterOptions {
+  // Sizes are small, so that little data reaches segment reuse, compaction and rebuilds.
+  static ClusterOptions generate(simulator::Random& random);
+
+  std::size_t set_count = 2;
+  std::size_t spare_count = 0;
+  std::uint32_t widening_threshold = 0;
+  bool has_clock_drift = false;
+  std::uint64_t disk_capacity_bytes = simulator::DiskConditions().capacity_bytes;
+  StorageOptions storage;
+  ReplicaOptions replica;
+  ControllerOptions controller;
+};
+
+struct Node {
+  [[nodiscard]] const Address& get_address() const { return machine.get_address(); }
+  // Empty for a configuration server, and while no process runs.
+  [[nodiscard]] pb::ReplicaStatus get_replica_status() const;
+
+  Machine& machine;
+  std::string name;
+  bool is_config_server = false;
+  bool is_destroyed = false;
+  // Without either of these, a fatal error of the server fails the scenario.
+  bool is_damaged = false;
+  bool may_fail_writes = false;
+  // Valid while the machine runs.
+  StorageServer* storage_server = nullptr;
+  ConfigServer* config_server = nullptr;
+};
+using NodeList = std::vector<Node*>;
+
+class Cluster {
+ public:
+  // Returns once the volume serves.
+  Cluster(Simulation& simulation, ClusterOptions options);
+
+  [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
+  NodeList list_nodes();  // Without destroyed nodes, as are the other lists.
+  NodeList list_storage_nodes();
+  NodeList list_config_nodes();
+  // The running nodes that consider themselves members.
+  NodeList list_members(SetId set_id);
+  // Returns null if no running member leads.
+  Node* find_leader(SetId set_id);
+  Node* find_node(const Address& address);
+
+  // Has no effect on a running or destroyed node. A node that reports a fatal error is started again, and
+  // one whose damaged disk cannot be opened gets an empty disk.
+  void start_node(Node& node);
+  void start_all_nodes();
+  // Hands leadership over, ends the process and calls `on_stopped`. Requires a running node.
+  static void stop_node(Node& node, Callback on_stopped);
+  void destroy_node(Node& node);
+
+  // Starts a client process on `machine`. Client::connect has not been called.
+  Client& start_client(Machine& machine, Duration request_timeout = RouterOptions().request_timeout);
+
+  // Starts new storage servers and adds them as `set_count` sets and `spare_count` spares.
+  Task<Status> add_servers(std::size_t set_count, std::size_t spare_count);
+  // Forms a set from the servers of a drained set, or from new servers if there are none.
+  Task<Status> add_set_from_spares();
+  Task<Status> drain_set(SetId set_id, bool cancel = false);
+  // Sends three different changes of `version` at once, and returns how many succeeded.
+  Task<std::size_t> race_changes(std::uint64_t version);
+  AdminClient& get_admin() { return *admin_; }
+  // Runs `task` in the administrator's process.
+  void spawn_admin_task(Task<Status> task) { admin_process_.spawn(std::move(task)); }
+
+  pb::ClusterStatus fetch_status();
+  // Fails the scenario unless the volume becomes balanced and every set healthy.
+  pb::ClusterStatus wait_until_healthy();
+  // Fails the scenario unless fsck, with a scrub and a comparison of replicas, finds nothing.
+  void expect_clean_fsck();
+
+ private:
+  Node& add_node(std::string name, bool is_config_server);
+  pb::AddServers start_new_servers(std::size_t set_count, std::size_t spare_count);
+  Status open_server(Node& node);
+  void handle_fatal_error(Node& node, const Error& error);
+  Task<> wait_for_registration(const pb::AddServers& servers);
+  NodeList select_nodes(absl::FunctionRef<bool(const Node&)> predicate);
+
+  Simulation& simulation_;
+  ClusterOptions options_;
+  std::deque<Node> nodes_;
+  std::vector<Address> config_addresses_;
+  std::size_t storage_node_count_ = 0;
+  simulator::Process& admin_process_;
+  AdminClient* admin_ = nullptr;
+};
+
+}  // namespace shoal::simulation

@@ -1,0 +1,62 @@
+// The atomic steps that each operation may take on the reference file system, given its recorded result.
+// Every operation is one step, except:
+// - A lookup resolves the name, and then reads the attributes.
+// - A read takes one step for each chunk, in any order.
+// - A write takes one step for each chunk after the first, and then one for the first chunk and the size.
+//   A truncation or append in between makes it start again.
+// - A listing of a wide directory may omit a mutation that was not acknowledged when the listing began. It
+//   then omits all later mutations of that client and of those names.
+// An operation on a removed inode may fail, and a mutation other than a removal may fail with kNoSpace.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "simulation/reference_file_system.h"
+
+namespace shoal::simulation {
+
+struct ModelOptions {
+  bool has_wide_directories = true;
+};
+
+// A listing that has begun to omit mutations.
+struct PartialListing {
+  const Operation* listing = nullptr;
+  std::set<std::string> frozen_names;  // Each agreed with the listing before its first omitted mutation.
+  std::set<int> frozen_clients;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const PartialListing& value) {
+    return Hash::combine(std::move(hash), value.frozen_names, value.frozen_clients);
+  }
+};
+
+struct ModelState {
+  ReferenceFileSystem file_system;
+  // The rest is the progress of unfinished operations, by operation id.
+  std::set<std::pair<std::uint32_t, ChunkIndex>> read_steps;
+  std::set<std::tuple<InodeId, std::uint32_t, ChunkIndex>> written_chunks;
+  std::map<std::uint32_t, PartialListing> partial_listings;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const ModelState& state) {
+    return Hash::combine(std::move(hash), state.file_system, state.read_steps, state.written_chunks,
+                         state.partial_listings);
+  }
+};
+
+struct Transition {
+  ModelState state;
+  bool finishes_operation = true;
+};
+
+// Takes the steps of `operation` that change no file, if their results match. Taking such a step early
+// excludes no linearization. Returns true if the operation is finished.
+bool take_observing_steps(ModelState& state, const Operation& operation);
+
+// Returns the outcomes of the other steps that `operation` can take next.
+std::vector<Transition> list_transitions(const ModelState& state, const Operation& operation,
+                                         const ModelOptions& options);
+
+}  // namespace shoal::simulation

@@ -1,0 +1,112 @@
+// Injects random faults and configuration changes. Each seed enables its own subset of the kinds.
+//
+// It stays within the fault model: in each Raft group only one server ever loses or corrupts durable data.
+// A rollback that keeps the disk's identity is combined neither with the loss of a server nor with the
+// rejoin grace period, since together they count as two faults.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "simulation/set_traffic.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+
+enum class FaultType : std::uint8_t {
+  kCrash,
+  kPowerLoss,
+  kInterruptedDiskJob,
+  kSetOutage,
+  kTotalPowerLoss,
+  kConfigStoreOutage,
+  kPlannedStop,
+  kPause,
+  kIsolation,
+  kOneWayPartition,
+  kUnreliableNetwork,
+  kClockJump,
+  kSlowDisk,
+  kFailedSync,
+  kFullDisk,
+  kWipedDisk,
+  kRestoredCopy,
+  kRestoredSnapshot,
+  kBitFlips,
+  kCorruptIndex,
+  kDestroyedServer,
+  kKilledClient,
+  kPausedClient,
+  kGrowth,
+  kDrain,
+  kReplacement,
+  kConcurrentChanges,
+};
+
+struct FaultPlan {
+  // Also adapts `cluster_options` to the faults.
+  static FaultPlan generate(simulator::Random& random, ClusterOptions& cluster_options);
+
+  std::vector<FaultType> faults;  // A frequent kind appears several times.
+  // Requests of these kinds and their replies are delayed, dropped, repeated, or followed by a crash.
+  std::set<pb::SetRequest::OperationCase> disturbed_operations;
+  double disturbance_probability = 0;
+};
+
+// It must outlive the simulation's last event.
+class FaultInjector {
+ public:
+  FaultInjector(TestBed& test_bed, FaultPlan plan);
+
+  // Most faults end by themselves after a random time.
+  void inject_random_fault();
+  // Ends every fault, and supplies spares for the destroyed servers. Advances the simulation.
+  void end_all_faults();
+
+ private:
+  void inject_fault(FaultType fault);
+  void inject_node_fault(FaultType fault, Node& node);
+  void inject_disk_damage(FaultType fault, Node& node);
+  Task<Status> run_configuration_change(FaultType fault);
+  Task<Status> change_configuration(FaultType fault);
+  std::optional<Duration> disturb_packet(const SetPacket& packet);
+
+  Node& choose_node();
+  Machine& choose_machine();
+  // Returns false if another server of the node's group has been damaged.
+  bool claim_damage(Node& node);
+  void end_process(Node& node, bool loses_power);
+  void end_processes(const NodeList& nodes, bool loses_power);
+  void stop_process(Node& node);
+  void restart_node(Node& node);
+  void pause_process(Machine& machine);
+  void shift_wall_clock(Machine& machine);
+  void isolate_machine(Machine& machine);
+  void partition_network();
+  void degrade_network();
+  void restore_disk(Node& node, bool keeps_identity);
+  void fill_disk(Node& node);
+  // Calls `recover` after a random time, or in end_all_faults.
+  void schedule_recovery(Callback recover);
+
+  Simulation& simulation_;
+  simulator::Random& random_;
+  simulator::Network& network_;
+  Cluster& cluster_;
+  WorkloadDriver& driver_;
+  FaultPlan plan_;
+  spdlog::logger logger_;
+  bool is_active_ = true;
+  SetTraffic traffic_;
+  std::uint64_t last_recovery_id_ = 0;
+  std::map<std::uint64_t, Callback> recoveries_;
+  std::map<SetId, Node*> damaged_nodes_;  // kNoSet is the configuration store.
+  std::map<std::string, simulator::DiskImage> saved_images_;
+  std::size_t destroyed_count_ = 0;
+  std::size_t growth_count_ = 0;
+  std::size_t triggered_burst_count_ = 0;
+  std::size_t triggered_crash_count_ = 0;
+  std::size_t running_change_count_ = 0;
+};
+
+}  // namespace shoal::simulation

@@ -1,0 +1,82 @@
+// The operations that clients called, with their results and their order in real time.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "client/types.h"
+
+namespace shoal::simulation {
+
+enum class OperationType : std::uint8_t {
+  kCreate,  // Of any file type.
+  kLink,
+  kUnlink,
+  kRemoveDirectory,
+  kRename,
+  kLookup,
+  kGetAttributes,
+  kReadSymlink,
+  kList,
+  kRead,
+  kWrite,  // Includes the sync, as does kAppend.
+  kAppend,
+  kTruncate,
+};
+constexpr std::size_t kOperationTypeCount = 13;
+
+// The return order of an operation whose outcome is unknown. It may take effect at any later time.
+constexpr std::uint64_t kNeverReturned = UINT64_MAX;
+
+struct Operation {
+  [[nodiscard]] bool is_indeterminate() const { return return_order == kNeverReturned; }
+  [[nodiscard]] bool is_mutation() const;
+  [[nodiscard]] std::string describe() const;
+
+  std::uint32_t id = 0;  // Starts at 1. A created file has it as its uid.
+  int client_index = 0;  // A client calls one operation at a time.
+  OperationType type = OperationType::kLookup;
+
+  Location location;
+  Location destination;  // kRename.
+  RenameMode rename_mode = RenameMode::kReplace;
+  InodeId inode_id = 0;         // The argument; for kCreate, set by assign_created_inode_ids.
+  std::uint32_t file_type = 0;  // kCreate.
+  std::uint64_t offset = 0;     // The size of kTruncate, and the result of kAppend.
+  std::uint64_t length = 0;     // kRead.
+  std::string content;          // File data or a symlink target, written or read.
+
+  std::uint64_t call_order = 0;
+  std::uint64_t return_order = kNeverReturned;
+  Duration call_time{0};
+  Duration return_time{0};
+  ErrorCode code = ErrorCode::kTimeout;
+  Attributes attributes;                   // kCreate, kLookup and kGetAttributes.
+  std::map<std::string, InodeId> entries;  // kList.
+};
+
+// Stands for every inode id that no client has seen together with its attributes.
+constexpr InodeId kUnobservedInodeId = 0;
+// A created file whose id is unobserved has this id plus the id of its operation.
+constexpr InodeId kFirstPlaceholderInodeId = UINT64_MAX - UINT32_MAX;
+
+class History {
+ public:
+  // The reference stays valid.
+  Operation& record_call(Operation operation, Duration now);
+  // It stays indeterminate after a timeout, and if it is a striped write that ran out of space.
+  void record_return(Operation& operation, ErrorCode code, Duration now);
+
+  // Finds the inode that each kCreate made, from the uids that clients saw, and replaces unobserved ids
+  // in listings. Fails if one creation made two inodes or two creations made one.
+  Status assign_created_inode_ids();
+
+  [[nodiscard]] const std::deque<Operation>& get_operations() const { return operations_; }
+
+ private:
+  std::deque<Operation> operations_;
+  std::uint64_t last_order_ = 0;
+};
+
+}  // namespace shoal::simulation

@@ -1,0 +1,132 @@
+#include "simulation/linearizability_checker.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+namespace shoal::simulation {
+namespace {
+
+constexpr std::size_t kMaxConfigurationCount = 1'000'000;
+constexpr std::size_t kMaxExplainingOperationCount = 16;
+
+struct Configuration {
+  ModelState state;
+  std::size_t called_count = 0;
+  std::vector<const Operation*> unfinished;  // Of the called operations, by return order, then newest first.
+};
+
+class Search {
+ public:
+  Search(const std::deque<Operation>& operations, const ModelOptions& options)
+      : operations_(operations), options_(options) {}
+
+  // Returns kIo if there is no linearization.
+  ErrorCode find_linearization() {
+    push_configuration({});
+    while (!stack_.empty() && !is_linearized_) {
+      if (visited_.size() > kMaxConfigurationCount) return ErrorCode::kTimeout;
+      const Configuration configuration = std::move(stack_.back());
+      stack_.pop_back();
+      push_successors(configuration);
+    }
+    return is_linearized_ ? ErrorCode::kOk : ErrorCode::kIo;
+  }
+
+  // The operation whose return no explored order got past.
+  [[nodiscard]] const Operation& get_blocking_operation() const { return *blocking_operation_; }
+
+ private:
+  // The step of the operation that returns first is explored first.
+  void push_successors(const Configuration& configuration) {
+    for (std::size_t index = configuration.unfinished.size(); index-- > 0;) {
+      const Operation* operation = configuration.unfinished[index];
+      for (Transition& transition : list_transitions(configuration.state, *operation, options_)) {
+        Configuration next{std::move(transition.state), configuration.called_count, configuration.unfinished};
+        if (transition.finishes_operation) std::erase(next.unfinished, operation);
+        push_configuration(std::move(next));
+      }
+    }
+  }
+
+  void push_configuration(Configuration configuration) {
+    advance(configuration);
+    if (configuration.unfinished.empty() || configuration.unfinished.front()->is_indeterminate()) {
+      is_linearized_ = true;
+      return;
+    }
+    const auto& [state, called_count, unfinished] = configuration;
+    if (!visited_.insert(absl::HashOf(state, called_count, unfinished)).second) return;
+    if (blocking_operation_ == nullptr ||
+        unfinished.front()->return_order > blocking_operation_->return_order) {
+      blocking_operation_ = unfinished.front();
+    }
+    stack_.push_back(std::move(configuration));
+  }
+
+  // Takes every observing step, and admits the operations called before an unfinished one returned.
+  void advance(Configuration& configuration) const {
+    auto& [state, called_count, unfinished] = configuration;
+    std::erase_if(unfinished,
+                  [&](const Operation* operation) { return take_observing_steps(state, *operation); });
+    for (; called_count < operations_.size(); ++called_count) {
+      const Operation& operation = operations_[called_count];
+      if (!unfinished.empty() && unfinished.front()->return_order < operation.call_order) return;
+      if (take_observing_steps(state, operation)) continue;
+      unfinished.insert(
+          std::ranges::lower_bound(unfinished, operation.return_order, {}, &Operation::return_order),
+          &operation);
+    }
+  }
+
+  const std::deque<Operation>& operations_;
+  const ModelOptions& options_;
+  std::vector<Configuration> stack_;
+  absl::flat_hash_set<std::size_t> visited_;
+  const Operation* blocking_operation_ = nullptr;
+  bool is_linearized_ = false;
+};
+
+// True if `other` uses a name or an inode of `operation`, or a name in a directory that it uses.
+bool is_related(const Operation& operation, const Operation& other) {
+  for (const InodeId inode_id : {operation.inode_id, operation.attributes.inode_id}) {
+    const std::array other_ids{other.inode_id, other.attributes.inode_id, other.location.directory_id,
+                               other.destination.directory_id};
+    if (inode_id != 0 && std::ranges::count(other_ids, inode_id) > 0) return true;
+  }
+  return std::ranges::any_of(
+      std::array{operation.location, operation.destination}, [&other](const Location& location) {
+        return location.directory_id != 0 && (location == other.location || location == other.destination);
+      });
+}
+
+std::string explain_failure(const std::deque<Operation>& operations, const Operation& blocking) {
+  std::deque<std::string> lines;
+  for (const Operation& operation : operations) {
+    if (operation.call_order > blocking.return_order) break;
+    const bool is_concurrent = operation.return_order > blocking.call_order;
+    const bool has_effect =
+        operation.is_mutation() && (operation.code == ErrorCode::kOk || operation.is_indeterminate());
+    if (is_related(blocking, operation) ? has_effect || is_concurrent : has_effect && is_concurrent) {
+      lines.push_back(operation.describe());
+    }
+  }
+  while (lines.size() > kMaxExplainingOperationCount) lines.pop_front();
+  return fmt::format("{}\nthe last related or concurrent operations:\n  {}", blocking.describe(),
+                     fmt::join(lines, "\n  "));
+}
+
+}  // namespace
+
+Status check_linearizability(History history, const ModelOptions& options) {
+  SHOAL_TRY(history.assign_created_inode_ids());
+  Search search(history.get_operations(), options);
+  const ErrorCode code = search.find_linearization();
+  if (code == ErrorCode::kOk) return {};
+  return make_error(code, "{}: {}",
+                    code == ErrorCode::kTimeout ? "the search budget ended at" : "no linearization explains",
+                    explain_failure(history.get_operations(), search.get_blocking_operation()));
+}
+
+}  // namespace shoal::simulation

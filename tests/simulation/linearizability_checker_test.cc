@@ -1,0 +1,146 @@
+#include "simulation/linearizability_checker.h"
+
+#include <gmock/gmock.h>
+
+namespace shoal::simulation {
+namespace {
+
+using enum ErrorCode;
+using enum OperationType;
+
+constexpr InodeId kFileId = 100;
+
+Location locate(std::string name) { return {kRootInodeId, std::move(name)}; }
+
+class LinearizabilityTest : public testing::Test {
+ protected:
+  LinearizabilityTest() { create(locate("file"), kFileId); }
+
+  Operation& call(Operation operation) { return history_.record_call(std::move(operation), 0s); }
+  void finish(Operation& operation, ErrorCode code = kOk) { history_.record_return(operation, code, 0s); }
+  void run(Operation operation, ErrorCode code = kOk) { finish(call(std::move(operation)), code); }
+
+  void create(Location location, InodeId inode_id, int client_index = 0, std::uint32_t file_type = S_IFREG) {
+    Operation& operation = call({.client_index = client_index,
+                                 .type = kCreate,
+                                 .location = std::move(location),
+                                 .file_type = file_type});
+    operation.attributes = {.inode_id = inode_id, .mode = file_type, .uid = operation.id, .link_count = 1};
+    finish(operation);
+  }
+  void read(std::uint64_t offset, std::uint64_t length, std::string content) {
+    run({.type = kRead,
+         .inode_id = kFileId,
+         .offset = offset,
+         .length = length,
+         .content = std::move(content)});
+  }
+  Operation& call_listing(std::map<std::string, InodeId> entries) {
+    return call({.client_index = 9, .type = kList, .inode_id = kRootInodeId, .entries = std::move(entries)});
+  }
+  bool is_linearizable(ModelOptions options = {}) {
+    return static_cast<bool>(check_linearizability(history_, options));
+  }
+
+  History history_;
+};
+
+TEST_F(LinearizabilityTest, RejectsMissAfterAcknowledgedCreateAndNamesBothOperations) {
+  run({.type = kLookup, .location = locate("file")}, kNotFound);
+  const Status status = check_linearizability(history_, {});
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message,
+              testing::AllOf(testing::HasSubstr("lookup 1/file"), testing::HasSubstr("create 1/file")));
+}
+
+TEST_F(LinearizabilityTest, IndeterminateOperationTakesEffectAtMostOnce) {
+  run({.type = kUnlink, .location = locate("file")}, kTimeout);
+  run({.type = kCreate, .location = locate("file"), .file_type = S_IFREG}, kExists);
+  create(locate("file"), 101);
+  EXPECT_TRUE(is_linearizable());
+  run({.type = kLookup, .location = locate("file")}, kNotFound);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, RejectsReusedInodeId) {
+  create(locate("other"), kFileId);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, RejectsNeitherNameDuringRename) {
+  Operation& rename = call({.type = kRename, .location = locate("file"), .destination = locate("new")});
+  run({.type = kLookup, .location = locate("new")}, kNotFound);
+  run({.type = kLookup, .location = locate("file")}, kNotFound);
+  finish(rename);
+  EXPECT_TRUE(is_linearizable());
+  rename.return_order = kNeverReturned;
+  run({.type = kLookup, .location = locate("new")}, kNotFound);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, RejectsTwoCrossingMoves) {
+  create(locate("a"), 101, 0, S_IFDIR);
+  create(locate("b"), 102, 0, S_IFDIR);
+  Operation& first = call({.type = kRename, .location = locate("a"), .destination = {102, "a"}});
+  Operation& second = call({.type = kRename, .location = locate("b"), .destination = {101, "b"}});
+  finish(first, kInvalidArgument);
+  finish(second);
+  EXPECT_TRUE(is_linearizable());
+  first.code = kOk;
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, RejectsListingWithBothOrNeitherNameOfRename) {
+  Operation& listing = call_listing({{"file", kFileId}});
+  run({.type = kRename, .location = locate("file"), .destination = locate("new")});
+  finish(listing);
+  EXPECT_TRUE(is_linearizable());
+  listing.entries["new"] = kFileId;
+  EXPECT_FALSE(is_linearizable());
+  listing.entries.clear();
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, OnlyWideListingMayReorderOperationsOfDifferentClients) {
+  Operation& listing = call_listing({{"file", kFileId}, {"second", 102}});
+  create(locate("first"), 101, 1);
+  create(locate("second"), 102, 2);
+  finish(listing);
+  EXPECT_TRUE(is_linearizable());
+  EXPECT_FALSE(is_linearizable({.has_wide_directories = false}));
+}
+
+TEST_F(LinearizabilityTest, RejectsListingThatReordersOperationsOfOneClient) {
+  Operation& listing = call_listing({{"file", kFileId}, {"second", 102}});
+  create(locate("first"), 101, 1);
+  create(locate("second"), 102, 1);
+  finish(listing);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, RejectsListingThatOmitsEarlierOperation) {
+  finish(call_listing({}));
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, StripedWriteIsAtomicPerChunk) {
+  run({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize - 2, .content = "aaaa"});
+  call({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize - 2, .content = "bbbb"});
+  read(kChunkSize - 2, 8, "aabb");
+  EXPECT_TRUE(is_linearizable());
+  read(kChunkSize - 2, 8, "abbb");
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, RejectsOldBytesAfterTruncateAndExtend) {
+  run({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize, .content = "ab"});
+  run({.type = kTruncate, .inode_id = kFileId, .offset = kChunkSize + 1});
+  run({.type = kTruncate, .inode_id = kFileId, .offset = kChunkSize + 2});
+  read(kChunkSize, 8, std::string("a\0", 2));
+  EXPECT_TRUE(is_linearizable());
+  read(kChunkSize, 8, "ab");
+  EXPECT_FALSE(is_linearizable());
+}
+
+}  // namespace
+}  // namespace shoal::simulation

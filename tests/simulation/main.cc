@@ -1,0 +1,88 @@
+// shoal_simulate: runs simulated clusters. docs/testing.md describes it.
+#include <absl/strings/numbers.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "common/safety_rule.h"
+#include "simulation/seed_runner.h"
+
+namespace shoal::simulation {
+namespace {
+
+std::map<std::string, SafetyRule> get_rules_by_name() {
+  using enum SafetyRule;
+  return {{"FlushIndexBeforeSegmentDeletion", kFlushIndexBeforeSegmentDeletion},
+          {"RecordAbortDecision", kRecordAbortDecision},
+          {"KeepCommitDecisionUntilResolved", kKeepCommitDecisionUntilResolved},
+          {"FenceWideningInstall", kFenceWideningInstall},
+          {"CheckRetryRecord", kCheckRetryRecord},
+          {"CheckDataEpoch", kCheckDataEpoch},
+          {"StopServingAtHandoff", kStopServingAtHandoff},
+          {"RefuseDuplicateImport", kRefuseDuplicateImport},
+          {"RebuildFromOneIndex", kRebuildFromOneIndex},
+          {"ConfirmTermBeforeRejoin", kConfirmTermBeforeRejoin},
+          {"FenceAttach", kFenceAttach},
+          {"WaitOutPreviousLeases", kWaitOutPreviousLeases},
+          {"RaiseClockBeforeListing", kRaiseClockBeforeListing},
+          {"BreakTransactionDeadlock", kBreakTransactionDeadlock},
+          {"CheckDirectoryLayout", kCheckDirectoryLayout},
+          {"MoveIdCounter", kMoveIdCounter},
+          {"LockAncestors", kLockAncestors}};
+}
+
+std::map<std::string, Scenario> get_scenarios_by_name() {
+  std::map<std::string, Scenario> scenarios{{"random", {"random", run_random_faults}}};
+  for (const auto& group : {list_outage_scenarios(), list_kill_point_scenarios(), list_race_scenarios()}) {
+    for (const Scenario& scenario : group) scenarios.emplace(scenario.name, scenario);
+  }
+  return scenarios;
+}
+
+void parse_seed_range(const std::string& text, RunOptions& options) {
+  const std::size_t separator = text.find("..");
+  const std::string last = separator == std::string::npos ? text : text.substr(separator + 2);
+  if (!absl::SimpleAtoi(text.substr(0, separator), &options.first_seed) ||
+      !absl::SimpleAtoi(last, &options.last_seed) || options.first_seed > options.last_seed) {
+    throw CLI::ValidationError("--seeds", fmt::format("expected N or FIRST..LAST, got \"{}\"", text));
+  }
+}
+
+int run_command(int argument_count, char** arguments) {
+  const std::map<std::string, Scenario> scenarios = get_scenarios_by_name();
+  const std::map<std::string, SafetyRule> rules = get_rules_by_name();
+  RunOptions options;
+  std::string scenario_name = "random";
+  std::string rule_name;
+  bool expects_failure = false;
+  bool is_verbose = false;
+
+  CLI::App app("Runs whole ShoalFS clusters in a deterministic simulator.");
+  app.footer("Examples:\n  shoal_simulate --seeds 1..1000 --jobs 8\n  shoal_simulate --seed 42 --verbose");
+  app.add_option_function<std::string>(
+         "--seeds,--seed", [&options](const std::string& text) { parse_seed_range(text, options); },
+         "N or FIRST..LAST")
+      ->required();
+  app.add_option("--scenario", scenario_name)->check(CLI::IsMember(scenarios))->capture_default_str();
+  app.add_option("--jobs", options.job_count, "Seeds that run at once")->check(CLI::Range(1, 1024));
+  app.add_flag("--verbose", is_verbose, "Print the logs of all processes, the faults and the operations");
+  app.add_option("--disable-rule", rule_name, "Run without one safety rule")->check(CLI::IsMember(rules));
+  app.add_flag("--check-determinism", options.checks_determinism,
+               "Run each seed twice and compare the traces");
+  app.add_flag("--expect-failure", expects_failure,
+               "Stop at the first failed seed; exit with 0 if there is one");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  if (!rule_name.empty()) disabled_safety_rule = rules.at(rule_name);
+  if (is_verbose) options.log_level = spdlog::level::debug;
+  if (expects_failure) options.max_failure_count = 1;
+  const bool has_failure = run_seeds(scenarios.at(scenario_name), options) > 0;
+  return has_failure == expects_failure ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace shoal::simulation
+
+int main(int argument_count, char** arguments) {
+  return shoal::simulation::run_command(argument_count, arguments);
+}

@@ -1,0 +1,250 @@
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+using enum OperationType;
+using Request = pb::SetRequest;
+
+constexpr WorkloadOptions kNoWorkers{0, 0};
+
+ClusterOptions generate_options(Simulation& simulation, std::size_t set_count,
+                                std::uint32_t widening_threshold = 0) {
+  ClusterOptions options = ClusterOptions::generate(simulation.get_random());
+  options.set_count = set_count;
+  options.widening_threshold = widening_threshold;
+  return options;
+}
+
+bool is_commit(const SetPacket& packet) {
+  return packet.is_request(Request::kExecute) && packet.request.execute().has_transaction();
+}
+
+// Creates a file on set 1, and returns its rename to set 2.
+Operation prepare_rename(TestBed& test_bed) {
+  const Location source = test_bed.find_name_on_set(kRootInodeId, 1);
+  test_bed.create_file(source);
+  return {.type = kRename, .location = source, .destination = test_bed.find_name_on_set(kRootInodeId, 2)};
+}
+
+// Returns the location and the id of a new directory whose inode is on `set_id`.
+std::pair<Location, InodeId> create_directory_on_set(TestBed& test_bed, SetId set_id) {
+  for (int index = 0;; ++index) {
+    const Location location{kRootInodeId, fmt::format("directory{}", index)};
+    const InodeId directory_id = test_bed.create_file(location, S_IFDIR);
+    if (test_bed.find_owner(get_slot(directory_id)) == set_id) return {location, directory_id};
+  }
+}
+
+// A commit arrives after a participant has recovered the transaction.
+void run_late_commit(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  const Operation rename = prepare_rename(test_bed);
+  const ClientConnection renamer = test_bed.connect_client("renamer");
+  PacketGate gate(simulation, is_commit);
+  const Operation& record = test_bed.start_operation(renamer, rename);
+  gate.expect_packet();
+  test_bed.expect_success({.type = kLookup, .location = rename.location});
+  gate.release();
+  test_bed.wait_for_return(record);
+  test_bed.verify_convergence();
+}
+
+// A participant learns of a commit only long after it.
+void run_late_resolution(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  const Operation rename = prepare_rename(test_bed);
+  const ClientConnection renamer = test_bed.connect_client("renamer");
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(Request::kResolve) || packet.is_request(Request::kRecoverTransaction);
+  });
+  test_bed.wait_for_return(test_bed.start_operation(renamer, rename));
+  renamer.machine.crash();
+  simulation.run_for(1min);
+  test_bed.get_cluster().find_leader(2)->machine.crash();
+  test_bed.get_cluster().start_all_nodes();
+  gate.open();
+  test_bed.run_operation({.type = kLookup, .location = rename.location});
+  test_bed.verify_convergence();
+}
+
+// A set receives a copy of a widening directory's entries after one of them has been removed.
+void run_late_widening_copy(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 2, 2), kNoWorkers);
+  const InodeId directory_id = create_directory_on_set(test_bed, 1).second;
+  const Location location = test_bed.find_name_on_set(directory_id, 2);
+  const auto is_pull = [&](const SetPacket& packet) {
+    return packet.is_request(Request::kPullEntries) && packet.request.pull_entries() == directory_id &&
+           packet.request.set_id() == 2;
+  };
+  PacketGate gate(simulation, is_pull);
+  test_bed.create_file(location);
+  test_bed.create_file({directory_id, "second"});
+  gate.expect_packet();
+  // The pull is repeated, and the first repetition gets its entries late.
+  gate.set_predicate([](const SetPacket& packet) { return packet.is_reply(Request::kFetchDirectory); });
+  const std::vector<simulator::Packet> pulls = gate.take_packets();
+  simulator::Packet repetition = pulls.front();
+  repetition.call_id = 0;
+  gate.send_packets({repetition});
+  gate.expect_packet();
+  gate.open();
+  gate.send_packets(pulls);
+  test_bed.expect_success({.type = kUnlink, .location = location});
+  gate.release();
+  simulation.run_for(1s);
+  test_bed.verify_convergence();
+}
+
+// A set learns that a wide directory exists after it has confirmed that directory's removal.
+void run_late_attachment(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  const auto [location, directory_id] = create_directory_on_set(test_bed, 1);
+  const ClientConnection creator = test_bed.connect_client("creator");
+  const Operation create{
+      .type = kCreate, .location = test_bed.find_name_on_set(directory_id, 2), .file_type = S_IFREG};
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_reply(Request::kFetchDirectory); });
+  const Operation& record = test_bed.start_operation(creator, create);
+  gate.expect_packet();
+  gate.open();
+  test_bed.expect_success({.type = kRemoveDirectory, .location = location});
+  gate.release();
+  test_bed.wait_for_return(record);
+  test_bed.verify_convergence();
+}
+
+// The batches of a move arrive again after the destination has changed the data.
+void run_repeated_import(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 1));
+  test_bed.run_burst(20);
+  std::vector<simulator::Packet> imports;
+  SetTraffic traffic(simulation, [&imports](const SetPacket& packet) {
+    if (packet.is_request(Request::kImportBatch)) imports.push_back(packet.packet);
+    return 0s;
+  });
+  Cluster& cluster = test_bed.get_cluster();
+  expect_value(simulation.run_task(cluster.add_servers(1, 0)), "adding a set");
+  cluster.wait_until_healthy();
+  test_bed.run_burst(20);
+  if (simulation.get_random().generate_bool()) {
+    expect_value(simulation.run_task(cluster.add_servers(1, 0)), "adding a set");
+    cluster.wait_until_healthy();
+  }
+  for (const simulator::Packet& packet : imports) traffic.send_packet(packet);
+  test_bed.run_burst(20);
+  test_bed.verify_convergence();
+}
+
+// Starts two renames, and delays their commits until each has prepared all that it can.
+std::array<const Operation*, 2> run_overlapping_renames(TestBed& test_bed, Operation first,
+                                                        Operation second) {
+  Simulation& simulation = test_bed.get_simulation();
+  const ClientConnection first_client = test_bed.connect_client("first");
+  const ClientConnection second_client = test_bed.connect_client("second");
+  PacketGate gate(simulation, is_commit);
+  const std::array records{&test_bed.start_operation(first_client, std::move(first)),
+                           &test_bed.start_operation(second_client, std::move(second))};
+  simulation.run_for(40ms);
+  gate.release();
+  for (const Operation* record : records) test_bed.wait_for_return(*record);
+  return records;
+}
+
+void run_opposite_renames(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  const Operation rename = prepare_rename(test_bed);
+  test_bed.create_file(rename.destination);
+  const Operation opposite{.type = kRename, .location = rename.destination, .destination = rename.location};
+  for (const Operation* record : run_overlapping_renames(test_bed, rename, opposite)) {
+    expect_true(record->return_time - record->call_time < 300ms, "a rename waited for a timeout: {}",
+                record->describe());
+  }
+  test_bed.verify_convergence();
+}
+
+// Each of two directories is moved below the other.
+void run_crossing_moves(Simulation& simulation) {
+  const std::uint32_t widening_threshold =
+      simulation.get_random().choose_value({0U, kNeverWideningThreshold});
+  TestBed test_bed(simulation, generate_options(simulation, 3, widening_threshold), kNoWorkers);
+  const auto create_subtree = [&test_bed](const std::string& name) {
+    const Location location{test_bed.create_file({kRootInodeId, name}, S_IFDIR), "top"};
+    const InodeId middle_id =
+        test_bed.create_file({test_bed.create_file(location, S_IFDIR), "middle"}, S_IFDIR);
+    return std::pair(location, Location{test_bed.create_file({middle_id, "bottom"}, S_IFDIR), "moved"});
+  };
+  const auto [first_top, first_bottom] = create_subtree("first");
+  const auto [second_top, second_bottom] = create_subtree("second");
+  simulation.run_for(1s);
+  run_overlapping_renames(test_bed, {.type = kRename, .location = first_top, .destination = second_bottom},
+                          {.type = kRename, .location = second_top, .destination = first_bottom});
+  test_bed.verify_convergence();
+}
+
+// A rename commits between the pages of two sets, on a set whose wall clock lags.
+void run_listing_with_lagging_clock(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 3), kNoWorkers);
+  const Operation rename = prepare_rename(test_bed);
+  const ClientConnection lister = test_bed.connect_client("lister");
+  simulation.run_for(3s);
+  for (Node* node : test_bed.get_cluster().list_members(3))
+    node->machine.get_process().get_loop().set_wall_clock_offset(1min);
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(Request::kListWideDirectory) && packet.request.set_id() == 2;
+  });
+  const Operation& listing = test_bed.start_operation(lister, {.type = kList, .inode_id = kRootInodeId});
+  gate.expect_packet();
+  simulation.run_for(20ms);
+  test_bed.expect_success(rename);
+  gate.release();
+  test_bed.wait_for_return(listing);
+  test_bed.verify_convergence();
+}
+
+// A leader that does not yet know that it was deposed meets a member that has forgotten the later term.
+void run_deposed_leader_and_rollback(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation, 1);
+  options.replica.quorum_timeout = 3s;
+  TestBed test_bed(simulation, options, kNoWorkers);
+  Cluster& cluster = test_bed.get_cluster();
+  simulator::Network& network = simulation.get_network();
+  const ClientConnection late_client = test_bed.connect_client("late");
+  NodeList followers = cluster.list_members(1);
+  Node* deposed = cluster.find_leader(1);
+  std::erase(followers, deposed);
+  simulator::DiskImage snapshot = followers[0]->machine.get_disk_image().clone();
+  network.isolate(deposed->get_address());
+  test_bed.create_file({kRootInodeId, "committed"});
+
+  followers[0]->machine.crash();
+  followers[0]->machine.get_disk_image() = std::move(snapshot);
+  network.heal();
+  network.isolate(followers[1]->get_address());
+  cluster.start_node(*followers[0]);
+  const Operation& create = test_bed.start_operation(
+      late_client, {.type = kCreate, .location = {kRootInodeId, "committed"}, .file_type = S_IFREG});
+  simulation.run_for(options.replica.rejoin_grace_period / 2);
+  network.heal();
+  test_bed.wait_for_return(create);
+  test_bed.verify_convergence();
+}
+
+}  // namespace
+
+std::vector<Scenario> list_race_scenarios() {
+  return {{"late-commit", run_late_commit},
+          {"late-resolution", run_late_resolution},
+          {"late-widening-copy", run_late_widening_copy},
+          {"late-attachment", run_late_attachment},
+          {"repeated-import", run_repeated_import},
+          {"opposite-renames", run_opposite_renames},
+          {"crossing-moves", run_crossing_moves},
+          {"listing-with-lagging-clock", run_listing_with_lagging_clock},
+          {"deposed-leader-and-rollback", run_deposed_leader_and_rollback}};
+}
+
+}  // namespace shoal::simulation

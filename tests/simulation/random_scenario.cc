@@ -1,0 +1,29 @@
+#include "simulation/fault_injector.h"
+#include "simulation/scenario.h"
+
+namespace shoal::simulation {
+
+void run_random_faults(Simulation& simulation) {
+  simulator::Random& random = simulation.get_random();
+  ClusterOptions cluster_options = ClusterOptions::generate(random);
+  FaultPlan plan = FaultPlan::generate(random, cluster_options);
+  WorkloadOptions workload_options{.namespace_client_count = random.generate_between(2, 5),
+                                   .publish_client_count = random.generate_between(0, 3)};
+  const bool has_short_timeout = random.generate_bool(0.1);
+  if (has_short_timeout) workload_options.request_timeout = 5s;
+
+  TestBed test_bed(simulation, cluster_options, workload_options);
+  WorkloadDriver& driver = test_bed.get_driver();
+  driver.set_allows_timeouts(has_short_timeout);
+  FaultInjector injector(test_bed, std::move(plan));
+  for (std::uint64_t round_count = random.generate_between(4, 24); round_count > 0; --round_count) {
+    driver.start_burst(random.generate_between(4, 20));
+    simulation.run_for(random.generate_duration(0ms, 30ms));
+    injector.inject_random_fault();
+    simulation.run_for(random.generate_duration(0ms, random.choose_value({20ms, 500ms, 3000ms})));
+  }
+  injector.end_all_faults();
+  test_bed.verify_convergence();
+}
+
+}  // namespace shoal::simulation

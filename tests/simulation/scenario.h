@@ -1,0 +1,26 @@
+// A scenario drives one simulation, drawing every choice from its seed, and returns only if it passes.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "simulator/simulation.h"
+
+namespace shoal::simulation {
+
+struct Scenario {
+  std::string_view name;
+  void (*run)(simulator::Simulation&);
+};
+
+// Random workloads under random faults.
+void run_random_faults(simulator::Simulation& simulation);
+
+// Machines, disks and the configuration store fail in ways that the promises name.
+std::vector<Scenario> list_outage_scenarios();
+// Each party of an operation is killed at each of its steps.
+std::vector<Scenario> list_kill_point_scenarios();
+// Message orders that random faults rarely produce.
+std::vector<Scenario> list_race_scenarios();
+
+}  // namespace shoal::simulation

@@ -1,0 +1,71 @@
+// What every scenario uses: a cluster, workloads, a client of its own, and the checks that end the scenario.
+// Its methods advance the simulation; call them outside events.
+#pragma once
+
+#include "simulation/workload_driver.h"
+
+namespace shoal::simulation {
+
+struct ClientConnection {
+  Client& client;
+  Machine& machine;
+  int client_index = 0;
+};
+
+class TestBed {
+ public:
+  static constexpr Duration kOperationTimeout = 4min;
+
+  TestBed(Simulation& simulation, const ClusterOptions& cluster_options,
+          const WorkloadOptions& workload_options = {});
+  TestBed(const TestBed&) = delete;
+  TestBed& operator=(const TestBed&) = delete;
+  ~TestBed();
+
+  Simulation& get_simulation() { return simulation_; }
+  Cluster& get_cluster() { return cluster_; }
+  WorkloadDriver& get_driver() { return driver_; }
+  PublishWorkload& get_publish_workload() { return publish_workload_; }
+  Client& get_client() { return connection_.client; }
+
+  // Returns a connected client on a new machine with the address `name`.
+  ClientConnection connect_client(const std::string& name, Duration request_timeout = kOperationTimeout);
+  // Starts `operation` in the client's process, and returns its record, which its return completes.
+  const Operation& start_operation(const ClientConnection& connection, Operation operation);
+  const Operation& wait_for_return(const Operation& operation);
+  // Runs `operation` on the test bed's client. It must not time out.
+  const Operation& run_operation(Operation operation);
+  const Operation& expect_success(Operation operation);
+  // Returns the new inode's id. The creation must succeed.
+  InodeId create_file(Location location, std::uint32_t file_type = S_IFREG, std::string content = {});
+  // Runs `operation_count` operations on every worker.
+  void run_burst(std::uint64_t operation_count);
+  SetId find_owner(Slot slot);
+  // Returns a name, never returned before, that belongs to `set_id` if the directory is wide.
+  Location find_name_on_set(InodeId directory_id, SetId set_id);
+
+  // Reads every name and file, and checks the history so far.
+  void verify_history();
+  // Requires that no fault is active. Checks that operations succeed, rebalance ends, the history is
+  // linearizable, fsck is clean, and deleting everything frees its space.
+  void verify_convergence();
+
+ private:
+  void expect_linearizable();
+  void read_subtree(InodeId directory_id);
+  void remove_subtree(InodeId directory_id);
+  // Returns an empty string if all space is free.
+  std::string describe_unfreed_space();
+  void expect_space_freed();
+
+  Simulation& simulation_;
+  Cluster cluster_;
+  History history_;
+  std::size_t name_count_ = 0;
+  int last_client_index_ = 0;  // Workers have the positive indexes.
+  ClientConnection connection_;
+  PublishWorkload publish_workload_;
+  WorkloadDriver driver_;
+};
+
+}  // namespace shoal::simulation
