@@ -59,9 +59,12 @@ Task<Result<Packet>> Messenger::call_address(pb::RaftMember recipient, Channel c
 Task<Result<Packet>> Messenger::call(pb::RaftMember recipient, Channel channel, Packet packet,
                                      Duration timeout) {
   Result<Packet> reply = co_await call_address(recipient, channel, std::move(packet), timeout);
-  if (!reply || !is_from(reply->envelope, recipient.id())) {
+  if (!reply) {
     co_return make_error(ErrorCode::kUnavailable, "no reply from {}: {}", recipient.name(),
-                         reply ? "another disk is at its address" : reply.error().to_string());
+                         reply.error().to_string());
+  }
+  if (!is_from(reply->envelope, recipient.id())) {
+    co_return make_error(ErrorCode::kNotFound, "another disk is at the address of {}", recipient.name());
   }
   if (reply->envelope.has_failure()) {
     co_return make_error(ErrorCode::kIo, "{}: {}", recipient.name(), reply->envelope.failure().message());

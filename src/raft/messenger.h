@@ -33,8 +33,8 @@ class Messenger {
   // Returns the reply, which may come from another member id at the recipient's address.
   Task<Result<Packet>> call_address(pb::RaftMember recipient, Channel channel, Packet packet,
                                     Duration timeout);
-  // Fails with kUnavailable if the recipient did not answer, and with kIo if it answered with a Failure.
-  // The caller passes a greater term in the reply to Node::observe_term where that matters.
+  // Fails with kUnavailable if the recipient did not answer, with kNotFound if another disk did, and with kIo
+  // for a Failure. Does not adopt a greater term in the reply.
   Task<Result<Packet>> call(pb::RaftMember recipient, Channel channel, Packet packet, Duration timeout);
   // Starts a call whose reply goes to Node::handle_reply.
   void start_call(const pb::RaftMember& recipient, Channel channel, Packet packet);

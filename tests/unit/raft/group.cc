@@ -35,6 +35,7 @@ void Group::start(Server& server) {
   server.replica = &process.emplace<Replica>(process.get_transport(), *server.engine, std::move(options));
   server.replica->start(*server.state_machine);
   server.member_id = server.get_status().member_id();
+  process.get_loop().get_logger().info("test: started: member_id={}", server.member_id);
   if (on_start) on_start(server);
 }
 
@@ -117,7 +118,8 @@ bool Group::is_healthy() {
          std::ranges::all_of(status.members(), [&](const pb::MemberStatus& member) {
            const Server* server = find_server(member.member().id());
            return server != nullptr && member.is_voter() && member.is_alive() && !member.is_rejoining() &&
-                  member.match_index() == status.last_index() && !server->get_status().is_rejoining();
+                  member.match_index() == status.last_index() &&
+                  server->replica->get_high_water_mark().member_id() != 0;
          });
 }
 

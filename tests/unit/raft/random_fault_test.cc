@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <set>
 
 #include "group.h"
 #include "runtime/async.h"
@@ -33,6 +34,7 @@ class FaultRun {
       server.machine.set_clock_drift(random_.choose_value({-1, 0, 1}) * simulator::kMaxClockDriftPpm);
     }
     group_.on_start = [this](Server& server) {
+      server.machine.get_process().spawn(record_member_id(server));
       for (int index = 0; index < kClientsPerServer; ++index) {
         server.machine.get_process().spawn(run_client(server));
       }
@@ -89,7 +91,7 @@ class FaultRun {
         &FaultRun::pause_process,   &FaultRun::cut_links,       &FaultRun::cut_links,
         &FaultRun::degrade_network, &FaultRun::degrade_disk,    &FaultRun::copy_disk,
         &FaultRun::replace_disk,    &FaultRun::replace_disk,    &FaultRun::change_members,
-        &FaultRun::stop_gracefully};
+        &FaultRun::stop_gracefully, &FaultRun::damage_disk};
     if (random_.generate_bool(0.25)) {
       repair_everything();
     } else if (random_.generate_bool(0.02)) {
@@ -153,12 +155,30 @@ class FaultRun {
                                             .stall_probability = random_.choose_value({0.0, 0.05})};
   }
 
-  void copy_disk(Server& server) { disk_copies_[server.member_id] = server.machine.get_disk_image().clone(); }
+  // A copy from before the member id was saved would be an empty disk.
+  void copy_disk(Server& server) {
+    if (durable_ids_.contains(server.member_id))
+      disk_copies_[server.member_id] = server.machine.get_disk_image().clone();
+  }
+
+  Task<> record_member_id(Server& server) { durable_ids_.insert(co_await server.replica->get_member_id()); }
+
+  void damage_disk(Server& server) {
+    if (!durable_ids_.contains(server.member_id) || std::exchange(has_disk_fault_, true)) return;
+    server.machine.lose_power();
+    simulator::DiskImage& image = server.machine.get_disk_image();
+    if (random_.generate_bool()) {
+      image.flip_random_bit(random_);
+    } else {
+      for (auto& [name, index] : image.get_indexes()) index->corrupt();
+    }
+    group_.start(server);
+  }
 
   void replace_disk(Server& server) {
     if (has_disk_fault_) return;
     const auto copy = disk_copies_.find(server.member_id);
-    const bool has_copy = copy != disk_copies_.end() && !copy->second.get_entries().empty();
+    const bool has_copy = copy != disk_copies_.end();
     if (!has_copy && has_traceless_rollbacks_) return copy_disk(server);
     has_disk_fault_ = true;
     stop_process(server);
@@ -215,6 +235,7 @@ class FaultRun {
   bool has_disk_fault_ = false;
   std::uint64_t desired_version_ = 0;
   std::vector<Server*> desired_servers_;
+  std::set<std::uint64_t> durable_ids_;
   std::map<std::uint64_t, simulator::DiskImage> disk_copies_;  // By member id.
   Group group_;
   simulator::Random& random_;
