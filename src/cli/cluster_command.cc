@@ -172,7 +172,9 @@ void add_cluster_command(CLI::App& parent) {
       add_command(group, "down", "Stop the cluster and keep its data",
                   {"shoal cluster down /var/tmp/cluster"}, [options] { return stop_cluster(*options); });
   for (CLI::App* command : {&up, &grow, &down}) {
-    command->add_option("DIR", options->path, "The cluster's directory")->required();
+    command->add_option("DIR", options->path, "The cluster's directory")
+        ->required()
+        ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
     command->add_flag("--json", options->prints_json, "Print JSON");
   }
   for (CLI::App* command : {&up, &grow})

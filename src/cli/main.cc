@@ -10,11 +10,25 @@ namespace {
 void add_commands(CLI::App& application) {
   application.set_version_flag("--version", "shoal " SHOAL_VERSION);
   // Nodes and local clusters.
+  add_cluster_command(application);
+  add_server_command(application);
+  add_config_server_command(application);
 
   // Clients.
   add_mount_command(application);
+<<<<<<< Updated upstream
+=======
+  add_bench_command(application);
+>>>>>>> Stashed changes
 
   // Administration.
+  add_status_commands(application);
+  add_fsck_command(application);
+  add_rebalance_command(application);
+  add_locate_command(application);
+  add_membership_commands(application);
+  add_backup_commands(application);
+  add_credentials_command(application);
 }
 
 int run_application(int argument_count, char** arguments) {
@@ -28,6 +42,15 @@ int run_application(int argument_count, char** arguments) {
     application.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
+  } catch (const CLI::RequiredError& error) {
+    // A misspelled name is the likely cause of a missing one.
+    const std::vector<std::string> unknown_arguments = application.remaining(true);
+    if (unknown_arguments.empty()) {
+      application.exit(error);
+    } else {
+      application.exit(CLI::ExtrasError(unknown_arguments));
+    }
+    return kUsageExitCode;
   } catch (const CLI::ParseError& error) {
     return application.exit(error) == 0 ? 0 : kUsageExitCode;
   }

@@ -33,7 +33,17 @@ void add_create_volume_command(CLI::App& parent) {
                           "shoal create-volume --config admin.toml --spares 3"},
                          request);
   add_server_selection_options(command, *request->mutable_create_volume()->mutable_servers());
-  add_volume_options(command, *request->mutable_create_volume()->mutable_options());
+  pb::VolumeOptions& options = *request->mutable_create_volume()->mutable_options();
+  add_volume_options(command, options);
+  const auto set_root_owner = [&options](const std::pair<std::uint32_t, std::uint32_t>& owner) {
+    options.set_root_uid(owner.first);
+    options.set_root_gid(owner.second);
+  };
+  command
+      .add_option_function<std::pair<std::uint32_t, std::uint32_t>>(
+          "--root-owner", set_root_owner, "Owner of the root directory; default: 0:0")
+      ->delimiter(':')
+      ->type_name("UID:GID");
 }
 
 void add_add_servers_command(CLI::App& parent) {

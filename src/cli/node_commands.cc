@@ -15,6 +15,12 @@
 namespace shoal {
 namespace {
 
+// Returning to the event loop could send a reply that was built from the failed read.
+[[noreturn]] void exit_on_storage_failure(const Error& error) {
+  spdlog::critical("stopping after a storage failure: {}", error.to_string());
+  std::_Exit(kFailureExitCode);
+}
+
 template <typename Server, typename Options>
 Status run_node(const NodeSettings& settings, Options options) {
   spdlog::set_level(spdlog::level::from_str(settings.log_level));
@@ -29,21 +35,16 @@ Status run_node(const NodeSettings& settings, Options options) {
   TcpTransport transport(loop, std::move(tls_context));
   SHOAL_TRY(transport.listen(settings.listen));
 
-  Status status;
   options.address = settings.advertise;
   options.config_addresses = settings.config_servers;
-  options.on_fatal_error = [&status, &loop](const Error& error) {
-    status = error;
-    loop.stop();
-  };
+  options.on_fatal_error = exit_on_storage_failure;
   SHOAL_ASSIGN(const auto server, Server::open(loop, *disk, *index_factory, transport, std::move(options)));
   spdlog::info("started: pid={} address={} data_directory={}", ::getpid(), settings.advertise,
                settings.data_directory.string());
   loop.run();
-  SHOAL_TRY(status);
   loop.run_until_complete(server->prepare_to_stop());
   spdlog::info("stopped");
-  return status;
+  return {};
 }
 
 Status run_storage_server(const NodeSettings& given_settings) {

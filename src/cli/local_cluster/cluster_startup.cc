@@ -1,5 +1,7 @@
 #include "cli/local_cluster/cluster_startup.h"
 
+#include <unistd.h>
+
 #include <set>
 
 #include "admin/admin_client.h"
@@ -111,6 +113,8 @@ class ClusterStartup {
     if (settings_.added_server_count == 0) {
       *request.mutable_create_volume()->mutable_servers() = std::move(servers);
       *request.mutable_create_volume()->mutable_options() = settings_.volume_options;
+      request.mutable_create_volume()->mutable_options()->set_root_uid(::geteuid());
+      request.mutable_create_volume()->mutable_options()->set_root_gid(::getegid());
     } else {
       *request.mutable_add_servers() = std::move(servers);
     }

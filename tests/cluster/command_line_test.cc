@@ -1,0 +1,143 @@
+// Help, bad arguments and bad files. No test here leaves a server running.
+#include <fstream>
+#include <regex>
+
+#include "cluster/command_runner.h"
+#include "support/temporary_directory.h"
+
+namespace shoal {
+namespace {
+
+class CommandLineTest : public testing::Test {
+ protected:
+  [[nodiscard]] std::string get_path(const std::string& name) const { return directory_.get_path() / name; }
+
+  [[nodiscard]] std::string write_file(const std::string& name, const std::string& content) const {
+    std::ofstream(get_path(name)) << content;
+    return get_path(name);
+  }
+
+  [[nodiscard]] CommandResult issue_credential(const std::string& role) const {
+    if (!std::filesystem::exists(get_path("authority.pem"))) {
+      EXPECT_THAT(run_shoal({"credentials", "create-authority", get_path("authority.pem")}), Succeeds());
+    }
+    return run_shoal({"credentials", "issue", "--authority", get_path("authority.pem"), "--role", role,
+                      get_path(role + ".pem")});
+  }
+
+  // The file has every required key. Its credential does not exist unless the test issues it.
+  [[nodiscard]] CommandResult run_node(const std::string& command, std::vector<std::string> options,
+                                       const std::string& extra_lines = "") const {
+    const std::string content =
+        "\xef\xbb\xbflisten = \"127.0.0.1:20001\"\r\nconfig_servers = [\"127.0.0.1:20002\"]\r\n"
+        "data_directory = \"data\"\r\ncredential = \"server.pem\"\r\n";
+    options.insert(options.begin(), {command, "--config", write_file("node.toml", content + extra_lines)});
+    return run_shoal(options);
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+void expect_examples_in_help(const std::vector<std::string>& command, int& command_count) {
+  std::vector<std::string> arguments = command;
+  arguments.emplace_back("--help");
+  const CommandResult result = run_shoal(arguments);
+  const std::size_t position = result.output.find("Subcommands:");
+  if (position == std::string::npos || result.output.find("Examples:") != std::string::npos) {
+    EXPECT_THAT(result, Prints("Examples:\n  shoal " + command.front()));
+    ++command_count;
+    return;
+  }
+  const std::string list = result.output.substr(position);
+  const std::regex name_pattern("\n  ([a-z-]+) ");
+  for (auto match = std::sregex_iterator(list.begin(), list.end(), name_pattern);
+       match != std::sregex_iterator(); ++match) {
+    arguments.back() = (*match)[1];
+    expect_examples_in_help(arguments, command_count);
+  }
+}
+
+TEST_F(CommandLineTest, EveryCommandHasExamples) {
+  int command_count = 0;
+  expect_examples_in_help({}, command_count);
+  EXPECT_GE(command_count, 24);
+}
+
+TEST_F(CommandLineTest, RejectsBadUsage) {
+  EXPECT_THAT(run_shoal({}), FailsWith(2, "subcommand"));
+  EXPECT_THAT(run_shoal({"stauts"}), FailsWith(2, "stauts"));
+  EXPECT_THAT(run_shoal({"cluster", "start"}), FailsWith(2, "start"));
+  EXPECT_THAT(run_shoal({"status"}), FailsWith(2, "--config"));
+  EXPECT_THAT(run_shoal({"rebalance", "limit", "fast", "--config", "admin.toml"}), FailsWith(2, "fast"));
+  EXPECT_THAT(run_shoal({"drain-set", "one", "--config", "admin.toml"}), FailsWith(2, "one"));
+}
+
+TEST_F(CommandLineTest, BadClusterOptionsCreateNothing) {
+  const std::string path = get_path("cluster");
+  for (const char* count : {"2", "0", "-3", "many", "100000"}) {
+    EXPECT_THAT(run_shoal({"cluster", "up", path, "--servers", count}), FailsWith(2, "--servers"));
+  }
+  EXPECT_THAT(run_shoal({"cluster", "up", path, "--servers", "4", "--spares", "2"}),
+              FailsWith(1, "--spares 2"));
+  EXPECT_THAT(run_shoal({"cluster", "up", path, "--memory", "1MiB"}), FailsWith(1, "minimum"));
+  EXPECT_THAT(run_shoal({"cluster", "up", path, "--always-wide", "--widening-threshold", "5"}),
+              FailsWith(2, "excludes"));
+  EXPECT_THAT(run_shoal({"cluster", "grow", path, "--servers", "3"}), FailsWith(1, path));
+  EXPECT_THAT(run_shoal({"cluster", "down", path}), FailsWith(1, path));
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST_F(CommandLineTest, ClusterUpOverwritesNoFile) {
+  const std::string file_path = write_file("admin.toml", "other content");
+  EXPECT_THAT(run_shoal({"cluster", "up", file_path}), FailsWith(1, file_path));
+  EXPECT_THAT(run_shoal({"cluster", "up", get_path("")}), FailsWith(1, "contains admin.toml"));
+  EXPECT_THAT(run_shoal({"cluster", "down", get_path("")}), FailsWith(1, "not a local cluster"));
+  EXPECT_THAT(run_shoal({"cluster", "up", ""}), FailsWith(2, "DIR"));
+}
+
+TEST_F(CommandLineTest, ServerReadsAFileWithBomAndCrlfAndOptionsOverrideIt) {
+  EXPECT_THAT(run_node("server", {}), FailsWith(1, get_path("server.pem")));
+  EXPECT_THAT(run_node("server", {"--credential", get_path("other.pem")}),
+              FailsWith(1, get_path("other.pem")));
+}
+
+TEST_F(CommandLineTest, ServerNamesABadSetting) {
+  EXPECT_THAT(run_shoal({"server"}), FailsWith(1, "--listen"));
+  EXPECT_THAT(run_shoal({"server", "--config", get_path("absent.toml")}), FailsWith(2, "absent.toml"));
+  EXPECT_THAT(run_node("server", {}, "memroy = \"1GiB\"\n"), FailsWith(2, "memroy"));
+  EXPECT_THAT(run_node("server", {}, "replacement_delay = \"1s\"\n"), FailsWith(2, "replacement_delay"));
+  EXPECT_THAT(run_node("server", {}, "memory = 1000\n"), FailsWith(1, "minimum"));
+  EXPECT_THAT(run_node("server", {"--listen", "0.0.0.0:20001"}), FailsWith(1, "advertise"));
+  EXPECT_THAT(run_node("server", {"--config-servers", "no-port"}), FailsWith(1, "no-port"));
+  EXPECT_THAT(run_node("server", {"--log-level", "loud"}), FailsWith(1, "loud"));
+  EXPECT_THAT(run_node("config-server", {}), FailsWith(1, "must include this server's address"));
+}
+
+TEST_F(CommandLineTest, CommandsRefuseACredentialOfAnotherRole) {
+  ASSERT_THAT(issue_credential("client"), Succeeds());
+  EXPECT_THAT(run_node("server", {"--credential", get_path("client.pem")}),
+              FailsWith(1, "needs the role server"));
+  const std::string path =
+      write_file("admin.toml", "config_servers = [\"127.0.0.1:20002\"]\ncredential = \"client.pem\"\n");
+  EXPECT_THAT(run_shoal({"status", "--config", path}), FailsWith(1, "needs the role administrator"));
+}
+
+TEST_F(CommandLineTest, AdminCommandsNameABadFile) {
+  EXPECT_THAT(run_shoal({"fsck", "--config", get_path("absent.toml")}), FailsWith(1, "absent.toml"));
+  EXPECT_THAT(run_shoal({"fsck", "--config", get_path("")}), FailsWith(1, "directory"));
+  EXPECT_THAT(run_shoal({"fsck", "--config", write_file("empty.toml", "")}), FailsWith(1, "config_servers"));
+  EXPECT_THAT(run_shoal({"fsck", "--config", write_file("binary.toml", std::string(100, '\xff'))}),
+              FailsWith(1, "binary.toml"));
+}
+
+TEST_F(CommandLineTest, CredentialsAreNeverOverwritten) {
+  ASSERT_THAT(issue_credential("server"), Succeeds());
+  EXPECT_THAT(issue_credential("server"), FailsWith(1, "exists"));
+  EXPECT_THAT(issue_credential("owner"), FailsWith(1, "owner"));
+  EXPECT_THAT(run_shoal({"credentials", "create-authority", get_path("authority.pem")}),
+              FailsWith(1, "exists"));
+}
+
+}  // namespace
+}  // namespace shoal
