@@ -16,10 +16,7 @@ void add_commands(CLI::App& application) {
 
   // Clients.
   add_mount_command(application);
-<<<<<<< Updated upstream
-=======
   add_bench_command(application);
->>>>>>> Stashed changes
 
   // Administration.
   add_status_commands(application);
