@@ -23,7 +23,7 @@ void Connection::connect(const SocketAddress& address) {
 
 void Connection::accept(FileDescriptor socket) {
   socket_ = std::move(socket);
-  start_handshake(TlsSide::kAccepting);
+  wait_for_handshake();
 }
 
 void Connection::send_frame(const Frame& frame) {
@@ -65,19 +65,27 @@ void Connection::start_setup_timer(Duration timeout, std::string_view operation)
 
 void Connection::finish_connect() {
   if (const Status status = get_connect_status(socket_); !status) return fail(status.error());
-  start_handshake(TlsSide::kConnecting);
+  // No probe can be sent during the handshake, so the kernel detects silence. It must not do so afterwards,
+  // when it would also fail a connection whose peer has paused reading.
+  if (const Status status = set_acknowledgement_timeout(socket_, context_.options.silence_timeout); !status)
+    return fail(status.error());
+  wait_for_handshake();
+  session_ = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kConnecting);
   start_handshake_step({});
 }
 
-void Connection::start_handshake(TlsSide side) {
+void Connection::wait_for_handshake() {
   state_ = State::kHandshaking;
-  session_ = std::make_shared<TlsSession>(context_.tls_context, side);
   // A new watch, because one that has waited for writability keeps waking the loop for it.
   watch_socket();
   start_setup_timer(context_.options.handshake_timeout, "TLS handshake");
 }
 
 void Connection::start_handshake_step(std::string_view input) {
+  if (!session_) {
+    session_ = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kAccepting);
+    observer_->handle_handshake_started();
+  }
   watch_->set_read_enabled(false);
   auto step = std::make_shared<HandshakeStep>(HandshakeStep{.input = std::string(input)});
   context_.handshake_pool.submit(
@@ -96,6 +104,7 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
   if (!write_status) return fail(write_status.error());
   watch_->set_read_enabled(true);
   if (!*step.is_complete) return;
+  if (const Status status = set_acknowledgement_timeout(socket_, 0s); !status) return fail(status.error());
   state_ = State::kEstablished;
   setup_timer_.cancel();
   if (!send_queue_.empty()) schedule_flush();

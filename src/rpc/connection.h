@@ -15,11 +15,13 @@
 
 namespace shoal {
 
-// Each function may close the connection and destroy the observer.
+// Each function but the first may close the connection and destroy the observer.
 class ConnectionObserver {
  public:
   virtual ~ConnectionObserver() = default;
 
+  // The first bytes have arrived on an accepted socket, which until then held no TLS state.
+  virtual void handle_handshake_started() {}
   virtual void handle_established(Role peer_role) = 0;
   virtual void handle_frame(Frame frame) = 0;
   // Follows each successful read and each write after the handshake, whether or not it completed a frame.
@@ -59,7 +61,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void watch_socket();
   void start_setup_timer(Duration timeout, std::string_view operation);
   void finish_connect();
-  void start_handshake(TlsSide side);
+  void wait_for_handshake();
   void start_handshake_step(std::string_view input);
   void finish_handshake_step(HandshakeStep& step);
 

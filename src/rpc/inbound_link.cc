@@ -62,9 +62,14 @@ void InboundLink::push(Service service, Message message) {
   connection_->send_frame({FrameKind::kOneWay, service, 0, std::move(message)});
 }
 
+void InboundLink::handle_handshake_started() {
+  is_handshake_running_ = true;
+  owner_.start_handshake();
+}
+
 void InboundLink::handle_established(Role peer_role) {
   peer_.role = peer_role;
-  is_authenticated_ = true;
+  is_handshake_running_ = false;
   owner_.finish_handshake();
 }
 
@@ -100,7 +105,7 @@ void InboundLink::handle_bytes_sent() {
 }
 
 void InboundLink::handle_failure(const Error& error) {
-  if (!is_authenticated_) owner_.finish_handshake();
+  if (is_handshake_running_) owner_.finish_handshake();
   owner_.remove_link(peer_.connection_id, remote_address_, error);
 }
 

@@ -13,7 +13,8 @@ class InboundLinkOwner {
  public:
   virtual ~InboundLinkOwner() = default;
 
-  // Called once for each link, whether its handshake succeeded or not.
+  // Each start is followed by one finish, whether the handshake succeeded or not.
+  virtual void start_handshake() = 0;
   virtual void finish_handshake() = 0;
   virtual void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) = 0;
 };
@@ -29,6 +30,7 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
  private:
   class PendingResponse;
 
+  void handle_handshake_started() override;
   void handle_established(Role peer_role) override;
   void handle_frame(Frame frame) override;
   void handle_bytes_received() override;
@@ -45,7 +47,7 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   const Address remote_address_;
   const std::shared_ptr<Connection> connection_;
   Peer peer_;
-  bool is_authenticated_ = false;
+  bool is_handshake_running_ = false;
   bool is_paused_ = false;
   std::size_t unanswered_cost_ = 0;  // The estimated memory of the unanswered requests.
   MonotonicTime last_send_time_;

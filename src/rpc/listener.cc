@@ -48,7 +48,6 @@ void Listener::accept_connections() {
       return retry_timer_.start(kAcceptRetryDelay, [this] { watch_->set_read_enabled(true); });
     }
     if (!*socket) return;
-    ++pending_handshake_count_;
     const ConnectionId connection_id = ++context_.last_connection_id;
     links_.emplace(connection_id,
                    std::make_shared<InboundLink>(context_, static_cast<InboundLinkOwner&>(*this),

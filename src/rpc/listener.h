@@ -16,6 +16,7 @@ class Listener final : private InboundLinkOwner {
   void push(ConnectionId connection_id, Service service, Message message);
 
  private:
+  void start_handshake() override { ++pending_handshake_count_; }
   void finish_handshake() override;
   void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) override;
 

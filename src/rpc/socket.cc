@@ -40,14 +40,16 @@ const sockaddr* get_native_address(const SocketAddress& address) {
 
 sockaddr* get_native_address(SocketAddress& address) { return reinterpret_cast<sockaddr*>(&address.storage); }
 
+Status set_option(const FileDescriptor& socket, const SocketOption& option) {
+  if (::setsockopt(socket.get(), option.level, option.name, &option.value, sizeof option.value) == 0)
+    return {};
+  return make_socket_error(errno, "setsockopt");
+}
+
 Result<FileDescriptor> open_socket(const SocketAddress& address) {
   FileDescriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return make_socket_error(errno, "socket");
-  for (const SocketOption& option : kSocketOptions) {
-    if (::setsockopt(socket.get(), option.level, option.name, &option.value, sizeof option.value) < 0) {
-      return make_socket_error(errno, "setsockopt");
-    }
-  }
+  for (const SocketOption& option : kSocketOptions) SHOAL_TRY(set_option(socket, option));
   return socket;
 }
 
@@ -132,6 +134,10 @@ Status get_connect_status(const FileDescriptor& socket) {
   if (::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size) < 0) error_number = errno;
   if (error_number != 0) return make_socket_error(error_number, "connect");
   return {};
+}
+
+Status set_acknowledgement_timeout(const FileDescriptor& socket, Duration timeout) {
+  return set_option(socket, {IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms)});
 }
 
 }  // namespace shoal

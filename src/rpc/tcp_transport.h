@@ -26,7 +26,7 @@ struct TcpTransportOptions {
   std::size_t max_queued_bytes = 128 * kMiB;
   // Handshakes run off the loop, on threads that exist only while there are handshakes.
   std::size_t handshake_thread_count = 2;
-  // Further connections wait in the kernel's accept queue.
+  // While this many handshakes are in progress, new connections wait in the kernel's accept queue.
   std::size_t max_pending_handshake_count = 256;
 };
 

@@ -120,12 +120,19 @@ TEST_F(TcpTransportTest, ClientTimesOutAStalledHandshake) {
   EXPECT_THAT(call_echo(), IsError(ErrorCode::kUnavailable, "TLS handshake timed out"));
 }
 
-TEST_F(TcpTransportTest, ServerTimesOutStalledHandshakes) {
+TEST_F(TcpTransportTest, ServerTimesOutStalledHandshakesAndResumesAccepting) {
   start_server({.handshake_timeout = 20ms, .max_pending_handshake_count = 1});
-  PlainClient first_client(address_);
-  PlainClient second_client(address_);
-  EXPECT_TRUE(wait_until(
-      loop_, [&] { return first_client.is_closed_by_peer() && second_client.is_closed_by_peer(); }));
+  for (int index = 0; index < 2; ++index) {
+    PlainClient client(address_);
+    ASSERT_TRUE(wait_until(loop_, [&] { return client.send_bytes("\x16"); }));
+    EXPECT_TRUE(wait_until(loop_, [&] { return client.is_closed_by_peer(); }));
+  }
+}
+
+TEST_F(TcpTransportTest, SilentSocketsDoNotCountAsHandshakes) {
+  start_server({.handshake_timeout = 1h, .max_pending_handshake_count = 1});
+  const PlainClient silent_client(address_);
+  EXPECT_THAT(call_echo(), IsOk());
 }
 
 TEST_F(TcpTransportTest, ServerClosesAPlaintextConnection) {
