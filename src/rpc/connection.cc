@@ -4,6 +4,13 @@
 #include <cerrno>
 
 namespace shoal {
+namespace {
+
+// Frees an idle connection whose peer has vanished. It is long, because the kernel also applies it while the
+// peer has paused reading.
+constexpr Duration kEstablishedSilenceTimeout = 2min;
+
+}  // namespace
 
 struct Connection::HandshakeStep {
   std::string input;  // Afterwards, the bytes that follow the handshake.
@@ -24,6 +31,11 @@ void Connection::connect(const SocketAddress& address) {
 void Connection::accept(FileDescriptor socket) {
   socket_ = std::move(socket);
   wait_for_handshake();
+}
+
+void Connection::admit_handshake() {
+  session_ = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kAccepting);
+  watch_->set_read_enabled(true);
 }
 
 void Connection::send_frame(const Frame& frame) {
@@ -65,10 +77,6 @@ void Connection::start_setup_timer(Duration timeout, std::string_view operation)
 
 void Connection::finish_connect() {
   if (const Status status = get_connect_status(socket_); !status) return fail(status.error());
-  // No probe can be sent during the handshake, so the kernel detects silence. It must not do so afterwards,
-  // when it would also fail a connection whose peer has paused reading.
-  if (const Status status = set_acknowledgement_timeout(socket_, context_.options.silence_timeout); !status)
-    return fail(status.error());
   wait_for_handshake();
   session_ = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kConnecting);
   start_handshake_step({});
@@ -76,16 +84,14 @@ void Connection::finish_connect() {
 
 void Connection::wait_for_handshake() {
   state_ = State::kHandshaking;
+  // Keepalive frames cannot be sent yet, so the kernel's probes stand in for them.
+  set_silence_timeout(socket_, context_.options.silence_timeout);
   // A new watch, because one that has waited for writability keeps waking the loop for it.
   watch_socket();
   start_setup_timer(context_.options.handshake_timeout, "TLS handshake");
 }
 
 void Connection::start_handshake_step(std::string_view input) {
-  if (!session_) {
-    session_ = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kAccepting);
-    observer_->handle_handshake_started();
-  }
   watch_->set_read_enabled(false);
   auto step = std::make_shared<HandshakeStep>(HandshakeStep{.input = std::string(input)});
   context_.handshake_pool.submit(
@@ -104,7 +110,7 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
   if (!write_status) return fail(write_status.error());
   watch_->set_read_enabled(true);
   if (!*step.is_complete) return;
-  if (const Status status = set_acknowledgement_timeout(socket_, 0s); !status) return fail(status.error());
+  set_silence_timeout(socket_, kEstablishedSilenceTimeout);
   state_ = State::kEstablished;
   setup_timer_.cancel();
   if (!send_queue_.empty()) schedule_flush();
@@ -113,6 +119,10 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
 }
 
 void Connection::read_socket() {
+  if (!session_) {
+    watch_->set_read_enabled(false);
+    return observer_->handle_handshake_request();
+  }
   const std::size_t capacity = is_established() ? kIoBatchSize : kMaxTlsRecordSize;
   const ssize_t size = ::recv(socket_.get(), context_.receive_buffer.get(), capacity, 0);
   if (size < 0 && errno == EAGAIN) return;

@@ -15,13 +15,13 @@
 
 namespace shoal {
 
-// Each function but the first may close the connection and destroy the observer.
+// Each function may close the connection and destroy the observer.
 class ConnectionObserver {
  public:
   virtual ~ConnectionObserver() = default;
 
-  // The first bytes have arrived on an accepted socket, which until then held no TLS state.
-  virtual void handle_handshake_started() {}
+  // An accepted socket has input. It holds no TLS state, and is not read, until admit_handshake().
+  virtual void handle_handshake_request() {}
   virtual void handle_established(Role peer_role) = 0;
   virtual void handle_frame(Frame frame) = 0;
   // Follows each successful read and each write after the handshake, whether or not it completed a frame.
@@ -39,6 +39,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Call one of these two, once.
   void connect(const SocketAddress& address);
   void accept(FileDescriptor socket);
+  // Answers ConnectionObserver::handle_handshake_request.
+  void admit_handshake();
 
   // The message must be within the limits. Never calls the observer.
   void send_frame(const Frame& frame);

@@ -56,16 +56,18 @@ InboundLink::InboundLink(TransportContext& context, InboundLinkOwner& owner, Con
 
 InboundLink::~InboundLink() { connection_->close(); }
 
+void InboundLink::admit_handshake() {
+  is_handshake_running_ = true;
+  connection_->admit_handshake();
+}
+
 void InboundLink::push(Service service, Message message) {
   if (connection_->get_unsent_size() >= context_.options.max_queued_bytes || !is_within_limits(message))
     return;
   connection_->send_frame({FrameKind::kOneWay, service, 0, std::move(message)});
 }
 
-void InboundLink::handle_handshake_started() {
-  is_handshake_running_ = true;
-  owner_.start_handshake();
-}
+void InboundLink::handle_handshake_request() { owner_.request_handshake(peer_.connection_id); }
 
 void InboundLink::handle_established(Role peer_role) {
   peer_.role = peer_role;

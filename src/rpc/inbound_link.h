@@ -13,8 +13,9 @@ class InboundLinkOwner {
  public:
   virtual ~InboundLinkOwner() = default;
 
-  // Each start is followed by one finish, whether the handshake succeeded or not.
-  virtual void start_handshake() = 0;
+  // The owner answers, now or later, with InboundLink::admit_handshake.
+  virtual void request_handshake(ConnectionId connection_id) = 0;
+  // Follows each admission, whether the handshake succeeded or not.
   virtual void finish_handshake() = 0;
   virtual void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) = 0;
 };
@@ -25,12 +26,13 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
               FileDescriptor socket);
   ~InboundLink() override;
 
+  void admit_handshake();
   void push(Service service, Message message);
 
  private:
   class PendingResponse;
 
-  void handle_handshake_started() override;
+  void handle_handshake_request() override;
   void handle_established(Role peer_role) override;
   void handle_frame(Frame frame) override;
   void handle_bytes_received() override;

@@ -21,9 +21,26 @@ void Listener::push(ConnectionId connection_id, Service service, Message message
   if (position != links_.end()) position->second->push(service, std::move(message));
 }
 
+void Listener::request_handshake(ConnectionId connection_id) {
+  handshake_requests_.push_back(connection_id);
+  admit_handshakes();
+}
+
 void Listener::finish_handshake() {
   --pending_handshake_count_;
-  watch_->set_read_enabled(true);
+  admit_handshakes();
+}
+
+void Listener::admit_handshakes() {
+  while (!handshake_requests_.empty() &&
+         pending_handshake_count_ < context_.options.max_pending_handshake_count) {
+    const auto position = links_.find(handshake_requests_.front());
+    handshake_requests_.pop_front();
+    if (position == links_.end()) continue;
+    ++pending_handshake_count_;
+    position->second->admit_handshake();
+  }
+  watch_->set_read_enabled(handshake_requests_.empty());
 }
 
 void Listener::remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) {
@@ -38,9 +55,6 @@ void Listener::remove_link(ConnectionId connection_id, const Address& remote_add
 
 void Listener::accept_connections() {
   for (int count = 0; count < kMaxAcceptCountPerIteration; ++count) {
-    if (pending_handshake_count_ >= context_.options.max_pending_handshake_count) {
-      return watch_->set_read_enabled(false);
-    }
     Result<FileDescriptor> socket = accept_socket(socket_);
     if (!socket) {
       log_warning(socket.error().message);

@@ -1,8 +1,10 @@
-// Accepts connections on a listening socket and owns their links.
+// Accepts connections on a listening socket and owns their links. It limits the handshakes in progress, which
+// bounds their memory. A socket that has sent nothing does not count, so it cannot delay others.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <memory>
 
 #include "rpc/inbound_link.h"
@@ -16,10 +18,11 @@ class Listener final : private InboundLinkOwner {
   void push(ConnectionId connection_id, Service service, Message message);
 
  private:
-  void start_handshake() override { ++pending_handshake_count_; }
+  void request_handshake(ConnectionId connection_id) override;
   void finish_handshake() override;
   void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) override;
 
+  void admit_handshakes();
   void accept_connections();
   void log_warning(std::string_view message);
 
@@ -29,6 +32,7 @@ class Listener final : private InboundLinkOwner {
   Timer retry_timer_;
   absl::flat_hash_map<ConnectionId, std::shared_ptr<InboundLink>> links_;
   std::size_t pending_handshake_count_ = 0;
+  std::deque<ConnectionId> handshake_requests_;  // Not yet admitted. Some may have closed.
   MonotonicTime next_warning_time_;
 };
 

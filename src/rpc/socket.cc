@@ -24,11 +24,7 @@ constexpr auto kSocketOptions = std::to_array<SocketOption>({
     {IPPROTO_TCP, TCP_NODELAY, 1},
     // Also on outbound sockets: one that took a stopped server's port must not prevent its restart.
     {SOL_SOCKET, SO_REUSEADDR, 1},
-    // Frees an idle connection two minutes after its peer has vanished.
     {SOL_SOCKET, SO_KEEPALIVE, 1},
-    {IPPROTO_TCP, TCP_KEEPIDLE, 60},
-    {IPPROTO_TCP, TCP_KEEPINTVL, 15},
-    {IPPROTO_TCP, TCP_KEEPCNT, 4},
 });
 
 // The kernel lowers it to net.core.somaxconn.
@@ -40,16 +36,15 @@ const sockaddr* get_native_address(const SocketAddress& address) {
 
 sockaddr* get_native_address(SocketAddress& address) { return reinterpret_cast<sockaddr*>(&address.storage); }
 
-Status set_option(const FileDescriptor& socket, const SocketOption& option) {
-  if (::setsockopt(socket.get(), option.level, option.name, &option.value, sizeof option.value) == 0)
-    return {};
-  return make_socket_error(errno, "setsockopt");
+// These options are tuning: a socket on which one fails still carries data correctly.
+void set_option(const FileDescriptor& socket, const SocketOption& option) {
+  ::setsockopt(socket.get(), option.level, option.name, &option.value, sizeof option.value);
 }
 
 Result<FileDescriptor> open_socket(const SocketAddress& address) {
   FileDescriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return make_socket_error(errno, "socket");
-  for (const SocketOption& option : kSocketOptions) SHOAL_TRY(set_option(socket, option));
+  for (const SocketOption& option : kSocketOptions) set_option(socket, option);
   return socket;
 }
 
@@ -136,8 +131,11 @@ Status get_connect_status(const FileDescriptor& socket) {
   return {};
 }
 
-Status set_acknowledgement_timeout(const FileDescriptor& socket, Duration timeout) {
-  return set_option(socket, {IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms)});
+void set_silence_timeout(const FileDescriptor& socket, Duration timeout) {
+  const int timeout_s = static_cast<int>(timeout / 1s);
+  set_option(socket, {IPPROTO_TCP, TCP_KEEPIDLE, std::max(timeout_s / 2, 1)});
+  set_option(socket, {IPPROTO_TCP, TCP_KEEPINTVL, std::max(timeout_s / 8, 1)});
+  set_option(socket, {IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms)});
 }
 
 }  // namespace shoal

@@ -35,7 +35,7 @@ Address get_remote_address(const FileDescriptor& socket);
 Result<FileDescriptor> start_connect(const SocketAddress& address);
 Status get_connect_status(const FileDescriptor& socket);
 
-// Makes the kernel fail `socket` when sent data stays unacknowledged for `timeout`. 0 restores its default.
-Status set_acknowledgement_timeout(const FileDescriptor& socket, Duration timeout);
+// Makes the kernel probe the peer's host, and fail `socket` once that acknowledges nothing for `timeout`.
+void set_silence_timeout(const FileDescriptor& socket, Duration timeout);
 
 }  // namespace shoal

@@ -19,14 +19,14 @@ struct TcpTransportOptions {
   Duration silence_timeout = 2s;
   Duration connect_timeout = 1s;
   // Long, because a new leader may have thousands of handshakes queued.
-  Duration handshake_timeout = 10s;
+  Duration handshake_timeout = 30s;
   // Minimum time from a failed connection attempt to the next. Calls wait for that attempt.
   Duration reconnect_delay = 20ms;
   // Limit, for each connection, on unsent bytes and on the bytes of unanswered requests.
   std::size_t max_queued_bytes = 128 * kMiB;
   // Handshakes run off the loop, on threads that exist only while there are handshakes.
   std::size_t handshake_thread_count = 2;
-  // While this many handshakes are in progress, new connections wait in the kernel's accept queue.
+  // Further inbound handshakes wait their turn, without TLS state.
   std::size_t max_pending_handshake_count = 256;
 };
 
