@@ -15,6 +15,7 @@
 #include <random>
 #include <vector>
 
+#include "runtime/spin_until.h"
 #include "runtime/timer_queue.h"
 
 namespace shoal {
@@ -164,12 +165,14 @@ class AsioEventLoop::Implementation {
   std::shared_ptr<spdlog::logger> logger;
   std::mt19937_64 random_engine = create_random_engine();
   bool is_stop_requested = false;
+  Duration spin_duration = 0s;
   asio::io_context context{1};
 
  private:
   void wait_for_events() {
     if (queues.posted.empty() && queues.deferred.empty()) {
       arm_wakeup_timer();
+      if (spin_until(spin_duration, [this] { return context.poll() > 0; })) return;
       context.run_one();
     }
     context.poll();
@@ -244,6 +247,8 @@ std::unique_ptr<DescriptorWatch> AsioEventLoop::watch_descriptor(int descriptor,
 void AsioEventLoop::set_termination_handler(Callback callback) {
   implementation_->set_termination_handler(std::move(callback));
 }
+
+void AsioEventLoop::set_spin_duration(Duration duration) { implementation_->spin_duration = duration; }
 
 MonotonicTime AsioEventLoop::now() const { return std::chrono::steady_clock::now(); }
 

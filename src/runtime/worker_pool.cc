@@ -2,14 +2,17 @@
 
 #include <pthread.h>
 
+#include "runtime/spin_until.h"
+
 namespace shoal {
 
 WorkerPool::WorkerPool(AsioEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
-                       Duration idle_timeout)
+                       Duration idle_timeout, Duration spin_duration)
     : loop_(loop),
       thread_name_(std::move(thread_name)),
       max_thread_count_(std::max<std::size_t>(max_thread_count, 1)),
-      idle_timeout_(idle_timeout) {}
+      idle_timeout_(idle_timeout),
+      spin_duration_(spin_duration) {}
 
 WorkerPool::~WorkerPool() {
   {
@@ -25,6 +28,7 @@ void WorkerPool::submit(Callback work, Callback on_complete) {
   {
     const std::lock_guard lock(mutex_);
     jobs_.push_back({std::move(work), std::move(on_complete)});
+    has_jobs_ = true;
     if (threads_.size() < std::min(max_thread_count_, busy_thread_count_ + jobs_.size())) {
       const auto thread = threads_.emplace(threads_.end());
       *thread = std::thread([this, thread] { run_thread(thread); });
@@ -39,13 +43,15 @@ void WorkerPool::run_thread(std::list<std::thread>::iterator thread) {
   while (wait_for_job(lock)) {
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    has_jobs_ = !jobs_.empty();
     ++busy_thread_count_;
     lock.unlock();
     job.work();
     loop_.post_from_other_thread([job = std::move(job)]() mutable {
       if (job.on_complete) job.on_complete();
     });
-    lock.lock();
+    spin_until(spin_duration_, [&] { return has_jobs_ && lock.try_lock(); });
+    if (!lock) lock.lock();
     --busy_thread_count_;
   }
   if (is_stopping_) return;

@@ -3,6 +3,7 @@
 // Lifetime: the destructor waits for running work and discards queued work. Destroy it before the loop.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <list>
@@ -16,9 +17,11 @@ namespace shoal {
 
 class WorkerPool {
  public:
-  // `thread_name` has at most 15 characters.
+  static constexpr Duration kDefaultIdleTimeout = 5s;
+
+  // `thread_name` has at most 15 characters. A thread polls for `spin_duration` before it blocks.
   WorkerPool(AsioEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
-             Duration idle_timeout = 5s);
+             Duration idle_timeout = kDefaultIdleTimeout, Duration spin_duration = 0s);
   ~WorkerPool();
 
   // Runs `work` on a pool thread, then `on_complete` on the loop. Both are destroyed on the loop.
@@ -37,10 +40,12 @@ class WorkerPool {
   const std::string thread_name_;
   const std::size_t max_thread_count_;
   const Duration idle_timeout_;
+  const Duration spin_duration_;
 
   std::mutex mutex_;
   std::condition_variable job_available_;
   std::deque<Job> jobs_;
+  std::atomic<bool> has_jobs_ = false;  // Mirrors `jobs_` for a spinning thread, which holds no lock.
   std::list<std::thread> threads_;
   std::thread exited_thread_;  // Joined by the next thread that exits, or by the destructor.
   std::size_t busy_thread_count_ = 0;

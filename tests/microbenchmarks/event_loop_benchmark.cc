@@ -24,15 +24,23 @@ void measure_timers(AsioEventLoop& loop) {
     TimerId& timer_id = timer_ids[index % timer_ids.size()];
     loop.cancel_timer(std::exchange(timer_id, loop.start_timer(1min, [] {})));
   }
-  fmt::print("start and cancel one of {} timers: {} ns\n", timer_ids.size(), (loop.now() - start_time).count() / kCount);
+  fmt::print("start and cancel one of {} timers: {} ns\n", timer_ids.size(),
+             (loop.now() - start_time).count() / kCount);
 }
 
 Task<> run_benchmarks(AsioEventLoop& loop) {
   WorkerPool pool(loop, "benchmark", 1);
-  co_await measure_round_trip(loop, "post", 2000000, [&](Callback callback) { loop.post(std::move(callback)); });
-  co_await measure_round_trip(loop, "defer", 2000000, [&](Callback callback) { loop.defer(std::move(callback)); });
+  co_await measure_round_trip(loop, "post", 2000000,
+                              [&](Callback callback) { loop.post(std::move(callback)); });
+  co_await measure_round_trip(loop, "defer", 2000000,
+                              [&](Callback callback) { loop.defer(std::move(callback)); });
   co_await measure_round_trip(loop, "worker pool job", 20000,
                               [&](Callback callback) { pool.submit([] {}, std::move(callback)); });
+  WorkerPool spinning_pool(loop, "benchmark", 1, WorkerPool::kDefaultIdleTimeout, 100us);
+  const auto submit_job = [&](Callback callback) { spinning_pool.submit([] {}, std::move(callback)); };
+  co_await measure_round_trip(loop, "job of a spinning pool", 20000, submit_job);
+  loop.set_spin_duration(100us);
+  co_await measure_round_trip(loop, "job of a spinning pool and loop", 20000, submit_job);
   measure_timers(loop);
 }
 

@@ -1,5 +1,6 @@
 // Measures TcpTransport between this process and a forked echo server, over loopback.
-// Usage: transport_benchmark [latency|throughput|bulk|connections]...
+// Usage: transport_benchmark [spin] [latency|throughput|bulk|connections]...
+// `spin` makes both event loops poll before they block.
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -19,6 +20,8 @@ namespace {
 constexpr Duration kRunDuration = 2s;
 constexpr std::size_t kSmallBodySize = 128;
 constexpr std::size_t kConnectionCount = 12000;
+
+Duration spin_duration = 0s;
 
 // Answers each request with its body, without its payloads.
 class ServerProcess {
@@ -58,6 +61,7 @@ class ServerProcess {
   [[noreturn]] static void serve(const TlsContext& tls_context, int port_pipe) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     AsioEventLoop loop;
+    loop.set_spin_duration(spin_duration);
     TcpTransport transport(loop, tls_context);
     transport.set_handler(Service::kSet, [](const Peer&, Message request, Responder responder) {
       responder({.body = std::move(request.body)});
@@ -87,7 +91,8 @@ Task<std::vector<Duration>> call_repeatedly(Transport& transport, Address addres
   std::vector<Duration> latencies;
   const MonotonicTime deadline = loop.now() + kRunDuration;
   for (MonotonicTime start_time = loop.now(); start_time < deadline; start_time += latencies.back()) {
-    const Result<Message> reply = co_await transport.call(address, Channel::kDefault, Service::kSet, request, 1min);
+    const Result<Message> reply =
+        co_await transport.call(address, Channel::kDefault, Service::kSet, request, 1min);
     SHOAL_CHECK(reply->body == request.body);
     latencies.push_back(loop.now() - start_time);
   }
@@ -97,6 +102,7 @@ Task<std::vector<Duration>> call_repeatedly(Transport& transport, Address addres
 void measure_calls(const ServerProcess& server, const TlsContext& tls_context, std::size_t concurrency,
                    std::size_t payload_size) {
   AsioEventLoop loop;
+  loop.set_spin_duration(spin_duration);
   TcpTransport transport(loop, tls_context);
   loop.run_until_complete(call_until_answered(transport, server.get_address(), Channel::kDefault));
   Message request{.body = Bytes(std::string(kSmallBodySize, 'b'))};
@@ -117,7 +123,8 @@ void measure_calls(const ServerProcess& server, const TlsContext& tls_context, s
   const std::size_t count = latencies.size();
   const double rate = count / (kRunDuration / 1.0s);
   fmt::print(
-      "concurrency={} payload_size={}: {:.0f} calls/s, {:.2f} GB/s, p50 {:.1f} us, p99 {:.1f} us, max {:.0f} us, "
+      "concurrency={} payload_size={}: {:.0f} calls/s, {:.2f} GB/s, p50 {:.1f} us, p99 {:.1f} us, max {:.0f} "
+      "us, "
       "CPU per call: client {:.2f} us, server {:.2f} us\n",
       concurrency, payload_size, rate, rate * payload_size / 1e9, to_microseconds(latencies[count / 2]),
       to_microseconds(latencies[count * 99 / 100]), to_microseconds(latencies.back()),
@@ -131,7 +138,8 @@ void measure_connections(const ServerProcess& server, const TlsContext& tls_cont
   loop.run_until_complete(call_until_answered(transport, server.get_address(), Channel::kDefault));
   std::vector<Task<int>> callers;
   for (std::size_t index = 0; index < kConnectionCount; ++index) {
-    callers.push_back(call_until_answered(transport, server.get_address(1 + index / 3), static_cast<Channel>(index % 3)));
+    callers.push_back(
+        call_until_answered(transport, server.get_address(1 + index / 3), static_cast<Channel>(index % 3)));
   }
   const std::int64_t start_size = server.get_resident_size();
   const Duration start_cpu_time = server.get_cpu_time();
@@ -144,7 +152,8 @@ void measure_connections(const ServerProcess& server, const TlsContext& tls_cont
   const Duration busy_cpu_time = server.get_cpu_time();
   loop.run_until_complete(sleep_for(loop, kRunDuration));
   fmt::print(
-      "{} connections in {:.2f} s ({:.0f}/s), {} failed attempts, server: {:.0f} us CPU and {} bytes for each, "
+      "{} connections in {:.2f} s ({:.0f}/s), {} failed attempts, server: {:.0f} us CPU and {} bytes for "
+      "each, "
       "{:.0f} us CPU in the next {} s\n",
       kConnectionCount, elapsed_seconds, kConnectionCount / elapsed_seconds, failure_count,
       to_microseconds(busy_cpu_time - start_cpu_time) / kConnectionCount,
@@ -153,7 +162,10 @@ void measure_connections(const ServerProcess& server, const TlsContext& tls_cont
 }
 
 void run_benchmarks(const std::vector<std::string_view>& names) {
-  const auto is_selected = [&](std::string_view name) { return names.empty() || std::ranges::count(names, name) > 0; };
+  const auto is_selected = [&](std::string_view name) {
+    return names.empty() || std::ranges::count(names, name) > 0;
+  };
+  if (std::ranges::count(names, "spin") > 0) spin_duration = 100us;
   const std::string authority = *create_authority();
   const ServerProcess server(*TlsContext::parse_credential(*issue_credential(authority, Role::kServer)));
   const TlsContext tls_context = *TlsContext::parse_credential(*issue_credential(authority, Role::kClient));
@@ -167,4 +179,6 @@ void run_benchmarks(const std::vector<std::string_view>& names) {
 }  // namespace
 }  // namespace shoal
 
-int main(int argument_count, char** arguments) { shoal::run_benchmarks({arguments + 1, arguments + argument_count}); }
+int main(int argument_count, char** arguments) {
+  shoal::run_benchmarks({arguments + 1, arguments + argument_count});
+}

@@ -23,6 +23,22 @@ TEST(WorkerPoolTest, OneThreadKeepsOrderAcrossIdleExits) {
   EXPECT_TRUE(wait_until(loop, [&] { return completed_count == kJobCount; }));
 }
 
+TEST(WorkerPoolTest, SpinningMissesNoJobOrCompletion) {
+  AsioEventLoop loop;
+  loop.set_spin_duration(50us);
+  int completed_count = 0;
+  WorkerPool pool(loop, "test", 1, WorkerPool::kDefaultIdleTimeout, 50us);
+  for (int index = 0; index < 100; ++index) {
+    pool.submit([index] { std::this_thread::sleep_for(index * 1us); },
+                [&] {
+                  ++completed_count;
+                  loop.stop();
+                });
+    loop.run();
+    ASSERT_EQ(completed_count, index + 1);
+  }
+}
+
 TEST(WorkerPoolTest, RunsJobsConcurrently) {
   constexpr int kThreadCount = 3;
   AsioEventLoop loop;
