@@ -26,7 +26,7 @@ void Applier::pause() {
 
 void Applier::resume() {
   is_paused_ = false;
-  advance_commit_index(get_applied_index());
+  commit_index_ = get_applied_index();
 }
 
 bool Applier::has_applicable_entry() const {

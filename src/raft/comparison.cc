@@ -17,6 +17,7 @@ constexpr Duration kMemberTimeout = 5s;
 void Comparison::keep_checkpoint() {
   if (jobs_.size() == kMaxJobCount) jobs_.erase(jobs_.begin());
   const LogIndex index = node_.applier.get_applied_index();
+  jobs_.erase(index);
   Job& job = jobs_.try_emplace(index, node_.loop).first->second;
   job.checkpoint = node_.engine.create_checkpoint();
   renew(index, job);

@@ -26,7 +26,7 @@ struct Election::Round {
 Election::Election(Node& node) : node_(node), timer_(node.loop, node.options, [this] { handle_timeout(); }) {}
 
 void Election::start(bool is_new_disk) {
-  if (!is_new_disk) timer_.renew_promise();
+  if (!is_new_disk) timer_.renew_promise(node_.options.get_promise_duration(/*is_idle=*/true));
 }
 
 void Election::wait_for_leader() {
@@ -34,16 +34,17 @@ void Election::wait_for_leader() {
   timer_.postpone();
 }
 
-void Election::handle_leader_message() {
+void Election::handle_leader_message(bool is_idle) {
   const MonotonicTime now = node_.loop.now();
-  const Duration lateness = now - std::exchange(contact_time_, now) - node_.options.heartbeat_interval;
+  const Duration lateness = now - next_contact_time_;
+  next_contact_time_ = std::max(next_contact_time_, now + node_.options.get_heartbeat_interval(is_idle));
   if (std::exchange(contact_term_, node_.get_term()) == node_.get_term() &&
       lateness > node_.options.heartbeat_interval / 2) {
     timer_.record_stall(lateness);
   }
   failed_campaign_count_ = 0;
   campaign_.cancel_all();
-  timer_.renew_promise();
+  timer_.renew_promise(node_.options.get_promise_duration(is_idle));
 }
 
 void Election::handle_stale_heartbeat(Term term) {

@@ -22,7 +22,7 @@ class Election {
   void disable_campaigns() { is_campaigning_enabled_ = false; }
 
   // Call for every message from the current term's leader.
-  void handle_leader_message();
+  void handle_leader_message(bool is_idle);
   // Call for a heartbeat from the leader of an earlier term.
   void handle_stale_heartbeat(Term term);
   void handle_vote_request(const wire::Envelope& envelope, ReplyPath path);
@@ -48,7 +48,7 @@ class Election {
   int failed_campaign_count_ = 0;
   std::uint64_t election_count_ = 0;
   Term contact_term_ = 0;
-  MonotonicTime contact_time_;
+  MonotonicTime next_contact_time_;
   // Stale heartbeats up to this term are already counted, or were merely in flight during a transfer.
   Term false_alarm_term_ = 0;
   // The greatest term in a reply to this campaign; adopted when the campaign ends.

@@ -12,9 +12,9 @@ constexpr Duration kMaxAllowance = 3200ms;
 
 }  // namespace
 
-void ElectionTimer::renew_promise() {
-  promise_expiry_ = loop_.now() + options_.election_timeout;
-  postpone();
+void ElectionTimer::renew_promise(Duration duration) {
+  promise_expiry_ = std::max(promise_expiry_, loop_.now() + duration);
+  set_delay(duration + get_allowance());
 }
 
 void ElectionTimer::set_delay(Duration delay) {

@@ -18,8 +18,8 @@ class ElectionTimer {
         jitter_(generate_jitter(loop, options.heartbeat_interval)),
         timer_(loop) {}
 
-  // Promises to grant no vote for election_timeout, and postpones the timeout.
-  void renew_promise();
+  // Promises to grant no vote for `duration`, and postpones the timeout.
+  void renew_promise(Duration duration);
   [[nodiscard]] bool is_promise_active() const { return loop_.now() < promise_expiry_; }
 
   // Each replaces the deadline, and adds jitter to it. No deadline is before the end of the promise.

@@ -58,7 +58,7 @@ Status Follower::append_entries(std::vector<LogEntryPointer> entries) {
 void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path) {
   node_.set_known_leader(heartbeat.leader());
   node_.rejoin.add_marks(heartbeat.marks());
-  node_.engine.set_retention_index(heartbeat.retention_index());
+  node_.engine.set_retention_index(heartbeat.retention_index(), heartbeat.ignores_retention_limit());
   if (heartbeat.rejoin_incarnation() == node_.rejoin.get_incarnation()) {
     stream_.rejoin_index = heartbeat.rejoin_index();
   }
@@ -68,7 +68,7 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   Packet packet;
   wire::HeartbeatReply& reply = *packet.envelope.mutable_heartbeat_reply();
   reply.set_round(heartbeat.round());
-  reply.set_send_time_ns(heartbeat.send_time_ns());
+  reply.set_lease_expiry_ns(heartbeat.lease_expiry_ns());
   reply.set_applied_index(node_.applier.get_applied_index());
   reply.set_is_rebuilding(node_.rebuild.is_running());
   reply.set_is_out_of_space(node_.engine.get_space().is_out_of_space);

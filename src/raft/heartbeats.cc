@@ -8,21 +8,38 @@ Heartbeats::Heartbeats(Node& node, Quorum& quorum)
     : node_(node), quorum_(quorum), round_call_(node.loop, [this] { send_round(); }) {}
 
 bool Heartbeats::handle_tick() {
-  if (unconfirmed_tick_count_++ * node_.options.heartbeat_interval >= node_.options.quorum_timeout)
-    return false;
+  if (unconfirmed_duration_ >= node_.options.quorum_timeout) return false;
+  quiet_tick_count_ = is_quiet() ? std::min(quiet_tick_count_ + 1, kMinIdleTickCount) : 0;
+  previous_tick_last_index_ = node_.engine.get_last_index();
+  unconfirmed_duration_ += get_interval();
   send_round();
   return true;
 }
+
+bool Heartbeats::is_quiet() const {
+  const LogIndex last_index = node_.engine.get_last_index();
+  return last_index == previous_tick_last_index_ && last_index == node_.applier.get_applied_index() &&
+         std::ranges::all_of(quorum_.get_members(), [last_index](const auto& entry) {
+           const RemoteMember& member = entry.second;
+           return member.is_silent() ||
+                  (member.is_available() && member.replicator.get_match_index() == last_index);
+         });
+}
+
+Duration Heartbeats::get_interval() const { return node_.options.get_heartbeat_interval(is_idle()); }
 
 void Heartbeats::send_round() {
   wire::Heartbeat common;
   *common.mutable_leader() = node_.get_known_leader();
   common.set_round(++round_);
-  common.set_send_time_ns(node_.loop.now().time_since_epoch().count());
+  common.set_is_idle(is_idle());
+  // The followers' promises start later than now, and are measured on their clocks.
+  const Duration lease_duration =
+      node_.options.get_promise_duration(is_idle()) * 100 / (100 + 2 * kMaxClockRateErrorPercent);
+  common.set_lease_expiry_ns((node_.loop.now() + lease_duration).time_since_epoch().count());
   common.set_commit_index(node_.applier.get_commit_index());
-  common.set_retention_index(compute_retention_index());
+  set_retention(common);
   node_.rejoin.export_marks(*common.mutable_marks());
-  node_.engine.set_retention_index(common.retention_index());
 
   for (const auto& [id, member] : quorum_.get_members()) {
     Packet packet;
@@ -51,20 +68,23 @@ void Heartbeats::add_rebuild_order(const RemoteMember& member, wire::Heartbeat& 
   *order.add_sources() = node_.get_known_leader();
 }
 
-LogIndex Heartbeats::compute_retention_index() const {
+// A rebuild may take longer than the log's size limit lasts, and would then start again for ever.
+void Heartbeats::set_retention(wire::Heartbeat& heartbeat) {
   LogIndex index = node_.applier.get_commit_index();
   for (const auto& [id, member] : quorum_.get_members()) {
-    index =
-        std::min(index, member.replicator.get_rebuild_index().value_or(member.replicator.get_match_index()));
+    const Replicator& replicator = member.replicator;
+    index = std::min(index, replicator.get_rebuild_index().value_or(replicator.get_match_index()));
+    if (member.is_alive() && replicator.is_recovering()) heartbeat.set_ignores_retention_limit(true);
   }
-  return index + 1;
+  heartbeat.set_retention_index(index + 1);
+  node_.engine.set_retention_index(heartbeat.retention_index(), heartbeat.ignores_retention_limit());
 }
 
 void Heartbeats::handle_reply(RemoteMember& member, const wire::HeartbeatReply& reply) {
   Contact& contact = member.contact;
   if (reply.round() <= contact.acknowledged_round || reply.round() > round_) return;
   contact.acknowledged_round = reply.round();
-  contact.acknowledged_send_time = std::min(MonotonicTime(Duration(reply.send_time_ns())), node_.loop.now());
+  contact.lease_expiry = std::max(contact.lease_expiry, MonotonicTime(Duration(reply.lease_expiry_ns())));
   contact.applied_index = reply.applied_index();
   contact.is_rebuilding = reply.is_rebuilding();
   contact.is_out_of_space = reply.is_out_of_space();
@@ -79,26 +99,20 @@ void Heartbeats::handle_reply(RemoteMember& member, const wire::HeartbeatReply& 
 }
 
 void Heartbeats::update_lease() {
-  lease_start_ =
-      quorum_.get_majority_value(MonotonicTime::max(), MonotonicTime::min(),
-                                 [](const auto& member) { return member.contact.acknowledged_send_time; });
+  lease_expiry_ = quorum_.get_majority_value(MonotonicTime::max(), MonotonicTime::min(),
+                                             [](const auto& member) { return member.contact.lease_expiry; });
   const auto round = quorum_.get_majority_value<std::uint64_t>(
       round_, 0, [](const auto& member) { return member.contact.acknowledged_round; });
   if (round <= confirmed_round_) return;
   confirmed_round_ = round;
-  unconfirmed_tick_count_ = 0;
+  unconfirmed_duration_ = Duration::zero();
   for (; !waiters_.empty() && waiters_.front().round <= round; waiters_.pop_front()) {
     waiters_.front().promise.set_value({});
   }
   if (!waiters_.empty() && waiters_.back().round > round_) request_round();
 }
 
-bool Heartbeats::has_lease() const {
-  // The followers' promises last election_timeout on their clocks, from a moment after lease_start_.
-  const Duration lease_duration =
-      node_.options.election_timeout * 100 / (100 + 2 * kMaxClockRateErrorPercent);
-  return node_.loop.now() - lease_duration < lease_start_;
-}
+bool Heartbeats::has_lease() const { return node_.loop.now() < lease_expiry_; }
 
 Future<Status> Heartbeats::confirm_term() {
   // Later waiters share the round that starts when the outstanding one is confirmed, or on the next tick.

@@ -12,7 +12,8 @@ class Heartbeats {
  public:
   Heartbeats(Node& node, Quorum& quorum);
 
-  // Call once per heartbeat interval. Returns false once no majority has replied for quorum_timeout.
+  [[nodiscard]] Duration get_interval() const;
+  // Call once per interval. Returns false once no majority has replied for quorum_timeout.
   [[nodiscard]] bool handle_tick();
   // Starts a round at the end of this loop iteration.
   void request_round() { round_call_.schedule(); }
@@ -32,16 +33,23 @@ class Heartbeats {
     Promise<Status> promise;
   };
 
+  static constexpr int kMinIdleTickCount = 20;
+
+  [[nodiscard]] bool is_quiet() const;
+  [[nodiscard]] bool is_idle() const { return quiet_tick_count_ == kMinIdleTickCount; }
   void send_round();
   void add_rebuild_order(const RemoteMember& member, wire::Heartbeat& heartbeat) const;
-  [[nodiscard]] LogIndex compute_retention_index() const;
+  void set_retention(wire::Heartbeat& heartbeat);
 
   Node& node_;
   Quorum& quorum_;
   std::uint64_t round_ = 0;
   std::uint64_t confirmed_round_ = 0;
-  int unconfirmed_tick_count_ = 0;
-  MonotonicTime lease_start_ = MonotonicTime::min();
+  // A sum of intervals, not elapsed time, so that a stall of the leader itself does not count.
+  Duration unconfirmed_duration_{};
+  int quiet_tick_count_ = 0;
+  LogIndex previous_tick_last_index_ = 0;
+  MonotonicTime lease_expiry_ = MonotonicTime::min();
   std::deque<Waiter> waiters_;
   ScheduledCall round_call_;
 };

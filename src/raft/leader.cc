@@ -46,7 +46,7 @@ void Leader::handle_tick() {
   check_disk();
   converge_membership();
   previous_tick_commit_index_ = node_.applier.get_commit_index();
-  tick_timer_.start(node_.options.heartbeat_interval, [this] { handle_tick(); });
+  tick_timer_.start(heartbeats_.get_interval(), [this] { handle_tick(); });
 }
 
 void Leader::handle_reply(const wire::Envelope& reply) {

@@ -145,7 +145,7 @@ void Node::handle_leader_message(Packet packet, ReplyPath path) {
     metadata.edit().set_group_id(envelope.group_id());
     enter_term(envelope.term(), envelope.sender_id());
   }
-  election.handle_leader_message();
+  election.handle_leader_message(envelope.heartbeat().is_idle());
   if (envelope.has_heartbeat()) {
     follower.handle_heartbeat(envelope.heartbeat(), std::move(path));
   } else {

@@ -21,7 +21,7 @@ struct Contact {
   LogIndex rejoin_index = 0;        // At least every index that an earlier incarnation acknowledged.
 
   std::uint64_t acknowledged_round = 0;
-  MonotonicTime acknowledged_send_time = MonotonicTime::min();
+  MonotonicTime lease_expiry = MonotonicTime::min();
   LogIndex applied_index = 0;
   bool is_rebuilding = false;
   bool is_out_of_space = false;

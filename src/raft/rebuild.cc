@@ -33,6 +33,7 @@ Task<> Rebuild::run(pb::RaftMember source, LogIndex min_index) {
   } else {
     ++failure_count_;
     logger.warn("raft: the rebuild failed and will be repeated: {}", status.error().to_string());
+    if (status.code() == ErrorCode::kNoSpace) co_await discard_state(min_index);
     co_await sleep_for(node_.loop, kRetryDelay);
   }
   node_.notify_status_change();
@@ -92,6 +93,20 @@ Task<Status> Rebuild::install(CheckpointInstaller& installer, AppliedPosition po
     node_.applier.advance_commit_index(position.index);
     co_return Status();
   }
+  co_return co_await replace_state(installer, std::move(position));
+}
+
+// Makes room on a disk that cannot hold two states. A majority without this replica holds entry `min_index`,
+// and so every committed entry that is discarded.
+Task<> Rebuild::discard_state(LogIndex min_index) {
+  const auto installer = co_await node_.engine.create_installer();
+  if (!installer || node_.applier.get_applied_index() == 0 || node_.engine.get_last_index() >= min_index)
+    co_return;
+  node_.rejoin.restart("the old state was discarded to make room for a rebuild");
+  static_cast<void>(co_await replace_state(**installer, {}));
+}
+
+Task<Status> Rebuild::replace_state(CheckpointInstaller& installer, AppliedPosition position) {
   node_.step_down();
   is_installing_ = true;
   node_.applier.pause();

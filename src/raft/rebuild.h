@@ -25,6 +25,8 @@ class Rebuild {
   Task<Status> transfer(pb::RaftMember source, LogIndex min_index);
   Task<Result<Packet>> fetch_batch(const pb::RaftMember& source, wire::CheckpointRequest request);
   Task<Status> install(CheckpointInstaller& installer, AppliedPosition position);
+  Task<> discard_state(LogIndex min_index);
+  Task<Status> replace_state(CheckpointInstaller& installer, AppliedPosition position);
 
   Node& node_;
   bool is_installing_ = false;

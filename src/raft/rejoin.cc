@@ -27,6 +27,12 @@ void Rejoin::start() {
   node_.metadata.save();
 }
 
+void Rejoin::restart(std::string_view reason) {
+  incarnation_ = node_.loop.generate_random() | 1U;
+  is_rejoining_ = true;
+  record_rollback(reason);
+}
+
 void Rejoin::finish() {
   if (!std::exchange(is_rejoining_, false)) return;
   if (node_.metadata.get().is_rolled_back()) {

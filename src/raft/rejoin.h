@@ -19,6 +19,8 @@ class Rejoin {
 
   // Counts this start in the metadata, and checks the engine's recovery report.
   void start();
+  // Becomes a new incarnation that has lost data.
+  void restart(std::string_view reason);
   // Requires that the log holds every committed entry, and that the term is at least any voted in.
   void finish();
 

@@ -13,6 +13,8 @@ struct ReplicaOptions {
   Duration heartbeat_interval = 100ms;
   // A follower refuses votes for this long after it has heard from a leader, and then starts an election.
   Duration election_timeout = 300ms;
+  // The interval of a group that has logged nothing for 2 s. It is also added to election_timeout then.
+  Duration idle_heartbeat_interval = 300ms;
   // A leader steps down when a majority has been silent for this long.
   Duration quorum_timeout = 1s;
   // A leader hands over when a follower has synced entries that its own disk has not for this long.
@@ -35,6 +37,13 @@ struct ReplicaOptions {
   // replica nor its owner may answer any more. The owner exits, or destroys the replica after the callback
   // has returned and opens the engine again, which repairs it from a peer.
   std::function<void(const Error&)> on_fatal_error;
+
+  [[nodiscard]] Duration get_heartbeat_interval(bool is_idle) const {
+    return is_idle ? idle_heartbeat_interval : heartbeat_interval;
+  }
+  [[nodiscard]] Duration get_promise_duration(bool is_idle) const {
+    return election_timeout + (is_idle ? idle_heartbeat_interval : Duration::zero());
+  }
 };
 
 }  // namespace shoal

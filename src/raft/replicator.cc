@@ -98,6 +98,7 @@ void Replicator::send_probe() {
 void Replicator::order_rebuild(LogIndex min_index) {
   node_.loop.get_logger().info("raft: {} needs a rebuild: min_index={}", member_.name(), min_index);
   rebuild_index_ = min_index;
+  is_recovering_ = true;
   clear_window();
 }
 
@@ -138,6 +139,7 @@ void Replicator::handle_accepted(const wire::AppendAccepted& accepted) {
     is_probing_ = false;
   }
   send_batches();
+  if (!is_probing_ && next_index_ > last_sendable_index_) is_recovering_ = false;
 }
 
 void Replicator::handle_rejected(const wire::AppendRejected& rejected) {

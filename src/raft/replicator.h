@@ -20,6 +20,8 @@ class Replicator {
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   // The entry that the member's checkpoint must include, while it needs a rebuild.
   [[nodiscard]] std::optional<LogIndex> get_rebuild_index() const { return rebuild_index_; }
+  // True from the order to rebuild until the member has been sent the whole log.
+  [[nodiscard]] bool is_recovering() const { return is_recovering_; }
 
   // Sends the entries up to `last_index`, now or when the window allows.
   void send_entries(LogIndex last_index);
@@ -53,6 +55,7 @@ class Replicator {
   LogIndex match_index_ = 0;
   LogIndex last_sendable_index_ = 0;
   bool is_probing_ = false;
+  bool is_recovering_ = false;
   std::optional<LogIndex> rebuild_index_;
   std::deque<Batch> window_;
   std::uint64_t window_bytes_ = 0;

@@ -1,5 +1,6 @@
 // Three replicas in one process, each with its own loop thread, TLS transport and data directory.
-// Usage: raft_benchmark DIRECTORY. Closed-loop proposers run on the leader's loop; applying does nothing.
+// Usage: raft_benchmark DIRECTORY [WORKLOAD].
+// Closed-loop proposers run on the leader's loop; applying does nothing.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -83,7 +84,8 @@ class Server final : public StateMachine {
   }
 
   Task<> measure(Workload workload, std::promise<void>& finished) {
-    co_await sleep_for(loop_, 500ms);
+    // A group needs 2 s to become idle.
+    co_await sleep_for(loop_, workload.proposer_count + workload.bulk_proposer_count == 0 ? 3000ms : 500ms);
     const Duration thread_start = get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
     const Duration process_start = get_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
     const std::uint64_t start_sync_count = replica_.get_status().sync_count();
@@ -132,7 +134,7 @@ class Server final : public StateMachine {
   std::jthread thread_;
 };
 
-void run_benchmark(const std::filesystem::path& directory) {
+void run_benchmark(const std::filesystem::path& directory, std::string_view workload_name) {
   const TlsContext tls_context =
       *TlsContext::parse_credential(*issue_credential(*create_authority(), Role::kServer));
   std::deque<Server> servers;
@@ -148,6 +150,7 @@ void run_benchmark(const std::filesystem::path& directory) {
                                                                   {"128 proposers, 4 KiB", 128, 4 * kKiB},
                                                                   {"bulk", 0, 0, 32},
                                                                   {"1 proposer and bulk", 1, 0, 32}}) {
+    if (!workload_name.empty() && workload_name != workload.name) continue;
     while (std::ranges::none_of(servers, &Server::is_leading)) std::this_thread::sleep_for(10ms);
     std::ranges::find_if(servers, &Server::is_leading)->run_workload(workload);
   }
@@ -158,11 +161,11 @@ void run_benchmark(const std::filesystem::path& directory) {
 
 int main(int argument_count, char** arguments) {
   std::error_code error;
-  if (argument_count != 2 || !std::filesystem::create_directory(arguments[1], error)) {
-    fmt::print(stderr, "usage: raft_benchmark DIRECTORY, which is created and must not exist\n");
+  if (argument_count < 2 || argument_count > 3 || !std::filesystem::create_directory(arguments[1], error)) {
+    fmt::print(stderr, "usage: raft_benchmark DIRECTORY [WORKLOAD]; DIRECTORY must not exist\n");
     return 2;
   }
   spdlog::set_level(spdlog::level::warn);
-  shoal::run_benchmark(arguments[1]);
+  shoal::run_benchmark(arguments[1], argument_count == 3 ? arguments[2] : "");
   std::filesystem::remove_all(arguments[1]);
 }

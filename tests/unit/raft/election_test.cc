@@ -24,6 +24,20 @@ TEST(FailoverTest, SilentLeaderIsReplacedWithinOneSecond) {
   EXPECT_LT(outages.back(), 1s);
 }
 
+TEST_F(ElectionTest, IdleGroupSendsFewerHeartbeatsAndKeepsItsLease) {
+  simulation.run_for(3s);
+  int message_count = 0;
+  network.set_filter([&message_count](const simulator::Packet& /*packet*/) {
+    ++message_count;
+    return 0ms;
+  });
+  EXPECT_FALSE(group.wait_until([this] { return !leader->replica->has_leader_lease(); }, 3s));
+  EXPECT_EQ(message_count, 40);
+  network.set_filter(nullptr);
+  leader->machine.lose_power();
+  EXPECT_TRUE(has_leader_within(800ms));
+}
+
 TEST_F(ElectionTest, ReconnectedFollowerDoesNotDeposeLeader) {
   const Term term = leader->replica->get_term();
   network.isolate(first_follower->get_address());
@@ -52,7 +66,7 @@ TEST_F(ElectionTest, PausedLeaderServesNoStaleRead) {
 
 TEST_F(ElectionTest, ReadIndexServesWhenRoundTripExceedsLease) {
   network.set_filter([](const simulator::Packet& packet) { return packet.is_to_server() ? 0ms : 280ms; });
-  simulation.run_for(2s);
+  simulation.run_for(1s);
   EXPECT_FALSE(leader->replica->has_leader_lease());
   EXPECT_TRUE(simulation.run_task(group.read(*leader, 0)));
 }

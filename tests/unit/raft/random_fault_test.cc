@@ -68,7 +68,7 @@ class FaultRun {
       co_await sleep_for(loop,
                          random_.generate_duration(0ms, server.state_machine->is_leading() ? 60ms : 200ms));
       const auto key = static_cast<std::uint32_t>(random_.generate_below(kKeyCount));
-      if (random_.generate_bool()) {
+      if (is_read_only_ || random_.generate_bool()) {
         static_cast<void>(co_await group_.read(server, key));
         continue;
       }
@@ -91,7 +91,7 @@ class FaultRun {
         &FaultRun::pause_process,   &FaultRun::cut_links,       &FaultRun::cut_links,
         &FaultRun::degrade_network, &FaultRun::degrade_disk,    &FaultRun::copy_disk,
         &FaultRun::replace_disk,    &FaultRun::replace_disk,    &FaultRun::change_members,
-        &FaultRun::stop_gracefully, &FaultRun::damage_disk};
+        &FaultRun::stop_gracefully, &FaultRun::damage_disk,     &FaultRun::toggle_writes};
     if (random_.generate_bool(0.25)) {
       repair_everything();
     } else if (random_.generate_bool(0.02)) {
@@ -99,6 +99,12 @@ class FaultRun {
     } else {
       (this->*random_.choose_element(kFaults))(select_server());
     }
+  }
+
+  // Lets the group become idle, which changes its heartbeats and leases.
+  void toggle_writes(Server& /*server*/) {
+    is_read_only_ = random_.generate_bool(0.3);
+    if (is_read_only_) group_.simulation.run_for(3s);
   }
 
   void stop_process(Server& server) {
@@ -232,6 +238,7 @@ class FaultRun {
   const int voter_count_;
   const bool has_traceless_rollbacks_;
   bool is_load_running_ = true;
+  bool is_read_only_ = false;
   bool has_disk_fault_ = false;
   std::uint64_t desired_version_ = 0;
   std::vector<Server*> desired_servers_;

@@ -63,6 +63,28 @@ TEST_F(RebuildTest, RebuildStartsAgainAfterPowerLoss) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_F(RebuildTest, LogIsRetainedBeyondItsLimitDuringARebuild) {
+  start_rebuild();
+  const LogIndex first_index = leader->engine->get_first_index();
+  group.write_commands(100, kPayloadSize);
+  simulation.run_for(1s);
+  ASSERT_TRUE(first_follower->get_status().is_rebuilding());
+  EXPECT_EQ(leader->engine->get_first_index(), first_index);
+}
+
+TEST_F(RebuildTest, DiskTooSmallForTwoStatesDiscardsTheOldOne) {
+  constexpr std::size_t kLargePayloadSize = 256 * kKiB;
+  group.write_commands(16, kLargePayloadSize);
+  simulation.run_for(5s);
+  first_follower->machine.crash();
+  group.write_commands(16, kLargePayloadSize);
+  simulation.run_for(5s);
+  first_follower->machine.get_disk_conditions().capacity_bytes =
+      first_follower->machine.get_disk_image().get_used_bytes() + 8 * kLargePayloadSize;
+  group.start(*first_follower);
+  EXPECT_TRUE(group.wait_until([this] { return first_follower->get_status().is_rolled_back(); }));
+}
+
 TEST_F(RebuildTest, DamagedBlobIsRepairedFromAPeer) {
   constexpr std::uint32_t kKey = 25;
   const Bytes payload = Group::create_payload(kKey, kPayloadSize);
