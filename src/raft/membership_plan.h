@@ -14,8 +14,8 @@ struct MemberHealth {
 
 enum class MembershipStep : std::uint8_t { kNone, kAppend, kTransferLeadership };
 
-// For kAppend, changes `membership` by at most one voter. No step leaves the group with fewer voters than
-// desired that it had before, or without an available majority, and none removes the leader.
+// For kAppend, changes `membership` by at most one voter. No step leaves the group without an available
+// majority or removes the leader, and none lowers the number of available voters below the desired one.
 MembershipStep plan_membership_step(wire::Membership& membership, MemberId leader_id,
                                     const MemberHealth& health);
 
