@@ -27,6 +27,7 @@ class ChangeLoggingStore final : public Store {
   void put(std::string_view key, std::string value) override;
   void put_blob(std::string_view key, std::size_t payload_index) override;
   void remove(std::string_view key) override;
+  [[nodiscard]] bool has_failed() const override { return store_.has_failed(); }
   [[nodiscard]] std::uint64_t get_blob_size(std::string_view location) const override {
     return store_.get_blob_size(location);
   }

@@ -10,7 +10,7 @@ namespace shoal {
 namespace {
 
 void update_narrow_directory(SetState& state, InodeId directory_id, const EntryChange& change) {
-  pb::Inode inode = *get_inode(state, directory_id);
+  pb::Inode inode = get_existing_inode(state, directory_id);
   pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
   directory.set_entry_count(directory.entry_count() + (change.next ? 1 : 0) - (change.previous ? 1 : 0));
   directory.set_created_count(

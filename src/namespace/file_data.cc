@@ -171,7 +171,7 @@ void defragment_chunk(SetState& state, const pb::DefragmentChunk& request) {
     put_record(state.store, make_chunk_key(request.inode_id(), request.chunk_index()), *chunk);
     return;
   }
-  pb::Inode inode = *get_inode(state, request.inode_id());
+  pb::Inode inode = get_existing_inode(state, request.inode_id());
   *inode.mutable_first_chunk() = *std::move(chunk);
   put_inode(state, inode);
 }

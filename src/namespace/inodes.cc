@@ -31,6 +31,12 @@ Result<pb::Inode> get_inode(SetState& state, InodeId inode_id) {
   return *std::move(inode);
 }
 
+pb::Inode get_existing_inode(SetState& state, InodeId inode_id) {
+  Result<pb::Inode> inode = get_inode(state, inode_id);
+  SHOAL_CHECK(inode || state.store.has_failed(), "inode {:x} is missing", inode_id);
+  return inode ? *std::move(inode) : pb::Inode();
+}
+
 Result<pb::Inode> get_directory(SetState& state, InodeId directory_id) {
   Result<pb::Inode> inode = get_inode(state, directory_id);
   if (inode && !is_directory(*inode)) return ErrorCode::kNotDirectory;
@@ -93,7 +99,7 @@ void update_modification_time(pb::Attributes& attributes, Timestamp timestamp) {
 }
 
 void change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp) {
-  pb::Inode inode = *get_inode(state, inode_id);
+  pb::Inode inode = get_existing_inode(state, inode_id);
   pb::Attributes& attributes = *inode.mutable_attributes();
   attributes.set_link_count(attributes.link_count() + difference);
   update_change_time(attributes, timestamp);

@@ -12,6 +12,8 @@ inline bool is_directory(const pb::Inode& inode) { return S_ISDIR(inode.attribut
 
 // Fails with kNotFound.
 Result<pb::Inode> get_inode(SetState& state, InodeId inode_id);
+// Requires that the inode exists. Returns an empty one if the store has failed.
+pb::Inode get_existing_inode(SetState& state, InodeId inode_id);
 // Fails with kNotFound or kNotDirectory.
 Result<pb::Inode> get_directory(SetState& state, InodeId directory_id);
 // Fails with kStaleHandle if the inode is gone, or with the error of reading or writing its file type.

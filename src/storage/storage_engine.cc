@@ -33,6 +33,8 @@ class Engine final : public StorageEngine {
     get_state().get_index().scan(begin, std::min(end, kFirstLocalKey), visitor);
   }
 
+  [[nodiscard]] bool has_failed() const override { return context_.has_failed; }
+
   void put(std::string_view key, std::string value) override {
     check_writable(key);
     SHOAL_CHECK(!is_blob_key(key), "key={}", escape_name(key));

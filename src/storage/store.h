@@ -33,6 +33,9 @@ class Store {
   // Visits [begin, end) in order. `visitor` may call get, but must not write.
   virtual void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
 
+  // True once the store is damaged. Reads may then omit keys, and no write takes effect.
+  [[nodiscard]] virtual bool has_failed() const = 0;
+
   // Requires !is_blob_key(key).
   virtual void put(std::string_view key, std::string value) = 0;
   // Makes `key` name payload `payload_index` of the entry being applied. At most one key per payload.
