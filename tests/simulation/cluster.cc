@@ -251,11 +251,22 @@ pb::ClusterStatus Cluster::fetch_status() {
   return expect_value(simulation_.run_task(admin_->get_status()), "get_status");
 }
 
+// The status lags behind failures.
+bool Cluster::are_members_running(const pb::ClusterStatus& status) {
+  return std::ranges::all_of(status.sets(), [this](const pb::SetStatus& set) {
+    return std::ranges::all_of(set.members(), [this](const pb::MemberStatus& member) {
+      const Node* node = find_node(member.member().address());
+      const pb::ReplicaStatus replica = node != nullptr ? node->get_replica_status() : pb::ReplicaStatus();
+      return replica.member_id() == member.member().id() && !replica.is_rejoining();
+    });
+  });
+}
+
 pb::ClusterStatus Cluster::wait_until_healthy() {
   const Duration deadline = simulation_.now() + kConvergenceTimeout;
   while (true) {
     pb::ClusterStatus status = fetch_status();
-    if (is_healthy(status)) return status;
+    if (is_healthy(status) && are_members_running(status)) return status;
     if (simulation_.now() > deadline)
       fail_scenario("the cluster did not become healthy: {}", describe_problems(status));
     simulation_.run_for(200ms);

@@ -100,6 +100,7 @@ class Cluster {
   Status open_server(Node& node);
   void handle_fatal_error(Node& node, const Error& error);
   Task<> wait_for_registration(const pb::AddServers& servers);
+  bool are_members_running(const pb::ClusterStatus& status);
   NodeList select_nodes(absl::FunctionRef<bool(const Node&)> predicate);
 
   Simulation& simulation_;

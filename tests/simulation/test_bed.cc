@@ -113,6 +113,8 @@ void TestBed::read_subtree(InodeId directory_id) {
 void TestBed::verify_convergence() {
   driver_.wait_until_idle();
   driver_.set_allows_timeouts(false);
+  // Servers measure their free space periodically.
+  simulation_.run_for(2 * cluster_.get_options().storage.reclaim_interval);
   cluster_.wait_until_healthy();
   driver_.set_allows_no_space(false);
   run_burst(5);
