@@ -92,8 +92,8 @@ start_load() {
   local name=$1 path=$work_directory/$1
   shift
   : >"$path.log"
-  "$SHOAL" bench "$@" --json --record "$path.record" >"$path.json" \
-    2> >(tee "$path.log" | sed -u "s/^/$(printf '%-8s' "$name")/") &
+  "$SHOAL" bench "$@" --json --record "$path.record" \
+    2> >(tee "$path.log" | sed -u "s/^/$(printf '%-8s' "$name")/") >"$path.json" &
   load_pids[$name]=$!
 }
 
