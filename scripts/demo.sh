@@ -153,8 +153,8 @@ print_result() {
   print_result_row peak 'publish, peak'
   print_result_row library 'main job, library'
   if [[ -e $work_directory/mounts.json ]]; then print_result_row mounts 'main job, mounts'; fi
-  echo "The main job ran open loop, through growth and the failure. 'stall' is the longest stall: the longest"
-  echo "that an operation waited while no other completed. All servers shared $(nproc) cores and one disk."
+  echo "The main job ran in an open loop, through the growth and the failure: latency counts from the intended"
+  echo "start. 'stall' is the longest that one operation blocked. Everything shared $(nproc) cores and one disk."
   echo "PASS: zero errors, zero wrong answers, clean fsck, and every acknowledged file survived the restart."
 }
 

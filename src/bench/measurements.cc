@@ -18,6 +18,7 @@ void Measurements::merge(const Measurements& other) {
     operations[index].merge(other.operations[index]);
   }
   longest_stall = std::max(longest_stall, other.longest_stall);
+  longest_outage = std::max(longest_outage, other.longest_outage);
   unstarted_count += other.unstarted_count;
   error_count += other.error_count;
   wrong_answer_count += other.wrong_answer_count;

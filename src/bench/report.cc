@@ -79,7 +79,9 @@ std::string format_timed_phase(const Report& report) {
   if (operations.size() > 1) {
     text += format_table_row("all", encode_operation(report.total.sum_operations(), report.duration));
   }
-  text += fmt::format("longest stall: {:.1f} ms\n", to_milliseconds(report.total.longest_stall));
+  text +=
+      fmt::format("longest stall: {:.1f} ms of one operation, {:.1f} ms of all at once\n",
+                  to_milliseconds(report.total.longest_stall), to_milliseconds(report.total.longest_outage));
   if (offered_rate > 0)
     text += fmt::format("overdue at the end: {} operations\n", report.total.unstarted_count);
   return text + fmt::format("CPU per operation: {:.1f} us on the machine, {:.1f} us in this process\n",
@@ -125,6 +127,7 @@ std::string format_json(const Report& report) {
   encoded.update(encode_operation(report.total.sum_operations(), report.duration));
   encoded.update(Json{
       {"longest_stall_ms", to_milliseconds(report.total.longest_stall)},
+      {"longest_outage_ms", to_milliseconds(report.total.longest_outage)},
       {"unstarted_count", report.total.unstarted_count},
       {"error_count", report.total.error_count},
       {"wrong_answer_count", report.total.wrong_answer_count},

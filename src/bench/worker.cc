@@ -11,7 +11,7 @@ constexpr std::uint64_t kMaxLoggedFailureCount = 20;
 // Keeps a worker from spinning while calls fail immediately.
 constexpr Duration kDelayAfterFailure = 10ms;
 // last_success_time lags by up to this much, so that threads seldom write the shared cache line.
-constexpr Duration kStallResolution = 100us;
+constexpr Duration kOutageResolution = 100us;
 
 }  // namespace
 
@@ -70,21 +70,22 @@ Task<MonotonicTime> Worker::wait_for_arrival() {
   schedule_next_arrival();
   const Duration delay = arrival_time - get_current_time();
   if (delay > 0ns) co_await thread_.stop_requested.wait_for(delay);
-  co_return std::min(arrival_time, get_current_time());
+  co_return arrival_time;
 }
 
-void Worker::record_operation(OperationKind kind, MonotonicTime start_time, bool has_succeeded,
-                              std::uint64_t byte_count) {
+void Worker::record_operation(OperationKind kind, MonotonicTime arrival_time, MonotonicTime start_time,
+                              bool has_succeeded, std::uint64_t byte_count) {
   const MonotonicTime end_time = get_current_time();
   const MonotonicTime last_success_time = run_.last_success_time;
-  if (has_succeeded && end_time - last_success_time > kStallResolution) run_.last_success_time = end_time;
-  const Duration stall = end_time - std::max(start_time, last_success_time);
+  if (has_succeeded && end_time - last_success_time > kOutageResolution) run_.last_success_time = end_time;
+  const Duration outage = end_time - std::max(start_time, last_success_time);
   const bool is_completed = has_succeeded && run_.is_timing;
 
   thread_.measurements.update([&](Measurements& measurements) {
-    measurements.longest_stall = std::max(measurements.longest_stall, stall);
+    measurements.longest_stall = std::max(measurements.longest_stall, end_time - start_time);
+    measurements.longest_outage = std::max(measurements.longest_outage, outage);
     OperationMeasurements& operation = measurements.operations[static_cast<std::size_t>(kind)];
-    operation.latencies.add_sample(end_time - start_time);
+    operation.latencies.add_sample(end_time - arrival_time);
     if (!is_completed) return;
     ++operation.completed_count;
     operation.byte_count += byte_count;

@@ -56,10 +56,13 @@ class Worker {
   // phase, it runs `operation` at once and records nothing. The caller propagates a failure.
   template <typename T>
   Task<Result<T>> measure(OperationKind kind, Task<Result<T>> operation, std::uint64_t byte_count = 0) {
-    const MonotonicTime start_time = is_open_loop() ? co_await wait_for_arrival() : get_current_time();
+    const MonotonicTime arrival_time = is_open_loop() ? co_await wait_for_arrival() : MonotonicTime::max();
+    const MonotonicTime start_time = get_current_time();
     const bool is_timed = run_.is_timing;
     Result<T> result = co_await operation;
-    if (is_timed) record_operation(kind, start_time, static_cast<bool>(result), byte_count);
+    if (is_timed)
+      record_operation(kind, std::min(arrival_time, start_time), start_time, static_cast<bool>(result),
+                       byte_count);
     co_return result;
   }
 
@@ -74,8 +77,8 @@ class Worker {
   [[nodiscard]] std::chrono::duration<double> get_mean_arrival_interval() const;
   void schedule_next_arrival();
   Task<MonotonicTime> wait_for_arrival();
-  void record_operation(OperationKind kind, MonotonicTime start_time, bool has_succeeded,
-                        std::uint64_t byte_count);
+  void record_operation(OperationKind kind, MonotonicTime arrival_time, MonotonicTime start_time,
+                        bool has_succeeded, std::uint64_t byte_count);
   void record_unstarted_operations();
 
   RunState& run_;

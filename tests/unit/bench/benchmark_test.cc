@@ -203,7 +203,9 @@ TEST_F(BenchmarkTest, OpenLoopLatencyStartsAtTheIntendedTime) {
   };
   const Report report = *run_benchmark(MountTarget({root_path}), {"sleep", "", 0, configure}, options);
   EXPECT_GT(report.total.sum_operations().latencies.get_max(), (kIterationCount - 1) * kServiceTime);
-  EXPECT_GE(report.total.longest_stall, kServiceTime);
+  EXPECT_GE(report.total.longest_outage, kServiceTime);
+  EXPECT_GE(report.total.longest_stall, report.total.longest_outage);
+  EXPECT_LT(report.total.longest_stall, report.total.sum_operations().latencies.get_max());
 }
 
 TEST_F(BenchmarkTest, TheDurationEndsAnIdleOpenLoop) {
