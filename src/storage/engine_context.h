@@ -30,14 +30,14 @@ struct EngineContext {
   }
 
   // Runs `work` on `queue` and returns its result. `work` may outlive the engine, so it must own
-  // everything that it uses except the disk and the index factory.
+  // everything that it uses except the disk and the index factory. It is destroyed off the event loop.
   template <typename Work>
   Future<std::invoke_result_t<Work&>> run_on_disk(DiskQueue queue, Work work) {
     using Value = std::invoke_result_t<Work&>;
     const Promise<Value> promise(loop);
     auto value = std::make_shared<std::optional<Value>>();
     disk.submit(
-        queue, [value, work = std::move(work)]() mutable { value->emplace(work()); },
+        queue, [value, work = std::move(work)]() mutable { value->emplace(Work(std::move(work))()); },
         [value, promise] { promise.set_value(std::move(**value)); });
     return promise.get_future();
   }

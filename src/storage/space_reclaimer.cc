@@ -65,16 +65,25 @@ Task<> SpaceReclaimer::run_pass() {
     co_return;
   co_await wait_for_readers(epoch, garbage_bytes);
 
+  // Moved blobs take space twice until the next pass.
+  const std::uint64_t max_compacted_bytes =
+      context_.statistics.compacted_bytes + context_.space.available_bytes / 4;
   for (const Candidate& candidate : candidates) {
-    if (context_.has_failed) co_return;
+    if (context_.has_failed || context_.statistics.compacted_bytes > max_compacted_bytes) co_return;
     const Status status =
         co_await (candidate.usage.get_live_bytes() == 0 ? delete_segment(candidate.segment_id)
                                                         : shrink_segment(candidate, snapshot));
-    if (!status) {
-      context_.loop.get_logger().warn("cannot free space: segment_id={}: {}", candidate.segment_id,
-                                      status.error().to_string());
-    }
+    if (!status) handle_failure(candidate.segment_id, status.error());
   }
+}
+
+// An unreadable segment is left alone until it changes, as it does when the scrub repairs its blobs.
+void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
+  context_.loop.get_logger().warn("cannot free space: segment_id={}: {}", segment_id, error.to_string());
+  if (error.code == ErrorCode::kNoSpace) return;
+  SegmentUsage& usage = state_.get_catalog().modify_usage(segment_id);
+  usage.tolerated_garbage_bytes += usage.get_new_garbage_bytes();
+  usage.has_dead_bulk = false;
 }
 
 Task<> SpaceReclaimer::wait_for_readers(std::weak_ptr<const void> epoch, std::uint64_t garbage_bytes) {

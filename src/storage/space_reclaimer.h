@@ -27,6 +27,7 @@ class SpaceReclaimer {
 
   [[nodiscard]] std::vector<Candidate> select_candidates();
   Task<> wait_for_readers(std::weak_ptr<const void> epoch, std::uint64_t garbage_bytes);
+  void handle_failure(SegmentId segment_id, const Error& error);
   Task<Status> delete_segment(SegmentId segment_id);
   Task<Status> shrink_segment(Candidate candidate, std::shared_ptr<IndexReader> snapshot);
   Task<Status> move_extents(SegmentId segment_id, std::vector<Extent> extents);

@@ -63,6 +63,44 @@ void apply_to_model(KeyValues& model, const Operations& operations) {
   }
 }
 
+void apply_entry(StorageEngine& engine, const LogEntry& entry) {
+  engine.begin_entry(entry.index);
+  std::size_t payload_index = 0;
+  for (ByteReader reader(entry.command); reader.has_input();) {
+    const std::string_view key = reader.read_view(reader.read_integer<std::uint32_t>());
+    const auto code = reader.read_integer<std::uint8_t>();
+    if (code == kPut) engine.put(key, std::string(reader.read_view(reader.read_integer<std::uint32_t>())));
+    if (code == kRemove) engine.remove(key);
+    if (code == kPayload && !key.empty()) engine.put_blob(key, payload_index);
+    if (code == kPayload) ++payload_index;
+  }
+  engine.set_applied_record(std::to_string(entry.index));
+  engine.finish_entry();
+}
+
+Task<KeyValues> read_state(StorageEngine& engine) {
+  KeyValues state;
+  engine.scan("", "\xFF\xFF", [&state](std::string_view key, std::string_view value) {
+    SHOAL_CHECK(state.empty() || state.rbegin()->first < key);
+    state.emplace(key, value);
+    return true;
+  });
+  for (auto& [key, value] : state) {
+    if (!is_blob_key(key)) continue;
+    const Result<Bytes> content = co_await engine.read_blob(key, 0, UINT64_MAX);
+    value = content ? content->view() : content.error().to_string();
+  }
+  co_return state;
+}
+
+Task<Status> transfer_checkpoint(Checkpoint& checkpoint, CheckpointInstaller& installer) {
+  for (CheckpointBatch batch; !batch.is_last;) {
+    SHOAL_CO_ASSIGN(batch, co_await checkpoint.read_batch(batch.next_cursor, 100 * kKiB));
+    SHOAL_CO_TRY(co_await installer.write_batch(batch.content));
+  }
+  co_return {};
+}
+
 EngineFixture::EngineFixture(simulator::Simulation& simulation, const std::string& name,
                              StorageOptions options)
     : simulation_(simulation), machine_(simulation.add_machine(name + ":1")), options_(options) {
@@ -100,27 +138,12 @@ void EngineFixture::sync() {
       [this] { return engine_->get_durable_index() == engine_->get_last_index(); }, 60s));
 }
 
-void EngineFixture::apply_entry(const LogEntry& entry) {
-  engine_->begin_entry(entry.index);
-  std::size_t payload_index = 0;
-  for (ByteReader reader(entry.command); reader.has_input();) {
-    const std::string_view key = reader.read_view(reader.read_integer<std::uint32_t>());
-    const auto code = reader.read_integer<std::uint8_t>();
-    if (code == kPut) engine_->put(key, std::string(reader.read_view(reader.read_integer<std::uint32_t>())));
-    if (code == kRemove) engine_->remove(key);
-    if (code == kPayload && !key.empty()) engine_->put_blob(key, payload_index);
-    if (code == kPayload) ++payload_index;
-  }
-  engine_->set_applied_record(std::to_string(entry.index));
-  engine_->finish_entry();
-}
-
 void EngineFixture::apply_until(LogIndex last_index) {
   while (engine_->get_applied_position().index < last_index) {
     const auto entries =
         simulation_.run_task(engine_->read_entries(engine_->get_applied_position().index + 1, 64 * kKiB));
     for (const LogEntryPointer& entry : *entries) {
-      if (entry->index <= last_index) apply_entry(*entry);
+      if (entry->index <= last_index) apply_entry(*engine_, *entry);
     }
   }
 }
@@ -136,20 +159,7 @@ Result<Bytes> EngineFixture::read_blob(const std::string& key, std::uint64_t off
   return simulation_.run_task(engine_->read_blob(key, offset, length));
 }
 
-KeyValues EngineFixture::read_state() {
-  KeyValues state;
-  engine_->scan("", "\xFF\xFF", [&state](std::string_view key, std::string_view value) {
-    SHOAL_CHECK(state.empty() || state.rbegin()->first < key);
-    state.emplace(key, value);
-    return true;
-  });
-  for (auto& [key, value] : state) {
-    if (!is_blob_key(key)) continue;
-    const Result<Bytes> content = read_blob(key);
-    value = content ? content->view() : content.error().to_string();
-  }
-  return state;
-}
+KeyValues EngineFixture::read_state() { return simulation_.run_task(storage::read_state(*engine_)); }
 
 void EngineFixture::damage_blob(const std::string& key, std::uint64_t offset) {
   const BlobLocation location = decode_location(engine_->get(key).value_or("")).value_or(BlobLocation());
@@ -161,10 +171,7 @@ void EngineFixture::damage_blob(const std::string& key, std::uint64_t offset) {
 
 std::unique_ptr<CheckpointInstaller> EngineFixture::receive_checkpoint(Checkpoint& checkpoint) {
   std::unique_ptr<CheckpointInstaller> installer = *simulation_.run_task(engine_->create_installer());
-  for (CheckpointBatch batch; !batch.is_last;) {
-    batch = *simulation_.run_task(checkpoint.read_batch(batch.next_cursor, 100 * kKiB));
-    SHOAL_CHECK(simulation_.run_task(installer->write_batch(batch.content)));
-  }
+  SHOAL_CHECK(simulation_.run_task(transfer_checkpoint(checkpoint, *installer)));
   return installer;
 }
 

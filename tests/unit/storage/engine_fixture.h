@@ -25,6 +25,11 @@ std::string generate_content(simulator::Random& random, std::size_t size);
 LogEntryPointer make_entry(LogIndex index, Term term, const Operations& operations);
 void apply_to_model(KeyValues& model, const Operations& operations);
 
+void apply_entry(StorageEngine& engine, const LogEntry& entry);
+Task<KeyValues> read_state(StorageEngine& engine);
+// Writes every batch, and does not commit.
+Task<Status> transfer_checkpoint(Checkpoint& checkpoint, CheckpointInstaller& installer);
+
 class EngineFixture {
  public:
   EngineFixture(simulator::Simulation& simulation, const std::string& name,
@@ -40,7 +45,7 @@ class EngineFixture {
   // Appends one entry, syncs and applies it.
   void commit(const Operations& operations, Term term = 1);
   void sync();
-  void apply_entry(const LogEntry& entry);
+
   void apply_until(LogIndex last_index);
   // Loses power, starts again and applies the log.
   void restart();

@@ -1,0 +1,122 @@
+// The engine on the real event loop, disk and RocksDB.
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "engine_fixture.h"
+#include "runtime/async.h"
+#include "runtime/local_disk.h"
+#include "storage/rocksdb_index.h"
+#include "support/temporary_directory.h"
+
+namespace shoal::storage {
+namespace {
+
+class LocalEngineTest : public testing::Test {
+ protected:
+  LocalEngineTest() { restart(); }
+
+  void restart() {
+    engine_.reset();
+    disk_.reset();
+    disk_ = *LocalDisk::open(loop_, directory_.get_path());
+    engine_ = *open_storage_engine(loop_, *disk_, *index_factory_, make_small_options());
+    engine_->set_callbacks({.on_fatal_error = [this](const Error& error) { fatal_error_ = error; }});
+  }
+
+  Task<bool> wait_for_condition(absl::FunctionRef<bool()> condition) {
+    for (const MonotonicTime deadline = loop_.now() + 60s; !condition() && loop_.now() < deadline;)
+      co_await sleep_for(loop_, 1ms);
+    co_return condition();
+  }
+
+  void commit(const Operations& operations) {
+    const LogEntryPointer entry = make_entry(engine_->get_last_index() + 1, 1, operations);
+    engine_->append(entry);
+    engine_->request_sync();
+    ASSERT_TRUE(loop_.run_until_complete(
+        wait_for_condition([&] { return engine_->get_durable_index() == entry->index; })));
+    apply_entry(*engine_, *entry);
+    engine_->set_retention_index(entry->index + 1);
+    apply_to_model(model_, operations);
+  }
+
+  void commit_mixed_keys() {
+    simulator::Random random(1);
+    for (int index = 0; index < 60; ++index) {
+      commit({{fmt::format("B{}", index), generate_content(random, index % 3 == 0 ? 100'000 : 3000)},
+              {fmt::format("key{}", index), generate_content(random, 500)},
+              {fmt::format("B{}", index / 2), std::nullopt}});
+    }
+  }
+
+  Task<KeyValues> replay_and_read_state() {
+    while (engine_->get_applied_position().index < engine_->get_last_index()) {
+      const auto entries = co_await engine_->read_entries(engine_->get_applied_position().index + 1, kMiB);
+      for (const LogEntryPointer& entry : *entries) apply_entry(*engine_, *entry);
+    }
+    co_return co_await read_state(*engine_);
+  }
+
+  void flip_bit_in_each_table() {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_.get_path())) {
+      if (entry.path().extension() != ".sst") continue;
+      std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
+      const int byte = file.seekg(10).get();
+      file.seekp(10).put(static_cast<char>(byte ^ 1));
+    }
+  }
+
+  TemporaryDirectory directory_;
+  AsioEventLoop loop_;
+  std::unique_ptr<IndexFactory> index_factory_ =
+      create_rocksdb_index_factory(directory_.get_path(), 4 * kMiB);
+  std::unique_ptr<LocalDisk> disk_;
+  std::unique_ptr<StorageEngine> engine_;
+  KeyValues model_;
+  std::optional<Error> fatal_error_;
+};
+
+TEST_F(LocalEngineTest, FreesSpaceAndRecovers) {
+  commit_mixed_keys();
+  EXPECT_TRUE(loop_.run_until_complete(wait_for_condition([this] {
+    const StorageStatistics statistics = engine_->get_statistics();
+    return statistics.segment_bytes < statistics.blob_bytes + 700 * kKiB;
+  })));
+  restart();
+  EXPECT_FALSE(engine_->get_recovery_report().has_data_loss);
+  EXPECT_TRUE(loop_.run_until_complete(replay_and_read_state()) == model_);
+}
+
+TEST_F(LocalEngineTest, InstallsItsOwnCheckpointAndRemovesTheOldIndex) {
+  commit_mixed_keys();
+  std::unique_ptr<Checkpoint> checkpoint = engine_->create_checkpoint();
+  const std::uint64_t digest = *loop_.run_until_complete(checkpoint->compute_digest());
+  const auto installer = *loop_.run_until_complete(engine_->create_installer());
+  ASSERT_TRUE(loop_.run_until_complete(transfer_checkpoint(*checkpoint, *installer)));
+  ASSERT_TRUE(loop_.run_until_complete(installer->commit(checkpoint->get_position())));
+  checkpoint.reset();
+  EXPECT_TRUE(loop_.run_until_complete(
+      wait_for_condition([this] { return !exists(directory_.get_path() / "index-1"); })));
+  EXPECT_EQ(*loop_.run_until_complete(engine_->create_checkpoint()->compute_digest()), digest);
+  EXPECT_TRUE(loop_.run_until_complete(replay_and_read_state()) == model_);
+}
+
+TEST_F(LocalEngineTest, DetectsADamagedIndexTable) {
+  commit_mixed_keys();
+  ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
+  engine_.reset();
+  disk_.reset();
+  flip_bit_in_each_table();
+  restart();
+  if (!engine_->get_recovery_report().has_data_loss) {
+    EXPECT_FALSE(loop_.run_until_complete(engine_->scrub()));
+    EXPECT_TRUE(fatal_error_);
+    restart();
+  }
+  EXPECT_TRUE(engine_->get_recovery_report().has_data_loss);
+  EXPECT_EQ(engine_->get_last_index(), 0U);
+}
+
+}  // namespace
+}  // namespace shoal::storage
