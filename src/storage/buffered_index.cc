@@ -7,12 +7,10 @@ namespace {
 
 constexpr std::size_t kReadCacheSlotCount = 2048;
 constexpr std::size_t kMaxCachedReadBytes = 512;
-constexpr std::uint64_t kWriteOverheadBytes = 128;
+
 // Fractions of StorageOptions::memory_bytes.
 constexpr std::uint64_t kActiveLayerDivisor = 16;
 constexpr std::uint64_t kBacklogDivisor = 4;
-
-std::size_t get_value_size(const std::optional<std::string>& value) { return value ? value->size() : 0; }
 
 }  // namespace
 
@@ -47,7 +45,7 @@ std::optional<std::string> BufferedIndex::get(std::string_view key) {
     report_error(value.error());
     return std::nullopt;
   }
-  if (key.size() + get_value_size(*value) <= kMaxCachedReadBytes) {
+  if (key.size() + (*value ? (*value)->size() : 0) <= kMaxCachedReadBytes) {
     slot.is_valid = true;
     slot.key = key;
     slot.value = *value;
@@ -60,47 +58,33 @@ void BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVisit
     report_error(status.error());
 }
 
-void BufferedIndex::put(std::string_view key, std::string value) {
-  const LowerState lower_state = invalidate_cached_read(key, LowerState::kUnknown);
-  const auto [write, is_new] =
-      active_layer_->writes.try_emplace(key, BufferedWrite{std::nullopt, lower_state});
-  if (is_new) active_layer_->byte_count += key.size() + kWriteOverheadBytes;
-  active_layer_->byte_count += value.size() - get_value_size(write->second.value);
-  write->second.value = std::move(value);
+void BufferedIndex::put(std::string_view key, std::string_view value) {
+  active_layer_->put(key, value, invalidate_cached_read(key, LowerState::kUnknown));
 }
 
 void BufferedIndex::remove(std::string_view key) {
   const LowerState lower_state = invalidate_cached_read(key, LowerState::kProbablyPresent);
-  if (lower_state == LowerState::kAbsent) return;
-  const auto [write, is_new] =
-      active_layer_->writes.try_emplace(key, BufferedWrite{std::nullopt, lower_state});
-  if (is_new) active_layer_->byte_count += key.size() + kWriteOverheadBytes;
-  active_layer_->byte_count -= get_value_size(write->second.value);
-  write->second.value.reset();
-  if (write->second.lower_state == LowerState::kAbsent) {
-    active_layer_->byte_count -= key.size() + kWriteOverheadBytes;
-    active_layer_->writes.erase(write);
-  }
+  if (lower_state != LowerState::kAbsent) active_layer_->remove(key, lower_state);
 }
 
 bool BufferedIndex::should_freeze() const {
-  return active_layer_->byte_count >= context_.options.memory_bytes / kActiveLayerDivisor;
+  return active_layer_->get_byte_count() >= context_.options.memory_bytes / kActiveLayerDivisor;
 }
 
 bool BufferedIndex::is_backlogged() const {
   std::uint64_t byte_count = 0;
-  for (const auto& layer : layers_) byte_count += layer->byte_count;
+  for (const auto& layer : layers_) byte_count += layer->get_byte_count();
   return layers_.size() > 2 && byte_count > context_.options.memory_bytes / kBacklogDivisor;
 }
 
 void BufferedIndex::start_layer() {
-  active_layer_ = std::make_shared<WriteLayer>();
+  active_layer_ = std::make_shared<WriteLayer>(active_layer_ ? active_layer_->get_key_count() : 0);
   layers_.push_back(active_layer_);
 }
 
 void BufferedIndex::freeze() {
   // After a failed read, the active layer may hold writes that were derived from missing data.
-  if (context_.has_failed || active_layer_->writes.empty()) return;
+  if (context_.has_failed || active_layer_->get_byte_count() == 0) return;
   start_layer();
   layer_frozen_.notify_all();
 }
@@ -119,9 +103,6 @@ Task<> BufferedIndex::write_frozen_layers() {
         DiskQueue::kBackground,
         [layer = layers_.front(), index = index_] { return write_layer(*layer, *index); });
     if (status) {
-      // Freeing a layer takes milliseconds, so that happens off the event loop too.
-      context_.disk.submit(
-          DiskQueue::kBackground, [layer = std::move(layers_.front())]() mutable { layer.reset(); }, [] {});
       layers_.erase(layers_.begin());
       ++written_layer_count_;
       layer_written_.notify_all();

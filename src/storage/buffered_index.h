@@ -7,8 +7,8 @@
 #pragma once
 
 #include "storage/engine_context.h"
+#include "storage/layer_stack.h"
 #include "storage/segment_files.h"
-#include "storage/write_layer.h"
 
 namespace shoal::storage {
 
@@ -18,7 +18,7 @@ class BufferedIndex {
 
   std::optional<std::string> get(std::string_view key);
   void scan(std::string_view begin, std::string_view end, ScanVisitor visitor);
-  void put(std::string_view key, std::string value);
+  void put(std::string_view key, std::string_view value);
   void remove(std::string_view key);
 
   [[nodiscard]] bool should_freeze() const;

@@ -9,13 +9,15 @@
 #include <filesystem>
 
 #include "common/units.h"
+#include "storage/filtered_index.h"
 
 namespace shoal {
 namespace {
 
-// Two write buffers take half of the memory, and the block cache the other half.
-constexpr std::uint64_t kWriteBufferDivisor = 4;
-constexpr std::uint64_t kBlockCacheDivisor = 2;
+// Fractions of the memory setting. There are two write buffers, and two key filters during a rebuild.
+constexpr std::uint64_t kWriteBufferDivisor = 6;
+constexpr std::uint64_t kKeyFilterDivisor = 8;
+constexpr std::uint64_t kBlockCacheDivisor = 3;
 constexpr double kFilterBitsPerKey = 10;
 // A table is compacted early if any window of its keys holds this many tombstones.
 constexpr std::size_t kTombstoneWindowSize = 8192;
@@ -162,12 +164,14 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
 class RocksDbIndexFactory final : public IndexFactory {
  public:
   RocksDbIndexFactory(std::string directory, std::uint64_t memory_bytes)
-      : directory_(std::move(directory)), options_(make_options(memory_bytes)) {}
+      : directory_(std::move(directory)), memory_bytes_(memory_bytes), options_(make_options(memory_bytes)) {}
 
   Result<std::shared_ptr<Index>> open_index(const std::string& name) override {
     rocksdb::DB* database = nullptr;
     SHOAL_TRY(convert_status(rocksdb::DB::Open(options_, directory_ / name, &database), "open"));
-    return std::shared_ptr<Index>(std::make_shared<RocksDbIndex>(std::unique_ptr<rocksdb::DB>(database)));
+    return storage::create_filtered_index(
+        std::make_shared<RocksDbIndex>(std::unique_ptr<rocksdb::DB>(database)),
+        memory_bytes_ / kKeyFilterDivisor);
   }
 
   Status destroy_index(const std::string& name) override {
@@ -178,6 +182,7 @@ class RocksDbIndexFactory final : public IndexFactory {
 
  private:
   std::filesystem::path directory_;
+  std::uint64_t memory_bytes_;
   rocksdb::Options options_;
 };
 

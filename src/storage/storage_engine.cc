@@ -38,7 +38,7 @@ class Engine final : public StorageEngine {
   void put(std::string_view key, std::string value) override {
     check_writable(key);
     SHOAL_CHECK(!is_blob_key(key), "key={}", escape_name(key));
-    get_state().get_index().put(key, std::move(value));
+    get_state().get_index().put(key, value);
   }
 
   void put_blob(std::string_view key, std::size_t payload_index) override {

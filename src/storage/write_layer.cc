@@ -1,119 +1,75 @@
 #include "storage/write_layer.h"
 
-#include <absl/container/inlined_vector.h>
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
 
 namespace shoal::storage {
 namespace {
 
-// Iterates over the newest write of each key in a range.
-class LayerCursor {
- public:
-  using Iterator = decltype(WriteLayer::writes)::const_iterator;
+// A write and its share of the three containers.
+constexpr std::uint64_t kWriteOverheadBytes = sizeof(BufferedWrite) + 72;
 
-  LayerCursor(const LayerStack& layers, std::string_view begin, std::string_view end) : end_key_(end) {
-    for (const auto& layer : layers)
-      ranges_.push_back({layer->writes.lower_bound(begin), layer->writes.end()});
-    find_current();
-  }
-
-  // Null at the end.
-  [[nodiscard]] Iterator::pointer get_current() const { return current_; }
-
-  void advance() {
-    const std::string_view key = current_->first;
-    for (Range& range : ranges_) {
-      if (range.next != range.end && range.next->first == key) ++range.next;
-    }
-    find_current();
-  }
-
- private:
-  struct Range {
-    Iterator next;
-    Iterator end;
-  };
-
-  void find_current() {
-    current_ = nullptr;
-    for (const Range& range : ranges_) {
-      if (range.next == range.end || range.next->first >= end_key_) continue;
-      if (current_ == nullptr || range.next->first <= current_->first) current_ = &*range.next;
-    }
-  }
-
-  std::string_view end_key_;
-  absl::InlinedVector<Range, 4> ranges_;
-  Iterator::pointer current_ = nullptr;
-};
-
-class LayeredReader final : public IndexReader {
- public:
-  LayeredReader(LayerStack layers, std::shared_ptr<IndexReader> index)
-      : layers_(std::move(layers)), index_(std::move(index)) {}
-
-  Result<std::optional<std::string>> get(std::string_view key) override {
-    return get_from_layers(layers_, *index_, key);
-  }
-  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
-    return scan_layers(layers_, *index_, begin, end, visitor);
-  }
-
- private:
-  LayerStack layers_;
-  std::shared_ptr<IndexReader> index_;
-};
+// Removing a key that exists nowhere below needs no record.
+bool has_effect(const BufferedWrite& write) {
+  return write.value || write.lower_state != LowerState::kAbsent;
+}
 
 }  // namespace
 
-Result<std::optional<std::string>> get_from_layers(const LayerStack& layers, IndexReader& index,
-                                                   std::string_view key) {
-  for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
-    const auto& writes = (*layer)->writes;
-    if (const auto write = writes.find(key); write != writes.end()) return write->second.value;
-  }
-  return index.get(key);
+OrderedKey::OrderedKey(const BufferedWrite& buffered_write) : write(&buffered_write) {
+  write->key.copy(reinterpret_cast<char*>(prefix.data()), sizeof prefix);
+  for (std::uint64_t& word : prefix) boost::endian::big_to_native_inplace(word);
 }
 
-Status scan_layers(const LayerStack& layers, IndexReader& index, std::string_view begin, std::string_view end,
-                   ScanVisitor visitor) {
-  if (begin >= end) return {};
-  LayerCursor cursor(layers, begin, end);
-  bool should_continue = true;
-  const auto visit_current = [&] {
-    const auto& [key, write] = *cursor.get_current();
-    should_continue = !write.value || visitor(key, *write.value);
-    cursor.advance();
+char* WriteLayer::allocate(std::size_t size) {
+  byte_count_ += size;
+  return static_cast<char*>(arena_.allocate(std::max<std::size_t>(size, 1), 1));
+}
+
+BufferedWrite& WriteLayer::find_or_add_write(std::string_view key, LowerState lower_state) {
+  const auto add_write = [&](const auto& construct) {
+    auto* const write = std::pmr::polymorphic_allocator<>(&arena_).new_object<BufferedWrite>();
+    char* const key_memory = allocate(key.size());
+    write->key = {key_memory, key.copy(key_memory, key.size())};
+    write->lower_state = lower_state;
+    byte_count_ += kWriteOverheadBytes;
+    unordered_writes_.push_back(write);
+    construct(write->key, write);
   };
-  SHOAL_TRY(index.scan(begin, end, [&](std::string_view key, std::string_view value) {
-    bool is_shadowed = false;
-    while (should_continue && cursor.get_current() != nullptr && cursor.get_current()->first <= key) {
-      is_shadowed = cursor.get_current()->first == key;
-      visit_current();
-    }
-    if (should_continue && !is_shadowed) should_continue = visitor(key, value);
-    return should_continue;
-  }));
-  while (should_continue && cursor.get_current() != nullptr) visit_current();
-  return {};
+  return *writes_.lazy_emplace(key, add_write)->second;
 }
 
-Status write_layer(const WriteLayer& layer, Index& index) {
-  std::vector<IndexWrite> batch;
-  batch.reserve(layer.writes.size());
-  for (const auto& [key, write] : layer.writes) {
-    if (!write.value && write.lower_state == LowerState::kUnknown) {
-      // A filter probe is cheaper than a tombstone, which later scans would have to skip.
-      SHOAL_ASSIGN(const std::optional<std::string> stored_value, index.get(key));
-      if (!stored_value) continue;
-    }
-    batch.push_back({key, write.value});
+void WriteLayer::put(std::string_view key, std::string_view value, LowerState lower_state) {
+  BufferedWrite& write = find_or_add_write(key, lower_state);
+  if (value.size() > write.value_capacity) {
+    write.value_memory = allocate(value.size());
+    write.value_capacity = static_cast<std::uint32_t>(value.size());
   }
-  return index.write(batch);
+  write.value.emplace(write.value_memory, value.copy(write.value_memory, value.size()));
 }
 
-std::shared_ptr<IndexReader> create_layered_reader(LayerStack layers,
-                                                   std::shared_ptr<IndexReader> index_snapshot) {
-  return std::make_shared<LayeredReader>(std::move(layers), std::move(index_snapshot));
+void WriteLayer::remove(std::string_view key, LowerState lower_state) {
+  BufferedWrite& write = find_or_add_write(key, lower_state);
+  write.value.reset();
+  if (has_effect(write)) return;
+  writes_.erase(key);
+  if (write.is_ordered) ordered_keys_.erase(OrderedKey(write));
+}
+
+const BufferedWrite* WriteLayer::find_write(std::string_view key) const {
+  const auto write = writes_.find(key);
+  return write == writes_.end() ? nullptr : write->second;
+}
+
+WriteLayer::Range WriteLayer::get_range(std::string_view first_key) const {
+  const std::scoped_lock lock(order_mutex_);
+  for (BufferedWrite* const write : unordered_writes_) {
+    write->is_ordered = has_effect(*write);
+    if (write->is_ordered) ordered_keys_.emplace(*write);
+  }
+  unordered_writes_.clear();
+  const BufferedWrite first_write{.key = first_key};
+  return {ordered_keys_.lower_bound(OrderedKey(first_write)), ordered_keys_.end()};
 }
 
 }  // namespace shoal::storage

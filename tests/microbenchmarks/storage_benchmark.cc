@@ -174,7 +174,7 @@ class StorageBenchmark {
       for (const LogIndex end = index + 100; index < end; ++index) engine_->remove(make_key('E', index));
       engine_->finish_entry();
     }
-    for (const Duration delay : {0s, 3s}) {
+    for (const Duration delay : {0s, 5s}) {
       co_await sleep_for(loop_, delay);
       const MonotonicTime start_time = loop_.now();
       engine_->scan("E", "F", [](std::string_view, std::string_view) { return false; });
