@@ -30,3 +30,6 @@ foreach(suite_file ${suite_files})
   get_filename_component(directory ${suite_file} DIRECTORY)
   add_subdirectory(${directory})
 endforeach()
+
+# The control plane is tested on whole simulated clusters.
+target_link_libraries(config_test PRIVATE shoal_simulation)
