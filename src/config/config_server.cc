@@ -63,8 +63,8 @@ class RunningConfigServer final : public ConfigServer {
                 [this] { controller_.emplace(transport_, replica_, store_, options_.controller); },
             .on_stop_leading = [this] { controller_.reset(); },
             .on_change =
-                [this] {
-                  if (controller_) controller_->handle_change();
+                [this](const pb::ConfigurationChange& change) {
+                  if (controller_) controller_->handle_change(change);
                 }};
   }
 

@@ -85,7 +85,7 @@ std::any ConfigStore::apply_command(const Bytes& command, std::span<const std::u
 Status ConfigStore::apply_change(const pb::ConfigurationChange& change) {
   SHOAL_TRY(configuration_.apply_change(change));
   store_.put(kConfigurationKey, configuration_.encode());
-  callbacks_.on_change();
+  callbacks_.on_change(change);
   return {};
 }
 

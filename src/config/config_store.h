@@ -13,7 +13,7 @@ namespace shoal {
 struct ConfigStoreCallbacks {
   std::function<void()> on_start_leading;
   std::function<void()> on_stop_leading;
-  std::function<void()> on_change;  // The version has advanced.
+  std::function<void(const pb::ConfigurationChange&)> on_change;  // Called once it is applied.
 };
 
 class ConfigStore final : public StateMachine {

@@ -1,5 +1,7 @@
 #include "config/controller.h"
 
+#include <fmt/ranges.h>
+
 #include "config/admin_changes.h"
 #include "config/cluster_status.h"
 #include "config/membership_changes.h"
@@ -19,6 +21,18 @@ bool is_significant(const pb::Heartbeat* previous, const pb::Heartbeat& current)
   return previous == nullptr || previous->server().member_id() != current.server().member_id() ||
          previous->replica().role() != current.replica().role() ||
          previous->replica().converged_version() != current.replica().converged_version();
+}
+
+void log_change(spdlog::logger& logger, const pb::ConfigurationChange& change) {
+  logger.info("configuration: version={} changed_server_count={} finished_move_count={} new_move_count={}",
+              change.version(), change.servers_size() + change.removed_server_names_size(),
+              change.finished_move_source_ids_size(), change.moves_size());
+  for (const pb::SetRecord& set : change.sets()) {
+    std::vector<std::string_view> names;
+    for (const pb::RaftMember& member : set.members()) names.emplace_back(member.name());
+    logger.info("configuration: set_id={} members=[{}] is_initialized={} is_converged={} is_draining={}",
+                set.id(), fmt::join(names, ","), set.is_initialized(), is_converged(set), set.is_draining());
+  }
 }
 
 }  // namespace
@@ -43,7 +57,8 @@ void Controller::start_request(pb::ConfigRequest request, ConnectionId connectio
   tasks_.spawn(serve_request(std::move(request), connection_id, std::move(responder)));
 }
 
-void Controller::handle_change() {
+void Controller::handle_change(const pb::ConfigurationChange& change) {
+  log_change(loop_.get_logger(), change);
   push_timer_.start(Duration::zero(), [this] { updater_.push_layout(); });
   request_pass();
 }

@@ -19,7 +19,7 @@ class Controller {
   // Requires that the peer's role permits `request`.
   void start_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder);
   // Call after every change of the configuration.
-  void handle_change();
+  void handle_change(const pb::ConfigurationChange& change);
 
  private:
   Task<> serve_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder);
