@@ -9,7 +9,7 @@ source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
 readonly SHOAL=$BUILD_DIRECTORY/bin/shoal
 readonly INITIAL_SERVER_COUNT=12 ADDED_SERVER_COUNT=3
 # These limits bound the disk space on a fast machine.
-readonly MAX_PEAK_FILE_COUNT=100000 MAX_LIBRARY_RATE=8000 MAX_LOAD_SECONDS=90
+readonly MAX_PEAK_FILE_COUNT=100000 MAX_OFFERED_RATE=8000 MAX_LOAD_SECONDS=90
 readonly REQUIRED_SPACE_GIB=5
 
 declare -A load_pids=() # By the name of the load.
@@ -93,7 +93,7 @@ start_load() {
   shift
   : >"$path.log"
   "$SHOAL" bench "$@" --json --record "$path.record" \
-    2> >(tee "$path.log" | sed -u "s/^/$(printf '%-8s' "$name")/") >"$path.json" &
+    2> >(tee "$path.log" | sed -u "s/^/$(printf '%-13s' "$name")/") >"$path.json" &
   load_pids[$name]=$!
 }
 
@@ -111,14 +111,28 @@ wait_for_loads() {
   done
 }
 
-# Offers a load that suits this machine: a fraction of the peak rate that was just measured.
+has_mounts() {
+  ((${#mount_options[@]} > 0))
+}
+
+measure_peak_rates() {
+  local job=(publish --count "$MAX_PEAK_FILE_COUNT")
+  start_load library-peak "${job[@]}" --config "$client_config" --clients 1000 --duration 5
+  wait_for_loads
+  if has_mounts; then start_load mounts-peak "${job[@]}" "${mount_options[@]}" --clients 8 --duration 3; fi
+  wait_for_loads
+}
+
+# Usage: get_offered_rate PEAK_NAME DIVISOR. Prints a rate that suits this machine.
+get_offered_rate() {
+  jq "[1 + .operations_per_second / $2 | floor, $MAX_OFFERED_RATE] | min" "$work_directory/$1.json"
+}
+
 start_main_job() {
-  local name library_rate
-  library_rate=$(jq "[.operations_per_second / 4 | ceil, $MAX_LIBRARY_RATE] | min" "$work_directory/peak.json")
-  local job=(mixed --duration "$MAX_LOAD_SECONDS" --large-file-size 4MiB)
-  start_load library "${job[@]}" --config "$client_config" --clients 500 --rate "$library_rate"
-  if ((${#mount_options[@]} > 0)); then
-    start_load mounts "${job[@]}" "${mount_options[@]}" --clients 32 --rate $((library_rate / 8 + 1))
+  local name job=(mixed --duration "$MAX_LOAD_SECONDS" --files 100 --large-file-size 4MiB)
+  start_load library "${job[@]}" --config "$client_config" --clients 500 --rate "$(get_offered_rate library-peak 4)"
+  if has_mounts; then
+    start_load mounts "${job[@]}" "${mount_options[@]}" --clients 32 --rate "$(get_offered_rate mounts-peak 2)"
   fi
   for name in "${!load_pids[@]}"; do wait_until 120 is_load_timing "$name"; done
 }
@@ -150,11 +164,14 @@ print_result_row() {
 print_result() {
   printf '%-19s %8s %11s %8s %9s %9s %8s %7s %6s\n' \
     load ops/s publishes/s 'p99 ms' 'p99.9 ms' 'stall ms' 'max ms' errors wrong
-  print_result_row peak 'publish, peak'
+  print_result_row library-peak 'peak, library'
+  if has_mounts; then print_result_row mounts-peak 'peak, mounts'; fi
   print_result_row library 'main job, library'
-  if [[ -e $work_directory/mounts.json ]]; then print_result_row mounts 'main job, mounts'; fi
-  echo "The main job ran in an open loop, through the growth and the failure: latency counts from the intended"
-  echo "start. 'stall' is the longest that one operation blocked. Everything shared $(nproc) cores and one disk."
+  if has_mounts; then print_result_row mounts 'main job, mounts'; fi
+  echo "peak:     publishes into one directory, closed loop. The kernel serializes each mount's changes to it."
+  echo "main job: open loop, through the growth and the failure; latency counts from the intended start."
+  echo "stall:    the longest that one operation blocked."
+  echo "All servers and clients shared $(nproc) cores and one disk."
   echo "PASS: zero errors, zero wrong answers, clean fsck, and every acknowledged file survived the restart."
 }
 
@@ -192,8 +209,7 @@ print_step "Starting $INITIAL_SERVER_COUNT storage servers and 3 configuration s
 start_mounts
 
 print_step "Measuring the peak rate of durable 4 KiB publishes into one directory"
-start_load peak publish --config "$client_config" --clients 1000 --duration 5 --count "$MAX_PEAK_FILE_COUNT"
-wait_for_loads
+measure_peak_rates
 
 print_step "Starting the main job: publish, read, poll, list, delete and stream"
 start_main_job
@@ -224,9 +240,12 @@ kill_mounts
 start_mounts
 
 print_step "Verifying every acknowledged file"
-verify_load peak --config "$client_config"
+verify_load library-peak --config "$client_config"
 verify_load library --config "$client_config"
-if [[ -e $work_directory/mounts.record ]]; then verify_load mounts "${mount_options[@]}"; fi
+if [[ -e $work_directory/mounts.record ]]; then
+  verify_load mounts-peak --config "$client_config"
+  verify_load mounts "${mount_options[@]}"
+fi
 "$SHOAL" fsck --config "$admin_config"
 
 print_step "Result"
