@@ -137,6 +137,7 @@ void measure_connections(const ServerProcess& server, const TlsContext& tls_cont
   TcpTransport transport(loop, tls_context, {.handshake_thread_count = 6});
   loop.run_until_complete(call_until_answered(transport, server.get_address(), Channel::kDefault));
   std::vector<Task<int>> callers;
+  callers.reserve(kConnectionCount);
   for (std::size_t index = 0; index < kConnectionCount; ++index) {
     callers.push_back(
         call_until_answered(transport, server.get_address(1 + index / 3), static_cast<Channel>(index % 3)));
