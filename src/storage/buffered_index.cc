@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kReadCacheSlotCount = 2048;
 constexpr std::size_t kMaxCachedReadBytes = 512;
 
+// A scan that takes this long to find its first key has probably passed many tombstones.
+constexpr Duration kSlowSeekDuration = 200us;
 // Fractions of StorageOptions::memory_bytes.
 constexpr std::uint64_t kActiveLayerDivisor = 16;
 constexpr std::uint64_t kBacklogDivisor = 4;
@@ -54,11 +56,29 @@ std::optional<std::string> BufferedIndex::get(std::string_view key) {
 }
 
 void BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
-  if (const Status status = scan_layers(layers_, *index_, begin, end, visitor); !status)
+  // A copy, because a scan inside `visitor` may change the ranges.
+  const std::string start(empty_ranges_.skip_range(begin));
+  const MonotonicTime start_time = context_.loop.now();
+  bool has_found_key = false;
+  const auto note_first_key = [&](std::string_view key) {
+    if (std::exchange(has_found_key, true)) return;
+    if (start != begin || context_.loop.now() - start_time >= kSlowSeekDuration)
+      empty_ranges_.add_range(start, std::string(key));
+  };
+  const Status status =
+      scan_layers(layers_, *index_, start, end, [&](std::string_view key, std::string_view value) {
+        note_first_key(key);
+        return visitor(key, value);
+      });
+  if (status) {
+    note_first_key(end);
+  } else {
     report_error(status.error());
+  }
 }
 
 void BufferedIndex::put(std::string_view key, std::string_view value) {
+  empty_ranges_.exclude_key(key);
   active_layer_->put(key, value, invalidate_cached_read(key, LowerState::kUnknown));
 }
 

@@ -6,6 +6,7 @@
 // An index error is fatal; the read that meets it returns no data.
 #pragma once
 
+#include "storage/empty_ranges.h"
 #include "storage/engine_context.h"
 #include "storage/layer_stack.h"
 #include "storage/segment_files.h"
@@ -51,6 +52,7 @@ class BufferedIndex {
   std::shared_ptr<Index> index_;
   std::shared_ptr<SegmentFiles> files_;
   std::vector<CachedRead> read_cache_;
+  EmptyRanges empty_ranges_;
   std::shared_ptr<WriteLayer> active_layer_;
   LayerStack layers_;  // The frozen layers, then the active one.
   std::uint64_t written_layer_count_ = 0;

@@ -145,6 +145,7 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = options.level0_file_num_compaction_trigger * options.write_buffer_size;
   options.max_background_jobs = 2;
   options.max_file_opening_threads = 1;
   options.max_open_files = 512;

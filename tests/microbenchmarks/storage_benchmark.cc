@@ -174,12 +174,10 @@ class StorageBenchmark {
       for (const LogIndex end = index + 100; index < end; ++index) engine_->remove(make_key('E', index));
       engine_->finish_entry();
     }
-    for (const Duration delay : {0s, 5s}) {
-      co_await sleep_for(loop_, delay);
+    for (const std::string_view ordinal : {"first", "second"}) {
       const MonotonicTime start_time = loop_.now();
       engine_->scan("E", "F", [](std::string_view, std::string_view) { return false; });
-      fmt::print("scan of the emptied range after {} s: {} us\n", delay / 1s,
-                 (loop_.now() - start_time) / 1us);
+      fmt::print("{} scan of the emptied range: {} us\n", ordinal, (loop_.now() - start_time) / 1us);
     }
   }
 

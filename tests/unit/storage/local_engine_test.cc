@@ -102,6 +102,19 @@ TEST_F(LocalEngineTest, InstallsItsOwnCheckpointAndRemovesTheOldIndex) {
   EXPECT_TRUE(loop_.run_until_complete(replay_and_read_state()) == model_);
 }
 
+TEST_F(LocalEngineTest, FindsAKeyThatIsWrittenAmongTombstones) {
+  Operations operations;
+  for (int index = 0; index < 3000; ++index) operations.push_back({fmt::format("key{}", index), "value"});
+  commit(operations);
+  for (Operation& operation : operations) operation.value.reset();
+  commit(operations);
+  for (const std::string key : {"key7", "key3", "key5"}) {
+    EXPECT_TRUE(loop_.run_until_complete(read_state(*engine_)) == model_);
+    commit({{key, "again"}});
+  }
+  EXPECT_EQ(loop_.run_until_complete(read_state(*engine_)).size(), 3U);
+}
+
 TEST_F(LocalEngineTest, DetectsADamagedIndexTable) {
   commit_mixed_keys();
   ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
