@@ -179,12 +179,12 @@ clean_up() {
   local exit_code=$?
   set +e
   trap '' INT TERM HUP PIPE
-  kill -KILL "${load_pids[@]}" 2>/dev/null
+  kill_processes "${load_pids[@]}" "${mount_pids[@]}"
   kill_mounts
   if ((exit_code != 0)); then
-    echo "FAIL: exit_code=$exit_code. The last warnings and errors in the logs:" >&2
     grep -shiE 'error|warn|critical|check failed' "$cluster_directory"/*/*/log "$work_directory"/mount-*.log |
       sort | tail -n 20 >&2
+    echo "FAIL: exit_code=$exit_code" >&2
   fi
   if [[ -d $cluster_directory ]]; then "$SHOAL" cluster down "$cluster_directory" >/dev/null; fi
   rm -rf --one-file-system "$work_directory"

@@ -10,6 +10,7 @@ namespace shoal::bench {
 namespace {
 
 constexpr Duration kProgressInterval = 1s;
+constexpr Duration kDrainPollInterval = 10ms;
 
 class Benchmark {
  public:
@@ -125,6 +126,17 @@ class Benchmark {
     run_.is_timing = false;
     report_interval();
     report_.cpu_usage = read_cpu_usage() - initial_cpu_usage_;
+    wake_workers_when_drained();
+  }
+
+  // Open-loop workers finish their iterations in a burst when they are woken, which must not delay the timed
+  // operations that are still in flight.
+  void wake_workers_when_drained() {
+    report_.total.merge(workers_.take_measurements());
+    if (report_.total.started_count > report_.total.sum_operations().latencies.get_sample_count()) {
+      progress_timer_.start(kDrainPollInterval, [this] { wake_workers_when_drained(); });
+      return;
+    }
     progress_timer_.cancel();
     workers_.notify_stop();
   }

@@ -19,6 +19,7 @@ void Measurements::merge(const Measurements& other) {
   }
   longest_stall = std::max(longest_stall, other.longest_stall);
   longest_outage = std::max(longest_outage, other.longest_outage);
+  started_count += other.started_count;
   unstarted_count += other.unstarted_count;
   error_count += other.error_count;
   wrong_answer_count += other.wrong_answer_count;

@@ -43,8 +43,9 @@ struct OperationMeasurements {
 
 struct Measurements {
   std::array<OperationMeasurements, kOperationNames.size()> operations;
-  Duration longest_stall{0};          // The longest that one operation took from its actual start.
-  Duration longest_outage{0};         // The longest that an operation waited while none succeeded.
+  Duration longest_stall{0};   // The longest that one operation took from its actual start.
+  Duration longest_outage{0};  // The longest that an operation waited while none succeeded.
+  std::uint64_t started_count = 0;
   std::uint64_t unstarted_count = 0;  // Open loop: operations that were overdue when the timed phase ended.
   std::uint64_t error_count = 0;
   std::uint64_t wrong_answer_count = 0;

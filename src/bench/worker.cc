@@ -73,6 +73,10 @@ Task<MonotonicTime> Worker::wait_for_arrival() {
   co_return arrival_time;
 }
 
+void Worker::record_start() {
+  thread_.measurements.update([](Measurements& measurements) { ++measurements.started_count; });
+}
+
 void Worker::record_operation(OperationKind kind, MonotonicTime arrival_time, MonotonicTime start_time,
                               bool has_succeeded, std::uint64_t byte_count) {
   const MonotonicTime end_time = get_current_time();

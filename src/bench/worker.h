@@ -59,6 +59,7 @@ class Worker {
     const MonotonicTime arrival_time = is_open_loop() ? co_await wait_for_arrival() : MonotonicTime::max();
     const MonotonicTime start_time = get_current_time();
     const bool is_timed = run_.is_timing;
+    if (is_timed) record_start();
     Result<T> result = co_await operation;
     if (is_timed)
       record_operation(kind, std::min(arrival_time, start_time), start_time, static_cast<bool>(result),
@@ -77,6 +78,7 @@ class Worker {
   [[nodiscard]] std::chrono::duration<double> get_mean_arrival_interval() const;
   void schedule_next_arrival();
   Task<MonotonicTime> wait_for_arrival();
+  void record_start();
   void record_operation(OperationKind kind, MonotonicTime arrival_time, MonotonicTime start_time,
                         bool has_succeeded, std::uint64_t byte_count);
   void record_unstarted_operations();
