@@ -17,6 +17,7 @@
 
 namespace shoal {
 
+class FileLocks;
 class Session;
 
 // Keeps a regular file readable and writable even after its last link is removed.
@@ -76,6 +77,12 @@ class Client {
   // Neither call sends a request.
   std::unique_ptr<OpenFile> open_file(InodeId inode_id);
   std::unique_ptr<DirectoryStream> open_directory(InodeId directory_id);
+
+  // See client/file_locks.h. Sends no request.
+  std::unique_ptr<FileLocks> open_locks(InodeId inode_id);
+
+  // As lseek with SEEK_DATA or SEEK_HOLE, for the writes that are durable. Fails with kOutOfRange.
+  Task<Result<std::uint64_t>> seek_file(InodeId inode_id, std::uint64_t offset, SeekTarget target);
 
   // Returns all of the inode's extended attributes as (name, value).
   Task<Result<std::vector<std::pair<std::string, std::string>>>> get_extended_attributes(InodeId inode_id);

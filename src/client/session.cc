@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/file_holes.h"
+#include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
 
 namespace shoal {
@@ -22,6 +24,7 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
   if (free_lanes_.empty()) free_lanes_.push_back(lane_count_++);
   const std::uint32_t lane = free_lanes_.back();
   free_lanes_.pop_back();
+  request.set_holds_file_locks(locked_inodes.contains(find_written_inode(request)));
   pb::RetryId& retry_id = *request.mutable_retry_id();
   retry_id.set_session_id(id_);
   retry_id.set_lane(lane);
@@ -57,6 +60,7 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
                     .gid = attributes.gid(),
                     .link_count = attributes.link_count(),
                     .size = attributes.size(),
+                    .unreserved_size = get_unreserved_size(attributes),
                     .access_time = attributes.access_time(),
                     .modification_time = attributes.modification_time(),
                     .change_time = attributes.change_time(),

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
 #include <vector>
@@ -49,6 +50,8 @@ class Session {
 
   VolumeLayout layout;
   Router router;
+  // The files on which the session has advisory locks. A set refuses writes to them once those have expired.
+  absl::btree_set<InodeId> locked_inodes;
 
  private:
   struct Hint {

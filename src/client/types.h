@@ -19,6 +19,7 @@ struct Attributes {
   std::uint32_t gid = 0;
   std::uint32_t link_count = 0;  // Always 1 for a directory.
   std::uint64_t size = 0;
+  std::uint64_t unreserved_size = 0;  // A lower bound on the bytes in holes.
   std::int64_t access_time = 0;
   std::int64_t modification_time = 0;
   std::int64_t change_time = 0;
@@ -60,6 +61,8 @@ struct Location {
 
   friend bool operator==(const Location&, const Location&) = default;
 };
+
+enum class SeekTarget : std::uint8_t { kData, kHole };
 
 enum class RenameMode : std::uint8_t { kReplace, kNoReplace };
 

@@ -36,6 +36,7 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kTimeout, ETIMEDOUT},
     {ErrorCode::kOutOfRange, ENXIO},
     {ErrorCode::kInterrupted, EINTR},
+    {ErrorCode::kTooManyLocks, ENOLCK},
 });
 
 }  // namespace

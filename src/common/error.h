@@ -36,6 +36,8 @@ enum class ErrorCode : std::uint8_t {
   kTimeout = 20,  // The outcome of a mutation is unknown.
   kOutOfRange = 21,
   kInterrupted = 22,
+  kLockExpired = 30,
+  kTooManyLocks = 31,
 
   // Refusals after which the same request is sent again.
   kUnavailable = 64,  // The outcome of a mutation is unknown.

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include "fuse/file_system.h"
+#include "fuse/lock_conversion.h"
 
 namespace shoal {
 namespace {
@@ -74,6 +75,7 @@ Task<Status> FileSystem::read_file(Request& request, std::uint64_t handle_id, st
   request.enable_abandonment();
   const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await inode->file->read(offset, length)));
+  if (inode->locks) SHOAL_CO_TRY(co_await inode->locks->check_locks());
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   co_return {};
 }
@@ -94,6 +96,7 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   const std::size_t length = content.size();
   // The writeback of a shared mapping has no caller and no open flags.
   const int flags = info.writepage ? 0 : info.flags;
+  if (inode->locks) SHOAL_CO_TRY(co_await inode->locks->check_locks());
   if (!info.writepage) SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *inode));
   if ((flags & O_APPEND) != 0) {
     SHOAL_CO_TRY(map_missing_inode(co_await inode->file->append(std::move(content))));
@@ -114,15 +117,32 @@ Task<Status> FileSystem::allocate_range(Request& request, std::uint64_t handle_i
   co_return map_missing_inode(co_await inode->file->punch_hole(offset, length));
 }
 
-Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id) {
+Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, std::uint64_t offset,
+                                   SeekTarget target) {
   const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
-  co_return map_missing_inode(co_await inode->file->sync());
+  SHOAL_CO_TRY(map_missing_inode(co_await inode->file->sync()));
+  SHOAL_CO_ASSIGN(const std::uint64_t position,
+                  map_missing_inode(co_await client_.seek_file(inode->permissions.inode_id, offset, target)));
+  request.send_reply(fuse_reply_lseek, static_cast<off_t>(position));
+  co_return {};
 }
 
-// Sent by every close.
-Task<Status> FileSystem::flush_file(Request& request, fuse_file_info info) {
-  if (!files_.get_handle(info.fh).is_writable) co_return {};
-  co_return co_await sync_file(request, info.fh);
+Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id) {
+  const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
+  SHOAL_CO_TRY(map_missing_inode(co_await inode->file->sync()));
+  co_return inode->locks ? co_await inode->locks->check_locks() : Status();
+}
+
+// Sent by every close, which releases the process's fcntl locks on the file, whichever handle set them.
+Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
+  FileHandle& handle = files_.get_handle(info.fh);
+  const std::shared_ptr<OpenInode> inode = handle.inode;
+  handle.lock_owners.erase(std::pair(info.lock_owner, false));
+  const Status synced = handle.is_writable ? map_missing_inode(co_await inode->file->sync()) : Status();
+  if (inode->locks) {
+    SHOAL_CO_TRY(co_await inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));
+  }
+  co_return synced;
 }
 
 // Sent in the background, once the last descriptor and mapping of the handle are gone.
@@ -141,6 +161,10 @@ Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
       loop_.get_logger().error("writes to closed inode {} were not saved: {}",
                                handle.inode->permissions.inode_id, status.error().to_string());
     }
+  }
+  // These are the locks of flock and F_OFD_SETLK. A failure means that they have expired, or will.
+  for (const auto& [owner_id, is_flock] : handle.lock_owners) {
+    static_cast<void>(co_await handle.inode->locks->unlock(make_whole_file_lock(owner_id, is_flock)));
   }
   files_.remove_handle(handle_id);
 }

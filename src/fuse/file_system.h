@@ -66,9 +66,15 @@ class FileSystem {
   Task<Status> write_file(Request& request, fuse_file_info info, std::uint64_t offset, Bytes content);
   Task<Status> allocate_range(Request& request, std::uint64_t handle_id, int mode, std::uint64_t offset,
                               std::uint64_t length);
+  Task<Status> seek_file(Request& request, std::uint64_t handle_id, std::uint64_t offset, SeekTarget target);
   Task<Status> sync_file(Request& request, std::uint64_t handle_id);
   Task<Status> flush_file(Request& request, fuse_file_info info);
   Task<Status> release_file(Request& request, fuse_file_info info);
+
+  // Advisory locks.
+  Task<Status> test_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock);
+  Task<Status> acquire_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock, bool is_blocking);
+  Task<Status> release_lock(Request& request, std::uint64_t handle_id, pb::FileLock range);
 
   // Directories.
   Task<Status> open_directory(Request& request, NodeId node_id);

@@ -20,6 +20,12 @@ void FileTable::remove_handle(std::uint64_t handle_id) {
   handles_.erase(handle_id);
 }
 
+FileLocks& FileTable::get_locks(std::uint64_t handle_id) {
+  OpenInode& inode = *get_handle(handle_id).inode;
+  if (!inode.locks) inode.locks = client_.open_locks(inode.permissions.inode_id);
+  return *inode.locks;
+}
+
 void FileTable::update_permissions(const Attributes& permissions) {
   const auto inode = inodes_.find(permissions.inode_id);
   if (inode != inodes_.end()) inode->second->permissions = permissions;

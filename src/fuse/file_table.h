@@ -3,16 +3,19 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <vector>
 
 #include "client/client.h"
+#include "client/file_locks.h"
 
 namespace shoal {
 
 struct OpenInode {
   std::unique_ptr<OpenFile> file;
+  std::unique_ptr<FileLocks> locks;  // Null until the first lock request.
   // The mode, uid and gid that this mount saw last. They decide whether a write clears setuid and setgid.
   Attributes permissions;
   std::size_t handle_count = 0;
@@ -23,6 +26,8 @@ struct FileHandle {
   // Operations copy this pointer, because a killed caller's read may outlive the handle.
   std::shared_ptr<OpenInode> inode;
   bool is_writable = false;
+  // Who has locked through this handle and not closed it, as (owner id, is flock).
+  absl::flat_hash_set<std::pair<std::uint64_t, bool>> lock_owners;
 };
 
 class FileTable {
@@ -32,6 +37,7 @@ class FileTable {
   std::uint64_t add_handle(const Attributes& permissions, bool is_writable);
   FileHandle& get_handle(std::uint64_t handle_id) { return handles_.at(handle_id); }
   void remove_handle(std::uint64_t handle_id);
+  FileLocks& get_locks(std::uint64_t handle_id);
 
   // Has no effect unless the inode is open.
   void update_permissions(const Attributes& permissions);

@@ -1,10 +1,12 @@
 #include "fuse/operation_table.h"
 
+#include <sys/file.h>
 #include <sys/xattr.h>
 
 #include <span>
 
 #include "fuse/kernel_session.h"
+#include "fuse/lock_conversion.h"
 #include "fuse/stat_conversion.h"
 
 namespace shoal {
@@ -103,6 +105,11 @@ void add_file_operations(fuse_lowlevel_ops& table) {
                        fuse_file_info* info) {
     dispatch(request, &FileSystem::allocate_range, info->fh, mode, offset, length);
   };
+  table.lseek = [](fuse_req_t request, fuse_ino_t /*node_id*/, off_t offset, int whence,
+                   fuse_file_info* info) {
+    dispatch(request, &FileSystem::seek_file, info->fh, offset,
+             whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole);
+  };
   table.fsync = [](fuse_req_t request, fuse_ino_t /*node_id*/, int /*is_data_only*/, fuse_file_info* info) {
     dispatch(request, &FileSystem::sync_file, info->fh);
   };
@@ -111,6 +118,30 @@ void add_file_operations(fuse_lowlevel_ops& table) {
   };
   table.release = [](fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info) {
     dispatch(request, &FileSystem::release_file, *info);
+  };
+}
+
+void add_lock_operations(fuse_lowlevel_ops& table) {
+  table.getlk = [](fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info, struct flock* range) {
+    dispatch(request, &FileSystem::test_lock, info->fh, to_file_lock(info->lock_owner, *range));
+  };
+  table.setlk = [](fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info, struct flock* range,
+                   int is_blocking) {
+    const pb::FileLock lock = to_file_lock(info->lock_owner, *range);
+    if (range->l_type == F_UNLCK) {
+      dispatch(request, &FileSystem::release_lock, info->fh, lock);
+    } else {
+      dispatch(request, &FileSystem::acquire_lock, info->fh, lock, is_blocking != 0);
+    }
+  };
+  table.flock = [](fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info, int operation) {
+    pb::FileLock lock = make_whole_file_lock(info->lock_owner, /*is_flock=*/true);
+    lock.set_is_exclusive((operation & LOCK_EX) != 0);
+    if ((operation & LOCK_UN) != 0) {
+      dispatch(request, &FileSystem::release_lock, info->fh, lock);
+    } else {
+      dispatch(request, &FileSystem::acquire_lock, info->fh, lock, (operation & LOCK_NB) == 0);
+    }
   };
 }
 
@@ -156,6 +187,7 @@ fuse_lowlevel_ops make_operation_table() {
   add_name_operations(table);
   add_inode_operations(table);
   add_file_operations(table);
+  add_lock_operations(table);
   add_directory_operations(table);
   add_extended_attribute_operations(table);
   return table;

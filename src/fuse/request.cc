@@ -22,17 +22,12 @@ Request::Request(EventLoop& loop, fuse_req_t handle, Caller caller, ThreadLookup
 Request::~Request() { send_reply(fuse_reply_err, ENOTCONN); }
 
 void Request::enable_abandonment() {
-  set_interrupt_handler([this] { abandon_if_killed(); });
-}
-
-void Request::set_interrupt_handler(Callback callback) {
-  interrupt_handler_ = std::move(callback);
   // libfuse holds the request's lock during this callback, so the reply is sent from a timer.
-  const auto start_handler = [](fuse_req_t /*handle*/, void* context) {
+  const auto handle_interrupt = [](fuse_req_t /*handle*/, void* context) {
     auto* request = static_cast<Request*>(context);
-    request->interrupt_timer_.start(0ms, [request] { request->interrupt_handler_(); });
+    request->interrupt_timer_.start(0ms, [request] { request->abandon_if_killed(); });
   };
-  fuse_req_interrupt_func(handle_, start_handler, this);
+  fuse_req_interrupt_func(handle_, handle_interrupt, this);
 }
 
 void Request::abandon_if_killed() {

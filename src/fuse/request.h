@@ -26,8 +26,10 @@ class Request {
 
   // For operations without side effects: replies EINTR if the caller is killed while the operation runs.
   void enable_abandonment();
-  // Runs `callback` from the loop when the caller receives any signal.
-  void set_interrupt_handler(Callback callback);
+  // Returns true once the caller has received any signal.
+  [[nodiscard]] bool is_interrupted() const {
+    return handle_ == nullptr || fuse_req_interrupted(handle_) != 0;
+  }
 
   // Calls a fuse_reply_* function. Returns false if the kernel did not receive this reply.
   template <typename ReplyFunction, typename... Arguments>
@@ -42,7 +44,6 @@ class Request {
   pid_t thread_id_;
   Caller caller_;
   ThreadLookups lookups_;
-  Callback interrupt_handler_;
   Timer interrupt_timer_;
 };
 

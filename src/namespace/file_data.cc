@@ -176,6 +176,13 @@ void defragment_chunk(SetState& state, const pb::DefragmentChunk& request) {
   put_inode(state, inode);
 }
 
+void fence_chunk_writes(SetState& state, InodeId inode_id) {
+  Result<pb::Inode> inode = get_inode(state, inode_id);
+  if (!inode || !inode->attributes().has_stripes()) return;
+  truncate_stripes(state, *inode->mutable_attributes(), inode->attributes().size());
+  put_inode(state, *inode);
+}
+
 void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   const std::uint64_t kept_size = std::min(size, attributes.size());

@@ -24,6 +24,8 @@ void trim_chunks(SetState& state, const pb::TrimChunks& request);
 void finish_truncation(SetState& state, const pb::FinishTruncation& request);
 void defragment_chunk(SetState& state, const pb::DefragmentChunk& request);
 
+// Raises the data epoch, so that no write to a later chunk that is in progress can be published.
+void fence_chunk_writes(SetState& state, InodeId inode_id);
 // Changes `inode`, which the caller saves.
 void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size);
 // Removes the inode and its first chunk, and leaves a kTruncated record if it has later chunks.

@@ -86,6 +86,7 @@ std::optional<std::size_t> find_slot_offset(Table table) {
     case Table::kDecision:
     case Table::kWidening:
     case Table::kInode:
+    case Table::kFileLocks:
     case Table::kNarrowEntry:
     case Table::kIntent:
     case Table::kTruncated:

@@ -24,6 +24,7 @@ enum class Table : char {
   kWidening = 'g',         // directory id -> empty
   kRemovedEntry = 'h',     // directory id, name hash, name, NUL, removal timestamp -> Entry
   kInode = 'i',            // inode id -> Inode
+  kFileLocks = 'k',        // inode id, session id -> HeldFileLocks
   kNarrowEntry = 'n',      // directory id, name hash, name -> Entry
   kOrphan = 'o',           // timestamp of the last unlink, inode id -> empty
   kRetry = 'r',            // session id, lane -> RetryRecord
@@ -43,10 +44,10 @@ enum class Table : char {
 };
 
 // In key order.
-constexpr std::array kSlotTables = {Table::kBlob,        Table::kChunk,        Table::kDecision,
-                                    Table::kWidening,    Table::kRemovedEntry, Table::kInode,
-                                    Table::kNarrowEntry, Table::kOrphan,       Table::kRetry,
-                                    Table::kIntent,      Table::kWideEntry,    Table::kTruncated};
+constexpr std::array kSlotTables = {
+    Table::kBlob,   Table::kChunk,     Table::kDecision,    Table::kWidening, Table::kRemovedEntry,
+    Table::kInode,  Table::kFileLocks, Table::kNarrowEntry, Table::kOrphan,   Table::kRetry,
+    Table::kIntent, Table::kWideEntry, Table::kTruncated};
 
 struct EntryKeyParts {
   InodeId directory_id = 0;

@@ -33,6 +33,7 @@ class GarbageCollector {
   Task<Status> collect_file_chunks(InodeId inode_id, std::string record);
   Task<Status> collect_retry_records();
   Task<Status> collect_listings();
+  Task<Status> collect_file_locks();
   // Removes the records in [begin, end) that satisfy `is_garbage`, in batches.
   Task<Status> collect_range(std::string begin, std::string end, Predicate is_garbage,
                              Timestamp retry_floor = 0);

@@ -5,6 +5,7 @@
 #include "layout/protocol_limits.h"
 #include "namespace/entries.h"
 #include "namespace/file_data.h"
+#include "namespace/file_locks.h"
 #include "namespace/inodes.h"
 #include "namespace/listing.h"
 #include "namespace/records.h"
@@ -116,6 +117,12 @@ Status read_state(LeaderContext& context, const pb::SetRequest& request, pb::Set
       return list_wide_entries(state, request.list_wide_directory(), SlotSet(request.slots()), response);
     case pb::SetRequest::kFetchDirectory:
       return fetch_directory(state, request.fetch_directory(), response);
+    case pb::SetRequest::kFindLockConflict:
+      if (const std::optional<pb::FileLock> conflict =
+              find_lock_conflict(state, request.find_lock_conflict())) {
+        *response.mutable_conflicting_lock() = *conflict;
+      }
+      return {};
     case pb::SetRequest::kCheckUndecided:
       return check_undecided(state, request.check_undecided());
     case pb::SetRequest::kScanRecords:
@@ -151,6 +158,11 @@ Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply&
     const std::uint32_t end =
         std::min(extent.offset() + extent.length(), request.offset() + request.length());
     if (begin >= end) continue;
+    if (request.omits_content()) {
+      reply.response.add_extent_bounds(begin);
+      reply.response.add_extent_bounds(end);
+      continue;
+    }
     reply.response.add_payload_offsets(begin);
     reads.push_back(state.store.read_blob(make_blob_key(slot, extent.blob_id()),
                                           extent.blob_offset() + begin - extent.offset(), end - begin));

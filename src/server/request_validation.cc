@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
 #include "layout/slot_map.h"
 #include "namespace/blockers.h"
@@ -25,7 +26,7 @@ Status require(bool condition, std::string_view requirement) {
 bool needs_retry_id(const Request& request) {
   return request.has_execute() || request.has_prepare() || request.has_write_inode() ||
          request.has_write_chunk() || request.has_append() || request.has_reserve_chunks() ||
-         request.has_set_attributes() || request.has_set_extended_attribute();
+         request.has_set_attributes() || request.has_set_extended_attribute() || request.has_set_file_locks();
 }
 
 Status authorize(const Request& request, Role role) {
@@ -36,6 +37,8 @@ Status authorize(const Request& request, Role role) {
       request.has_describe_set()) {
     return Error{ErrorCode::kAccessDenied, "the request needs a server or administrator credential"};
   }
+  // Readers take shared locks.
+  if (request.has_set_file_locks() && !has_exclusive_lock(request.set_file_locks().locks())) return {};
   if (role == Role::kReadOnlyClient &&
       (needs_retry_id(request) || request.has_resolve() || request.has_detach_directory())) {
     return Error{ErrorCode::kReadOnly, "the client's credential is read-only"};
@@ -160,6 +163,8 @@ Status validate_fields(const Request& request, std::size_t payload_size) {
     case Request::kSetExtendedAttribute:
       return require(request.set_extended_attribute().ByteSizeLong() <= 2 * kMaxExtendedAttributeBytes,
                      "an extended attribute is too large");
+    case Request::kSetFileLocks:
+      return require(request.set_file_locks().locks_size() <= kMaxFileLockCount, "too many locks");
     case Request::kListWideDirectory: {
       const pb::ListWideDirectory& listing = request.list_wide_directory();
       return require(listing.limit() >= 1 && listing.limit() <= kMaxListingPageSize &&
@@ -213,6 +218,10 @@ std::optional<Slot> find_operation_slot(const Request& request) {
       return get_slot(request.set_attributes().inode_id());
     case Request::kSetExtendedAttribute:
       return get_slot(request.set_extended_attribute().inode_id());
+    case Request::kSetFileLocks:
+      return get_slot(request.set_file_locks().inode_id());
+    case Request::kFindLockConflict:
+      return get_slot(request.find_lock_conflict().inode_id());
     default:
       return std::nullopt;
   }

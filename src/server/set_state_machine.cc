@@ -3,6 +3,7 @@
 #include "layout/outcome.h"
 #include "namespace/blockers.h"
 #include "namespace/file_data.h"
+#include "namespace/file_locks.h"
 #include "namespace/garbage.h"
 #include "namespace/inodes.h"
 #include "namespace/retry_records.h"
@@ -44,6 +45,7 @@ Status SetStateMachine::apply_mutation(const pb::SetCommand& command, std::uint3
   if (find_blocker(state_, request) || !find_missing_attachments(state_, request).empty()) {
     return ErrorCode::kBlocked;
   }
+  SHOAL_TRY(check_writer_locks(state_, request));
   switch (request.operation_case()) {
     case pb::SetRequest::kExecute:
       return execute_steps(state_, request.execute(), payload_size, outcome);
@@ -59,6 +61,8 @@ Status SetStateMachine::apply_mutation(const pb::SetCommand& command, std::uint3
       return reserve_chunks(state_, request.reserve_chunks(), outcome);
     case pb::SetRequest::kSetAttributes:
       return set_attributes(state_, request.set_attributes(), outcome);
+    case pb::SetRequest::kSetFileLocks:
+      return set_file_locks(state_, request.set_file_locks(), request.retry_id());
     case pb::SetRequest::kSetExtendedAttribute:
       return set_extended_attribute(state_, request.set_extended_attribute());
     default:
@@ -122,6 +126,9 @@ Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
       break;
     case pb::SetCommand::kFinishTruncation:
       finish_truncation(state_, command.finish_truncation());
+      break;
+    case pb::SetCommand::kExpireFileLocks:
+      expire_file_locks(state_, command.expire_file_locks());
       break;
     case pb::SetCommand::kAdvanceMove:
       moves_.advance(command.advance_move());

@@ -1,0 +1,150 @@
+#include "client/file_locks.h"
+
+#include "client/client.h"
+#include "client/session.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kRenewalPeriod = kFileLockTimeout / 5;
+constexpr Duration kLocalLockTimeout = kFileLockTimeout * (100 - kMaxClockRateErrorPercent) / 100;
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 100ms;
+
+}  // namespace
+
+std::unique_ptr<FileLocks> Client::open_locks(InodeId inode_id) {
+  return std::make_unique<FileLocks>(*session_, inode_id);
+}
+
+FileLocks::FileLocks(Session& session, InodeId inode_id)
+    : session_(session), loop_(session.get_loop()), inode_id_(inode_id), change_finished_(loop_) {
+  renewal_.spawn(renew_periodically());
+}
+
+FileLocks::~FileLocks() {
+  if (!locks_.empty()) session_.locked_inodes.erase(inode_id_);
+}
+
+Task<Result<std::optional<pb::FileLock>>> FileLocks::find_conflict(pb::FileLock lock) {
+  while (is_changing_) co_await change_finished_.wait();
+  SHOAL_CO_TRY(co_await check_locks());
+  if (const pb::FileLock* conflict = find_conflicting_lock(locks_, lock)) co_return std::optional(*conflict);
+  pb::SetRequest request;
+  pb::FindLockConflict& query = *request.mutable_find_lock_conflict();
+  query.set_inode_id(inode_id_);
+  query.set_session_id(session_.get_id());
+  *query.mutable_lock() = std::move(lock);
+  SetReply reply = co_await session_.router.call_slot(get_slot(inode_id_), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  if (!reply.response.has_conflicting_lock()) co_return std::optional<pb::FileLock>();
+  reply.response.mutable_conflicting_lock()->clear_process_id();
+  co_return std::optional(reply.response.conflicting_lock());
+}
+
+Task<Status> FileLocks::try_lock(pb::FileLock lock) { return run_change(acquire_lock(std::move(lock))); }
+
+// A waiter polls with reads, which cost no log entry.
+Task<Status> FileLocks::wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted) {
+  Duration poll_interval = kMinPollInterval;
+  Status status = co_await try_lock(lock);
+  while (status.code() == ErrorCode::kWouldBlock) {
+    co_await change_finished_.wait_for(poll_interval / 2 + generate_jitter(loop_, poll_interval / 2));
+    poll_interval = std::min(2 * poll_interval, kMaxPollInterval);
+    if (is_interrupted()) co_return ErrorCode::kInterrupted;
+    SHOAL_CO_ASSIGN(const std::optional<pb::FileLock> conflict, co_await find_conflict(lock));
+    if (!conflict) status = co_await try_lock(lock);
+  }
+  co_return status;
+}
+
+Task<Status> FileLocks::unlock(pb::FileLock range) { return run_change(release_range(std::move(range))); }
+
+Task<Status> FileLocks::check_locks() {
+  if (!locks_.empty() && loop_.now() - renewed_at_ >= kLocalLockTimeout) {
+    SHOAL_CO_TRY(co_await run_change(renew_if_due()));
+  }
+  co_return has_expired_ ? make_expiry_error() : Status();
+}
+
+Task<Status> FileLocks::run_change(Task<Status> change) {
+  while (is_changing_) co_await change_finished_.wait();
+  is_changing_ = true;
+  const Status status = co_await change;
+  is_changing_ = false;
+  change_finished_.notify_all();
+  co_return status;
+}
+
+Task<Status> FileLocks::acquire_lock(pb::FileLock lock) {
+  if (has_expired_) co_return make_expiry_error();
+  if (find_conflicting_lock(locks_, lock) != nullptr) co_return ErrorCode::kWouldBlock;
+  co_return co_await store_locks(add_lock(locks_, lock), &lock);
+}
+
+Task<Status> FileLocks::release_range(pb::FileLock range) {
+  const auto is_released = [&](const pb::FileLock& held) {
+    return have_same_owner(held, range) && are_overlapping(held, range);
+  };
+  if (std::ranges::none_of(locks_, is_released)) co_return {};
+  if (!has_expired_) {
+    const Status status = co_await store_locks(remove_lock_range(locks_, range), nullptr);
+    if (!has_expired_) co_return status;
+  }
+  const auto marks = std::ranges::remove_if(locks_, std::bind_front(have_same_owner, range));
+  locks_.erase(marks.begin(), marks.end());
+  if (locks_.empty()) {
+    // The set's record stays, and refuses the writes that are still on their way.
+    has_expired_ = false;
+    session_.locked_inodes.erase(inode_id_);
+  }
+  co_return make_expiry_error();
+}
+
+Task<Status> FileLocks::renew_if_due() {
+  if (has_expired_ || locks_.empty() || loop_.now() - renewed_at_ < kRenewalPeriod / 2) co_return {};
+  co_return co_await store_locks(locks_, nullptr);
+}
+
+Task<Status> FileLocks::store_locks(FileLockList locks, const pb::FileLock* acquired) {
+  if (locks.size() > kMaxFileLockCount) co_return ErrorCode::kTooManyLocks;
+  pb::SetRequest request;
+  pb::SetFileLocks& change = *request.mutable_set_file_locks();
+  change.set_inode_id(inode_id_);
+  *change.mutable_locks() = locks;
+  if (acquired != nullptr) *change.mutable_acquired() = *acquired;
+  change.set_was_holding(!locks_.empty());
+  const MonotonicTime sent_at = loop_.now();
+  const Status status =
+      (co_await session_.call_mutation(get_slot(inode_id_), std::move(request))).get_status();
+  if (status) {
+    locks_ = std::move(locks);
+    renewed_at_ = sent_at;
+    if (locks_.empty()) {
+      session_.locked_inodes.erase(inode_id_);
+    } else {
+      session_.locked_inodes.insert(inode_id_);
+    }
+  } else if (!locks_.empty() &&
+             (status.code() == ErrorCode::kLockExpired || status.code() == ErrorCode::kTimeout)) {
+    // After a timeout the set may hold either list, so the locks are given up and expire there.
+    has_expired_ = true;
+    loop_.get_logger().warn("{}", make_expiry_error().message);
+  }
+  co_return status;
+}
+
+Task<> FileLocks::renew_periodically() {
+  while (true) {
+    co_await sleep_for(loop_, kRenewalPeriod);
+    static_cast<void>(co_await run_change(renew_if_due()));
+  }
+}
+
+Error FileLocks::make_expiry_error() const {
+  return make_error(ErrorCode::kLockExpired,
+                    "the locks on inode {} were not renewed for {} s and have expired", inode_id_,
+                    kFileLockTimeout / 1s);
+}
+
+}  // namespace shoal

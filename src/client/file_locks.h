@@ -1,0 +1,59 @@
+// A session's advisory locks on one file. They exclude its other lock owners and all other sessions, survive
+// failover and migration, and are renewed in the background. A session has at most one FileLocks for a file.
+//
+// If the locks expire, every owner that held one is marked. While any owner is marked, check_locks, new locks
+// and writes to the file fail with kLockExpired. An owner's next unlock removes its mark, and fails too.
+// Locks that are still held on destruction expire after kFileLockTimeout.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "client/lock_list.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class Session;
+
+class FileLocks {
+ public:
+  FileLocks(Session& session, InodeId inode_id);
+  FileLocks(const FileLocks&) = delete;
+  FileLocks& operator=(const FileLocks&) = delete;
+  ~FileLocks();
+
+  // The process id of another session's lock is 0.
+  Task<Result<std::optional<pb::FileLock>>> find_conflict(pb::FileLock lock);
+  // Fails with kWouldBlock on a conflict, and with kTooManyLocks beyond kMaxFileLockCount.
+  Task<Status> try_lock(pb::FileLock lock);
+  // Polls until the lock is acquired, or fails with kInterrupted soon after `is_interrupted` returns true.
+  Task<Status> wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
+  // Sends no request if the owner of `range` holds nothing in it.
+  Task<Status> unlock(pb::FileLock range);
+
+  // Succeeds if the locks are still held. Sends a request only if their renewal is overdue.
+  Task<Status> check_locks();
+
+ private:
+  // Runs one change at a time, because each request carries the whole list.
+  Task<Status> run_change(Task<Status> change);
+  Task<Status> acquire_lock(pb::FileLock lock);
+  Task<Status> release_range(pb::FileLock range);
+  Task<Status> renew_if_due();
+  Task<Status> store_locks(FileLockList locks, const pb::FileLock* acquired);
+  Task<> renew_periodically();
+  [[nodiscard]] Error make_expiry_error() const;
+
+  Session& session_;
+  EventLoop& loop_;
+  InodeId inode_id_;
+  FileLockList locks_;
+  bool has_expired_ = false;  // Then `locks_` names the marked owners.
+  MonotonicTime renewed_at_;  // When the last successful request was sent.
+  bool is_changing_ = false;
+  Notifier change_finished_;
+  TaskScope renewal_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,33 @@
+#include "fuse/file_system.h"
+#include "fuse/lock_conversion.h"
+
+namespace shoal {
+
+Task<Status> FileSystem::test_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock) {
+  SHOAL_CO_ASSIGN(const std::optional<pb::FileLock> conflict,
+                  co_await files_.get_locks(handle_id).find_conflict(std::move(lock)));
+  struct flock range = {};
+  range.l_type = F_UNLCK;
+  if (conflict) range = to_flock(*conflict);
+  request.send_reply(fuse_reply_lock, &range);
+  co_return {};
+}
+
+Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock,
+                                      bool is_blocking) {
+  FileLocks& locks = files_.get_locks(handle_id);
+  files_.get_handle(handle_id).lock_owners.emplace(lock.owner_id(), lock.is_flock());
+  const Status status = co_await locks.try_lock(lock);
+  if (status.code() != ErrorCode::kWouldBlock) co_return status;
+  // As on a local file system, a conversion drops the old flock, so two readers that upgrade do not deadlock.
+  if (lock.is_flock()) SHOAL_CO_TRY(co_await locks.unlock(lock));
+  if (!is_blocking) co_return status;
+  // The kernel turns EINTR into a restart of the call if the signal's handler asks for that.
+  co_return co_await locks.wait_for_lock(std::move(lock), [&request] { return request.is_interrupted(); });
+}
+
+Task<Status> FileSystem::release_lock(Request& /*request*/, std::uint64_t handle_id, pb::FileLock range) {
+  return files_.get_locks(handle_id).unlock(std::move(range));
+}
+
+}  // namespace shoal

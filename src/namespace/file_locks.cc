@@ -1,0 +1,85 @@
+#include "namespace/file_locks.h"
+
+#include "layout/file_lock_rules.h"
+#include "namespace/file_data.h"
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+std::string make_locks_key(InodeId inode_id, std::uint64_t session_id) {
+  return make_key(Table::kFileLocks, inode_id, session_id);
+}
+
+std::optional<pb::FileLock> find_conflict(SetState& state, InodeId inode_id, std::uint64_t session_id,
+                                          const pb::FileLock& lock) {
+  const std::string own_key = make_locks_key(inode_id, session_id);
+  std::optional<pb::FileLock> conflict;
+  scan_prefix(state.store, make_key(Table::kFileLocks, inode_id),
+              [&](std::string_view key, std::string_view value) {
+                if (key == own_key) return true;
+                const auto record = parse_record<pb::HeldFileLocks>(value);
+                const auto held = std::ranges::find_if(
+                    record.locks(), [&](const pb::FileLock& other) { return are_conflicting(lock, other); });
+                if (held != record.locks().end()) conflict = *held;
+                return !conflict;
+              });
+  return conflict;
+}
+
+Error make_expiry_error(InodeId inode_id) {
+  return make_error(ErrorCode::kLockExpired, "the locks on inode {} have expired", inode_id);
+}
+
+}  // namespace
+
+std::optional<pb::FileLock> find_lock_conflict(SetState& state, const pb::FindLockConflict& request) {
+  return find_conflict(state, request.inode_id(), request.session_id(), request.lock());
+}
+
+Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id) {
+  const std::string key = make_locks_key(request.inode_id(), retry_id.session_id());
+  auto record = get_record<pb::HeldFileLocks>(state.store, key).value_or(pb::HeldFileLocks());
+  // The sender has given up on this request, and has sent a later one.
+  if (record.sequence() > retry_id.sequence()) return ErrorCode::kRetryExpired;
+  if (request.was_holding() && record.locks().empty()) return make_expiry_error(request.inode_id());
+  if (request.has_acquired() &&
+      find_conflict(state, request.inode_id(), retry_id.session_id(), request.acquired())) {
+    return ErrorCode::kWouldBlock;
+  }
+  if (request.locks().empty()) {
+    state.store.remove(key);
+    return {};
+  }
+  *record.mutable_locks() = request.locks();
+  record.set_renewed_at(state.get_clock());
+  record.set_sequence(retry_id.sequence());
+  put_record(state.store, key, record);
+  return {};
+}
+
+void expire_file_locks(SetState& state, const pb::ExpireFileLocks& request) {
+  for (const std::string& key : request.keys()) {
+    const auto inode_id = read_big_endian<InodeId>(key, 1);
+    std::optional<pb::HeldFileLocks> record = get_record<pb::HeldFileLocks>(state.store, key);
+    if (!state.owns(get_slot(inode_id)) || !record || record->renewed_at() > request.deadline()) continue;
+    if (record->locks().empty()) {
+      state.store.remove(key);
+      continue;
+    }
+    if (has_exclusive_lock(record->locks())) fence_chunk_writes(state, inode_id);
+    record->clear_locks();
+    record->set_renewed_at(state.get_clock());
+    put_record(state.store, key, *record);
+  }
+}
+
+Status check_writer_locks(SetState& state, const pb::SetRequest& request) {
+  if (!request.holds_file_locks()) return {};
+  const InodeId inode_id = find_written_inode(request);
+  const auto record =
+      get_record<pb::HeldFileLocks>(state.store, make_locks_key(inode_id, request.retry_id().session_id()));
+  return record && record->locks().empty() ? make_expiry_error(inode_id) : Status();
+}
+
+}  // namespace shoal

@@ -1,0 +1,23 @@
+// The advisory locks of flock and fcntl: one record for each inode and session, in the inode's slot.
+//
+// A session decides between its own lock owners, and sends its whole list with every change or renewal. The
+// set decides between sessions. A record that is not renewed loses its locks but stays for kRetryRetention,
+// so that the writes which its session sent under those locks are refused, however late they arrive.
+#pragma once
+
+#include <optional>
+
+#include "namespace/set_state.h"
+
+namespace shoal {
+
+// Returns a lock of another session that conflicts with the request's.
+std::optional<pb::FileLock> find_lock_conflict(SetState& state, const pb::FindLockConflict& request);
+
+Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id);
+void expire_file_locks(SetState& state, const pb::ExpireFileLocks& request);
+
+// Fails with kLockExpired for a write under locks that have expired.
+Status check_writer_locks(SetState& state, const pb::SetRequest& request);
+
+}  // namespace shoal
