@@ -106,14 +106,16 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
                            FsckReport& report) {
   EventLoop& loop = router.get_loop();
   SuspectList suspects(report);
-  MonotonicTime last_settled_at = loop.now();
+  std::optional<MonotonicTime> unsettled_since;
   for (int settled_count = 0; settled_count < kMaxScanCount;) {
     ++report.scan_count;
     SHOAL_CO_ASSIGN(Scan scan, co_await scan_objects(router, options.page_size, is_selected));
     if (suspects.add_scan(std::move(scan), router.get_clock())) {
       ++settled_count;
-      last_settled_at = loop.now();
-    } else if (loop.now() - last_settled_at > options.settle_timeout) {
+      unsettled_since.reset();
+    } else if (!unsettled_since) {
+      unsettled_since = loop.now();
+    } else if (loop.now() - *unsettled_since > options.settle_timeout) {
       report.add_fault({FaultKind::kStalledOperation,
                         fmt::format("a transaction or a handoff did not finish within settle_timeout={}s",
                                     options.settle_timeout / 1s)});
