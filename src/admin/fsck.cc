@@ -5,6 +5,28 @@
 #include "admin/fsck/replica_check.h"
 
 namespace shoal {
+namespace {
+
+Task<bool> is_set_removed(AdminClient& client, SetId set_id) {
+  const Result<VolumeLayout> layout = co_await client.fetch_layout();
+  co_return layout && layout->is_removed(set_id);
+}
+
+std::vector<fsck::ReplicaGroup> list_groups(AdminClient& client, const VolumeLayout& layout) {
+  std::vector<fsck::ReplicaGroup> groups{
+      {.name = "the configuration store", .addresses = client.get_config_addresses()}};
+  for (const auto& [set_id, replica_set] : layout.get_sets()) {
+    if (layout.is_removed(set_id)) continue;
+    fsck::ReplicaGroup group{.name = fmt::format("replica set {}", set_id),
+                             .is_removed = [&client, set_id] { return is_set_removed(client, set_id); }};
+    for (const pb::ServerEndpoint& server : replica_set.servers())
+      group.addresses.push_back(server.address());
+    groups.push_back(std::move(group));
+  }
+  return groups;
+}
+
+}  // namespace
 
 Task<Result<FsckReport>> run_fsck(AdminClient& client, FsckOptions options) {
   SHOAL_CO_ASSIGN(VolumeLayout layout, co_await client.fetch_layout());
@@ -13,17 +35,7 @@ Task<Result<FsckReport>> run_fsck(AdminClient& client, FsckOptions options) {
   const auto fetch_recorded_layout = [&client] { return client.fetch_layout(); };
   SHOAL_CO_TRY(co_await fsck::check_ownership(router, fetch_recorded_layout, options, report));
   SHOAL_CO_TRY(co_await fsck::check_namespace(router, options, report));
-  if (!options.compare_replicas) co_return report;
-
-  std::vector<fsck::ReplicaGroup> groups{{"the configuration store", client.get_config_addresses()}};
-  for (const auto& [set_id, replica_set] : layout.get_sets()) {
-    if (replica_set.servers().empty()) continue;
-    fsck::ReplicaGroup& group =
-        groups.emplace_back(fsck::ReplicaGroup{fmt::format("replica set {}", set_id), {}});
-    for (const pb::ServerEndpoint& server : replica_set.servers())
-      group.addresses.push_back(server.address());
-  }
-  co_await fsck::check_replicas(client.get_transport(), std::move(groups), options, report);
+  co_await fsck::check_replicas(client.get_transport(), list_groups(client, layout), options, report);
   co_return report;
 }
 

@@ -1,4 +1,5 @@
 // The commands that create the volume and change which servers hold it.
+#include "admin/stop_check.h"
 #include "cli/admin_command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -6,17 +7,12 @@
 namespace shoal {
 namespace {
 
-CLI::Option* add_names_option(CLI::App& command, google::protobuf::RepeatedPtrField<std::string>& names,
-                              const std::string& description) {
-  return command.add_option_function<std::vector<std::string>>(
-      "SERVER",
-      [&names](const std::vector<std::string>& values) { names.Assign(values.begin(), values.end()); },
-      description);
-}
-
 void add_server_selection_options(CLI::App& command, pb::AddServers& servers) {
-  add_names_option(command, *servers.mutable_server_names(),
-                   "Server names; default: every running server that has not been added");
+  const auto set_names = [&servers](const std::vector<std::string>& names) {
+    servers.mutable_server_names()->Assign(names.begin(), names.end());
+  };
+  command.add_option_function<std::vector<std::string>>(
+      "SERVER", set_names, "Server names; default: every running server that has not been added");
   command.add_option_function<std::uint32_t>(
       "--spares", [&servers](std::uint32_t count) { servers.set_min_spare_count(count); },
       "Keep at least this many of them as spares");
@@ -94,8 +90,8 @@ void add_drain_set_command(CLI::App& parent) {
       "--cancel", [&drain] { drain.set_cancel(true); }, "Stop draining the set and give it back its share");
 }
 
-Task<Status> check_stop(const AdminContext& context, pb::ConfigRequest request) {
-  const Status status = to_status(co_await context.client.call(std::move(request)));
+Task<Status> show_stop_check(const AdminContext& context, std::vector<std::string> names) {
+  const Status status = co_await check_stop(context.client, {names.begin(), names.end()});
   if (status.code() != ErrorCode::kNotPermitted) SHOAL_CO_TRY(status);
   if (context.prints_json) {
     print_json({{"safe", static_cast<bool>(status)}, {"reason", status ? "" : status.error().message}});
@@ -106,13 +102,14 @@ Task<Status> check_stop(const AdminContext& context, pb::ConfigRequest request) 
 }
 
 void add_safe_to_stop_command(CLI::App& parent) {
-  const auto request = std::make_shared<pb::ConfigRequest>();
+  const auto names = std::make_shared<std::vector<std::string>>();
   CLI::App& command = add_admin_command(
       parent, "safe-to-stop", "Exit with 0 if every replica set keeps its majority without these servers",
       {"shoal safe-to-stop --config admin.toml node7 node8 && echo proceed"},
-      [request](const AdminContext& context) { return check_stop(context, *request); });
-  add_names_option(command, *request->mutable_check_stop()->mutable_server_names(), "Server names")
-      ->required();
+      [names](const AdminContext& context) { return show_stop_check(context, *names); });
+  command.add_option("SERVER", *names, "Names of storage servers, or addresses of configuration servers")
+      ->required()
+      ->default_str("");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // `shoal status` and `shoal counters`. Both answer while the configuration store is down.
+#include <cstring>
 #include <map>
 
 #include "admin/status_survey.h"
@@ -18,8 +19,17 @@ struct StatusOptions {
   bool requires_health = false;
 };
 
+// Puts "server-9" before "server-10".
+void sort_servers(pb::ClusterStatus& status) {
+  std::sort(status.mutable_servers()->pointer_begin(), status.mutable_servers()->pointer_end(),
+            [](const pb::ServerStatus* left, const pb::ServerStatus* right) {
+              return ::strverscmp(left->server().name().c_str(), right->server().name().c_str()) < 0;
+            });
+}
+
 Task<Result<pb::ClusterStatus>> fetch_status(const AdminContext& context) {
   Result<pb::ClusterStatus> status = co_await context.client.get_status();
+  if (status) sort_servers(*status);
   if (status.code() != ErrorCode::kTimeout || context.settings.servers.empty()) co_return status;
   auto survey = co_await survey_servers(context.client.get_transport(), context.settings.servers,
                                         context.request_timeout);

@@ -9,6 +9,11 @@ const pb::ReplicaSet* VolumeLayout::find_set(SetId set_id) const {
   return position == sets_.end() ? nullptr : &position->second;
 }
 
+bool VolumeLayout::is_removed(SetId set_id) const {
+  const pb::ReplicaSet* replica_set = find_set(set_id);
+  return replica_set != nullptr && replica_set->servers().empty();
+}
+
 void VolumeLayout::merge(const pb::LayoutDelta& delta) {
   for (const pb::SlotAssignment& assignment : delta.assignments()) slot_map_.merge(assignment);
   for (const pb::ReplicaSet& replica_set : delta.replica_sets()) merge_set(replica_set);

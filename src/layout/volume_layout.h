@@ -18,6 +18,7 @@ class VolumeLayout {
   // Includes removed sets, which have no servers.
   [[nodiscard]] const std::map<SetId, pb::ReplicaSet>& get_sets() const { return sets_; }
   [[nodiscard]] const pb::ReplicaSet* find_set(SetId set_id) const;
+  [[nodiscard]] bool is_removed(SetId set_id) const;
 
   // Keeps the newer of each record. The version advances only if `delta` leaves no gap.
   void merge(const pb::LayoutDelta& delta);

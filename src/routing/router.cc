@@ -61,6 +61,10 @@ bool Router::address_request(pb::SetRequest& request) const {
   return true;
 }
 
+bool Router::is_for_removed_set(const pb::SetRequest& request) const {
+  return !request.has_slot() && !request.has_slots() && layout_.is_removed(request.set_id());
+}
+
 Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads) {
   const MonotonicTime start_time = loop_.now();
   const Channel channel = choose_channel(request, payloads);
@@ -85,6 +89,10 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
         attempt_timeout = std::min(attempt_timeout * 2, kMaxAttemptTimeout);
         continue;
       case ErrorCode::kNotLeader:
+        if (is_for_removed_set(request)) {
+          co_return make_reply(
+              make_error(ErrorCode::kNotFound, "replica set {} was removed", request.set_id()));
+        }
         continue;
       case ErrorCode::kStaleLayout:
         ++statistics_.stale_layout_count;

@@ -46,6 +46,7 @@ class Router {
 
   // The reply's code is kTimeout if there was no final reply in time.
   Task<SetReply> call_slot(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
+  // The code is kNotFound if the set has been removed.
   Task<SetReply> call_set(SetId set_id, pb::SetRequest request, std::vector<Bytes> payloads = {});
   // Calls the owners of `slots` concurrently. The replies cover each slot exactly once; any error fails all.
   Task<Result<std::vector<SetReply>>> call_owners(SlotSet slots, RequestFactory make_request);
@@ -89,6 +90,7 @@ class Router {
   Task<SetReply> call(pb::SetRequest request, std::vector<Bytes> payloads);
   // Sets the request's set id and epoch. Returns false if its slots have several owners.
   bool address_request(pb::SetRequest& request) const;
+  [[nodiscard]] bool is_for_removed_set(const pb::SetRequest& request) const;
   Task<Result<std::vector<SetReply>>> call_one_owner(SlotSet slots, const RequestFactory& make_request);
 
   EventLoop& loop_;

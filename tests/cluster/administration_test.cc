@@ -52,6 +52,10 @@ TEST_F(AdministrationTest, DrainsASetUnderLoadAndReusesItsServers) {
   std::vector<std::string> arguments = get_members(0);
   ASSERT_THAT(cluster.run_admin({"drain-set", "1"}), Succeeds());
   EXPECT_THAT(cluster.run_admin({"drain-set", "2"}), FailsWith(1, "last set"));
+  ASSERT_TRUE(cluster.wait_for_status([this](const nlohmann::json& status) {
+    EXPECT_THAT(cluster.run_admin({"fsck"}), Prints("Clean"));
+    return status.at("balanced").get<bool>();
+  }));
   ASSERT_THAT(cluster.run_admin({"rebalance", "wait"}), Succeeds());
   expect_even_slot_counts(cluster.get_status(), 1);
   ASSERT_TRUE(cluster.wait_for_status([](const nlohmann::json& status) {
@@ -105,6 +109,16 @@ TEST_F(AdministrationTest, RollingRestartUnderLoadCausesNoError) {
   }
   ASSERT_NO_FATAL_FAILURE(stop_load());
   expect_intact_cluster();
+}
+
+TEST_F(AdministrationTest, SafeToStopSeesAServerThatHasJustStopped) {
+  ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  std::vector<std::string> followers = get_members(0);
+  std::erase(followers, get_leader(0));
+  cluster.kill_nodes({followers[0]});
+  EXPECT_THAT(cluster.run_admin({"safe-to-stop", followers[1]}), FailsWith(1, "majority"));
+  EXPECT_EQ(cluster.query_admin({"safe-to-stop", followers[0]}).at("safe"), true);
 }
 
 TEST_F(AdministrationTest, LocatesTheServersOfAFile) {

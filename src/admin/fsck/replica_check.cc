@@ -77,6 +77,7 @@ Task<GroupResult> compare_group(Transport& transport, const ReplicaGroup& group,
   Backoff backoff(loop, 100ms, 2s);
   while (true) {
     GroupResult result = co_await compare_once(transport, group, options.scrub);
+    if (!result.is_final && group.is_removed && co_await group.is_removed()) co_return GroupResult();
     if (result.is_final || loop.now() >= deadline) co_return result;
     co_await backoff.wait();
   }

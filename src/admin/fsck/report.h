@@ -11,7 +11,6 @@
 namespace shoal {
 
 struct FsckOptions {
-  bool compare_replicas = true;
   bool scrub = false;                 // Every replica also verifies the checksums of its file data.
   bool require_all_replicas = false;  // A replica that is down or being rebuilt is a fault.
   // How long an inconsistency may wait for a transaction, a move or a lagging replica.

@@ -18,9 +18,10 @@ std::vector<SetId> list_sets(const VolumeLayout& layout) {
   return set_ids;
 }
 
+// A set that was removed meanwhile reads as empty.
 Task<Result<pb::SetResponse>> call_set(Router& router, SetId set_id, pb::SetRequest request) {
   SetReply reply = co_await router.call_set(set_id, std::move(request));
-  if (const Status status = reply.get_status(); !status) {
+  if (const Status status = reply.get_status(); !status && !router.get_layout().is_removed(set_id)) {
     co_return make_error(status.code(), "cannot read replica set {}: {}", set_id, status.error().to_string());
   }
   co_return std::move(reply.response);
@@ -55,7 +56,7 @@ Task<Result<SetDescriptions>> describe_sets(Router& router) {
   SetDescriptions descriptions;
   for (std::size_t index = 0; index < set_ids.size(); ++index) {
     SHOAL_CO_TRY(responses[index]);
-    descriptions[set_ids[index]] = responses[index]->description();
+    if (responses[index]->has_description()) descriptions[set_ids[index]] = responses[index]->description();
   }
   co_return descriptions;
 }

@@ -41,7 +41,9 @@ class ReplicaCheckTest : public testing::Test {
 
   FsckReport check_replicas(FsckOptions options = {}) {
     FsckReport report;
-    simulation.run_task(fsck::check_replicas(transport, {{"replica set 1", addresses}}, options, report));
+    const auto ask_if_removed = [this]() -> Task<bool> { co_return is_removed; };
+    simulation.run_task(
+        fsck::check_replicas(transport, {{"replica set 1", addresses, ask_if_removed}}, options, report));
     return report;
   }
 
@@ -52,6 +54,7 @@ class ReplicaCheckTest : public testing::Test {
   std::vector<simulator::Machine*> machines;
   pb::ReplicaComparison comparison;
   bool has_scrubbed = false;
+  bool is_removed = false;
 };
 
 TEST_F(ReplicaCheckTest, ScrubsOnlyOnRequest) {
@@ -82,9 +85,11 @@ TEST_F(ReplicaCheckTest, SkipsAStoppedReplicaUnlessAllAreRequired) {
   EXPECT_FALSE(check_replicas({.require_all_replicas = true}).is_clean());
 }
 
-TEST_F(ReplicaCheckTest, FindsAGroupWithoutLeader) {
+TEST_F(ReplicaCheckTest, FindsAGroupWithoutLeaderUnlessItWasRemoved) {
   machines[2]->crash();
   EXPECT_THAT(check_replicas().faults, ElementsAre(match_fault(FaultKind::kReplicaUnavailable, "no leader")));
+  is_removed = true;
+  EXPECT_TRUE(check_replicas().is_clean());
 }
 
 }  // namespace
