@@ -29,9 +29,9 @@ std::vector<std::uint32_t> compute_target_counts(std::span<const SetShare> share
 
 std::vector<pb::PlannedMove> plan_moves(std::span<const SetShare> shares) {
   const std::vector<std::uint32_t> targets = compute_target_counts(shares);
-  std::vector<std::int64_t> surpluses;
+  std::vector<std::int64_t> surpluses(shares.size());
   for (std::size_t index = 0; index < shares.size(); ++index) {
-    surpluses.push_back(std::int64_t{shares[index].slot_count} - targets[index]);
+    surpluses[index] = std::int64_t{shares[index].slot_count} - targets[index];
   }
   std::vector<pb::PlannedMove> moves;
   std::size_t destination = 0;

@@ -92,7 +92,7 @@ std::vector<std::uint64_t> generate_weights() {
       rc::gen::container<std::vector<std::uint64_t>>(rc::gen::inRange<std::uint64_t>(kGiB, 50000 * kGiB)));
 }
 
-// Returns a balanced volume after sets were added, drained and resized.
+// Returns a volume that was balanced before sets were added, drained and resized.
 PlannedVolume generate_unbalanced_volume() {
   PlannedVolume volume(generate_weights());
   for (std::size_t index = 0; index < volume.get_shares().size(); ++index) {
