@@ -34,7 +34,7 @@ include(cmake/modules.cmake)
 
 # A module includes only the modules that it lists.
 add_shoal_module(common fmt::fmt spdlog::spdlog PkgConfig::xxhash absl::any_invocable absl::btree
-                 absl::flat_hash_map absl::flat_hash_set absl::function_ref absl::strings absl::inlined_vector)
+                 absl::flat_hash_map absl::flat_hash_set absl::function_ref absl::strings absl::cleanup absl::node_hash_map absl::inlined_vector)
 add_shoal_module(runtime shoal_common Boost::headers Threads::Threads)
 add_shoal_module(rpc shoal_runtime shoal_proto OpenSSL::SSL)
 add_shoal_module(layout shoal_common shoal_proto)

@@ -57,6 +57,8 @@ class Client {
   Task<Status> connect(Duration timeout);
 
   Task<Result<Attributes>> lookup(Location location);
+  // As lookup, for a component of a path: under leases, a directory costs no request.
+  Task<Result<Resolved>> resolve(Location location);
   // Resolves a path from the root. Symbolic links are not followed.
   Task<Result<Attributes>> lookup_path(std::string path);
   Task<Result<Attributes>> get_attributes(InodeId inode_id);
@@ -98,6 +100,8 @@ class Client {
   [[nodiscard]] const Router& get_router() const;
 
  private:
+  Task<Result<Resolved>> look_up(Location location, bool needs_directory_times);
+
   std::unique_ptr<Session> session_;
 };
 

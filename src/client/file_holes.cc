@@ -22,6 +22,7 @@ IntervalSet get_candidate_chunks(const pb::Attributes& attributes, std::uint64_t
 Task<Result<IntervalSet>> fetch_extents(Session& session, const pb::Attributes& attributes,
                                         ChunkRange range) {
   pb::SetRequest request;
+  request.set_write_lease_id(session.get_write_lease_id(attributes.inode_id()));
   pb::ReadChunk& read = *request.mutable_read_chunk();
   read.set_inode_id(attributes.inode_id());
   read.set_chunk_index(range.index);

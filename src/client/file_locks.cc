@@ -33,7 +33,7 @@ Task<Result<std::optional<pb::FileLock>>> FileLocks::find_conflict(pb::FileLock 
   pb::SetRequest request;
   pb::FindLockConflict& query = *request.mutable_find_lock_conflict();
   query.set_inode_id(inode_id_);
-  query.set_session_id(session_.get_id());
+  query.set_session_id(session_.id);
   *query.mutable_lock() = std::move(lock);
   SetReply reply = co_await session_.router.call_slot(get_slot(inode_id_), std::move(request));
   SHOAL_CO_TRY(reply.get_status());

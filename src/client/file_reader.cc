@@ -1,46 +1,13 @@
 #include "client/file_reader.h"
 
-#include "client/chunk_range.h"
+#include "client/chunk_reader.h"
 #include "client/lookup.h"
-#include "routing/chunk_content.h"
 
 namespace shoal {
 namespace {
 
-Task<SetReply> call_read(Session& session, InodeId inode_id, ChunkRange range) {
-  pb::SetRequest request;
-  pb::ReadChunk& read = *request.mutable_read_chunk();
-  read.set_inode_id(inode_id);
-  read.set_chunk_index(range.index);
-  read.set_offset(range.bytes.begin);
-  read.set_length(range.get_length());
-  return session.router.call_slot(get_chunk_slot(inode_id, range.index), std::move(request));
-}
-
-Task<Result<pb::Attributes>> fetch_file_attributes(Session& session, InodeId inode_id) {
-  Result<pb::Attributes> attributes = co_await fetch_attributes(session, inode_id);
-  if (attributes.code() == ErrorCode::kNotFound) co_return ErrorCode::kStaleHandle;
-  co_return attributes;
-}
-
-// Fails with kStaleDataEpoch if the file was truncated after `attributes` were read.
-Task<Result<Bytes>> read_later_chunk(Session& session, const pb::Attributes& attributes, ChunkRange range) {
-  const pb::StripeState& stripes = attributes.stripes();
-  if (!IntervalSet(stripes.reserved_bounds()).contains(range.index))
-    co_return assemble_chunk_content({}, range.bytes);
-  const SetReply reply = co_await call_read(session, attributes.inode_id(), range);
-  SHOAL_CO_TRY(reply.get_status());
-  if (!reply.response.has_chunk_epoch() || reply.response.chunk_epoch() > stripes.data_epoch()) {
-    // The chunk may have been removed or trimmed since, and would then read as zeros.
-    SHOAL_CO_ASSIGN(const pb::Attributes current,
-                    co_await fetch_file_attributes(session, attributes.inode_id()));
-    if (current.stripes().last_truncation_epoch() != stripes.last_truncation_epoch()) {
-      co_return ErrorCode::kStaleDataEpoch;
-    }
-  }
-  co_return assemble_chunk_content(reply, range.bytes,
-                                   get_visible_length(stripes, range.index, reply.response.chunk_epoch()));
-}
+constexpr std::uint64_t kMaxReadAheadLength = 16 * kChunkSize;
+constexpr std::uint64_t kReadAheadGrowth = 4;
 
 Bytes concatenate(const std::vector<Bytes>& pieces) {
   if (pieces.size() == 1) return pieces.front();
@@ -49,44 +16,91 @@ Bytes concatenate(const std::vector<Bytes>& pieces) {
   return Bytes(std::move(content));
 }
 
-Task<Result<Bytes>> try_read(Session& session, InodeId inode_id, std::uint64_t offset, std::uint64_t end) {
+}  // namespace
+
+FileReader::Strategy FileReader::choose_strategy(std::uint64_t offset, std::uint64_t end) {
+  // Concurrent reads of one stream can arrive slightly out of order.
+  const std::uint64_t tolerance = std::min(sequential_length_, 4 * kChunkSize);
+  const bool is_sequential =
+      offset != 0 && offset <= next_offset_ + tolerance && offset + tolerance >= next_offset_;
+  sequential_length_ = (is_sequential ? sequential_length_ : 0) + (end - offset);
+  next_offset_ = end;
+  if (is_sequential) return Strategy::kSequential;
+  return session_.leases.count_content_read(inode_id_) ? Strategy::kRepeated : Strategy::kDirect;
+}
+
+Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length) {
+  if (length == 0 || offset >= kMaxFileSize) co_return Bytes();
+  const std::uint64_t end = offset + std::min(length, kMaxFileSize);
+  for (Strategy strategy = choose_strategy(offset, end);; strategy = Strategy::kDirect) {
+    Result<Bytes> content = co_await try_read(offset, end, strategy);
+    if (content.code() == ErrorCode::kNotFound) co_return ErrorCode::kStaleHandle;
+    // A short read is usually followed by one at the end of the file, which is no sign of a stream.
+    if (content && content->size() < end - offset) next_offset_ = sequential_length_ = 0;
+    if (content.code() != ErrorCode::kStaleDataEpoch) co_return content;
+  }
+}
+
+Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy) {
   std::vector<Bytes> pieces;
   pb::Attributes attributes;
-  if (offset < kChunkSize) {
-    SetReply reply = co_await call_read(session, inode_id, get_chunk_range(0, offset, end));
-    SHOAL_CO_TRY(reply.get_status());
-    attributes = std::move(*reply.response.mutable_outcome()->mutable_attributes());
-    end = std::min(end, attributes.size());
-    if (offset < end) pieces.push_back(assemble_chunk_content(reply, get_chunk_range(0, offset, end).bytes));
+  if (strategy == Strategy::kDirect && offset < kChunkSize) {
+    SHOAL_CO_ASSIGN(
+        pieces.emplace_back(),
+        co_await read_first_chunk(session_, inode_id_, get_chunk_range(0, offset, end).bytes, attributes));
     offset = kChunkSize;
   } else {
-    SHOAL_CO_ASSIGN(attributes, co_await fetch_file_attributes(session, inode_id));
-    end = std::min(end, attributes.size());
+    const bool is_stream = strategy == Strategy::kSequential && sequential_length_ > 2 * (end - offset);
+    SHOAL_CO_ASSIGN(attributes, co_await fetch_attributes(session_, inode_id_, is_stream));
   }
+  if (std::exchange(change_time_, attributes.change_time()) != attributes.change_time()) {
+    sequential_length_ = std::min(sequential_length_, end - std::min(offset, end));
+  }
+  end = std::min(end, attributes.size());
   if (offset >= end) co_return concatenate(pieces);
 
   std::vector<Task<Result<Bytes>>> reads;
   const Interval indexes = get_chunk_indexes(offset, end);
   for (ChunkIndex index = indexes.begin; index < indexes.end; ++index) {
-    reads.push_back(read_later_chunk(session, attributes, get_chunk_range(index, offset, end)));
+    reads.push_back(read_piece(attributes, get_chunk_range(index, offset, end), strategy));
   }
+  if (strategy == Strategy::kSequential) read_ahead(attributes, end);
   for (Result<Bytes>& piece :
-       co_await await_all(session.get_loop(), std::move(reads), kMaxConcurrentChunkCount)) {
+       co_await await_all(session_.get_loop(), std::move(reads), kMaxConcurrentChunkCount)) {
     SHOAL_CO_TRY(piece);
     pieces.push_back(*std::move(piece));
   }
   co_return concatenate(pieces);
 }
 
-}  // namespace
+Task<Result<Bytes>> FileReader::read_piece(const pb::Attributes& attributes, ChunkRange range,
+                                           Strategy strategy) {
+  std::shared_ptr<ContentCache::Item> item;
+  if (strategy == Strategy::kSequential) {
+    item = load_chunk(attributes, range.index, range.bytes.begin);
+  } else if (strategy == Strategy::kRepeated) {
+    item = attributes.size() <= kChunkSize
+               ? load_chunk(attributes, 0, 0)
+               : session_.content.find(attributes, range.index, range.bytes.begin);
+  }
+  if (!item) co_return co_await read_chunk_range(session_, attributes, range);
+  while (!item->content) co_await item->loaded.wait();
+  SHOAL_CO_TRY(*item->content);
+  co_return (*item->content)->slice(range.bytes.begin - item->offset, range.get_length());
+}
 
-Task<Result<Bytes>> read_file(Session& session, InodeId inode_id, std::uint64_t offset,
-                              std::uint64_t length) {
-  if (length == 0 || offset >= kMaxFileSize) co_return Bytes();
-  while (true) {
-    Result<Bytes> content =
-        co_await try_read(session, inode_id, offset, offset + std::min(length, kMaxFileSize));
-    if (content.code() != ErrorCode::kStaleDataEpoch) co_return content;
+std::shared_ptr<ContentCache::Item> FileReader::load_chunk(const pb::Attributes& attributes, ChunkIndex index,
+                                                           std::uint32_t offset) {
+  if (auto item = session_.content.find(attributes, index, offset)) return item;
+  const ChunkRange range = get_chunk_range(index, get_chunk_start(index) + offset, attributes.size());
+  return session_.content.add(attributes, index, offset, read_chunk_range(session_, attributes, range));
+}
+
+void FileReader::read_ahead(const pb::Attributes& attributes, std::uint64_t end) {
+  const std::uint64_t window_end =
+      std::min(attributes.size(), end + std::min(sequential_length_ * kReadAheadGrowth, kMaxReadAheadLength));
+  for (ChunkIndex index = get_chunk_index(end - 1) + 1; get_chunk_start(index) < window_end; ++index) {
+    load_chunk(attributes, index, 0);
   }
 }
 

@@ -1,11 +1,34 @@
-// Reads file content from the sets that hold it.
+// The reads of one handle. A first read of a small file is one request. Repeated and sequential reads go
+// through the session's ContentCache, and sequential ones read ahead in a window that grows.
 #pragma once
 
+#include "client/chunk_range.h"
 #include "client/session.h"
 
 namespace shoal {
 
-// Returns fewer than `length` bytes only at the end of the file.
-Task<Result<Bytes>> read_file(Session& session, InodeId inode_id, std::uint64_t offset, std::uint64_t length);
+class FileReader {
+ public:
+  FileReader(Session& session, InodeId inode_id) : session_(session), inode_id_(inode_id) {}
+
+  // Returns fewer than `length` bytes only at the end of the file. Calls may run concurrently.
+  Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length);
+
+ private:
+  enum class Strategy : std::uint8_t { kDirect, kRepeated, kSequential };
+
+  Strategy choose_strategy(std::uint64_t offset, std::uint64_t end);
+  Task<Result<Bytes>> try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy);
+  Task<Result<Bytes>> read_piece(const pb::Attributes& attributes, ChunkRange range, Strategy strategy);
+  std::shared_ptr<ContentCache::Item> load_chunk(const pb::Attributes& attributes, ChunkIndex index,
+                                                 std::uint32_t offset);
+  void read_ahead(const pb::Attributes& attributes, std::uint64_t end);
+
+  Session& session_;
+  InodeId inode_id_;
+  std::uint64_t next_offset_ = 0;
+  std::uint64_t sequential_length_ = 0;  // Bytes read in order since the last seek or change of the file.
+  std::int64_t change_time_ = 0;
+};
 
 }  // namespace shoal

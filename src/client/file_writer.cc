@@ -10,12 +10,6 @@ constexpr ChunkIndex kMaxReservedAheadCount = 256;
 // Another client's unfinished append is cancelled after this long, doubled with each cancellation.
 constexpr Duration kAppendGracePeriod = 1s;
 
-Status check_range(std::uint64_t offset, std::uint64_t length) {
-  if (offset <= kMaxFileSize && length <= kMaxFileSize - offset) return {};
-  return make_error(ErrorCode::kFileTooLarge, "offset {} with length {} exceeds the file size limit {}",
-                    offset, length, kMaxFileSize);
-}
-
 // Returns the part of `content`, which starts at `offset` of the file, in `range`.
 std::vector<Bytes> slice_payload(const Bytes& content, std::uint64_t offset, const ChunkRange& range) {
   if (content.empty()) return {};
@@ -24,20 +18,38 @@ std::vector<Bytes> slice_payload(const Bytes& content, std::uint64_t offset, con
 
 }  // namespace
 
-Task<Status> FileWriter::write(std::uint64_t offset, Bytes content) {
-  SHOAL_CO_TRY(check_range(offset, content.size()));
+Status check_file_range(std::uint64_t offset, std::uint64_t length) {
+  if (offset <= kMaxFileSize && length <= kMaxFileSize - offset) return {};
+  return make_error(ErrorCode::kFileTooLarge, "offset {} with length {} exceeds the file size limit {}",
+                    offset, length, kMaxFileSize);
+}
+
+void FileWriter::set_lease_id(std::uint64_t lease_id) {
+  lease_id_ = lease_id;
+  if (lease_id != 0) stripes_.reset();  // The grant has raised the data epoch.
+}
+
+pb::SetRequest FileWriter::make_request(pb::LeaseInterest interest) const {
+  pb::SetRequest request;
+  request.set_write_lease_id(lease_id_);
+  request.set_lease_interest(interest);
+  if (interest != pb::LEASE_INTEREST_NONE) request.set_session_id(session_.id);
+  return request;
+}
+
+Task<Result<pb::Outcome>> FileWriter::write(std::uint64_t offset, Bytes content, pb::LeaseInterest interest) {
   const std::uint64_t end = offset + content.size();
-  co_return co_await modify({.offset = offset, .end = end, .content = std::move(content)});
+  return modify({.offset = offset, .end = end, .content = std::move(content), .lease_interest = interest});
 }
 
 Task<Status> FileWriter::punch_hole(std::uint64_t offset, std::uint64_t length) {
-  SHOAL_CO_TRY(check_range(offset, length));
+  SHOAL_CO_TRY(check_file_range(offset, length));
+  if (length == 0) co_return {};
   stripes_.reset();
-  co_return co_await modify({.offset = offset, .end = offset + length});
+  co_return to_status(co_await modify({.offset = offset, .end = offset + length}));
 }
 
-Task<Status> FileWriter::modify(Modification modification) {
-  if (modification.offset == modification.end) co_return {};
+Task<Result<pb::Outcome>> FileWriter::modify(Modification modification) {
   if (modification.end <= kChunkSize) co_return co_await modify_inode(modification, nullptr);
   // A hole concerns only the chunks that are already reserved.
   const Interval indexes =
@@ -46,8 +58,8 @@ Task<Status> FileWriter::modify(Modification modification) {
           : get_chunk_indexes(std::max(modification.offset, kChunkSize), modification.end);
   while (true) {
     SHOAL_CO_ASSIGN(const pb::StripeState stripes, co_await reserve(indexes));
-    const Status status = co_await modify_chunks(modification, stripes);
-    if (status.code() != ErrorCode::kStaleDataEpoch) co_return status;
+    Result<pb::Outcome> outcome = co_await modify_chunks(modification, stripes);
+    if (outcome.code() != ErrorCode::kStaleDataEpoch) co_return outcome;
     if (stripes_ && stripes_->data_epoch() == stripes.data_epoch()) stripes_.reset();
   }
 }
@@ -57,7 +69,7 @@ Task<Result<pb::StripeState>> FileWriter::reserve(Interval chunk_indexes) {
   if (reserved.contains(chunk_indexes)) co_return *stripes_;
   const bool is_sequential = chunk_indexes.begin > 1 && reserved.contains(chunk_indexes.begin - 1);
   const ChunkIndex ahead_count = is_sequential ? std::min(chunk_indexes.end, kMaxReservedAheadCount) : 0;
-  pb::SetRequest request;
+  pb::SetRequest request = make_request();
   pb::ReserveChunks& reservation = *request.mutable_reserve_chunks();
   reservation.set_inode_id(inode_id_);
   reservation.set_begin_index(chunk_indexes.begin);
@@ -68,7 +80,8 @@ Task<Result<pb::StripeState>> FileWriter::reserve(Interval chunk_indexes) {
   co_return *stripes_;
 }
 
-Task<Status> FileWriter::modify_chunks(const Modification& modification, const pb::StripeState& stripes) {
+Task<Result<pb::Outcome>> FileWriter::modify_chunks(const Modification& modification,
+                                                    const pb::StripeState& stripes) {
   const IntervalSet indexes = IntervalSet(get_chunk_indexes(modification.offset, modification.end))
                                   .intersect(IntervalSet(stripes.reserved_bounds()));
   std::vector<Task<Status>> writes;
@@ -101,8 +114,9 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
   co_return reply.get_status();
 }
 
-Task<Status> FileWriter::modify_inode(const Modification& modification, const pb::StripeState* stripes) {
-  pb::SetRequest request;
+Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modification,
+                                                   const pb::StripeState* stripes) {
+  pb::SetRequest request = make_request(modification.lease_interest);
   pb::WriteInode& write = *request.mutable_write_inode();
   write.set_inode_id(inode_id_);
   write.set_offset(modification.offset);
@@ -115,12 +129,13 @@ Task<Status> FileWriter::modify_inode(const Modification& modification, const pb
     payloads = slice_payload(modification.content, modification.offset, range);
     if (payloads.empty()) write.set_hole_length(range.get_length());
   }
-  co_return (co_await session_.call_mutation(get_slot(inode_id_), std::move(request), std::move(payloads)))
-      .get_status();
+  SetReply reply =
+      co_await session_.call_mutation(get_slot(inode_id_), std::move(request), std::move(payloads));
+  SHOAL_CO_TRY(reply.get_status());
+  co_return std::move(*reply.response.mutable_outcome());
 }
 
-Task<Result<std::uint64_t>> FileWriter::append(Bytes content) {
-  if (content.empty()) co_return Error{ErrorCode::kInvalidArgument, "an append needs at least one byte"};
+Task<Result<pb::Outcome>> FileWriter::append(Bytes content, pb::LeaseInterest interest) {
   EventLoop& loop = session_.get_loop();
   Backoff backoff(loop, 200us, 20ms);
   Duration grace_period = kAppendGracePeriod;
@@ -129,7 +144,7 @@ Task<Result<std::uint64_t>> FileWriter::append(Bytes content) {
   std::vector<Bytes> payloads;
   if (content.size() <= kChunkSize) payloads.push_back(content);
   while (true) {
-    pb::SetRequest request;
+    pb::SetRequest request = make_request(interest);
     request.mutable_append()->set_inode_id(inode_id_);
     request.mutable_append()->set_length(content.size());
     if (loop.now() >= cancel_time) request.mutable_append()->set_cancelled_epoch(pending_epoch);
@@ -142,13 +157,14 @@ Task<Result<std::uint64_t>> FileWriter::append(Bytes content) {
       co_await backoff.wait();
       continue;
     }
-    Status status = reply.get_status();
-    if (status.code() == ErrorCode::kNeedsTransaction) {
-      const Modification modification{offset, offset + content.size(), content, true};
-      status = co_await modify_chunks(modification, stripes);
+    if (reply.get_code() != ErrorCode::kNeedsTransaction) {
+      SHOAL_CO_TRY(reply.get_status());
+      co_return reply.response.outcome();
     }
-    if (status) co_return offset;
-    if (status.code() != ErrorCode::kStaleDataEpoch) co_return status.error();
+    const Modification modification{offset, offset + content.size(), content, true, interest};
+    Result<pb::Outcome> outcome = co_await modify_chunks(modification, stripes);
+    if (outcome) outcome->set_offset(offset);
+    if (outcome.code() != ErrorCode::kStaleDataEpoch) co_return outcome;
     // This attempt may still be pending; the next one cancels it at once.
     pending_epoch = stripes.data_epoch();
     cancel_time = loop.now();

@@ -8,12 +8,21 @@
 
 namespace shoal {
 
+// Fails with kFileTooLarge.
+Status check_file_range(std::uint64_t offset, std::uint64_t length);
+
 class FileWriter {
  public:
   FileWriter(Session& session, InodeId inode_id) : session_(session), inode_id_(inode_id) {}
 
-  Task<Status> write(std::uint64_t offset, Bytes content);
-  Task<Result<std::uint64_t>> append(Bytes content);
+  // Requests carry this write lease, and fail once it has been fenced. 0 for none.
+  void set_lease_id(std::uint64_t lease_id);
+
+  // Both need a non-empty `content` within the size limit. The outcome has the file's attributes, the
+  // lease if one was granted, and the offset of an append.
+  Task<Result<pb::Outcome>> write(std::uint64_t offset, Bytes content,
+                                  pb::LeaseInterest interest = pb::LEASE_INTEREST_NONE);
+  Task<Result<pb::Outcome>> append(Bytes content, pb::LeaseInterest interest);
   Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);
 
  private:
@@ -23,18 +32,21 @@ class FileWriter {
     std::uint64_t end = 0;
     Bytes content;
     bool finishes_append = false;
+    pb::LeaseInterest lease_interest = pb::LEASE_INTEREST_NONE;
   };
 
-  Task<Status> modify(Modification modification);
+  pb::SetRequest make_request(pb::LeaseInterest interest = pb::LEASE_INTEREST_NONE) const;
+  Task<Result<pb::Outcome>> modify(Modification modification);
   Task<Result<pb::StripeState>> reserve(Interval chunk_indexes);
-  Task<Status> modify_chunks(const Modification& modification, const pb::StripeState& stripes);
+  Task<Result<pb::Outcome>> modify_chunks(const Modification& modification, const pb::StripeState& stripes);
   Task<Status> modify_later_chunk(const Modification& modification, const pb::StripeState& stripes,
                                   ChunkIndex index);
   // Writes the part in the first chunk. With `stripes`, also publishes the writes to later chunks.
-  Task<Status> modify_inode(const Modification& modification, const pb::StripeState* stripes);
+  Task<Result<pb::Outcome>> modify_inode(const Modification& modification, const pb::StripeState* stripes);
 
   Session& session_;
   InodeId inode_id_;
+  std::uint64_t lease_id_ = 0;
   // From the latest reservation. Servers refuse it once it is outdated.
   std::optional<pb::StripeState> stripes_;
 };

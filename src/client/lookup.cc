@@ -13,37 +13,48 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
     pb::SetRequest request;
     *request.mutable_lookup() = session.make_entry_name(location);
     const Slot slot = get_entry_slot(request.lookup());
-    SetReply reply = co_await session.router.call_slot(slot, std::move(request));
-    if (reply.get_code() == ErrorCode::kDirectoryIsWide) {
+    auto [outcome, is_cached] = co_await session.leases.read(slot, std::move(request));
+    if (get_error_code(outcome) == ErrorCode::kDirectoryIsWide) {
       session.record_wide_directory(location.directory_id);
       continue;
     }
-    pb::Outcome& outcome = *reply.response.mutable_outcome();
+    if (is_cached) outcome.clear_attributes();
     session.set_hint(location, outcome.has_entry() ? &outcome.entry() : nullptr);
-    SHOAL_CO_TRY(reply.get_status());
+    SHOAL_CO_TRY(to_status(outcome));
     co_return std::move(outcome);
   }
 }
 
-Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id) {
+Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot) {
+  co_await session.flush_writes(inode_id);
   pb::SetRequest request;
   request.set_get_attributes(inode_id);
-  SetReply reply = co_await session.router.call_slot(get_slot(inode_id), std::move(request));
-  SHOAL_CO_TRY(reply.get_status());
-  co_return std::move(*reply.response.mutable_outcome()->mutable_attributes());
+  request.set_write_lease_id(session.get_write_lease_id(inode_id));
+  LeaseCache::Answer answer = co_await session.leases.read(get_slot(inode_id), std::move(request), is_hot);
+  SHOAL_CO_TRY(to_status(answer.outcome));
+  co_return std::move(*answer.outcome.mutable_attributes());
 }
 
 Task<Result<Attributes>> Client::lookup(Location location) {
+  SHOAL_CO_ASSIGN(const Resolved resolved, co_await look_up(std::move(location), true));
+  co_return resolved.attributes;
+}
+
+Task<Result<Resolved>> Client::resolve(Location location) { return look_up(std::move(location), false); }
+
+Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_times) {
   for (InodeId missing_inode_id = 0;;) {
     SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(*session_, location));
-    if (outcome.has_attributes()) co_return session_->import_attributes(outcome.attributes());
+    if (outcome.has_attributes()) co_return Resolved{session_->import_attributes(outcome.attributes()), true};
     const InodeId inode_id = outcome.entry().inode_id();
     if (inode_id == missing_inode_id) {
       co_return make_error(ErrorCode::kCorruption, "an entry names inode {}, which does not exist", inode_id);
     }
-    Result<Attributes> attributes = co_await get_attributes(inode_id);
-    if (attributes ? attributes->link_count != 0 : attributes.code() != ErrorCode::kNotFound)
-      co_return attributes;
+    const bool is_complete = needs_directory_times || !S_ISDIR(outcome.entry().file_type());
+    const Result<Attributes> attributes =
+        co_await (is_complete ? get_attributes(inode_id) : get_permissions(inode_id));
+    if (attributes && attributes->link_count != 0) co_return Resolved{*attributes, is_complete};
+    if (!attributes && attributes.code() != ErrorCode::kNotFound) co_return attributes.error();
     // The name was removed or replaced between the two requests.
     missing_inode_id = inode_id;
   }
@@ -52,13 +63,13 @@ Task<Result<Attributes>> Client::lookup(Location location) {
 Task<Result<Attributes>> Client::lookup_path(std::string path) {
   const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
   if (names.empty()) co_return co_await get_attributes(kRootInodeId);
-  Result<Attributes> attributes = Attributes{.inode_id = kRootInodeId, .mode = S_IFDIR};
-  for (const std::string& name : names) {
-    if (!S_ISDIR(attributes->mode)) co_return ErrorCode::kNotDirectory;
-    attributes = co_await lookup({attributes->inode_id, name});
-    SHOAL_CO_TRY(attributes);
+  InodeId directory_id = kRootInodeId;
+  for (const std::string& name : std::span(names).first(names.size() - 1)) {
+    SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(*session_, {directory_id, name}));
+    if (!S_ISDIR(outcome.entry().file_type())) co_return ErrorCode::kNotDirectory;
+    directory_id = outcome.entry().inode_id();
   }
-  co_return attributes;
+  co_return co_await lookup({directory_id, names.back()});
 }
 
 Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
@@ -69,9 +80,9 @@ Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
 Task<Result<Attributes>> Client::get_permissions(InodeId inode_id) {
   pb::SetRequest request;
   request.set_get_permissions(inode_id);
-  const SetReply reply = co_await session_->router.call_slot(get_slot(inode_id), std::move(request));
-  SHOAL_CO_TRY(reply.get_status());
-  co_return session_->import_attributes(reply.response.outcome().attributes());
+  const LeaseCache::Answer answer = co_await session_->leases.read(get_slot(inode_id), std::move(request));
+  SHOAL_CO_TRY(to_status(answer.outcome));
+  co_return session_->import_attributes(answer.outcome.attributes());
 }
 
 Task<Result<std::vector<std::optional<Attributes>>>> Client::get_many_attributes(

@@ -5,9 +5,10 @@
 
 namespace shoal {
 
-// The outcome has the entry, and the attributes if the same set has the inode. Updates the name's hint.
+// The outcome has the entry, and the attributes if they came with it. Updates the name's hint.
 Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location);
 
-Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id);
+// With `is_hot`, asks for a read lease at once.
+Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot = false);
 
 }  // namespace shoal

@@ -16,7 +16,10 @@ Task<Result<pb::Inode>> fetch_inode(Session& session, InodeId inode_id) {
 }  // namespace
 
 Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChanges changes) {
+  co_await session_->flush_writes(inode_id);
   pb::SetRequest request;
+  // A change of size recalls this session's write lease too, since its holder tracks the size.
+  if (!changes.size) request.set_write_lease_id(session_->get_write_lease_id(inode_id));
   pb::SetAttributes& update = *request.mutable_set_attributes();
   update.set_inode_id(inode_id);
   if (changes.permissions) update.set_permissions(*changes.permissions);

@@ -1,7 +1,7 @@
-// Client::open_file. Reads and writes go straight to the servers.
+// Client::open_file. A handle reads through its FileReader, and writes through the file's BufferedWriter.
+#include "client/buffered_writer.h"
 #include "client/client.h"
 #include "client/file_reader.h"
-#include "client/file_writer.h"
 
 namespace shoal {
 namespace {
@@ -9,27 +9,62 @@ namespace {
 class FileHandle final : public OpenFile {
  public:
   FileHandle(Session& session, InodeId inode_id)
-      : session_(session), inode_id_(inode_id), writer_(session, inode_id) {
+      : session_(session), inode_id_(inode_id), reader_(session, inode_id) {
     session_.add_handle(inode_id_);
   }
-  ~FileHandle() override { session_.remove_handle(inode_id_); }
+  ~FileHandle() override {
+    if (writer_) writer_->remove_handle();
+    session_.remove_handle(inode_id_);
+  }
 
   Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length) override {
-    return read_file(session_, inode_id_, offset, length);
+    co_await session_.flush_writes(inode_id_);
+    co_return co_await reader_.read(offset, length);
   }
+
   Task<Status> write(std::uint64_t offset, Bytes content) override {
-    return writer_.write(offset, std::move(content));
+    SHOAL_CO_TRY(check_for_lost_writes());
+    co_return to_status(co_await get_writer().write(offset, std::move(content)));
   }
-  Task<Result<std::uint64_t>> append(Bytes content) override { return writer_.append(std::move(content)); }
+
+  Task<Result<std::uint64_t>> append(Bytes content) override {
+    SHOAL_CO_TRY(check_for_lost_writes());
+    if (content.empty()) co_return Error{ErrorCode::kInvalidArgument, "an append needs at least one byte"};
+    co_return co_await get_writer().write(std::nullopt, std::move(content));
+  }
+
   Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length) override {
-    return writer_.punch_hole(offset, length);
+    return get_writer().punch_hole(offset, length);
   }
-  Task<Status> sync() override { co_return {}; }
+
+  Task<Status> sync() override {
+    if (!writer_ && !session_.writers.contains(inode_id_)) co_return {};
+    co_await get_writer().flush();
+    co_return check_for_lost_writes();
+  }
 
  private:
+  BufferedWriter& get_writer() {
+    if (writer_) return *writer_;
+    std::weak_ptr<BufferedWriter>& shared_writer = session_.writers[inode_id_];
+    writer_ = shared_writer.lock();
+    if (!writer_) shared_writer = writer_ = std::make_shared<BufferedWriter>(session_, inode_id_);
+    writer_->add_handle();
+    initial_error_count_ = writer_->get_error_count();
+    return *writer_;
+  }
+
+  // Once buffered writes are lost, every later write and sync of this handle fails.
+  [[nodiscard]] Status check_for_lost_writes() const {
+    if (!writer_ || writer_->get_error_count() == initial_error_count_) return {};
+    return writer_->get_last_error();
+  }
+
   Session& session_;
   InodeId inode_id_;
-  FileWriter writer_;
+  FileReader reader_;
+  std::shared_ptr<BufferedWriter> writer_;
+  std::uint64_t initial_error_count_ = 0;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/buffered_writer.h"
 #include "client/file_holes.h"
 #include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
@@ -15,10 +16,13 @@ constexpr std::size_t kHintCacheSize = 256;
 }  // namespace
 
 Session::Session(Transport& transport, RouterOptions options)
-    : router(transport, layout, std::move(options)),
-      id_(transport.get_loop().generate_random()),
+    : id(transport.get_loop().generate_random()),
+      router(transport, layout, std::move(options)),
+      leases(router, id),
+      content(transport.get_loop()),
       wide_directories_(kWideDirectoryCacheSize),
-      hints_(kHintCacheSize) {}
+      hints_(kHintCacheSize),
+      recalls_(transport, id, [this](const pb::Recall& recall) { handle_recall(recall); }) {}
 
 Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
   if (free_lanes_.empty()) free_lanes_.push_back(lane_count_++);
@@ -26,7 +30,7 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
   free_lanes_.pop_back();
   request.set_holds_file_locks(locked_inodes.contains(find_written_inode(request)));
   pb::RetryId& retry_id = *request.mutable_retry_id();
-  retry_id.set_session_id(id_);
+  retry_id.set_session_id(id);
   retry_id.set_lane(lane);
   retry_id.set_sequence(allocate_sequence());
   retry_id.set_started_at(router.get_clock());
@@ -91,6 +95,32 @@ void Session::set_hint(const Location& location, const pb::Entry* entry) {
   } else {
     hints_[hash] = {entry->inode_id(), entry->file_type()};
   }
+}
+
+std::shared_ptr<BufferedWriter> Session::find_writer(InodeId inode_id) const {
+  const auto position = writers.find(inode_id);
+  return position == writers.end() ? nullptr : position->second.lock();
+}
+
+Task<> Session::flush_writes(InodeId inode_id) {
+  if (const std::shared_ptr<BufferedWriter> writer = find_writer(inode_id)) co_await writer->flush();
+}
+
+std::uint64_t Session::get_write_lease_id(InodeId inode_id) const {
+  const std::shared_ptr<BufferedWriter> writer = find_writer(inode_id);
+  return writer ? writer->get_lease_id() : 0;
+}
+
+void Session::handle_recall(const pb::Recall& recall) {
+  if (recall.write_lease_id() != 0) {
+    if (const auto writer = find_writer(recall.inode_id())) writer->handle_recall(recall.write_lease_id());
+    return;
+  }
+  leases.drop(recall);
+  pb::SetRequest request;
+  request.set_session_id(id);
+  *request.mutable_acknowledge_recall() = recall.acknowledgement();
+  send_cleanup(recall.slot() % kSlotCount, std::move(request));
 }
 
 void Session::add_handle(InodeId inode_id) {

@@ -1,5 +1,5 @@
-// The state that a client's operations share: routing, retry ids, what it knows of directories, its open
-// handles and its background work.
+// The state that a client's operations share: routing, retry ids, caches, what it knows of directories, its
+// open handles and its background work.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -8,6 +8,9 @@
 #include <optional>
 #include <vector>
 
+#include "client/content_cache.h"
+#include "client/lease_cache.h"
+#include "client/recall_dispatcher.h"
 #include "client/types.h"
 #include "common/generation_cache.h"
 #include "routing/router.h"
@@ -15,12 +18,13 @@
 
 namespace shoal {
 
+class BufferedWriter;
+
 class Session {
  public:
   Session(Transport& transport, RouterOptions options);
 
   [[nodiscard]] EventLoop& get_loop() const { return router.get_loop(); }
-  [[nodiscard]] std::uint64_t get_id() const { return id_; }
   std::uint64_t allocate_sequence() { return ++last_sequence_; }
 
   // Sends a mutation with a retry id, so that it takes effect once.
@@ -43,15 +47,24 @@ class Session {
   void add_handle(InodeId inode_id);
   void remove_handle(InodeId inode_id);
 
+  // A read of a file follows this session's buffered writes, and carries their lease so as not to recall it.
+  Task<> flush_writes(InodeId inode_id);
+  [[nodiscard]] std::uint64_t get_write_lease_id(InodeId inode_id) const;
+
   // Sends an idempotent request without waiting. Servers do the same work later if it fails.
   void send_cleanup(Slot slot, pb::SetRequest request);
   void send_cleanup(SlotSet slots, pb::SetRequest request);
+  void start_cleanup(Task<> task) { cleanup_tasks_.spawn(std::move(task)); }
   [[nodiscard]] bool has_pending_cleanup() const { return !cleanup_tasks_.empty(); }
 
+  const std::uint64_t id;
   VolumeLayout layout;
   Router router;
   // The files on which the session has advisory locks. A set refuses writes to them once those have expired.
   absl::btree_set<InodeId> locked_inodes;
+  LeaseCache leases;
+  ContentCache content;
+  absl::flat_hash_map<InodeId, std::weak_ptr<BufferedWriter>> writers;
 
  private:
   struct Hint {
@@ -59,10 +72,11 @@ class Session {
     std::uint32_t file_type = 0;
   };
 
+  void handle_recall(const pb::Recall& recall);
+  [[nodiscard]] std::shared_ptr<BufferedWriter> find_writer(InodeId inode_id) const;
   Task<> renew_handles();
   Task<> send_renewals(std::multimap<Slot, InodeId> inode_ids);
 
-  std::uint64_t id_;
   std::uint64_t last_sequence_ = 0;
   std::uint32_t lane_count_ = 0;
   std::vector<std::uint32_t> free_lanes_;
@@ -70,6 +84,7 @@ class Session {
   GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
   absl::btree_map<InodeId, std::size_t> handle_counts_;
   bool is_renewing_ = false;
+  RecallSubscription recalls_;
   TaskScope renewal_tasks_;
   TaskScope cleanup_tasks_;
 };

@@ -16,7 +16,7 @@ bool needs_new_plan(ErrorCode code) {
 
 Transaction::Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index)
     : session_(session) {
-  identity_.set_session_id(session.get_id());
+  identity_.set_session_id(session.id);
   identity_.set_sequence(session.allocate_sequence());
   identity_.set_started_at(session.router.get_clock());
   identity_.set_priority(priority);

@@ -27,6 +27,11 @@ struct Attributes {
   InodeId parent_id = 0;  // Directories only. The root is its own parent.
 };
 
+struct Resolved {
+  Attributes attributes;
+  bool is_complete = false;  // Otherwise it is a directory, and only its id, mode, uid and gid are current.
+};
+
 struct NewFile {
   std::uint32_t mode = S_IFREG | 0644;  // Any file type, including S_IFDIR.
   std::uint32_t uid = 0;

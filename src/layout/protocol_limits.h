@@ -14,6 +14,9 @@ constexpr Duration kOrphanGracePeriod = 20s;
 // A listing's pin expires this long after its last use. Open listings renew it.
 constexpr Duration kListingPinTimeout = 10min;
 
+// The holder of a write lease may be fenced this long after its last renewal.
+constexpr Duration kWriteLeaseTerm = 10s;
+
 constexpr std::uint32_t kMaxListingPageSize = 16384;
 constexpr int kMaxBatchItemCount = 16384;
 constexpr std::uint32_t kMaxLinkCount = 65000;

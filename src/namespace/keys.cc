@@ -87,6 +87,7 @@ std::optional<std::size_t> find_slot_offset(Table table) {
     case Table::kWidening:
     case Table::kInode:
     case Table::kFileLocks:
+    case Table::kLeaseMark:
     case Table::kNarrowEntry:
     case Table::kIntent:
     case Table::kTruncated:

@@ -25,6 +25,7 @@ enum class Table : char {
   kRemovedEntry = 'h',     // directory id, name hash, name, NUL, removal timestamp -> Entry
   kInode = 'i',            // inode id -> Inode
   kFileLocks = 'k',        // inode id, session id -> HeldFileLocks
+  kLeaseMark = 'l',        // slot, key of an entry or inode -> LeaseMark
   kNarrowEntry = 'n',      // directory id, name hash, name -> Entry
   kOrphan = 'o',           // timestamp of the last unlink, inode id -> empty
   kRetry = 'r',            // session id, lane -> RetryRecord
@@ -45,9 +46,9 @@ enum class Table : char {
 
 // In key order.
 constexpr std::array kSlotTables = {
-    Table::kBlob,   Table::kChunk,     Table::kDecision,    Table::kWidening, Table::kRemovedEntry,
-    Table::kInode,  Table::kFileLocks, Table::kNarrowEntry, Table::kOrphan,   Table::kRetry,
-    Table::kIntent, Table::kWideEntry, Table::kTruncated};
+    Table::kBlob,  Table::kChunk,     Table::kDecision,  Table::kWidening,    Table::kRemovedEntry,
+    Table::kInode, Table::kFileLocks, Table::kLeaseMark, Table::kNarrowEntry, Table::kOrphan,
+    Table::kRetry, Table::kIntent,    Table::kWideEntry, Table::kTruncated};
 
 struct EntryKeyParts {
   InodeId directory_id = 0;

@@ -15,7 +15,11 @@ constexpr Timestamp kHintRetentionNs = Duration(10s).count();
 }  // namespace
 
 SetState::SetState(SetId set_id, Store& backing_store)
-    : store(backing_store), transactions(backing_store), pins(backing_store), set_id_(set_id) {}
+    : store(backing_store),
+      transactions(backing_store),
+      pins(backing_store),
+      leases(backing_store),
+      set_id_(set_id) {}
 
 void SetState::load() {
   identity_ = get_record<pb::SetIdentity>(store, make_key(Table::kIdentity)).value_or(pb::SetIdentity());
@@ -32,6 +36,7 @@ void SetState::load() {
 void SetState::load_slot_records() {
   owned_slots_ = slot_map_.group_by_owner(kAllSlots)[set_id_];
   transactions.load(owned_slots_);
+  leases.load(owned_slots_);
   widening_directories.clear();
   scan_owned_records(store, Table::kWidening, owned_slots_, [this](std::string_view key, std::string_view) {
     widening_directories.insert(parse_inode_id(key));

@@ -7,6 +7,7 @@
 #include <absl/container/btree_set.h>
 
 #include "layout/slot_map.h"
+#include "namespace/lease_marks.h"
 #include "namespace/listing_pins.h"
 #include "namespace/transaction_table.h"
 #include "proto/set_service.pb.h"
@@ -46,6 +47,7 @@ class SetState {
   Store& store;
   TransactionTable transactions;
   ListingPins pins;
+  LeaseMarks leases;
   absl::btree_set<InodeId> widening_directories;
 
   // Hints for the leader. They are not saved, and replicas may differ in them.

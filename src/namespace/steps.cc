@@ -12,9 +12,12 @@ using RemoveEntry = pb::Step::RemoveEntry;
 
 bool names_directory(const pb::Entry& entry) { return S_ISDIR(entry.file_type()); }
 
+// True if a step on an entry can change the entry's inode too, with no lock or recall.
 bool is_local_and_unlocked(const SetState& state, InodeId inode_id) {
-  return state.owns(get_slot(inode_id)) &&
-         state.transactions.find_conflict({make_inode_key(inode_id), false}) == nullptr;
+  const std::string key = make_inode_key(inode_id);
+  const pb::LeaseMark* mark = state.leases.find(key);
+  return state.owns(get_slot(inode_id)) && state.transactions.find_conflict({key, false}) == nullptr &&
+         (mark == nullptr || is_write_mark(*mark) || mark->covers_permissions_only());
 }
 
 // Checks that the link of `entry` is dropped either by the step for `expected_inode_id` or on this set.

@@ -79,8 +79,10 @@ Status install_entries(SetState& state, const pb::InstallEntries& request) {
   return {};
 }
 
-void finish_widening(SetState& state, InodeId directory_id) {
-  if (state.widening_directories.erase(directory_id) == 0) return;
+Status finish_widening(SetState& state, InodeId directory_id) {
+  if (!state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id)).empty())
+    return ErrorCode::kConflict;
+  if (state.widening_directories.erase(directory_id) == 0) return {};
   state.store.remove(make_key(Table::kWidening, directory_id));
   std::vector<std::string> entry_keys;
   scan_prefix(state.store, make_key(Table::kNarrowEntry, directory_id),
@@ -95,6 +97,7 @@ void finish_widening(SetState& state, InodeId directory_id) {
   directory.clear_entry_count();
   directory.clear_created_count();
   put_inode(state, inode);
+  return {};
 }
 
 void touch_directories(SetState& state, const pb::TouchDirectories& request) {

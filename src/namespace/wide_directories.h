@@ -21,7 +21,8 @@ bool has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slot
 void begin_widening(SetState& state, InodeId directory_id);
 // Fails with kUnavailable if the entries may be outdated and must be fetched again.
 Status install_entries(SetState& state, const pb::InstallEntries& request);
-void finish_widening(SetState& state, InodeId directory_id);
+// Fails with kConflict while an entry is leased: the entry's next owner would not know of the lease.
+Status finish_widening(SetState& state, InodeId directory_id);
 
 void touch_directories(SetState& state, const pb::TouchDirectories& request);
 

@@ -67,4 +67,9 @@ class [[nodiscard]] Task {
   std::coroutine_handle<promise_type> handle_;
 };
 
+template <typename T>
+Task<T> make_ready_task(T value) {
+  co_return value;
+}
+
 }  // namespace shoal

@@ -52,6 +52,8 @@ Task<Status> DirectoryMaintainer::try_widening(InodeId directory_id) {
   }
   pb::SetCommand command;
   if (directory.spread() == pb::SPREAD_WIDENING) {
+    SHOAL_CO_TRY(co_await leases_.remove_marks(
+        context_.state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id))));
     command.set_finish_widening(directory_id);
     co_return co_await context_.propose_for_slot(home_slot, std::move(command));
   }

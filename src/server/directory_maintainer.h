@@ -5,12 +5,13 @@
 #include <absl/container/btree_set.h>
 
 #include "server/leader_context.h"
+#include "server/lease_manager.h"
 
 namespace shoal {
 
 class DirectoryMaintainer {
  public:
-  explicit DirectoryMaintainer(LeaderContext& context) : context_(context) {}
+  DirectoryMaintainer(LeaderContext& context, LeaseManager& leases) : context_(context), leases_(leases) {}
 
   // Starts the work that the state calls for. Cheap if there is none.
   void start_pending_work();
@@ -25,6 +26,7 @@ class DirectoryMaintainer {
   Task<> send_changes(std::multimap<Slot, pb::DirectoryTime> times);
 
   LeaderContext& context_;
+  LeaseManager& leases_;
   absl::btree_set<InodeId> active_widenings_;
   bool is_reporting_ = false;
   TaskScope tasks_;

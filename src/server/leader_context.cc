@@ -27,10 +27,11 @@ Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vecto
   co_return std::any_cast<pb::SetResponse>(*std::move(result));
 }
 
-Task<Status> LeaderContext::propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads) {
+Task<Status> LeaderContext::propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads,
+                                             Urgency urgency) {
   command.mutable_request()->set_slot(slot);
   command.mutable_request()->set_slot_epoch(UINT64_MAX);
-  co_return to_status((co_await propose(command, std::move(payloads))).outcome());
+  co_return to_status((co_await propose(command, std::move(payloads), urgency)).outcome());
 }
 
 }  // namespace shoal

@@ -18,7 +18,8 @@ struct LeaderContext {
   Task<pb::SetResponse> propose(pb::SetCommand& command, std::vector<Bytes> payloads = {},
                                 Urgency urgency = Urgency::kImmediate);
   // Proposes the leader's own work, which applies only if the set then owns `slot`.
-  Task<Status> propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads = {});
+  Task<Status> propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads = {},
+                                Urgency urgency = Urgency::kImmediate);
 
   EventLoop& loop;
   SetState& state;

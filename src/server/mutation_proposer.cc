@@ -2,6 +2,7 @@
 
 #include "namespace/extents.h"
 #include "namespace/file_data.h"
+#include "namespace/leases.h"
 #include "routing/chunk_content.h"
 #include "server/read_operations.h"
 
@@ -13,6 +14,12 @@ bool consumes_space(const pb::SetRequest& request, const std::vector<Bytes>& pay
   return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
     return step->has_create_entry() || step->has_create_directory() || step->has_add_link();
   });
+}
+
+std::pair<InodeId, ChunkIndex> get_written_chunk(const pb::SetRequest& request) {
+  if (request.has_write_inode()) return {request.write_inode().inode_id(), 0};
+  if (request.has_append()) return {request.append().inode_id(), 0};
+  return {request.write_chunk().inode_id(), request.write_chunk().chunk_index()};
 }
 
 bool is_final_refusal(ErrorCode code) {
@@ -27,9 +34,11 @@ Task<pb::SetResponse> MutationProposer::propose(pb::SetRequest request, std::vec
   pb::SetCommand command;
   *command.mutable_request() = std::move(request);
   while (true) {
+    LeaseManager::RevocationList revocations;
+    command.clear_revoked_keys();
     Status status = ErrorCode::kNoSpace;
     if (!context_.log.is_out_of_space() || !consumes_space(command.request(), payloads)) {
-      status = co_await prepare_command(command);
+      status = co_await prepare_command(command, revocations);
     }
     if (!status) {
       if (!command.request().has_retry_id() || !is_final_refusal(status.code()))
@@ -49,10 +58,21 @@ Task<pb::SetResponse> MutationProposer::propose(pb::SetRequest request, std::vec
   }
 }
 
-Task<Status> MutationProposer::prepare_command(pb::SetCommand& command) {
+Task<Status> MutationProposer::prepare_command(pb::SetCommand& command,
+                                               LeaseManager::RevocationList& revocations) {
   command.clear_attachments();
-  SHOAL_CO_TRY(co_await gate_.admit(command.request(), false));
-  for (const InodeId directory_id : find_missing_attachments(context_.state, command.request())) {
+  const pb::SetRequest& request = command.request();
+  SHOAL_CO_TRY(co_await gate_.admit(request, false));
+  // The state machine refuses a fenced writer, which must not recall its successor's lease.
+  if (!check_write_lease(context_.state, request)) co_return {};
+  for (std::string& key : find_lease_conflicts(context_.state, request)) {
+    SHOAL_CO_TRY(co_await leases_.revoke(std::move(key), command, revocations));
+  }
+  if (request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
+      (request.has_write_inode() || request.has_append())) {
+    command.set_grants_write_lease(leases_.may_grant_write_lease(get_written_chunk(request).first));
+  }
+  for (const InodeId directory_id : find_missing_attachments(context_.state, request)) {
     SHOAL_CO_TRY(co_await add_attachment(command, directory_id));
   }
   co_return {};
@@ -75,9 +95,7 @@ Task<Status> MutationProposer::add_attachment(pb::SetCommand& command, InodeId d
 }
 
 Task<Status> MutationProposer::defragment(const pb::SetRequest& request) {
-  std::pair chunk_id(request.write_chunk().inode_id(), request.write_chunk().chunk_index());
-  if (request.has_write_inode()) chunk_id.first = request.write_inode().inode_id();
-  if (request.has_append()) chunk_id.first = request.append().inode_id();
+  const std::pair chunk_id = get_written_chunk(request);
   if (chunks_being_rewritten_.insert(chunk_id).second) {
     const Status status = co_await rewrite_chunk(chunk_id.first, chunk_id.second);
     chunks_being_rewritten_.erase(chunk_id);

@@ -1,5 +1,5 @@
-// Takes a mutation through the log: it waits for admission, attaches to directories, defragments chunks,
-// and proposes again when the state machine finds that the mutation is blocked after all.
+// Takes a mutation through the log: it waits for admission, recalls leases, attaches to directories,
+// defragments chunks, and proposes again when the state machine finds that the mutation is blocked after all.
 //
 // A refusal that tells the client that the mutation did not happen is logged too. Otherwise a delayed
 // duplicate of the request could still take effect.
@@ -8,25 +8,28 @@
 #include <absl/container/btree_set.h>
 
 #include "server/leader_context.h"
+#include "server/lease_manager.h"
 #include "server/request_gate.h"
 
 namespace shoal {
 
 class MutationProposer {
  public:
-  MutationProposer(LeaderContext& context, RequestGate& gate) : context_(context), gate_(gate) {}
+  MutationProposer(LeaderContext& context, RequestGate& gate, LeaseManager& leases)
+      : context_(context), gate_(gate), leases_(leases) {}
 
   Task<pb::SetResponse> propose(pb::SetRequest request, std::vector<Bytes> payloads,
                                 Urgency urgency = Urgency::kImmediate);
 
  private:
-  Task<Status> prepare_command(pb::SetCommand& command);
+  Task<Status> prepare_command(pb::SetCommand& command, LeaseManager::RevocationList& revocations);
   Task<Status> add_attachment(pb::SetCommand& command, InodeId directory_id);
   Task<Status> defragment(const pb::SetRequest& request);
   Task<Status> rewrite_chunk(InodeId inode_id, ChunkIndex chunk_index);
 
   LeaderContext& context_;
   RequestGate& gate_;
+  LeaseManager& leases_;
   absl::btree_set<std::pair<InodeId, ChunkIndex>> chunks_being_rewritten_;
 };
 

@@ -22,6 +22,8 @@ std::optional<pb::Attributes> find_settled_attributes(SetState& state, InodeId i
       state.transactions.find_conflict({make_inode_key(inode_id), true}) != nullptr) {
     return std::nullopt;
   }
+  const pb::LeaseMark* mark = state.leases.find(make_inode_key(inode_id));
+  if (mark != nullptr && is_write_mark(*mark)) return std::nullopt;
   Result<pb::Inode> inode = get_inode(state, inode_id);
   if (!inode) return std::nullopt;
   return std::move(*inode->mutable_attributes());

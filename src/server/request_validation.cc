@@ -40,7 +40,8 @@ Status authorize(const Request& request, Role role) {
   // Readers take shared locks.
   if (request.has_set_file_locks() && !has_exclusive_lock(request.set_file_locks().locks())) return {};
   if (role == Role::kReadOnlyClient &&
-      (needs_retry_id(request) || request.has_resolve() || request.has_detach_directory())) {
+      (needs_retry_id(request) || request.has_resolve() || request.has_detach_directory() ||
+       request.has_release_write_lease())) {
     return Error{ErrorCode::kReadOnly, "the client's credential is read-only"};
   }
   return {};
@@ -214,6 +215,10 @@ std::optional<Slot> find_operation_slot(const Request& request) {
       return get_slot(request.append().inode_id());
     case Request::kReserveChunks:
       return get_slot(request.reserve_chunks().inode_id());
+    case Request::kRenewWriteLease:
+      return get_slot(request.renew_write_lease().inode_id());
+    case Request::kReleaseWriteLease:
+      return get_slot(request.release_write_lease().inode_id());
     case Request::kSetAttributes:
       return get_slot(request.set_attributes().inode_id());
     case Request::kSetExtendedAttribute:
@@ -240,10 +245,10 @@ Status validate_slots(const Request& request) {
   if (request.operation_case() >= Request::kPing) {
     return require(!request.has_slot() && !request.has_slots(), "a request to a set has no slots");
   }
-  SHOAL_TRY(request.has_slots()
-                ? validate_slot_list(request.slots())
-                : require(request.has_resolve() && request.has_slot() && request.slot() < kSlotCount,
-                          "the operation needs slots"));
+  SHOAL_TRY(request.has_slots() ? validate_slot_list(request.slots())
+                                : require((request.has_resolve() || request.has_acknowledge_recall()) &&
+                                              request.has_slot() && request.slot() < kSlotCount,
+                                          "the operation needs slots"));
   const SlotSet slots = get_request_slots(request);
   const pb::TrimChunks& trim = request.trim_chunks();
   return require(

@@ -1,6 +1,7 @@
 #include "server/set_leader.h"
 
 #include "common/safety_rule.h"
+#include "namespace/leases.h"
 #include "server/read_operations.h"
 
 namespace shoal {
@@ -8,8 +9,9 @@ namespace shoal {
 SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout)
     : context_(machine, log, transport, layout),
       gate_(context_),
-      proposer_(context_, gate_),
-      directories_(context_),
+      leases_(context_, transport),
+      proposer_(context_, gate_, leases_),
+      directories_(context_, leases_),
       garbage_collector_(context_),
       move_sender_(context_) {
   directories_.start_pending_work();
@@ -17,16 +19,21 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
 
 void SetLeader::handle_applied_command() {
   context_.command_applied.notify_all();
+  leases_.handle_applied_command();
   directories_.start_pending_work();
 }
 
-Task<SetReply> SetLeader::handle_request(pb::SetRequest request, std::vector<Bytes> payloads) {
+Task<SetReply> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest request,
+                                         std::vector<Bytes> payloads) {
   if (request.has_slot()) move_sender_.count_request();
   if (request.has_retry_id())
-    co_return SetReply{.response = co_await proposer_.propose(std::move(request), std::move(payloads))};
+    co_return co_await handle_mutation(connection_id, std::move(request), std::move(payloads));
   switch (request.operation_case()) {
     case pb::SetRequest::kResolve:
       co_return make_reply(co_await handle_resolve(std::move(request)));
+    case pb::SetRequest::kAcknowledgeRecall:
+      leases_.acknowledge_recall(request);
+      co_return SetReply();
     case pb::SetRequest::kPinListing:
       co_return make_reply(co_await handle_pin(std::move(request)));
     case pb::SetRequest::kPullEntries:
@@ -38,6 +45,7 @@ Task<SetReply> SetLeader::handle_request(pb::SetRequest request, std::vector<Byt
     case pb::SetRequest::kRecoverTransaction:
     case pb::SetRequest::kDetachDirectory:
     case pb::SetRequest::kTrimChunks:
+    case pb::SetRequest::kReleaseWriteLease:
     case pb::SetRequest::kInitializeSet:
     case pb::SetRequest::kImportBatch:
       co_return SetReply{.response = co_await proposer_.propose(std::move(request), std::move(payloads))};
@@ -49,25 +57,52 @@ Task<SetReply> SetLeader::handle_request(pb::SetRequest request, std::vector<Byt
     }
     default: {
       SetReply reply;
-      const Status status = co_await handle_read(request, reply);
+      const Status status = co_await handle_read(connection_id, request, reply);
       set_status(*reply.response.mutable_outcome(), status);
       co_return reply;
     }
   }
 }
 
-Task<Status> SetLeader::handle_read(const pb::SetRequest& request, SetReply& reply) {
+Task<SetReply> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest request,
+                                          std::vector<Bytes> payloads) {
+  SetReply reply{.response = co_await proposer_.propose(std::move(request), std::move(payloads))};
+  if (const pb::Outcome& outcome = reply.response.outcome(); outcome.write_lease_id() != 0) {
+    pb::WriteLease lease;
+    lease.set_inode_id(outcome.attributes().inode_id());
+    lease.set_lease_id(outcome.write_lease_id());
+    static_cast<void>(leases_.renew_write_lease(lease, connection_id));
+  }
+  co_return reply;
+}
+
+Task<Status> SetLeader::admit_read(const pb::SetRequest& request) {
+  while (true) {
+    SHOAL_CO_TRY(co_await gate_.admit(request, true));
+    const auto leased_keys = find_lease_conflicts(context_.state, request);
+    if (leased_keys.empty()) co_return {};
+    SHOAL_CO_TRY(co_await leases_.remove_marks({leased_keys.begin(), leased_keys.end()}));
+  }
+}
+
+Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetRequest& request,
+                                    SetReply& reply) {
   if (request.has_list_wide_directory()) {
     garbage_collector_.renew_pin(request.list_wide_directory().listing());
     SHOAL_CO_TRY(co_await raise_clock(request.list_wide_directory().timestamp()));
   }
-  SHOAL_CO_TRY(co_await gate_.admit(request, true));
+  SHOAL_CO_TRY(co_await admit_read(request));
+  if (request.has_renew_write_lease())
+    co_return leases_.renew_write_lease(request.renew_write_lease(), connection_id);
   if (request.has_read_chunk()) co_return co_await read_chunk(context_.state, request.read_chunk(), reply);
   if (request.has_renew_handles()) {
     garbage_collector_.renew_handles(request.renew_handles());
     co_return {};
   }
-  co_return read_state(context_, request, reply.response);
+  SHOAL_CO_TRY(read_state(context_, request, reply.response));
+  if (request.lease_interest() != pb::LEASE_INTEREST_NONE)
+    leases_.grant_read_lease(request, connection_id, reply.response);
+  co_return {};
 }
 
 Task<Status> SetLeader::raise_clock(Timestamp timestamp) {

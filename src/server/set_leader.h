@@ -4,6 +4,7 @@
 #include "server/directory_maintainer.h"
 #include "server/garbage_collector.h"
 #include "server/leader_context.h"
+#include "server/lease_manager.h"
 #include "server/move_sender.h"
 #include "server/mutation_proposer.h"
 #include "server/request_gate.h"
@@ -15,19 +16,24 @@ class SetLeader {
   SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout);
 
   // Requires a validated request.
-  Task<SetReply> handle_request(pb::SetRequest request, std::vector<Bytes> payloads);
+  Task<SetReply> handle_request(ConnectionId connection_id, pb::SetRequest request,
+                                std::vector<Bytes> payloads);
   void handle_applied_command();
 
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return move_sender_.get_exported_bytes(); }
 
  private:
-  Task<Status> handle_read(const pb::SetRequest& request, SetReply& reply);
+  Task<SetReply> handle_mutation(ConnectionId connection_id, pb::SetRequest request,
+                                 std::vector<Bytes> payloads);
+  Task<Status> admit_read(const pb::SetRequest& request);
+  Task<Status> handle_read(ConnectionId connection_id, const pb::SetRequest& request, SetReply& reply);
   Task<Status> handle_resolve(pb::SetRequest request);
   Task<Status> handle_pin(pb::SetRequest request);
   Task<Status> raise_clock(Timestamp timestamp);
 
   LeaderContext context_;
   RequestGate gate_;
+  LeaseManager leases_;
   MutationProposer proposer_;
   DirectoryMaintainer directories_;
   GarbageCollector garbage_collector_;

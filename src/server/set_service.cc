@@ -59,6 +59,7 @@ class ReplicaSetService final : public SetService {
   struct ReplyContext {
     Responder responder;
     std::uint64_t layout_version = 0;
+    ConnectionId connection_id = 0;
   };
 
   void learn_destination() {
@@ -68,7 +69,8 @@ class ReplicaSetService final : public SetService {
 
   void handle_message(const Peer& peer, Message message, Responder responder) {
     Result<pb::SetRequest> request = decode_body<pb::SetRequest>(message.body);
-    ReplyContext context{std::move(responder), request ? request->layout_version() : layout_.get_version()};
+    ReplyContext context{std::move(responder), request ? request->layout_version() : layout_.get_version(),
+                         peer.connection_id};
     const Status status = request ? validate_request(*request, message.payloads, peer.role) : request.error();
     if (!status) return send_reply(context, make_reply(status));
     if (!leader_ || request->set_id() != machine_.get_state().get_set_id()) {
@@ -86,7 +88,8 @@ class ReplicaSetService final : public SetService {
   }
 
   Task<> serve(ReplyContext context, pb::SetRequest request, std::vector<Bytes> payloads) {
-    send_reply(context, co_await leader_->handle_request(std::move(request), std::move(payloads)));
+    send_reply(context, co_await leader_->handle_request(context.connection_id, std::move(request),
+                                                         std::move(payloads)));
   }
 
   void send_reply(ReplyContext& context, SetReply reply) {

@@ -6,6 +6,7 @@
 #include "namespace/file_locks.h"
 #include "namespace/garbage.h"
 #include "namespace/inodes.h"
+#include "namespace/leases.h"
 #include "namespace/retry_records.h"
 #include "namespace/transactions.h"
 #include "namespace/wide_directories.h"
@@ -23,13 +24,18 @@ pb::SetResponse SetStateMachine::apply(const pb::SetCommand& command,
   pb::SetResponse response;
   pb::Outcome& outcome = *response.mutable_outcome();
   state_.start_command(command.wall_time(), request.clock());
+  for (const std::string& key : command.revoked_keys()) remove_read_mark(state_, key);
   if (const Status ownership = state_.check_ownership(request); !ownership) {
     set_status(outcome, ownership);
   } else if (command.maintenance_case() != pb::SetCommand::MAINTENANCE_NOT_SET) {
     set_status(outcome, apply_maintenance(command));
   } else if (request.has_retry_id()) {
     const std::uint32_t payload_size = payload_sizes.empty() ? 0 : payload_sizes.front();
-    run_once(state_, request, outcome, [&] { return apply_mutation(command, payload_size, outcome); });
+    run_once(state_, request, outcome, [&] {
+      const Status status = apply_mutation(command, payload_size, outcome);
+      if (status && command.grants_write_lease()) grant_write_lease(state_, request.session_id(), outcome);
+      return status;
+    });
   } else {
     set_status(outcome, apply_idempotent_request(request, response));
   }
@@ -42,7 +48,9 @@ Status SetStateMachine::apply_mutation(const pb::SetCommand& command, std::uint3
   const pb::SetRequest& request = command.request();
   if (command.refusal_code() != 0) return static_cast<ErrorCode>(command.refusal_code());
   for (const pb::Attachment& attachment : command.attachments()) attach_directory(state_, attachment);
-  if (find_blocker(state_, request) || !find_missing_attachments(state_, request).empty()) {
+  SHOAL_TRY(check_write_lease(state_, request));
+  if (find_blocker(state_, request) || !find_lease_conflicts(state_, request).empty() ||
+      !find_missing_attachments(state_, request).empty()) {
     return ErrorCode::kBlocked;
   }
   SHOAL_TRY(check_writer_locks(state_, request));
@@ -94,6 +102,9 @@ Status SetStateMachine::apply_idempotent_request(const pb::SetRequest& request, 
     case pb::SetRequest::kTrimChunks:
       trim_chunks(state_, request.trim_chunks());
       return {};
+    case pb::SetRequest::kReleaseWriteLease:
+      release_write_lease(state_, request.release_write_lease());
+      return {};
     case pb::SetRequest::kInitializeSet:
       state_.initialize(request.initialize_set());
       return {};
@@ -116,8 +127,7 @@ Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
       begin_widening(state_, command.begin_widening());
       break;
     case pb::SetCommand::kFinishWidening:
-      finish_widening(state_, command.finish_widening());
-      break;
+      return finish_widening(state_, command.finish_widening());
     case pb::SetCommand::kDefragmentChunk:
       defragment_chunk(state_, command.defragment_chunk());
       break;
@@ -132,6 +142,12 @@ Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
       break;
     case pb::SetCommand::kAdvanceMove:
       moves_.advance(command.advance_move());
+      break;
+    case pb::SetCommand::kMarkRecord:
+      mark_record(state_, command.mark_record());
+      break;
+    case pb::SetCommand::kFenceWriteLease:
+      fence_write_lease(state_, command.fence_write_lease());
       break;
     case pb::SetCommand::kRaiseClock:
     case pb::SetCommand::MAINTENANCE_NOT_SET:

@@ -1,0 +1,277 @@
+#include "server/lease_manager.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/safety_rule.h"
+#include "layout/protocol_limits.h"
+#include "namespace/leases.h"
+#include "rpc/message_codec.h"
+
+namespace shoal {
+
+struct LeaseManager::Revocation {
+  explicit Revocation(EventLoop& loop) : recall_id(loop.generate_random()), acknowledged(loop) {}
+  std::uint64_t recall_id;
+  Notifier acknowledged;
+};
+
+namespace {
+
+// Task directories and new files are removed soon, so their leases are short: a failover or a handoff
+// delays their removal by at most one term. A record that stays in use gets the long term.
+constexpr Duration kShortTerm = 300ms;
+constexpr Duration kLongTerm = 3s;
+constexpr Duration kLongTermMinAge = 5s;
+// A record that changes while it is read is not leased again at once.
+constexpr Duration kRecallBackoff = 1s;
+constexpr Duration kMarkIdleTimeout = 5s;
+// A silent writer is fenced without a conflict only after this long, since fencing can lose its writes.
+constexpr Duration kWriteMarkIdleTimeout = 15min;
+constexpr Duration kRecallRepeatPeriod = 500ms;
+constexpr std::size_t kMaxMarkCount = 65536;
+constexpr std::size_t kRemovalBatchSize = 256;
+
+// Returns a duration after which `term` has passed on every clock.
+Duration add_clock_error(Duration term) { return term * (100 + 2 * kMaxClockRateErrorPercent) / 100; }
+
+struct LeaseTarget {
+  std::string key;
+  bool covers_permissions_only = false;
+};
+
+std::optional<LeaseTarget> find_lease_target(const SetState& state, const pb::SetRequest& request,
+                                             const pb::Outcome& outcome) {
+  if (request.has_lookup()) {
+    if ((request.lease_interest() == pb::LEASE_INTEREST_DIRECTORY && !S_ISDIR(outcome.entry().file_type())) ||
+        state.widening_directories.contains(request.lookup().directory_id())) {
+      return std::nullopt;
+    }
+    return LeaseTarget{make_entry_key(request.lookup())};
+  }
+  // A directory's times change with every entry, so only its permissions are leased.
+  const bool is_directory = S_ISDIR(outcome.attributes().mode());
+  if (is_directory ? !request.has_get_permissions() : !request.has_get_attributes()) return std::nullopt;
+  return LeaseTarget{make_inode_key(outcome.attributes().inode_id()), is_directory};
+}
+
+}  // namespace
+
+LeaseManager::LeaseManager(LeaderContext& context, Transport& transport)
+    : context_(context),
+      transport_(transport),
+      takeover_clock_(context.state.get_clock()),
+      takeover_time_(context.loop.now()),
+      recall_times_(1024) {
+  tasks_.spawn(remove_unused_marks());
+}
+
+void LeaseManager::handle_applied_command() {
+  if (context_.state.get_identity().last_acquired_at() <= takeover_clock_) return;
+  takeover_clock_ = context_.state.get_clock();
+  takeover_time_ = context_.loop.now();
+}
+
+LeaseManager::Holders& LeaseManager::get_holders(const std::string& key) {
+  return holders_.try_emplace(key, Holders{.last_used = context_.loop.now()}).first->second;
+}
+
+bool LeaseManager::was_recently_recalled(const std::string& key) {
+  const MonotonicTime* recall_time = recall_times_.find(key);
+  return recall_time != nullptr && context_.loop.now() - *recall_time < kRecallBackoff;
+}
+
+void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId connection_id,
+                                    pb::SetResponse& response) {
+  const std::optional<LeaseTarget> target = find_lease_target(context_.state, request, response.outcome());
+  if (!target) return;
+  const pb::LeaseMark* mark = context_.state.leases.find(target->key);
+  if (mark != nullptr ? is_write_mark(*mark)
+                      : context_.state.leases.size() >= kMaxMarkCount || was_recently_recalled(target->key)) {
+    return;
+  }
+  Holders& holders = get_holders(target->key);
+  if (!holders.revocation.expired()) return;
+  holders.last_used = context_.loop.now();
+  if (mark == nullptr) {
+    if (holders.is_marking) return context_.log.flush_deferred();
+    return tasks_.spawn(mark_record(target->key, kShortTerm, target->covers_permissions_only));
+  }
+  if (std::exchange(holders.write_lease_id, 0) != 0) holders.by_session.clear();
+  const Duration term = std::chrono::milliseconds(mark->term_ms());
+  holders.by_session[request.session_id()] = {connection_id, holders.last_used + add_clock_error(term)};
+  response.set_lease_ms(mark->term_ms());
+  const auto age = static_cast<std::int64_t>(
+      std::max(context_.state.get_clock(), context_.loop.get_wall_time_ns()) - mark->marked_at());
+  if (term < kLongTerm && Duration(age) >= kLongTermMinAge && !holders.is_marking) {
+    tasks_.spawn(mark_record(target->key, kLongTerm, target->covers_permissions_only));
+  }
+}
+
+Task<> LeaseManager::mark_record(std::string key, Duration term, bool covers_permissions_only) {
+  get_holders(key).is_marking = true;
+  pb::SetCommand command;
+  pb::MarkRecord& request = *command.mutable_mark_record();
+  request.set_key(key);
+  request.mutable_mark()->set_term_ms(term / 1ms);
+  request.mutable_mark()->set_covers_permissions_only(covers_permissions_only);
+  static_cast<void>(co_await context_.propose_for_slot(*find_record_slot(key, std::nullopt),
+                                                       std::move(command), {}, Urgency::kDeferred));
+  get_holders(key).is_marking = false;
+}
+
+void LeaseManager::acknowledge_recall(const pb::SetRequest& request) {
+  const auto holders = holders_.find(request.acknowledge_recall().key());
+  if (holders == holders_.end()) return;
+  const std::shared_ptr<Revocation> revocation = holders->second.revocation.lock();
+  if (!revocation || revocation->recall_id != request.acknowledge_recall().recall_id()) return;
+  holders->second.by_session.erase(request.session_id());
+  if (holders->second.by_session.empty()) revocation->acknowledged.notify_all();
+}
+
+MonotonicTime LeaseManager::get_inherited_expiry(const pb::LeaseMark& mark) const {
+  if (mark.marked_at() > takeover_clock_ || !is_enforced(SafetyRule::kWaitOutPreviousLeases)) return {};
+  return takeover_time_ +
+         add_clock_error(is_write_mark(mark) ? kWriteLeaseTerm : std::chrono::milliseconds(mark.term_ms()));
+}
+
+void LeaseManager::push_recall(const std::string& key, const Holders& holders, std::uint64_t recall_id) {
+  pb::Recall recall;
+  if (get_table(key) == Table::kInode) {
+    recall.set_inode_id(parse_inode_id(key));
+  } else {
+    recall.set_inode_id(parse_entry_key(key).directory_id);
+    recall.set_name(std::string(parse_entry_key(key).name));
+  }
+  recall.set_slot(*find_record_slot(key, std::nullopt));
+  recall.set_write_lease_id(holders.write_lease_id);
+  recall.mutable_acknowledgement()->set_key(key);
+  recall.mutable_acknowledgement()->set_recall_id(recall_id);
+  for (const auto& [session_id, holder] : holders.by_session) {
+    recall.set_session_id(session_id);
+    if (holder.connection_id != 0)
+      transport_.push(holder.connection_id, Service::kClient, encode_message(recall));
+  }
+}
+
+Task<Status> LeaseManager::revoke(std::string key, pb::SetCommand& command, RevocationList& revocations) {
+  const pb::LeaseMark* mark = context_.state.leases.find(key);
+  if (mark == nullptr) co_return {};
+  if (is_write_mark(*mark)) co_return co_await revoke_write_lease(std::move(key), mark->marked_at());
+  revocations.push_back(co_await revoke_read_leases(key));
+  command.add_revoked_keys(std::move(key));
+  co_return {};
+}
+
+Task<std::shared_ptr<LeaseManager::Revocation>> LeaseManager::revoke_read_leases(std::string key) {
+  // The Holders stay in the map while the revocation exists.
+  Holders& holders = get_holders(key);
+  if (std::exchange(holders.write_lease_id, 0) != 0) holders.by_session.clear();
+  std::shared_ptr<Revocation> revocation = holders.revocation.lock();
+  const bool is_first = !revocation;
+  if (is_first) holders.revocation = revocation = std::make_shared<Revocation>(context_.loop);
+  while (const pb::LeaseMark* mark = context_.state.leases.find(key)) {
+    if (is_write_mark(*mark)) break;
+    const MonotonicTime now = context_.loop.now();
+    std::erase_if(holders.by_session, [&](const auto& holder) { return holder.second.expiry_time <= now; });
+    MonotonicTime expiry_time = get_inherited_expiry(*mark);
+    for (const auto& [session_id, holder] : holders.by_session)
+      expiry_time = std::max(expiry_time, holder.expiry_time);
+    if (expiry_time <= now) break;
+    recall_times_[key] = now;
+    if (is_first) push_recall(key, holders, revocation->recall_id);
+    co_await revocation->acknowledged.wait_for(std::min(expiry_time - now, kRecallRepeatPeriod));
+  }
+  co_return revocation;
+}
+
+bool LeaseManager::may_grant_write_lease(InodeId inode_id) {
+  return context_.state.leases.size() < kMaxMarkCount && !was_recently_recalled(make_inode_key(inode_id));
+}
+
+// A lease that this leader has not seen renewed counts from now.
+LeaseManager::Holders& LeaseManager::get_writer(const std::string& key, const pb::LeaseMark& mark) {
+  Holders& holders = get_holders(key);
+  if (std::exchange(holders.write_lease_id, mark.marked_at()) != mark.marked_at()) {
+    holders.last_used = context_.loop.now();
+    holders.by_session = {{mark.writer_session_id(), Holder{}}};
+    holders.is_write_recalled = false;
+    holders.is_fencing = false;
+  }
+  return holders;
+}
+
+Status LeaseManager::renew_write_lease(const pb::WriteLease& lease, ConnectionId connection_id) {
+  if (!holds_write_lease(context_.state, lease.inode_id(), lease.lease_id())) return ErrorCode::kIo;
+  const std::string key = make_inode_key(lease.inode_id());
+  const pb::LeaseMark& mark = *context_.state.leases.find(key);
+  Holders& holders = get_writer(key, mark);
+  if (holders.is_fencing) return ErrorCode::kIo;
+  holders.last_used = context_.loop.now();
+  holders.by_session[mark.writer_session_id()].connection_id = connection_id;
+  return holders.is_write_recalled ? ErrorCode::kWouldBlock : Status();
+}
+
+Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lease_id) {
+  const InodeId inode_id = parse_inode_id(key);
+  MonotonicTime next_push_time;
+  while (holds_write_lease(context_.state, inode_id, lease_id)) {
+    const MonotonicTime now = context_.loop.now();
+    const pb::LeaseMark& mark = *context_.state.leases.find(key);
+    Holders& holders = get_writer(key, mark);
+    holders.is_write_recalled = true;
+    recall_times_[key] = now;
+    if (now >= std::max(holders.last_used + add_clock_error(kWriteLeaseTerm), get_inherited_expiry(mark))) {
+      holders.is_fencing = true;
+      pb::SetCommand command;
+      command.mutable_fence_write_lease()->set_inode_id(inode_id);
+      command.mutable_fence_write_lease()->set_lease_id(lease_id);
+      co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
+    }
+    if (now >= next_push_time) {
+      push_recall(key, holders, 0);
+      next_push_time = now + kRecallRepeatPeriod;
+    }
+    co_await context_.command_applied.wait_for(next_push_time - now);
+  }
+  co_return {};
+}
+
+Task<Status> LeaseManager::remove_marks(std::vector<std::string> keys) {
+  pb::SetCommand command;
+  RevocationList revocations;
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(keys.size());
+  for (std::string& key : keys) tasks.push_back(revoke(std::move(key), command, revocations));
+  for (const Status& status : co_await await_all(context_.loop, std::move(tasks))) SHOAL_CO_TRY(status);
+  if (revocations.empty()) co_return {};
+  command.mutable_raise_clock();
+  co_return to_status((co_await context_.propose(command)).outcome());
+}
+
+Task<> LeaseManager::remove_unused_marks() {
+  while (true) {
+    co_await sleep_for(context_.loop, kMarkIdleTimeout);
+    const MonotonicTime now = context_.loop.now();
+    std::erase_if(holders_, [&](const auto& item) {
+      return context_.state.leases.find(item.first) == nullptr && item.second.revocation.expired();
+    });
+    std::vector<std::string> unused_keys;
+    for (std::string& key : context_.state.leases.list_keys({})) {
+      const pb::LeaseMark& mark = *context_.state.leases.find(key);
+      Holders& holders = is_write_mark(mark) ? get_writer(key, mark) : get_holders(key);
+      if (now - holders.last_used >= (is_write_mark(mark) ? kWriteMarkIdleTimeout : kMarkIdleTimeout)) {
+        unused_keys.push_back(std::move(key));
+        if (unused_keys.size() == kRemovalBatchSize)
+          tasks_.spawn(remove_marks(std::exchange(unused_keys, {})));
+      } else if (!is_write_mark(mark)) {
+        std::erase_if(holders.by_session,
+                      [&](const auto& holder) { return holder.second.expiry_time <= now; });
+      }
+    }
+    tasks_.spawn(remove_marks(std::move(unused_keys)));
+  }
+}
+
+}  // namespace shoal
