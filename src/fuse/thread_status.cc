@@ -21,6 +21,12 @@ std::istringstream read_status_field(pid_t thread_id, std::string_view label) {
   return {};
 }
 
+std::uint64_t read_signal_mask(pid_t thread_id, std::string_view label) {
+  std::uint64_t mask = 0;
+  read_status_field(thread_id, label) >> std::hex >> mask;
+  return mask;
+}
+
 }  // namespace
 
 bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id) {
@@ -29,11 +35,15 @@ bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id) {
   return std::find(std::istream_iterator<std::uint32_t>(groups), end, group_id) != end;
 }
 
-// For any signal that terminates a process without a core dump, each thread gets a pending SIGKILL.
 bool has_fatal_signal(pid_t thread_id) {
-  std::uint64_t pending_signals = 0;
-  read_status_field(thread_id, "SigPnd:") >> std::hex >> pending_signals;
-  return (pending_signals >> (SIGKILL - 1) & 1) != 0;
+  const std::uint64_t pending =
+      read_signal_mask(thread_id, "SigPnd:") | read_signal_mask(thread_id, "ShdPnd:");
+  std::uint64_t harmless = 0;
+  for (const char* label : {"SigBlk:", "SigIgn:", "SigCgt:"}) harmless |= read_signal_mask(thread_id, label);
+  for (const int signal_number : {SIGCHLD, SIGCONT, SIGURG, SIGWINCH, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU}) {
+    harmless |= std::uint64_t{1} << (signal_number - 1);
+  }
+  return (pending & ~harmless) != 0;
 }
 
 }  // namespace shoal

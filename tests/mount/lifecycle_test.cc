@@ -1,0 +1,82 @@
+#include <fmt/format.h>
+#include <sys/syscall.h>
+
+#include <fstream>
+#include <thread>
+
+#include "mount/mount_test.h"
+
+namespace shoal::mount_test {
+namespace {
+
+using MountLifecycleTest = MountTest;
+
+// A zombie has no command line.
+void wait_for_process_end(pid_t process_id) {
+  while (std::ifstream(fmt::format("/proc/{}/cmdline", process_id)).get() != EOF) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
+TEST_F(MountLifecycleTest, UnmountEndsTheProcess) {
+  write_file(first_ / "file", "content");
+  unmount(first_);
+  wait_for_process_end(get_mount_process(first_));
+  EXPECT_EQ(read_file(second_ / "file"), "content");
+}
+
+TEST_F(MountLifecycleTest, SigtermSavesOpenFilesAndUnmounts) {
+  const FileDescriptor file = open_file(first_ / "file", O_WRONLY | O_CREAT);
+  write_at(file, 0, "content");
+  ::kill(get_mount_process(first_), SIGTERM);
+  wait_for_process_end(get_mount_process(first_));
+  EXPECT_FALSE(is_mounted(first_));
+  EXPECT_EQ(read_file(second_ / "file"), "content");
+}
+
+TEST_F(MountLifecycleTest, ReadOnlyMountRefusesChanges) {
+  const path reader = add_mount({"-o", "defaults,ro,_netdev"});
+  write_file(first_ / "file", "content");
+  EXPECT_EQ(read_file(reader / "file"), "content");
+  EXPECT_EQ(try_open(reader / "file", O_WRONLY), EROFS);
+}
+
+TEST_F(MountLifecycleTest, ErrorsNameTheirCause) {
+  const path directory = mount_directory_.get_path() / "directory";
+  EXPECT_THAT(run_mount(directory), FailsWith(1, "No such file or directory"));
+  EXPECT_THAT(run_mount(first_), FailsWith(1, "is already mounted"));
+  std::filesystem::create_directory(directory);
+  EXPECT_THAT(run_mount(directory, {"-o", "unknown"}), FailsWith(1, "unknown mount option"));
+  EXPECT_THAT(run_mount(directory, {"-o", "config=/missing.toml"}), FailsWith(1, "/missing.toml"));
+  ::kill(get_mount_process(first_), SIGKILL);
+  wait_for_process_end(get_mount_process(first_));
+  EXPECT_THAT(run_mount(first_), FailsWith(1, "run umount"));
+  ASSERT_THAT(cluster_.stop(), Succeeds());
+  EXPECT_THAT(run_mount(directory, {"--connect-timeout", "200ms"}), FailsWith(1, "cannot reach the servers"));
+  EXPECT_FALSE(is_mounted(directory));
+}
+
+TEST_F(MountLifecycleTest, OutageDelaysCallsAndOnlyAFatalSignalEndsThem) {
+  write_file(first_ / "file", "content");
+  cluster_.kill_nodes(cluster_.list_nodes());
+  const auto open_with_handler = [this] {
+    struct sigaction action = {};
+    action.sa_handler = [](int /*signal_number*/) {};
+    ::sigaction(SIGUSR1, &action, nullptr);
+    return try_open(second_ / "file", O_RDONLY);
+  };
+  ChildProcess killed(open_with_handler);
+  killed.wait_for_system_call(SYS_openat);
+  killed.send_signal(SIGUSR1);
+  killed.send_signal(SIGTERM);
+  EXPECT_EQ(killed.wait_for_exit(), -SIGTERM);
+
+  ChildProcess signalled(open_with_handler);
+  signalled.wait_for_system_call(SYS_openat);
+  signalled.send_signal(SIGUSR1);
+  ASSERT_THAT(cluster_.start(), Succeeds());
+  EXPECT_EQ(signalled.wait_for_exit(), 0);
+}
+
+}  // namespace
+}  // namespace shoal::mount_test

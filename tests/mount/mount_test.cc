@@ -1,0 +1,64 @@
+#include "mount/mount_test.h"
+
+#include <sys/mount.h>
+
+#include <regex>
+
+#include "common/check.h"
+
+namespace shoal::mount_test {
+namespace {
+
+path get_log_path(const path& mount_point) { return mount_point.string() + ".log"; }
+
+}  // namespace
+
+bool is_mounted(const path& directory) {
+  return read_file("/proc/self/mounts").find(fmt::format(" {} ", directory.string())) != std::string::npos;
+}
+
+void unmount(const path& mount_point) {
+  ChildProcess command([&] {
+    if (::geteuid() == 0) return ::umount2(mount_point.c_str(), MNT_DETACH);
+    return ::execlp("fusermount3", "fusermount3", "-u", "-z", mount_point.c_str(), nullptr);
+  });
+  EXPECT_EQ(command.wait_for_exit(), 0) << mount_point;
+}
+
+void MountTest::SetUp() {
+  if (try_open("/dev/fuse", O_RDWR) != 0) GTEST_SKIP() << "mounting requires access to /dev/fuse";
+  ASSERT_THAT(cluster_.start({"--servers", "6"}), Succeeds());
+  first_ = add_mount();
+  second_ = add_mount();
+  ASSERT_TRUE(is_mounted(first_) && is_mounted(second_));
+}
+
+void MountTest::TearDown() {
+  for (const path& mount_point : mount_points_) {
+    if (is_mounted(mount_point)) unmount(mount_point);
+    if (HasFailure()) std::cerr << read_file(get_log_path(mount_point));
+  }
+}
+
+path MountTest::add_mount(std::vector<std::string> options) {
+  const path mount_point = mount_directory_.get_path() / std::to_string(mount_points_.size());
+  std::filesystem::create_directory(mount_point);
+  options.insert(options.end(), {"--log-file", get_log_path(mount_point)});
+  if (::geteuid() == 0) options.emplace_back("--allow-other");
+  EXPECT_THAT(run_mount(mount_point, std::move(options)), Succeeds());
+  return mount_points_.emplace_back(mount_point);
+}
+
+CommandResult MountTest::run_mount(const path& mount_point, std::vector<std::string> options) const {
+  options.insert(options.begin(), {"mount", "--config", cluster_.get_path() / "client.toml", mount_point});
+  return run_shoal(options);
+}
+
+pid_t MountTest::get_mount_process(const path& mount_point) {
+  const std::string log = read_file(get_log_path(mount_point));
+  std::smatch match;
+  SHOAL_CHECK(std::regex_search(log, match, std::regex("process ([0-9]+) serves")), "{}", log);
+  return std::stoi(match[1]);
+}
+
+}  // namespace shoal::mount_test
