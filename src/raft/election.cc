@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kVoteTimeout = 3s;
 // With up to this many voters, a member cannot rejoin without the candidate that it voted for.
 constexpr int kMaxSingleRoundVoterCount = 4;
+constexpr int kMinLearnerFailureCount = 16;
 constexpr int kMaxBackoffIntervalCount = 3;
 constexpr int kFailuresPerBackoffInterval = 8;
 
@@ -77,7 +78,15 @@ void Election::campaign_for_transfer() {
   campaign_.spawn(run_campaign(/*is_transfer=*/true));
 }
 
-// A learner runs the pre-vote too, and never wins it: the replies tell it whether it has been removed.
+// A learner is the last resort: after a leader has lost its disk's recent state, a learner may have the most
+// recent log, and refuse a candidate that counts it as a voter. It hands over once it has replicated the log.
+bool Election::is_eligible() const {
+  const wire::Membership& membership = node_.memberships.get_latest();
+  return is_voter(membership, node_.get_id()) ||
+         (is_member(membership, node_.get_id()) && failed_campaign_count_ >= kMinLearnerFailureCount);
+}
+
+// A replica that is not eligible runs the pre-vote too: the replies tell it whether it has been removed.
 Task<> Election::run_campaign(bool is_transfer) {
   std::optional<ElectionRule> rule = ElectionRule::kRejoinedMajority;
   if (!is_transfer) {
@@ -85,7 +94,7 @@ Task<> Election::run_campaign(bool is_transfer) {
     request.set_is_pre_vote(true);
     rule = (co_await run_round(request, ElectionRule::kUnanimous, nullptr)).select_rule();
   }
-  if (rule && is_voter(node_.memberships.get_latest(), node_.get_id()) && can_campaign()) {
+  if (rule && is_eligible() && can_campaign()) {
     if (const std::optional<Ballot> ballot = co_await win_term(*rule, is_transfer);
         ballot && can_campaign()) {
       failed_campaign_count_ = 0;

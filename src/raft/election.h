@@ -35,6 +35,7 @@ class Election {
 
   void handle_timeout();
   [[nodiscard]] bool can_campaign() const;
+  [[nodiscard]] bool is_eligible() const;
   Task<> run_campaign(bool is_transfer);
   Task<std::optional<Ballot>> win_term(ElectionRule rule, bool is_transfer);
   Task<Ballot> run_round(wire::VoteRequest request, ElectionRule rule, const Ballot* previous_ballot);

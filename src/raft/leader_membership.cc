@@ -6,7 +6,8 @@ namespace shoal::raft {
 
 // The term's first entry is a membership entry, so this also requires a commit in the current term.
 bool Leader::can_change_membership() const {
-  return !is_transferring_ && node_.memberships.get_latest().index() <= node_.applier.get_applied_index();
+  return quorum_.is_leader_voter() && !is_transferring_ &&
+         node_.memberships.get_latest().index() <= node_.applier.get_applied_index();
 }
 
 MemberHealth Leader::assess_members() const {
@@ -20,6 +21,7 @@ MemberHealth Leader::assess_members() const {
 }
 
 void Leader::converge_membership() {
+  if (!quorum_.is_leader_voter() && is_serving_) start_transfer();
   if (!can_change_membership()) return;
   wire::Membership membership = node_.memberships.get_latest();
   const bool has_new_goal = node_.memberships.update_desired_members(membership);
@@ -58,7 +60,8 @@ void Leader::append_membership(wire::Membership membership) {
   node_.loop.get_logger().info(
       "raft: membership: index={} voter_count={} learner_count={} desired_version={}", index,
       membership.voters_size(), membership.learners_size(), membership.desired_version());
-  pb::RaftMember own_member = *find_member(membership.voters(), node_.get_id());
+  const std::vector<pb::RaftMember> members = list_members(membership);
+  pb::RaftMember own_member = *find_member(members, node_.get_id());
   const auto entry =
       std::make_shared<LogEntry>(LogEntry{.kind = static_cast<std::uint8_t>(EntryKind::kMembership),
                                           .command = Bytes(membership.SerializeAsString())});

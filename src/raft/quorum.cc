@@ -7,6 +7,7 @@ namespace shoal::raft {
 
 void Quorum::update_members(LogIndex next_index) {
   const wire::Membership& membership = node_.memberships.get_latest();
+  is_leader_voter_ = is_voter(membership, node_.get_id());
   std::erase_if(members_, [&](const auto& member) { return !is_member(membership, member.first); });
   for (const pb::RaftMember& member : list_members(membership)) {
     if (member.id() == node_.get_id()) continue;

@@ -57,6 +57,7 @@ class Quorum {
   // Returns true if the term has become confirmed for a rejoining member.
   bool confirm_rejoining_members();
 
+  [[nodiscard]] bool is_leader_voter() const { return is_leader_voter_; }
   [[nodiscard]] RemoteMember* find(MemberId id);
   [[nodiscard]] std::map<MemberId, RemoteMember>& get_members() { return members_; }
   [[nodiscard]] const std::map<MemberId, RemoteMember>& get_members() const { return members_; }
@@ -64,7 +65,8 @@ class Quorum {
   // Returns the greatest value that a majority of counted voters has reached, or `min_value`.
   template <typename T, typename Getter>
   [[nodiscard]] T get_majority_value(T own_value, T min_value, Getter get_value) const {
-    absl::InlinedVector<T, 8> values{own_value};
+    absl::InlinedVector<T, 8> values;
+    if (is_leader_voter_) values.push_back(own_value);
     for (const auto& [id, member] : members_) {
       if (member.is_voter) values.push_back(member.contact.is_counted() ? get_value(member) : min_value);
     }
@@ -74,6 +76,7 @@ class Quorum {
 
  private:
   Node& node_;
+  bool is_leader_voter_ = false;
   std::map<MemberId, RemoteMember> members_;
 };
 

@@ -42,6 +42,23 @@ TEST_F(MembershipTest, NoVoterIsRemovedWhileItsReplacementIsDown) {
   EXPECT_TRUE(converges_to(1));
 }
 
+TEST_F(MembershipTest, LearnerWithTheMostRecentLogLeadsAndHandsOver) {
+  group.set_desired_members(1, {leader, first_follower, &spare});
+  ASSERT_TRUE(group.wait_until([this] { return spare.get_status().members_size() == 4; }));
+  simulation.run_for(10ms);
+  // The voters restart before the promotion, and never campaign.
+  for (Server* voter : {leader, first_follower, second_follower}) {
+    voter->machine.crash();
+    group.start(*voter);
+    simulation.run_task(voter->replica->prepare_to_stop());
+  }
+  EXPECT_TRUE(group.wait_until([this] { return spare.get_status().role() == pb::ReplicaStatus::LEADER; }));
+  EXPECT_TRUE(group.wait_until([this] { return spare.get_status().role() == pb::ReplicaStatus::LEARNER; }));
+  for (Server& server : group.servers) server.machine.crash();
+  group.start_stopped_servers();
+  EXPECT_TRUE(converges_to(1));
+}
+
 TEST_F(MembershipTest, OlderDesiredVersionIsIgnored) {
   group.set_desired_members(2, {leader, first_follower, second_follower});
   ASSERT_TRUE(converges_to(2));

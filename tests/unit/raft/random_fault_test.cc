@@ -35,6 +35,7 @@ class FaultRun {
     }
     group_.on_start = [this](Server& server) {
       server.machine.get_process().spawn(record_member_id(server));
+      server.machine.get_process().spawn(scrub_until_clean(server));
       for (int index = 0; index < kClientsPerServer; ++index) {
         server.machine.get_process().spawn(run_client(server));
       }
@@ -43,6 +44,7 @@ class FaultRun {
 
   // Returns the first violation, or nothing.
   std::string run() {
+    select_faults();
     group_.found(voter_count_);
     for (int index = 0; index < kFaultCount && group_.checker.get_first_violation().empty(); ++index) {
       inject_fault();
@@ -62,6 +64,8 @@ class FaultRun {
   [[nodiscard]] std::uint64_t get_acknowledged_count() const { return group_.checker.get_floor(); }
 
  private:
+  using Fault = void (FaultRun::*)(Server&);
+
   Task<> run_client(Server& server) {
     EventLoop& loop = server.get_loop();
     while (is_load_running_) {
@@ -84,20 +88,25 @@ class FaultRun {
     return leader != nullptr && random_.generate_bool(0.4) ? *leader : random_.choose_element(group_.servers);
   }
 
+  // Each run uses a random subset, which reaches states that the other faults would disturb.
+  void select_faults() {
+    for (const Fault fault : {&FaultRun::stop_process, &FaultRun::restart_process, &FaultRun::pause_process,
+                              &FaultRun::cut_links, &FaultRun::degrade_network, &FaultRun::degrade_disk,
+                              &FaultRun::copy_disk, &FaultRun::replace_disk, &FaultRun::change_members,
+                              &FaultRun::stop_gracefully, &FaultRun::damage_disk, &FaultRun::toggle_writes,
+                              &FaultRun::roll_back_next_to_deposed_leader, &FaultRun::isolate_new_leaders}) {
+      faults_.insert(faults_.end(), random_.choose_value<std::size_t>({0, 1, 1, 3}), fault);
+    }
+    faults_.push_back(&FaultRun::cut_links);
+  }
+
   void inject_fault() {
-    using Fault = void (FaultRun::*)(Server&);
-    static constexpr Fault kFaults[] = {
-        &FaultRun::stop_process,    &FaultRun::restart_process, &FaultRun::restart_process,
-        &FaultRun::pause_process,   &FaultRun::cut_links,       &FaultRun::cut_links,
-        &FaultRun::degrade_network, &FaultRun::degrade_disk,    &FaultRun::copy_disk,
-        &FaultRun::replace_disk,    &FaultRun::replace_disk,    &FaultRun::change_members,
-        &FaultRun::stop_gracefully, &FaultRun::damage_disk,     &FaultRun::toggle_writes};
     if (random_.generate_bool(0.25)) {
       repair_everything();
     } else if (random_.generate_bool(0.02)) {
       for (Server& server : group_.servers) server.machine.lose_power();
     } else {
-      (this->*random_.choose_element(kFaults))(select_server());
+      (this->*random_.choose_element(faults_))(select_server());
     }
   }
 
@@ -169,16 +178,28 @@ class FaultRun {
 
   Task<> record_member_id(Server& server) { durable_ids_.insert(co_await server.replica->get_member_id()); }
 
+  // A flipped bit stays latent until it is read. More than one could destroy every copy of a blob.
+  Task<> scrub_until_clean(Server& server) {
+    while (flipped_server_ == &server) {
+      co_await sleep_for(server.get_loop(), 1s);
+      const Result<ScrubReport> report = co_await server.engine->scrub();
+      if (report && report->unrepairable_count == 0) flipped_server_ = nullptr;
+    }
+  }
+
   void damage_disk(Server& server) {
     if (!durable_ids_.contains(server.member_id) || std::exchange(has_disk_fault_, true)) return;
     server.machine.lose_power();
     simulator::DiskImage& image = server.machine.get_disk_image();
-    if (random_.generate_bool()) {
-      image.flip_random_bit(random_);
+    std::string damage = "index";
+    if (flipped_server_ == nullptr && random_.generate_bool()) {
+      flipped_server_ = &server;
+      damage = image.flip_random_bit(random_);
     } else {
       for (auto& [name, index] : image.get_indexes()) index->corrupt();
     }
     group_.start(server);
+    server.get_loop().get_logger().info("test: damaged: {}", damage);
   }
 
   void replace_disk(Server& server) {
@@ -197,6 +218,36 @@ class FaultRun {
       image = {};
     }
     group_.start(server);
+  }
+
+  void roll_back_next_to_deposed_leader(Server& server) {
+    Server* old_leader = group_.find_leader();
+    if (old_leader == nullptr || old_leader == &server) return;
+    copy_disk(server);
+    network_.isolate(old_leader->get_address());
+    group_.simulation.run_for(random_.generate_duration(300ms, 800ms));
+    if (const Server* leader = group_.find_leader()) network_.isolate(leader->get_address());
+    replace_disk(server);
+    network_.reconnect(old_leader->get_address());
+  }
+
+  // Leaves entries of several terms on minorities.
+  void isolate_new_leaders(Server& /*server*/) {
+    for (int leader_count = 0; leader_count < 4; ++leader_count) {
+      const Server* leader = nullptr;
+      const auto has_new_leader = [&] {
+        for (const Server& server : group_.servers) {
+          if (!server.is_running() || server.replica->get_term() <= isolated_term_) continue;
+          if (server.replica->get_leader_address() == server.get_address()) leader = &server;
+        }
+        return leader != nullptr;
+      };
+      if (!group_.simulation.run_until(has_new_leader, 2s)) return;
+      isolated_term_ = leader->replica->get_term();
+      network_.heal();
+      if (random_.generate_bool()) group_.simulation.run_for(random_.generate_duration(0ms, 3ms));
+      network_.isolate(leader->get_address());
+    }
   }
 
   void change_members(Server& /*server*/) {
@@ -237,9 +288,12 @@ class FaultRun {
 
   const int voter_count_;
   const bool has_traceless_rollbacks_;
+  std::vector<Fault> faults_;
   bool is_load_running_ = true;
   bool is_read_only_ = false;
   bool has_disk_fault_ = false;
+  const Server* flipped_server_ = nullptr;
+  Term isolated_term_ = 0;
   std::uint64_t desired_version_ = 0;
   std::vector<Server*> desired_servers_;
   std::set<std::uint64_t> durable_ids_;

@@ -1,0 +1,33 @@
+#include "raft/ballot.h"
+
+#include <gtest/gtest.h>
+
+namespace shoal::raft {
+namespace {
+
+std::optional<ElectionRule> select_rule(std::initializer_list<wire::RejoinState> states,
+                                        int refusal_count = 0) {
+  Ballot ballot{.voter_count = 3, .refusal_count = refusal_count};
+  for (const wire::RejoinState state : states) {
+    ballot.granted_votes.emplace(ballot.granted_votes.size() + 1, Vote{.rejoin_state = state});
+  }
+  return ballot.select_rule();
+}
+
+TEST(BallotTest, RejoinedMajorityWinsDespiteARefusal) {
+  EXPECT_EQ(select_rule({wire::REJOINED, wire::REJOINED}, 1), ElectionRule::kRejoinedMajority);
+}
+
+TEST(BallotTest, RestartedAndRolledBackVotesCountOnlyWhenUnanimous) {
+  EXPECT_EQ(select_rule({wire::REJOINED, wire::RESTARTED}), std::nullopt);
+  EXPECT_EQ(select_rule({wire::GRACE_EXPIRED, wire::ROLLED_BACK}), std::nullopt);
+  EXPECT_EQ(select_rule({wire::REJOINED, wire::RESTARTED, wire::ROLLED_BACK}), ElectionRule::kUnanimous);
+}
+
+TEST(BallotTest, GraceMajorityRequiresThatTheThirdIsSilent) {
+  EXPECT_EQ(select_rule({wire::REJOINED, wire::GRACE_EXPIRED}), ElectionRule::kGraceMajority);
+  EXPECT_EQ(select_rule({wire::REJOINED, wire::GRACE_EXPIRED}, 1), std::nullopt);
+}
+
+}  // namespace
+}  // namespace shoal::raft
