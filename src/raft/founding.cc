@@ -47,6 +47,7 @@ Task<> found_group_by_addresses(Node& node, std::vector<Address> addresses, Addr
   if (addresses.empty() || addresses.front() != own_address) co_return;
   for (Backoff backoff(node.loop, 20ms, 500ms); node.get_group_id() == 0; co_await backoff.wait()) {
     std::vector<Task<Result<pb::RaftMember>>> probes;
+    probes.reserve(addresses.size());
     for (const Address& address : addresses) probes.push_back(identify_empty_disk(node, address));
     std::vector<pb::RaftMember> founders;
     for (const Result<pb::RaftMember>& founder : co_await await_all(node.loop, std::move(probes))) {

@@ -105,6 +105,7 @@ class FoundingByAddressTest : public testing::Test {
     group.replica_options.replace_empty_disks = true;
     group.on_start = [this](Server& server) {
       std::vector<Address> addresses;
+      addresses.reserve(group.servers.size());
       for (const Server& founder : group.servers) addresses.push_back(founder.get_address());
       server.replica->found_group_by_addresses(addresses, server.get_address());
     };

@@ -252,6 +252,7 @@ class FaultRun {
 
   void change_members(Server& /*server*/) {
     std::vector<Server*> candidates;
+    candidates.reserve(group_.servers.size());
     for (Server& server : group_.servers) candidates.push_back(&server);
     while (std::cmp_greater(candidates.size(), voter_count_)) {
       std::erase(candidates, +random_.choose_element(candidates));
