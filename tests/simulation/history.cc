@@ -16,9 +16,17 @@ std::string describe_offset(std::uint64_t offset) {
                              : fmt::format("{}M+{}", offset / kChunkSize, offset % kChunkSize);
 }
 
-std::string describe_content(std::string content) {
-  std::ranges::replace(content, '\0', '.');
-  return fmt::format("\"{}\"", escape_name(content));
+std::string describe_content(std::string_view content) {
+  // Shows a run of zeros as its length in braces.
+  std::string text;
+  while (!content.empty()) {
+    const bool is_zero = content.front() == '\0';
+    const std::string_view run =
+        content.substr(0, is_zero ? content.find_first_not_of('\0') : content.find('\0'));
+    text += is_zero ? fmt::format("{{{}}}", run.size()) : escape_name(run);
+    content.remove_prefix(run.size());
+  }
+  return fmt::format("\"{}\"", text);
 }
 
 std::string describe_call(const Operation& operation) {

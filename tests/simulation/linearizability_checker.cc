@@ -1,5 +1,6 @@
 #include "simulation/linearizability_checker.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 
@@ -20,7 +21,14 @@ struct Configuration {
 class Search {
  public:
   Search(const std::deque<Operation>& operations, const ModelOptions& options)
-      : operations_(operations), options_(options) {}
+      : operations_(operations), options_(options) {
+    for (const Operation& operation : operations) {
+      if (operation.is_indeterminate()) continue;
+      for (const InodeId inode_id : {operation.inode_id, operation.attributes.inode_id}) {
+        last_uses_[inode_id] = std::max(last_uses_[inode_id], operation.return_order);
+      }
+    }
+  }
 
   // Returns kIo if there is no linearization.
   ErrorCode find_linearization() {
@@ -56,6 +64,7 @@ class Search {
       is_linearized_ = true;
       return;
     }
+    forget_unobservable_data(configuration);
     const auto& [state, called_count, unfinished] = configuration;
     if (!visited_.insert(absl::HashOf(state, called_count, unfinished)).second) return;
     if (blocking_operation_ == nullptr ||
@@ -63,6 +72,18 @@ class Search {
       blocking_operation_ = unfinished.front();
     }
     stack_.push_back(std::move(configuration));
+  }
+
+  // Merges the configurations that differ only in files which no remaining operation can observe.
+  void forget_unobservable_data(Configuration& configuration) {
+    const auto is_unobservable = [&, order = configuration.unfinished.front()->return_order](
+                                     InodeId inode_id) { return last_uses_[inode_id] < order; };
+    configuration.state.file_system.erase_data_if(is_unobservable);
+    std::erase_if(configuration.state.written_chunks,
+                  [&](const auto& step) { return is_unobservable(std::get<0>(step)); });
+    std::erase_if(configuration.unfinished, [&](const Operation* operation) {
+      return operation->type >= OperationType::kWrite && is_unobservable(operation->inode_id);
+    });
   }
 
   // Takes every observing step, and admits the operations called before an unfinished one returned.
@@ -82,6 +103,7 @@ class Search {
 
   const std::deque<Operation>& operations_;
   const ModelOptions& options_;
+  absl::flat_hash_map<InodeId, std::uint64_t> last_uses_;  // Return orders.
   std::vector<Configuration> stack_;
   absl::flat_hash_set<std::size_t> visited_;
   const Operation* blocking_operation_ = nullptr;

@@ -22,8 +22,18 @@ NamespaceWorkload::NamespaceWorkload(simulator::Random& random)
       directory_probability_(random.choose_value({0.05, 0.3, 0.8})),
       focus_probability_(random.choose_value({0.0, 0.5, 0.9})) {
   for (std::uint64_t& weight : weights_) weight = random.choose_value({0, 1, 2, 8});
+  // Races on file data need long-lived files, and races on the tree need several directories.
+  if (const std::uint64_t emphasis = random.generate_below(4); emphasis == 0) {
+    for (const OperationType type : {kRead, kRead, kWrite, kWrite, kAppend, kTruncate})
+      get_weight(type) += random.choose_value({2, 30});
+    focus_probability_ = 0.95;
+    max_chunk_index_ = random.generate_between(1, 2);
+  } else if (emphasis == 1) {
+    for (const OperationType type : {kCreate, kRename, kRemoveDirectory, kList})
+      get_weight(type) += random.choose_value({5, 30});
+  }
   for (const OperationType type : {kCreate, kCreate, kUnlink, kRename, kLookup, kList, kRead}) {
-    ++weights_.at(static_cast<std::size_t>(type));
+    ++get_weight(type);
   }
 }
 

@@ -32,6 +32,7 @@ class NamespaceWorkload {
   };
 
   [[nodiscard]] std::vector<KnownEntry> list_known_entries(std::uint32_t file_type) const;
+  std::uint64_t& get_weight(OperationType type) { return weights_.at(static_cast<std::size_t>(type)); }
   OperationType choose_type();
   InodeId choose_inode(std::uint32_t file_type);
   InodeId choose_directory();

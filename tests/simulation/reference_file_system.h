@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <memory>
@@ -58,6 +59,8 @@ class ReferenceFileSystem {
   [[nodiscard]] ErrorSet find_errors(const Operation& operation) const;
   // Requires that find_errors is empty.
   void apply(const Operation& operation);
+  // Resets the size and content of the selected inodes.
+  void erase_data_if(absl::FunctionRef<bool(InodeId)> predicate);
 
   [[nodiscard]] std::optional<InodeId> find_entry(const Location& location) const;
   [[nodiscard]] std::map<std::string, InodeId> list_entries(InodeId directory_id) const;
