@@ -42,6 +42,7 @@ Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length)
 }
 
 Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy) {
+  const std::uint64_t requested_end = end;
   std::vector<Bytes> pieces;
   pb::Attributes attributes;
   if (strategy == Strategy::kDirect && offset < kChunkSize) {
@@ -69,6 +70,14 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
        co_await await_all(session_.get_loop(), std::move(reads), kMaxConcurrentChunkCount)) {
     SHOAL_CO_TRY(piece);
     pieces.push_back(*std::move(piece));
+  }
+  if (end < requested_end && end > kChunkSize) {
+    // The size was read before the last chunk, whose data may be newer than an extension of the file.
+    SHOAL_CO_ASSIGN(const pb::Attributes current, co_await fetch_attributes(session_, inode_id_, false));
+    if (current.size() != attributes.size() ||
+        current.stripes().last_truncation_epoch() != attributes.stripes().last_truncation_epoch()) {
+      co_return ErrorCode::kStaleDataEpoch;
+    }
   }
   co_return concatenate(pieces);
 }
