@@ -11,9 +11,19 @@ bool is_desired(const wire::Membership& membership, MemberId id) {
   return find_member(membership.desired_members(), id) != nullptr;
 }
 
+// A member whose address belongs to another desired member has lost its disk, even if it answered recently.
+bool is_available(const wire::Membership& membership, const MemberHealth& health,
+                  const pb::RaftMember& member) {
+  const auto is_successor = [&member](const pb::RaftMember& desired) {
+    return desired.address() == member.address() && desired.id() != member.id();
+  };
+  return health.available_ids.contains(member.id()) &&
+         std::ranges::none_of(membership.desired_members(), is_successor);
+}
+
 int count_available_voters(const wire::Membership& membership, const MemberHealth& health) {
   return static_cast<int>(std::ranges::count_if(
-      membership.voters(), [&](const auto& voter) { return health.available_ids.contains(voter.id()); }));
+      membership.voters(), [&](const auto& voter) { return is_available(membership, health, voter); }));
 }
 
 void erase_member(Members& members, MemberId id) {
@@ -88,7 +98,7 @@ MemberId select_voter_to_remove(const wire::Membership& membership, MemberId lea
   MemberId selected_id = 0;
   for (const pb::RaftMember& voter : membership.voters()) {
     if (is_desired(membership, voter.id())) continue;
-    if (!health.available_ids.contains(voter.id())) return available_count >= majority ? voter.id() : 0;
+    if (!is_available(membership, health, voter)) return available_count >= majority ? voter.id() : 0;
     if (selected_id == 0 || selected_id == leader_id) selected_id = voter.id();
   }
   return has_surplus && available_count - 1 >= majority ? selected_id : 0;
