@@ -11,6 +11,12 @@ using enum OperationType;
 bool is_namespace_mutation(const Operation& operation) { return operation.type <= kRename; }
 bool is_missing(ErrorCode code) { return code == kNotFound || code == kStaleHandle; }
 
+// True for a striped write that ran out of space, and may have written any of its later chunks.
+bool is_partial_write(const Operation& operation) {
+  return operation.code == kNoSpace && operation.type == kWrite &&
+         operation.offset + operation.content.size() > kChunkSize;
+}
+
 // The part of a byte range that lies in one chunk.
 struct ChunkPart {
   ChunkIndex chunk_index;
@@ -147,47 +153,77 @@ std::vector<Transition> list_namespace_transitions(const ModelState& state, cons
   return transitions;
 }
 
+void erase_written_chunks(ModelState& state, const Operation& write) {
+  std::erase_if(state.written_chunks, [&write](const auto& step) { return std::get<1>(step) == write.id; });
+}
+
+// Makes the unfinished writes to the file write their chunks again.
+void restart_writes(ModelState& state, InodeId inode_id) {
+  std::erase_if(state.written_chunks, [=](const auto& step) { return std::get<0>(step) == inode_id; });
+}
+
+// The cancellation of an append discards the bytes beyond the file size.
+void add_cancellation(std::vector<Transition>& transitions, const ModelState& state, InodeId inode_id) {
+  const ReferenceInode& inode = *state.file_system.find_inode(inode_id);
+  if (!inode.content.has_data_from(inode.size)) return;
+  ModelState& next = transitions.emplace_back(Transition{state, false}).state;
+  next.file_system.get_inode(inode_id).content.erase_from(inode.size);
+  restart_writes(next, inode_id);
+}
+
+Transition finish_write(ModelState state, const Operation& write, const ChunkPart& first_part) {
+  erase_written_chunks(state, write);
+  if (write.code == kNoSpace) return {std::move(state)};
+  ReferenceInode& inode = state.file_system.get_inode(write.inode_id);
+  if (first_part.chunk_index == 0) inode.content.write(write.offset, get_part_content(write, first_part));
+  inode.size = std::max(inode.size, write.offset + write.content.size());
+  return {std::move(state)};
+}
+
 std::vector<Transition> list_write_transitions(const ModelState& state, const Operation& write) {
   const std::vector<ChunkPart> parts = split_into_chunks(write.offset, write.content.size());
+  const auto is_written = [&](const ChunkPart& part) {
+    return part.chunk_index == 0 ||
+           state.written_chunks.contains({write.inode_id, write.id, part.chunk_index});
+  };
   std::vector<Transition> transitions;
+  if (write.is_restartable) add_cancellation(transitions, state, write.inode_id);
   for (const ChunkPart& part : parts) {
-    const std::tuple step(write.inode_id, write.id, part.chunk_index);
-    if (part.chunk_index == 0 || state.written_chunks.contains(step)) continue;
+    if (part.chunk_index == 0 || (is_written(part) && !write.is_restartable)) continue;
     ModelState& next = transitions.emplace_back(Transition{state, false}).state;
     next.file_system.get_inode(write.inode_id).content.write(part.offset, get_part_content(write, part));
-    next.written_chunks.insert(step);
+    next.written_chunks.emplace(write.inode_id, write.id, part.chunk_index);
   }
-  if (!transitions.empty()) return transitions;
-  ModelState& next = transitions.emplace_back(Transition{state}).state;
-  ReferenceInode& inode = next.file_system.get_inode(write.inode_id);
-  if (parts.front().chunk_index == 0)
-    inode.content.write(write.offset, get_part_content(write, parts.front()));
-  inode.size = std::max(inode.size, write.offset + write.content.size());
-  std::erase_if(next.written_chunks, [&write](const auto& step) { return std::get<1>(step) == write.id; });
+  if (write.code == kNoSpace || std::ranges::all_of(parts, is_written)) {
+    transitions.push_back(finish_write(state, write, parts.front()));
+  }
   return transitions;
 }
 
 // For kAppend and kTruncate.
 std::vector<Transition> list_resize_transitions(ModelState state, const Operation& operation) {
+  std::vector<Transition> transitions;
   ReferenceInode& inode = state.file_system.get_inode(operation.inode_id);
   if (operation.type == kTruncate) {
     inode.content.erase_from(std::min(inode.size, operation.offset));
     inode.size = operation.offset;
+    restart_writes(state, operation.inode_id);
   } else {
-    if (!operation.is_indeterminate() && operation.offset != inode.size) return {};
-    inode.content.erase_from(inode.size);
+    add_cancellation(transitions, state, operation.inode_id);
+    if (!operation.is_indeterminate() && operation.offset != inode.size) return transitions;
     inode.content.write(inode.size, operation.content);
     inode.size += operation.content.size();
+    if (inode.size > kChunkSize) restart_writes(state, operation.inode_id);
   }
-  std::erase_if(state.written_chunks,
-                [&](const auto& step) { return std::get<0>(step) == operation.inode_id; });
-  return {{std::move(state)}};
+  transitions.push_back({std::move(state)});
+  return transitions;
 }
 
 }  // namespace
 
 bool take_observing_steps(ModelState& state, const Operation& operation) {
   if (operation.is_indeterminate()) return !operation.is_mutation();
+  if (is_partial_write(operation)) return false;
   if (operation.code != kOk) return observe_failure(state.file_system, operation);
   if (operation.type == kLookup) return observe_lookup(state, operation);
   const ReferenceInode* inode = state.file_system.find_inode(operation.inode_id);
@@ -201,7 +237,7 @@ bool take_observing_steps(ModelState& state, const Operation& operation) {
 
 std::vector<Transition> list_transitions(const ModelState& state, const Operation& operation,
                                          const ModelOptions& options) {
-  if (operation.code != kOk && !operation.is_indeterminate()) return {};
+  if (operation.code != kOk && !operation.is_indeterminate() && !is_partial_write(operation)) return {};
   if (is_namespace_mutation(operation)) return list_namespace_transitions(state, operation);
   if (state.file_system.find_inode(operation.inode_id) == nullptr) return {};
   if (operation.type == kWrite) return list_write_transitions(state, operation);

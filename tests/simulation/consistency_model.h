@@ -3,7 +3,8 @@
 // - A lookup resolves the name, and then reads the attributes.
 // - A read takes one step for each chunk, in any order.
 // - A write takes one step for each chunk after the first, and then one for the first chunk and the size.
-//   A truncation or append in between makes it start again.
+//   If it overlaps in time with a truncation or append, it may repeat the steps for the later chunks, and
+//   until its last repetition its bytes beyond the file size may be discarded.
 // - A listing of a wide directory may omit a mutation that was not acknowledged when the listing began. It
 //   then omits all later mutations of that client and of those names.
 // An operation on a removed inode may fail, and a mutation other than a removal may fail with kNoSpace.
@@ -55,7 +56,7 @@ struct Transition {
 // excludes no linearization. Returns true if the operation is finished.
 bool take_observing_steps(ModelState& state, const Operation& operation);
 
-// Returns the outcomes of the other steps that `operation` can take next.
+// Returns the outcomes of the other steps that `operation` can take next, the likeliest last.
 std::vector<Transition> list_transitions(const ModelState& state, const Operation& operation,
                                          const ModelOptions& options);
 

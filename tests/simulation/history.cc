@@ -103,11 +103,22 @@ Operation& History::record_call(Operation operation, Duration now) {
 
 void History::record_return(Operation& operation, ErrorCode code, Duration now) {
   operation.code = code;
-  const bool may_be_partial = code == ErrorCode::kNoSpace && operation.type == kWrite &&
-                              operation.offset + operation.content.size() > kChunkSize;
-  if (code == ErrorCode::kTimeout || may_be_partial) return;
+  if (code == ErrorCode::kTimeout) return;
   operation.return_order = ++last_order_;
   operation.return_time = now;
+}
+
+void History::mark_restartable_writes() {
+  for (const Operation& resize : operations_) {
+    if (resize.type != kTruncate && resize.type != kAppend) continue;
+    // A failed append stays pending until another writer cancels it.
+    const std::uint64_t end_order =
+        resize.type == kAppend && resize.code != ErrorCode::kOk ? kNeverReturned : resize.return_order;
+    for (Operation& write : operations_) {
+      write.is_restartable |= write.type == kWrite && write.inode_id == resize.inode_id &&
+                              write.call_order < end_order && resize.call_order < write.return_order;
+    }
+  }
 }
 
 Status History::assign_created_inode_ids() {

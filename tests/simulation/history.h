@@ -54,6 +54,7 @@ struct Operation {
   ErrorCode code = ErrorCode::kTimeout;
   Attributes attributes;                   // kCreate, kLookup and kGetAttributes.
   std::map<std::string, InodeId> entries;  // kList.
+  bool is_restartable = false;             // Set by mark_restartable_writes.
 };
 
 // Stands for every inode id that no client has seen together with its attributes.
@@ -65,12 +66,14 @@ class History {
  public:
   // The reference stays valid.
   Operation& record_call(Operation operation, Duration now);
-  // It stays indeterminate after a timeout, and if it is a striped write that ran out of space.
+  // With kTimeout, the operation stays indeterminate.
   void record_return(Operation& operation, ErrorCode code, Duration now);
 
   // Finds the inode that each kCreate made, from the uids that clients saw, and replaces unobserved ids
   // in listings. Fails if one creation made two inodes or two creations made one.
   Status assign_created_inode_ids();
+  // Marks the writes that overlap in time with a truncation or an unfinished append of the same file.
+  void mark_restartable_writes();
 
   [[nodiscard]] const std::deque<Operation>& get_operations() const { return operations_; }
 

@@ -143,6 +143,7 @@ std::string explain_failure(const std::deque<Operation>& operations, const Opera
 
 Status check_linearizability(History history, const ModelOptions& options) {
   SHOAL_TRY(history.assign_created_inode_ids());
+  history.mark_restartable_writes();
   Search search(history.get_operations(), options);
   const ErrorCode code = search.find_linearization();
   if (code == ErrorCode::kOk) return {};

@@ -132,6 +132,17 @@ TEST_F(LinearizabilityTest, StripedWriteIsAtomicPerChunk) {
   EXPECT_FALSE(is_linearizable());
 }
 
+TEST_F(LinearizabilityTest, StripedWriteRepeatsOnlyDuringResize) {
+  run({.type = kTruncate, .inode_id = kFileId, .offset = 2 * kChunkSize});
+  call({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize, .content = "a"});
+  read(kChunkSize, 1, "a");
+  run({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize, .content = "b"});
+  read(kChunkSize, 1, "a");
+  EXPECT_FALSE(is_linearizable());
+  run({.type = kTruncate, .inode_id = kFileId, .offset = 2 * kChunkSize});
+  EXPECT_TRUE(is_linearizable());
+}
+
 TEST_F(LinearizabilityTest, RejectsOldBytesAfterTruncateAndExtend) {
   run({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize, .content = "ab"});
   run({.type = kTruncate, .inode_id = kFileId, .offset = kChunkSize + 1});

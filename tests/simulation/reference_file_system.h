@@ -19,6 +19,9 @@ namespace shoal::simulation {
 class ReferenceContent {
  public:
   [[nodiscard]] std::string read(std::uint64_t offset, std::uint64_t length) const;
+  [[nodiscard]] bool has_data_from(std::uint64_t offset) const {
+    return bytes_ && bytes_->lower_bound(offset) != bytes_->end();
+  }
   void write(std::uint64_t offset, std::string_view content);
   void erase_from(std::uint64_t offset);
 
