@@ -7,8 +7,10 @@
 
 #include "config/controller.h"
 #include "layout/outcome.h"
+#include "node/data_erasure.h"
 #include "node/node_service.h"
 #include "rpc/message_codec.h"
+#include "runtime/async.h"
 #include "storage/storage_engine.h"
 
 namespace shoal {
@@ -24,10 +26,10 @@ Result<pb::ConfigRequest> decode_permitted_request(Role role, const Bytes& body)
                     request.has_heartbeat() ? "a server" : "an administrator");
 }
 
-class RunningConfigServer final : public ConfigServer {
+// The server's life under one member id.
+class ConfigNode {
  public:
-  RunningConfigServer(Transport& transport, std::unique_ptr<StorageEngine> engine,
-                      ConfigServerOptions options)
+  ConfigNode(Transport& transport, std::unique_ptr<StorageEngine> engine, ConfigServerOptions options)
       : transport_(transport),
         options_(std::move(options)),
         engine_(std::move(engine)),
@@ -42,9 +44,11 @@ class RunningConfigServer final : public ConfigServer {
                            });
   }
 
-  ~RunningConfigServer() override { transport_.set_handler(Service::kConfig, nullptr); }
+  ~ConfigNode() { transport_.set_handler(Service::kConfig, nullptr); }
 
-  Task<> prepare_to_stop() override {
+  [[nodiscard]] bool is_removed() const { return replica_.get_status().role() == pb::ReplicaStatus::REMOVED; }
+
+  Task<> prepare_to_stop() {
     co_await replica_.prepare_to_stop();
     // After a failure, the next start replays the log instead.
     static_cast<void>(co_await engine_->flush_applied_state());
@@ -97,9 +101,53 @@ class RunningConfigServer final : public ConfigServer {
   std::optional<Controller> controller_;  // Present while this server leads.
 };
 
+// An old copy of the disk may belong to a member that has since been replaced. The server then erases it, and
+// joins again as an empty disk does.
+class RunningConfigServer final : public ConfigServer {
+ public:
+  RunningConfigServer(Disk& disk, IndexFactory& index_factory, Transport& transport,
+                      ConfigServerOptions options)
+      : disk_(disk), index_factory_(index_factory), transport_(transport), options_(std::move(options)) {
+    options_.replica.on_status_change = [this] {
+      if (!is_stopping_ && tasks_.empty() && node_->is_removed()) tasks_.spawn(erase_and_restart());
+    };
+  }
+
+  Status start_node() {
+    SHOAL_ASSIGN(auto engine,
+                 open_storage_engine(transport_.get_loop(), disk_, index_factory_, options_.storage));
+    node_.emplace(transport_, std::move(engine), options_);
+    return {};
+  }
+
+  Task<> prepare_to_stop() override {
+    is_stopping_ = true;
+    if (tasks_.empty() && node_) co_await node_->prepare_to_stop();
+  }
+
+ private:
+  Task<> erase_and_restart() {
+    EventLoop& loop = transport_.get_loop();
+    loop.get_logger().warn("erasing the data of a replaced member of the configuration store");
+    co_await sleep_for(loop, Duration::zero());  // Leaves the node's call stack.
+    node_.reset();
+    Status status = co_await erase_replica_data(loop, disk_, index_factory_);
+    if (status) status = start_node();
+    if (!status && options_.on_fatal_error) options_.on_fatal_error(status.error());
+  }
+
+  Disk& disk_;
+  IndexFactory& index_factory_;
+  Transport& transport_;
+  ConfigServerOptions options_;
+  bool is_stopping_ = false;
+  std::optional<ConfigNode> node_;  // Absent while the data directory is being erased.
+  TaskScope tasks_;                 // Holds erase_and_restart only.
+};
+
 }  // namespace
 
-Result<std::unique_ptr<ConfigServer>> ConfigServer::open(EventLoop& loop, Disk& disk,
+Result<std::unique_ptr<ConfigServer>> ConfigServer::open(EventLoop& /*loop*/, Disk& disk,
                                                          IndexFactory& index_factory, Transport& transport,
                                                          ConfigServerOptions options) {
   const std::set distinct_addresses(options.config_addresses.begin(), options.config_addresses.end());
@@ -110,8 +158,9 @@ Result<std::unique_ptr<ConfigServer>> ConfigServer::open(EventLoop& loop, Disk& 
                       "config_addresses={}",
                       options.address, fmt::join(options.config_addresses, ","));
   }
-  SHOAL_ASSIGN(auto engine, open_storage_engine(loop, disk, index_factory, options.storage));
-  return {std::make_unique<RunningConfigServer>(transport, std::move(engine), std::move(options))};
+  auto server = std::make_unique<RunningConfigServer>(disk, index_factory, transport, std::move(options));
+  SHOAL_TRY(server->start_node());
+  return {std::move(server)};
 }
 
 }  // namespace shoal

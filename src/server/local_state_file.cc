@@ -1,7 +1,7 @@
 #include "server/local_state_file.h"
 
 #include "node/checksummed_record.h"
-#include "server/disk_job.h"
+#include "node/disk_job.h"
 
 namespace shoal {
 namespace {

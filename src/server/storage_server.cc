@@ -1,8 +1,8 @@
 #include "server/storage_server.h"
 
+#include "node/data_erasure.h"
 #include "node/server_identity.h"
 #include "routing/layout_service.h"
-#include "server/disk_job.h"
 #include "server/local_state_file.h"
 #include "server/storage_node.h"
 
@@ -89,19 +89,9 @@ class RunningStorageServer final : public StorageServer {
     loop_.get_logger().info("erasing the data of former set {}", node_->get_status().replica().group_id());
     co_await sleep_for(loop_, Duration::zero());  // Leaves the node's call stack.
     node_.reset();
-    Status status = co_await erase_data();
+    Status status = co_await erase_replica_data(loop_, disk_, index_factory_);
     if (status) status = start_node();
     if (!status && options_.on_fatal_error) options_.on_fatal_error(status.error());
-  }
-
-  Task<Status> erase_data() {
-    for (const DiskQueue queue : {DiskQueue::kRead, DiskQueue::kLog, DiskQueue::kBackground}) {
-      co_await wait_for_disk_queue(loop_, disk_, queue);
-    }
-    co_return co_await run_disk_job(loop_, disk_, DiskQueue::kBackground,
-                                    [&disk = disk_, &index_factory = index_factory_] {
-                                      return erase_storage_engine(disk, index_factory);
-                                    });
   }
 
   [[nodiscard]] pb::LocalState get_local_state() const {
