@@ -6,7 +6,42 @@ target_link_libraries(shoal_simulation PUBLIC shoal_simulator shoal_admin shoal_
 
 add_executable(shoal_simulate main.cc)
 target_link_libraries(shoal_simulate PRIVATE shoal_simulation shoal_warnings CLI11::CLI11)
+if(NOT SHOAL_SANITIZER)
+  target_link_libraries(shoal_simulate PRIVATE mimalloc)
+endif()
 
 add_executable(simulation_test linearizability_checker_test.cc simulator_test.cc)
 target_link_libraries(simulation_test PRIVATE shoal_simulation shoal_warnings GTest::gmock_main)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+
+foreach(first_seed RANGE 1 301 100)
+  math(EXPR last_seed "${first_seed} + 99")
+  add_test(NAME Simulation.random.${first_seed} COMMAND shoal_simulate --seeds ${first_seed}..${last_seed})
+endforeach()
+add_test(NAME Simulation.determinism COMMAND shoal_simulate --seeds 1001..1030 --check-determinism)
+add_test(NAME Simulation.directed COMMAND shoal_simulate --scenario directed --seeds 1..5)
+
+# Each safety rule, and a scenario that fails without it.
+foreach(pair
+    BreakTransactionDeadlock:opposite-renames
+    CheckDataEpoch:random
+    CheckDirectoryLayout:random
+    CheckRetryRecord:random
+    ConfirmTermBeforeRejoin:deposed-leader-and-rollback
+    FenceAttach:late-attachment
+    FenceWideningInstall:late-widening-copy
+    FlushIndexBeforeSegmentDeletion:random
+    KeepCommitDecisionUntilResolved:late-resolution
+    LockAncestors:crossing-moves
+    MoveIdCounter:random
+    RaiseClockBeforeListing:listing-with-lagging-clock
+    RebuildFromOneIndex:rebuild-under-load
+    RecordAbortDecision:late-commit
+    RefuseDuplicateImport:repeated-import
+    StopServingAtHandoff:random)
+  string(REPLACE ":" ";" pair ${pair})
+  list(GET pair 0 rule)
+  list(GET pair 1 scenario)
+  add_test(NAME Simulation.without.${rule}
+           COMMAND shoal_simulate --scenario ${scenario} --seeds 1..400 --disable-rule ${rule} --expect-failure)
+endforeach()

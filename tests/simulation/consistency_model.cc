@@ -37,12 +37,13 @@ std::string_view get_part_content(const Operation& operation, const ChunkPart& p
   return std::string_view(operation.content).substr(part.offset - operation.offset, part.length);
 }
 
-bool matches_attributes(const ReferenceFileSystem& file_system, const Attributes& attributes) {
+bool matches_attributes(const ReferenceFileSystem& file_system, const Attributes& attributes,
+                        const ModelOptions& options) {
   const ReferenceInode* inode = file_system.find_inode(attributes.inode_id);
   if (inode == nullptr || inode->file_type != (attributes.mode & S_IFMT)) return false;
-  return inode->link_count == attributes.link_count &&
-         (S_ISDIR(inode->file_type) ? inode->parent_id == attributes.parent_id
-                                    : inode->size == attributes.size);
+  if (inode->link_count != attributes.link_count) return false;
+  if (S_ISDIR(inode->file_type)) return inode->parent_id == attributes.parent_id;
+  return inode->size == attributes.size || (S_ISREG(inode->file_type) && !options.compares_file_sizes);
 }
 
 bool matches_listed_name(const ReferenceFileSystem& file_system, const Operation& listing,
@@ -67,11 +68,12 @@ bool observe_listing(ModelState& state, const Operation& listing) {
   return true;
 }
 
-bool observe_lookup(ModelState& state, const Operation& lookup) {
+bool observe_lookup(ModelState& state, const Operation& lookup, const ModelOptions& options) {
   const std::pair step(lookup.id, ChunkIndex{0});
   if (state.file_system.find_entry(lookup.location) == lookup.attributes.inode_id)
     state.read_steps.insert(step);
-  return matches_attributes(state.file_system, lookup.attributes) && state.read_steps.erase(step) > 0;
+  return matches_attributes(state.file_system, lookup.attributes, options) &&
+         state.read_steps.erase(step) > 0;
 }
 
 bool observe_read(ModelState& state, const Operation& read, const ReferenceInode& inode) {
@@ -162,13 +164,31 @@ void restart_writes(ModelState& state, InodeId inode_id) {
   std::erase_if(state.written_chunks, [=](const auto& step) { return std::get<0>(step) == inode_id; });
 }
 
+void discard_data(ModelState& state, InodeId inode_id, std::uint64_t kept_size) {
+  ReferenceInode& inode = state.file_system.get_inode(inode_id);
+  inode.content.erase_from(kept_size);
+  inode.kept_sizes.erase(inode.kept_sizes.upper_bound(kept_size), inode.kept_sizes.end());
+  inode.kept_sizes.insert(kept_size);
+  restart_writes(state, inode_id);
+}
+
+// An attempt that reaches a chunk after a truncation, but under the data epoch before it.
+void add_truncated_attempts(std::vector<Transition>& transitions, const ModelState& state,
+                            const Operation& write, const ChunkPart& part) {
+  for (const std::uint64_t kept_size : state.file_system.find_inode(write.inode_id)->kept_sizes) {
+    if (kept_size <= part.offset || kept_size >= part.offset + part.length) continue;
+    ModelState& next = transitions.emplace_back(Transition{state, false}).state;
+    next.file_system.get_inode(write.inode_id)
+        .content.write(part.offset, get_part_content(write, part).substr(0, kept_size - part.offset));
+    erase_written_chunks(next, write);
+  }
+}
+
 // The cancellation of an append discards the bytes beyond the file size.
 void add_cancellation(std::vector<Transition>& transitions, const ModelState& state, InodeId inode_id) {
   const ReferenceInode& inode = *state.file_system.find_inode(inode_id);
   if (!inode.content.has_data_from(inode.size)) return;
-  ModelState& next = transitions.emplace_back(Transition{state, false}).state;
-  next.file_system.get_inode(inode_id).content.erase_from(inode.size);
-  restart_writes(next, inode_id);
+  discard_data(transitions.emplace_back(Transition{state, false}).state, inode_id, inode.size);
 }
 
 Transition finish_write(ModelState state, const Operation& write, const ChunkPart& first_part) {
@@ -190,6 +210,7 @@ std::vector<Transition> list_write_transitions(const ModelState& state, const Op
   if (write.is_restartable) add_cancellation(transitions, state, write.inode_id);
   for (const ChunkPart& part : parts) {
     if (part.chunk_index == 0 || (is_written(part) && !write.is_restartable)) continue;
+    if (write.is_restartable) add_truncated_attempts(transitions, state, write, part);
     ModelState& next = transitions.emplace_back(Transition{state, false}).state;
     next.file_system.get_inode(write.inode_id).content.write(part.offset, get_part_content(write, part));
     next.written_chunks.emplace(write.inode_id, write.id, part.chunk_index);
@@ -205,9 +226,8 @@ std::vector<Transition> list_resize_transitions(ModelState state, const Operatio
   std::vector<Transition> transitions;
   ReferenceInode& inode = state.file_system.get_inode(operation.inode_id);
   if (operation.type == kTruncate) {
-    inode.content.erase_from(std::min(inode.size, operation.offset));
+    discard_data(state, operation.inode_id, std::min(inode.size, operation.offset));
     inode.size = operation.offset;
-    restart_writes(state, operation.inode_id);
   } else {
     add_cancellation(transitions, state, operation.inode_id);
     if (!operation.is_indeterminate() && operation.offset != inode.size) return transitions;
@@ -221,18 +241,18 @@ std::vector<Transition> list_resize_transitions(ModelState state, const Operatio
 
 }  // namespace
 
-bool take_observing_steps(ModelState& state, const Operation& operation) {
+bool take_observing_steps(ModelState& state, const Operation& operation, const ModelOptions& options) {
   if (operation.is_indeterminate()) return !operation.is_mutation();
   if (is_partial_write(operation)) return false;
   if (operation.code != kOk) return observe_failure(state.file_system, operation);
-  if (operation.type == kLookup) return observe_lookup(state, operation);
+  if (operation.type == kLookup) return observe_lookup(state, operation, options);
   const ReferenceInode* inode = state.file_system.find_inode(operation.inode_id);
   if (operation.is_mutation() || inode == nullptr) return false;
   if (operation.type == kList) return observe_listing(state, operation);
   if (operation.type == kRead) return observe_read(state, operation, *inode);
   if (operation.type == kReadSymlink) return operation.content == inode->content.read(0, inode->size);
   return operation.attributes.inode_id == operation.inode_id &&
-         matches_attributes(state.file_system, operation.attributes);
+         matches_attributes(state.file_system, operation.attributes, options);
 }
 
 std::vector<Transition> list_transitions(const ModelState& state, const Operation& operation,

@@ -4,7 +4,7 @@
 // - A read takes one step for each chunk, in any order.
 // - A write takes one step for each chunk after the first, and then one for the first chunk and the size.
 //   If it overlaps in time with a truncation or append, it may repeat the steps for the later chunks, and
-//   until its last repetition its bytes beyond the file size may be discarded.
+//   until its last repetition its bytes beyond the file size or a truncation may be discarded.
 // - A listing of a wide directory may omit a mutation that was not acknowledged when the listing began. It
 //   then omits all later mutations of that client and of those names.
 // An operation on a removed inode may fail, and a mutation other than a removal may fail with kNoSpace.
@@ -18,7 +18,8 @@
 namespace shoal::simulation {
 
 struct ModelOptions {
-  bool has_wide_directories = true;
+  bool has_wide_directories = false;
+  bool compares_file_sizes = false;
 };
 
 // A listing that has begun to omit mutations.
@@ -54,7 +55,7 @@ struct Transition {
 
 // Takes the steps of `operation` that change no file, if their results match. Taking such a step early
 // excludes no linearization. Returns true if the operation is finished.
-bool take_observing_steps(ModelState& state, const Operation& operation);
+bool take_observing_steps(ModelState& state, const Operation& operation, const ModelOptions& options);
 
 // Returns the outcomes of the other steps that `operation` can take next, the likeliest last.
 std::vector<Transition> list_transitions(const ModelState& state, const Operation& operation,

@@ -1,6 +1,5 @@
 #include "simulation/linearizability_checker.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 
@@ -21,14 +20,7 @@ struct Configuration {
 class Search {
  public:
   Search(const std::deque<Operation>& operations, const ModelOptions& options)
-      : operations_(operations), options_(options) {
-    for (const Operation& operation : operations) {
-      if (operation.is_indeterminate()) continue;
-      for (const InodeId inode_id : {operation.inode_id, operation.attributes.inode_id}) {
-        last_uses_[inode_id] = std::max(last_uses_[inode_id], operation.return_order);
-      }
-    }
-  }
+      : operations_(operations), options_(options) {}
 
   // Returns kIo if there is no linearization.
   ErrorCode find_linearization() {
@@ -64,7 +56,6 @@ class Search {
       is_linearized_ = true;
       return;
     }
-    forget_unobservable_data(configuration);
     const auto& [state, called_count, unfinished] = configuration;
     if (!visited_.insert(absl::HashOf(state, called_count, unfinished)).second) return;
     if (blocking_operation_ == nullptr ||
@@ -74,27 +65,16 @@ class Search {
     stack_.push_back(std::move(configuration));
   }
 
-  // Merges the configurations that differ only in files which no remaining operation can observe.
-  void forget_unobservable_data(Configuration& configuration) {
-    const auto is_unobservable = [&, order = configuration.unfinished.front()->return_order](
-                                     InodeId inode_id) { return last_uses_[inode_id] < order; };
-    configuration.state.file_system.erase_data_if(is_unobservable);
-    std::erase_if(configuration.state.written_chunks,
-                  [&](const auto& step) { return is_unobservable(std::get<0>(step)); });
-    std::erase_if(configuration.unfinished, [&](const Operation* operation) {
-      return operation->type >= OperationType::kWrite && is_unobservable(operation->inode_id);
-    });
-  }
-
   // Takes every observing step, and admits the operations called before an unfinished one returned.
   void advance(Configuration& configuration) const {
     auto& [state, called_count, unfinished] = configuration;
-    std::erase_if(unfinished,
-                  [&](const Operation* operation) { return take_observing_steps(state, *operation); });
+    std::erase_if(unfinished, [&](const Operation* operation) {
+      return take_observing_steps(state, *operation, options_);
+    });
     for (; called_count < operations_.size(); ++called_count) {
       const Operation& operation = operations_[called_count];
       if (!unfinished.empty() && unfinished.front()->return_order < operation.call_order) return;
-      if (take_observing_steps(state, operation)) continue;
+      if (take_observing_steps(state, operation, options_)) continue;
       unfinished.insert(
           std::ranges::lower_bound(unfinished, operation.return_order, {}, &Operation::return_order),
           &operation);
@@ -103,7 +83,6 @@ class Search {
 
   const std::deque<Operation>& operations_;
   const ModelOptions& options_;
-  absl::flat_hash_map<InodeId, std::uint64_t> last_uses_;  // Return orders.
   std::vector<Configuration> stack_;
   absl::flat_hash_set<std::size_t> visited_;
   const Operation* blocking_operation_ = nullptr;
@@ -139,17 +118,54 @@ std::string explain_failure(const std::deque<Operation>& operations, const Opera
                      fmt::join(lines, "\n  "));
 }
 
-}  // namespace
-
-Status check_linearizability(History history, const ModelOptions& options) {
-  SHOAL_TRY(history.assign_created_inode_ids());
-  history.mark_restartable_writes();
-  Search search(history.get_operations(), options);
+Status search_history(const std::deque<Operation>& operations, const ModelOptions& options) {
+  Search search(operations, options);
   const ErrorCode code = search.find_linearization();
   if (code == ErrorCode::kOk) return {};
   return make_error(code, "{}: {}",
                     code == ErrorCode::kTimeout ? "the search budget ended at" : "no linearization explains",
-                    explain_failure(history.get_operations(), search.get_blocking_operation()));
+                    explain_failure(operations, search.get_blocking_operation()));
+}
+
+// Whether an inode is missing depends only on the namespace.
+bool accesses_file_data(const Operation& operation) {
+  return operation.type >= OperationType::kRead && operation.code != ErrorCode::kNotFound &&
+         operation.code != ErrorCode::kStaleHandle;
+}
+
+// Returns the history of each regular file's size and content, as a file with one link in the root.
+std::map<InodeId, std::deque<Operation>> split_by_file(const std::deque<Operation>& operations) {
+  std::map<InodeId, std::deque<Operation>> histories;
+  for (Operation operation : operations) {
+    if (operation.type == OperationType::kCreate) {
+      if (!S_ISREG(operation.file_type) ||
+          (operation.code != ErrorCode::kOk && !operation.is_indeterminate()))
+        continue;
+      operation.location.directory_id = kRootInodeId;
+    } else if (S_ISREG(operation.attributes.mode)) {
+      operation.type = OperationType::kGetAttributes;
+      operation.inode_id = operation.attributes.inode_id;
+      operation.attributes.link_count = 1;
+    } else if (!accesses_file_data(operation)) {
+      continue;
+    }
+    histories[operation.inode_id].push_back(std::move(operation));
+  }
+  return histories;
+}
+
+}  // namespace
+
+Status check_linearizability(History history, bool has_wide_directories) {
+  SHOAL_TRY(history.assign_created_inode_ids());
+  history.mark_restartable_writes();
+  std::deque<Operation> namespace_operations = history.get_operations();
+  std::erase_if(namespace_operations, accesses_file_data);
+  SHOAL_TRY(search_history(namespace_operations, {.has_wide_directories = has_wide_directories}));
+  for (const auto& [inode_id, operations] : split_by_file(history.get_operations())) {
+    SHOAL_TRY(search_history(operations, {.compares_file_sizes = true}));
+  }
+  return {};
 }
 
 }  // namespace shoal::simulation

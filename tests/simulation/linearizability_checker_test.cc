@@ -38,8 +38,8 @@ class LinearizabilityTest : public testing::Test {
   Operation& call_listing(std::map<std::string, InodeId> entries) {
     return call({.client_index = 9, .type = kList, .inode_id = kRootInodeId, .entries = std::move(entries)});
   }
-  bool is_linearizable(ModelOptions options = {}) {
-    return static_cast<bool>(check_linearizability(history_, options));
+  bool is_linearizable(bool has_wide_directories = true) {
+    return static_cast<bool>(check_linearizability(history_, has_wide_directories));
   }
 
   History history_;
@@ -47,7 +47,7 @@ class LinearizabilityTest : public testing::Test {
 
 TEST_F(LinearizabilityTest, RejectsMissAfterAcknowledgedCreateAndNamesBothOperations) {
   run({.type = kLookup, .location = locate("file")}, kNotFound);
-  const Status status = check_linearizability(history_, {});
+  const Status status = check_linearizability(history_, true);
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error().message,
               testing::AllOf(testing::HasSubstr("lookup 1/file"), testing::HasSubstr("create 1/file")));
@@ -107,7 +107,7 @@ TEST_F(LinearizabilityTest, OnlyWideListingMayReorderOperationsOfDifferentClient
   create(locate("second"), 102, 2);
   finish(listing);
   EXPECT_TRUE(is_linearizable());
-  EXPECT_FALSE(is_linearizable({.has_wide_directories = false}));
+  EXPECT_FALSE(is_linearizable(/*has_wide_directories=*/false));
 }
 
 TEST_F(LinearizabilityTest, RejectsListingThatReordersOperationsOfOneClient) {

@@ -31,10 +31,14 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"LockAncestors", kLockAncestors}};
 }
 
-std::map<std::string, Scenario> get_scenarios_by_name() {
-  std::map<std::string, Scenario> scenarios{{"random", {"random", run_random_faults}}};
+// "directed" selects every scenario but "random".
+std::map<std::string, std::vector<Scenario>> get_scenarios_by_name() {
+  std::map<std::string, std::vector<Scenario>> scenarios{{"random", {{"random", run_random_faults}}}};
   for (const auto& group : {list_outage_scenarios(), list_kill_point_scenarios(), list_race_scenarios()}) {
-    for (const Scenario& scenario : group) scenarios.emplace(scenario.name, scenario);
+    for (const Scenario& scenario : group) {
+      scenarios[std::string(scenario.name)].push_back(scenario);
+      scenarios["directed"].push_back(scenario);
+    }
   }
   return scenarios;
 }
@@ -49,7 +53,7 @@ void parse_seed_range(const std::string& text, RunOptions& options) {
 }
 
 int run_command(int argument_count, char** arguments) {
-  const std::map<std::string, Scenario> scenarios = get_scenarios_by_name();
+  const std::map<std::string, std::vector<Scenario>> scenarios = get_scenarios_by_name();
   const std::map<std::string, SafetyRule> rules = get_rules_by_name();
   RunOptions options;
   std::string scenario_name = "random";
@@ -76,7 +80,9 @@ int run_command(int argument_count, char** arguments) {
   if (!rule_name.empty()) disabled_safety_rule = rules.at(rule_name);
   if (is_verbose) options.log_level = spdlog::level::debug;
   if (expects_failure) options.max_failure_count = 1;
-  const bool has_failure = run_seeds(scenarios.at(scenario_name), options) > 0;
+  bool has_failure = false;
+  for (const Scenario& scenario : scenarios.at(scenario_name))
+    has_failure |= run_seeds(scenario, options) > 0;
   return has_failure == expects_failure ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 

@@ -215,12 +215,35 @@ void run_flipped_bits(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A rebuild of several batches, from a source that keeps changing.
+void run_rebuild_under_load(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation, 1);
+  options.replica.rebuild_bytes_per_second = 8 * kMiB;
+  TestBed test_bed(simulation, options);
+  const InodeId directory_id = test_bed.create_unrecorded_directory();
+  for (int index = 0; index < 6; ++index) {
+    const Location location{directory_id, fmt::to_string(index)};
+    const NewFile file{.content = Bytes(std::string(kChunkSize, 'x'))};
+    expect_value(simulation.run_task(test_bed.get_client().create(location, file)), "creating a large file");
+  }
+  simulation.run_for(5s);
+  Node& node = choose_member(test_bed, 1);
+  node.machine.crash();
+  node.machine.get_disk_image() = {};
+  test_bed.get_cluster().start_node(node);
+  for (int burst_count = 0; burst_count < 40; ++burst_count) {
+    test_bed.run_burst(3);
+    simulation.run_for(50ms);
+  }
+  test_bed.verify_convergence();
+}
+
 void run_full_disk(Simulation& simulation) {
   ClusterOptions options = generate_options(simulation, simulation.get_random().generate_between(1, 2));
   options.disk_capacity_bytes = 24 * kMiB;
   TestBed test_bed(simulation, options);
   test_bed.get_driver().set_allows_no_space(true);
-  const InodeId directory_id = test_bed.create_file({kRootInodeId, "large"}, S_IFDIR);
+  const InodeId directory_id = test_bed.create_unrecorded_directory();
   const NewFile file{.content = Bytes(std::string(100 * kKiB, 'x'))};
   const auto create_file = [&](std::size_t index) {
     return simulation.run_task(test_bed.get_client().create({directory_id, fmt::to_string(index)}, file));
@@ -309,6 +332,7 @@ std::vector<Scenario> list_outage_scenarios() {
           {"config-old-copy", run_config_disk_loss<DiskLoss::kOldCopy>},
           {"config-old-snapshot", run_config_disk_loss<DiskLoss::kOldSnapshot>},
           {"flipped-bits", run_flipped_bits},
+          {"rebuild-under-load", run_rebuild_under_load},
           {"full-disk", run_full_disk},
           {"failover", run_failover},
           {"planned-stop", run_planned_stop},

@@ -12,17 +12,12 @@ namespace shoal::simulation {
 
 class PublishWorkload {
  public:
-  // Below the root. The namespace workload does not use this name.
-  static constexpr std::string_view kDirectoryName = "publish";
-
   PublishWorkload(simulator::Random& random, InodeId directory_id);
 
   // The methods return the error of a call that failed. A wrong answer fails the scenario.
   Task<Status> run_random_operation(Client& client);
   Task<Status> publish_file(Client& client);
   Task<Status> verify_all_files(Client& client);
-
-  [[nodiscard]] InodeId get_directory_id() const { return directory_id_; }
 
  private:
   enum class Stage : std::uint8_t { kAbsent, kTemporary, kPublished, kDeleted };

@@ -93,14 +93,6 @@ void ReferenceFileSystem::apply(const Operation& operation) {
   remove_entry(operation.location);
 }
 
-void ReferenceFileSystem::erase_data_if(absl::FunctionRef<bool(InodeId)> predicate) {
-  for (auto& [inode_id, inode] : inodes_) {
-    if (!predicate(inode_id)) continue;
-    inode.size = 0;
-    inode.content = {};
-  }
-}
-
 void ReferenceFileSystem::insert_entry(const Location& location, InodeId inode_id) {
   entries_[{location.directory_id, location.name}] = inode_id;
   ReferenceInode& inode = get_inode(inode_id);

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <memory>
@@ -44,10 +43,12 @@ struct ReferenceInode {
   std::uint64_t size = 0;
   InodeId parent_id = 0;
   ReferenceContent content;
+  std::set<std::uint64_t> kept_sizes;  // Of the truncations that kept less than every later one.
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const ReferenceInode& inode) {
-    return Hash::combine(std::move(hash), inode.link_count, inode.size, inode.parent_id, inode.content);
+    return Hash::combine(std::move(hash), inode.link_count, inode.size, inode.parent_id, inode.content,
+                         inode.kept_sizes);
   }
 };
 
@@ -62,8 +63,6 @@ class ReferenceFileSystem {
   [[nodiscard]] ErrorSet find_errors(const Operation& operation) const;
   // Requires that find_errors is empty.
   void apply(const Operation& operation);
-  // Resets the size and content of the selected inodes.
-  void erase_data_if(absl::FunctionRef<bool(InodeId)> predicate);
 
   [[nodiscard]] std::optional<InodeId> find_entry(const Location& location) const;
   [[nodiscard]] std::map<std::string, InodeId> list_entries(InodeId directory_id) const;

@@ -9,6 +9,7 @@ namespace {
 
 using enum OperationType;
 
+constexpr std::string_view kUnrecordedPrefix = "unrecorded";
 constexpr Duration kSpaceTimeout = 3min;
 // A configuration server or an empty set stores less than this.
 constexpr std::uint64_t kMaxResidualSegmentCount = 8;
@@ -20,8 +21,7 @@ TestBed::TestBed(Simulation& simulation, const ClusterOptions& cluster_options,
     : simulation_(simulation),
       cluster_(simulation, cluster_options),
       connection_(connect_client("client0")),
-      publish_workload_(simulation.get_random(),
-                        create_file({kRootInodeId, std::string(PublishWorkload::kDirectoryName)}, S_IFDIR)),
+      publish_workload_(simulation.get_random(), create_unrecorded_directory()),
       driver_(simulation, cluster_, history_, publish_workload_, workload_options) {}
 
 TestBed::~TestBed() { simulation_.end_all_processes(); }
@@ -68,6 +68,10 @@ InodeId TestBed::create_file(Location location, std::uint32_t file_type, std::st
       .attributes.inode_id;
 }
 
+InodeId TestBed::create_unrecorded_directory() {
+  return create_file({kRootInodeId, fmt::format("{}{}", kUnrecordedPrefix, ++name_count_)}, S_IFDIR);
+}
+
 void TestBed::run_burst(std::uint64_t operation_count) {
   driver_.start_burst(operation_count);
   driver_.wait_until_idle();
@@ -87,9 +91,8 @@ Location TestBed::find_name_on_set(InodeId directory_id, SetId set_id) {
 }
 
 void TestBed::expect_linearizable() {
-  const ModelOptions options{.has_wide_directories =
-                                 cluster_.get_options().widening_threshold < kNeverWideningThreshold};
-  expect_value(check_linearizability(history_, options), "the linearizability check");
+  const bool has_wide_directories = cluster_.get_options().widening_threshold < kNeverWideningThreshold;
+  expect_value(check_linearizability(history_, has_wide_directories), "the linearizability check");
 }
 
 void TestBed::verify_history() {
@@ -101,7 +104,7 @@ void TestBed::verify_history() {
 
 void TestBed::read_subtree(InodeId directory_id) {
   for (const auto& [name, inode_id] : run_operation({.type = kList, .inode_id = directory_id}).entries) {
-    if (name == PublishWorkload::kDirectoryName) continue;
+    if (name.starts_with(kUnrecordedPrefix)) continue;
     const Attributes& attributes =
         run_operation({.type = kLookup, .location = {directory_id, name}}).attributes;
     if (S_ISDIR(attributes.mode) && attributes.parent_id == directory_id) read_subtree(attributes.inode_id);

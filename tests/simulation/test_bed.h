@@ -25,7 +25,7 @@ class TestBed {
   Simulation& get_simulation() { return simulation_; }
   Cluster& get_cluster() { return cluster_; }
   WorkloadDriver& get_driver() { return driver_; }
-  PublishWorkload& get_publish_workload() { return publish_workload_; }
+
   Client& get_client() { return connection_.client; }
 
   // Returns a connected client on a new machine with the address `name`.
@@ -38,6 +38,8 @@ class TestBed {
   const Operation& expect_success(Operation operation);
   // Returns the new inode's id. The creation must succeed.
   InodeId create_file(Location location, std::uint32_t file_type = S_IFREG, std::string content = {});
+  // Returns a new directory whose content the history does not cover.
+  InodeId create_unrecorded_directory();
   // Runs `operation_count` operations on every worker.
   void run_burst(std::uint64_t operation_count);
   SetId find_owner(Slot slot);
