@@ -89,6 +89,13 @@ A frame is written only after the previous one is synced, so a valid header afte
 is the reason for keeping one frame in flight. The last frame has no such witness, so an idle log gets one empty frame.
 Recording the synced position elsewhere would close the remaining window, at the price of a second write in each commit.
 
+## A full disk and the real RocksDB
+
+The simulated index takes no space, so the benchmark was also run on a 900 MiB tmpfs that another process filled four
+times for 2 s. The first attempt (700 MiB) aborted: Debian builds RocksDB with assertions, and one in
+`WritableFileWriter` failed after `ENOSPC`. With RocksDB's log file replaced by a logger that forwards to ours, three of
+three runs finished with correct reads. Their longest commit took 13 to 20 s, since RocksDB polls for free space slowly.
+
 ## Checksums in the location
 
 Block checksums are part of the blob's index value (128 bytes for each MiB), not a trailer after the data. A partial

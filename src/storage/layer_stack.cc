@@ -58,8 +58,8 @@ class LayeredReader final : public IndexReader {
 
 Result<std::optional<std::string>> get_from_layers(const LayerStack& layers, IndexReader& index,
                                                    std::string_view key) {
-  for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
-    if (const BufferedWrite* const write = (*layer)->find_write(key))
+  for (std::size_t count = layers.size(); count > 0; --count) {
+    if (const BufferedWrite* const write = layers[count - 1]->find_write(key))
       return std::optional<std::string>(write->value);
   }
   return index.get(key);

@@ -5,7 +5,10 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
+#include <spdlog/spdlog.h>
 
+#include <array>
+#include <cstdio>
 #include <filesystem>
 
 #include "common/units.h"
@@ -119,6 +122,23 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   rocksdb::ReadOptions read_options_;
 };
 
+// Sends RocksDB's warnings to the process's log. Its own log file fails an assertion after a full disk.
+class WarningLogger final : public rocksdb::Logger {
+ public:
+  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> message{};
+    if (std::vsnprintf(message.data(), message.size(), format, arguments) > 0)
+      logger_->warn("index: {}", message.data());
+  }
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+
+ private:
+  std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
+};
+
 rocksdb::BlockBasedTableOptions make_table_options(std::uint64_t memory_bytes) {
   rocksdb::BlockBasedTableOptions options;
   options.block_cache = rocksdb::NewLRUCache(memory_bytes / kBlockCacheDivisor, /*num_shard_bits=*/0,
@@ -153,9 +173,7 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   options.bytes_per_sync = kMiB;
   options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = kMiB;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<WarningLogger>();
   options.max_manifest_file_size = 16 * kMiB;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
