@@ -1,7 +1,5 @@
 #include "storage/checkpoint.h"
 
-#include "common/escape.h"
-
 namespace shoal::storage {
 namespace {
 
@@ -27,10 +25,6 @@ class GenerationCheckpoint final : public Checkpoint {
                            position_.index);
     SHOAL_CO_ASSIGN(StateBatch batch, co_await generation_->read_batch(snapshot_, std::move(cursor),
                                                                        max_bytes, BatchContent::kBlobs));
-    for (const StateRecord& record : batch.records) {
-      if (record.is_damaged)
-        co_return make_error(ErrorCode::kCorruption, "damaged blob: key={}", escape_name(record.key));
-    }
     Bytes content = co_await context_.run_on_disk(
         DiskQueue::kBackground, [records = std::move(batch.records)] { return encode_records(records); });
     co_return CheckpointBatch{std::move(content), batch.next_key.value_or(""), !batch.next_key};

@@ -68,7 +68,9 @@ Status GenerationBuilder::add_batch(const Bytes& content) {
     last_key_ = record.key;
     if (is_blob_key(record.key)) {
       const auto size = static_cast<std::uint32_t>(record.content.size());
-      blobs.push_back({{{}, size, compute_checksums(record.content.view())}, record.content});
+      blobs.push_back({record.location ? *record.location
+                                       : BlobLocation{{}, size, compute_checksums(record.content.view())},
+                       record.content});
       blob_keys.push_back(std::move(record.key));
     } else {
       writes.emplace_back(std::move(record.key), record.content.view());

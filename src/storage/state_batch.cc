@@ -10,7 +10,7 @@ namespace shoal::storage {
 namespace {
 
 constexpr std::uint8_t kBatchFormatVersion = 1;
-constexpr std::uint64_t kRecordOverheadBytes = 8;
+constexpr std::uint64_t kRecordOverheadBytes = 12;
 // Bound the time for which one batch occupies the background queue.
 constexpr std::size_t kMaxRecordCount = 16384;
 constexpr std::size_t kMaxBlobReadCount = 512;
@@ -22,7 +22,7 @@ void read_blobs(SegmentFiles& files, std::span<StateRecord> records, BatchConten
         content == BatchContent::kBlobs ? choose_read_mode(*record.location) : ReadMode::kDirect;
     Result<Bytes> blob = files.read_blob(*record.location, 0, record.location->size, mode);
     record.is_damaged = !blob;
-    if (blob) record.content = *std::move(blob);
+    record.content = blob ? *std::move(blob) : Bytes(std::string(record.location->size, '\0'));
   }
 }
 
@@ -75,6 +75,7 @@ Bytes encode_records(std::span<const StateRecord> records) {
   for (const StateRecord& record : records) {
     append_field(output, record.key);
     append_field(output, record.content.view());
+    append_field(output, record.is_damaged && record.location ? record.location->checksums : "");
   }
   append_big_endian(output, hash_bytes(output));
   return Bytes(std::move(output));
@@ -96,7 +97,14 @@ Result<std::vector<StateRecord>> decode_records(const Bytes& input) {
     StateRecord& record = records.emplace_back();
     record.key = reader.read_view(reader.read_integer<std::uint32_t>());
     record.content = reader.read_bytes(reader.read_integer<std::uint32_t>());
-    if (reader.has_failed() || record.key >= kFirstLocalKey || records.size() > kMaxRecordCount) {
+    const std::string_view checksums = reader.read_view(reader.read_integer<std::uint32_t>());
+    record.is_damaged = !checksums.empty();
+    if (record.is_damaged)
+      record.location = {{}, static_cast<std::uint32_t>(record.content.size()), std::string(checksums)};
+    const bool has_valid_checksums =
+        checksums.empty() || checksums.size() == get_checksums_size(record.content.size());
+    if (reader.has_failed() || !has_valid_checksums || record.key >= kFirstLocalKey ||
+        records.size() > kMaxRecordCount) {
       return make_error(ErrorCode::kCorruption, "malformed checkpoint batch: record_index={}",
                         records.size() - 1);
     }

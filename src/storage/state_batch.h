@@ -12,8 +12,8 @@ namespace shoal::storage {
 struct StateRecord {
   std::string key;
   Bytes content;                         // The value, or the content of the blob.
-  std::optional<BlobLocation> location;  // Set for a blob that was read from this replica.
-  bool is_damaged = false;               // The blob could not be read, and `content` is empty.
+  std::optional<BlobLocation> location;  // Set for a blob of this replica, and for a damaged one.
+  bool is_damaged = false;               // The blob could not be read, and `content` is zeros.
 };
 
 struct StateBatch {
@@ -33,7 +33,8 @@ enum class BatchContent : std::uint8_t {
 Result<StateBatch> read_state_batch(IndexReader& snapshot, SegmentFiles& files, std::string_view first_key,
                                     std::uint64_t max_bytes, BatchContent content);
 
-// The versioned, checksummed form in which records travel to another replica.
+// The versioned, checksummed form in which records travel to another replica. A damaged blob travels with
+// its original checksums, so its reads fail there too until a peer can repair it.
 Bytes encode_records(std::span<const StateRecord> records);
 Result<std::vector<StateRecord>> decode_records(const Bytes& input);
 

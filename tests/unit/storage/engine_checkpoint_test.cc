@@ -84,11 +84,20 @@ TEST_F(EngineCheckpointTest, RefusesDamagedAndRepeatedBatches) {
   EXPECT_EQ(simulation_.run_task((*installer)->write_batch(content)).code(), ErrorCode::kInvalidArgument);
 }
 
-TEST_F(EngineCheckpointTest, DoesNotSendADamagedBlob) {
+TEST_F(EngineCheckpointTest, TransfersAnUnrepairableBlobAsDamaged) {
   restart_cleanly();
   engine_.damage_blob("Blarge0");
-  EXPECT_EQ(simulation_.run_task(engine_->create_checkpoint()->read_batch("", kMiB)).code(),
-            ErrorCode::kCorruption);
+  const std::unique_ptr<Checkpoint> checkpoint = engine_->create_checkpoint();
+  EngineFixture target(simulation_, "target");
+  ASSERT_TRUE(
+      simulation_.run_task(target.receive_checkpoint(*checkpoint)->commit(checkpoint->get_position())));
+  EXPECT_EQ(compute_digest(target), compute_digest(engine_));
+  EXPECT_EQ(target.read_blob("Blarge0").code(), ErrorCode::kCorruption);
+
+  EngineFixture peer(simulation_, "peer");
+  peer.commit({{"Blarge0", model_["Blarge0"]}});
+  target.set_peer(peer);
+  EXPECT_TRUE(target.read_state() == model_);
 }
 
 TEST_F(EngineCheckpointTest, ReleasesACheckpointThatKeepsTheDiskFull) {
