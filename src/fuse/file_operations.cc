@@ -16,6 +16,10 @@ int get_access_mask(int flags) {
   return ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | (is_writable(flags) ? W_OK : 0);
 }
 
+Task<Status> check_locks(const OpenInode& inode) {
+  co_return inode.locks ? co_await inode.locks->check_locks() : Status();
+}
+
 }  // namespace
 
 Task<Result<Attributes>> FileSystem::prepare_open(const Caller& caller, Attributes attributes, int flags) {
@@ -73,9 +77,9 @@ Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) 
 Task<Status> FileSystem::read_file(Request& request, std::uint64_t handle_id, std::uint64_t offset,
                                    std::size_t length) {
   request.enable_abandonment();
-  const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
-  SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await inode->file->read(offset, length)));
-  if (inode->locks) SHOAL_CO_TRY(co_await inode->locks->check_locks());
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await handle->file->read(offset, length)));
+  SHOAL_CO_TRY(co_await check_locks(*handle->inode));
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   co_return {};
 }
@@ -92,18 +96,18 @@ Task<Status> FileSystem::clear_privilege_bits(const Caller& caller, const OpenIn
 
 Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::uint64_t offset,
                                     Bytes content) {
-  const std::shared_ptr<OpenInode> inode = files_.get_handle(info.fh).inode;
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   const std::size_t length = content.size();
   // The writeback of a shared mapping has no caller and no open flags.
   const int flags = info.writepage ? 0 : info.flags;
-  if (inode->locks) SHOAL_CO_TRY(co_await inode->locks->check_locks());
-  if (!info.writepage) SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *inode));
+  SHOAL_CO_TRY(co_await check_locks(*handle->inode));
+  if (!info.writepage) SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *handle->inode));
   if ((flags & O_APPEND) != 0) {
-    SHOAL_CO_TRY(map_missing_inode(co_await inode->file->append(std::move(content))));
+    SHOAL_CO_TRY(map_missing_inode(co_await handle->file->append(std::move(content))));
   } else {
-    SHOAL_CO_TRY(map_missing_inode(co_await inode->file->write(offset, std::move(content))));
+    SHOAL_CO_TRY(map_missing_inode(co_await handle->file->write(offset, std::move(content))));
   }
-  if ((flags & O_DSYNC) != 0) SHOAL_CO_TRY(map_missing_inode(co_await inode->file->sync()));
+  if ((flags & O_DSYNC) != 0) SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
   request.send_reply(fuse_reply_write, length);
   co_return {};
 }
@@ -112,35 +116,35 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
 Task<Status> FileSystem::allocate_range(Request& request, std::uint64_t handle_id, int mode,
                                         std::uint64_t offset, std::uint64_t length) {
   if (mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) co_return ErrorCode::kUnsupported;
-  const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
-  SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *inode));
-  co_return map_missing_inode(co_await inode->file->punch_hole(offset, length));
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *handle->inode));
+  co_return map_missing_inode(co_await handle->file->punch_hole(offset, length));
 }
 
 Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, std::uint64_t offset,
                                    SeekTarget target) {
-  const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
-  SHOAL_CO_TRY(map_missing_inode(co_await inode->file->sync()));
-  SHOAL_CO_ASSIGN(const std::uint64_t position,
-                  map_missing_inode(co_await client_.seek_file(inode->permissions.inode_id, offset, target)));
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
+  SHOAL_CO_ASSIGN(const std::uint64_t position, map_missing_inode(co_await client_.seek_file(
+                                                    handle->inode->permissions.inode_id, offset, target)));
   request.send_reply(fuse_reply_lseek, static_cast<off_t>(position));
   co_return {};
 }
 
 Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id) {
-  const std::shared_ptr<OpenInode> inode = files_.get_handle(handle_id).inode;
-  SHOAL_CO_TRY(map_missing_inode(co_await inode->file->sync()));
-  co_return inode->locks ? co_await inode->locks->check_locks() : Status();
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
+  co_return co_await check_locks(*handle->inode);
 }
 
 // Sent by every close, which releases the process's fcntl locks on the file, whichever handle set them.
 Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
-  FileHandle& handle = files_.get_handle(info.fh);
-  const std::shared_ptr<OpenInode> inode = handle.inode;
-  handle.lock_owners.erase(std::pair(info.lock_owner, false));
-  const Status synced = handle.is_writable ? map_missing_inode(co_await inode->file->sync()) : Status();
-  if (inode->locks) {
-    SHOAL_CO_TRY(co_await inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
+  handle->lock_owners.erase(std::pair(info.lock_owner, false));
+  const Status synced = handle->is_writable ? map_missing_inode(co_await handle->file->sync()) : Status();
+  if (handle->inode->locks) {
+    SHOAL_CO_TRY(
+        co_await handle->inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));
   }
   co_return synced;
 }
@@ -155,16 +159,16 @@ Task<Status> FileSystem::release_file(Request& request, fuse_file_info info) {
 
 // A shared mapping may have been written back after the last close.
 Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
-  const FileHandle handle = files_.get_handle(handle_id);
-  if (handle.is_writable) {
-    if (const Status status = co_await handle.inode->file->sync(); !status) {
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  if (handle->is_writable) {
+    if (const Status status = co_await handle->file->sync(); !status) {
       loop_.get_logger().error("writes to closed inode {} were not saved: {}",
-                               handle.inode->permissions.inode_id, status.error().to_string());
+                               handle->inode->permissions.inode_id, status.error().to_string());
     }
   }
   // These are the locks of flock and F_OFD_SETLK. A failure means that they have expired, or will.
-  for (const auto& [owner_id, is_flock] : handle.lock_owners) {
-    static_cast<void>(co_await handle.inode->locks->unlock(make_whole_file_lock(owner_id, is_flock)));
+  for (const auto& [owner_id, is_flock] : handle->lock_owners) {
+    static_cast<void>(co_await handle->inode->locks->unlock(make_whole_file_lock(owner_id, is_flock)));
   }
   files_.remove_handle(handle_id);
 }

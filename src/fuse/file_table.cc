@@ -4,24 +4,22 @@ namespace shoal {
 
 std::uint64_t FileTable::add_handle(const Attributes& permissions, bool is_writable) {
   std::shared_ptr<OpenInode>& inode = inodes_[permissions.inode_id];
-  if (!inode) {
-    inode = std::make_shared<OpenInode>();
-    inode->file = client_.open_file(permissions.inode_id);
-  }
+  if (!inode) inode = std::make_shared<OpenInode>();
   inode->permissions = permissions;
   ++inode->handle_count;
-  handles_.emplace(++last_handle_id_, FileHandle{.inode = inode, .is_writable = is_writable});
+  handles_[++last_handle_id_] = std::make_shared<OpenDescription>(OpenDescription{
+      .inode = inode, .file = client_.open_file(permissions.inode_id), .is_writable = is_writable});
   return last_handle_id_;
 }
 
 void FileTable::remove_handle(std::uint64_t handle_id) {
-  OpenInode& inode = *get_handle(handle_id).inode;
+  OpenInode& inode = *get_handle(handle_id)->inode;
   if (--inode.handle_count == 0) inodes_.erase(inode.permissions.inode_id);
   handles_.erase(handle_id);
 }
 
 FileLocks& FileTable::get_locks(std::uint64_t handle_id) {
-  OpenInode& inode = *get_handle(handle_id).inode;
+  OpenInode& inode = *get_handle(handle_id)->inode;
   if (!inode.locks) inode.locks = client_.open_locks(inode.permissions.inode_id);
   return *inode.locks;
 }

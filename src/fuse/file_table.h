@@ -1,5 +1,4 @@
-// The regular files that are open on this mount. All descriptors of an inode share one OpenInode, so that
-// fsync on any of them covers the writes of all.
+// The regular files that are open on this mount.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,18 +12,18 @@
 
 namespace shoal {
 
+// What the handles of one inode share.
 struct OpenInode {
-  std::unique_ptr<OpenFile> file;
-  std::unique_ptr<FileLocks> locks;  // Null until the first lock request.
   // The mode, uid and gid that this mount saw last. They decide whether a write clears setuid and setgid.
   Attributes permissions;
+  std::unique_ptr<FileLocks> locks;  // Null until the first lock request.
   std::size_t handle_count = 0;
 };
 
 // One open file description.
-struct FileHandle {
-  // Operations copy this pointer, because a killed caller's read may outlive the handle.
+struct OpenDescription {
   std::shared_ptr<OpenInode> inode;
+  std::unique_ptr<OpenFile> file;
   bool is_writable = false;
   // Who has locked through this handle and not closed it, as (owner id, is flock).
   absl::flat_hash_set<std::pair<std::uint64_t, bool>> lock_owners;
@@ -35,7 +34,8 @@ class FileTable {
   explicit FileTable(Client& client) : client_(client) {}
 
   std::uint64_t add_handle(const Attributes& permissions, bool is_writable);
-  FileHandle& get_handle(std::uint64_t handle_id) { return handles_.at(handle_id); }
+  // The result is shared, because a killed caller's read may outlive its handle.
+  std::shared_ptr<OpenDescription> get_handle(std::uint64_t handle_id) { return handles_.at(handle_id); }
   void remove_handle(std::uint64_t handle_id);
   FileLocks& get_locks(std::uint64_t handle_id);
 
@@ -46,7 +46,7 @@ class FileTable {
  private:
   Client& client_;
   std::uint64_t last_handle_id_ = 0;
-  absl::flat_hash_map<std::uint64_t, FileHandle> handles_;
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<OpenDescription>> handles_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> inodes_;
 };
 

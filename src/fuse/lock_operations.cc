@@ -16,7 +16,10 @@ Task<Status> FileSystem::test_lock(Request& request, std::uint64_t handle_id, pb
 Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock,
                                       bool is_blocking) {
   FileLocks& locks = files_.get_locks(handle_id);
-  files_.get_handle(handle_id).lock_owners.emplace(lock.owner_id(), lock.is_flock());
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  handle->lock_owners.emplace(lock.owner_id(), lock.is_flock());
+  // A conversion gives up an exclusive lock, as release_lock does.
+  SHOAL_CO_TRY(co_await handle->file->sync());
   const Status status = co_await locks.try_lock(lock);
   if (status.code() != ErrorCode::kWouldBlock) co_return status;
   // As on a local file system, a conversion drops the old flock, so two readers that upgrade do not deadlock.
@@ -26,8 +29,11 @@ Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id,
   co_return co_await locks.wait_for_lock(std::move(lock), [&request] { return request.is_interrupted(); });
 }
 
+// Buffered writes are saved first, so the next holder neither waits for a recall nor misses lost writes.
 Task<Status> FileSystem::release_lock(Request& /*request*/, std::uint64_t handle_id, pb::FileLock range) {
-  return files_.get_locks(handle_id).unlock(std::move(range));
+  const Status synced = co_await files_.get_handle(handle_id)->file->sync();
+  SHOAL_CO_TRY(co_await files_.get_locks(handle_id).unlock(std::move(range)));
+  co_return synced;
 }
 
 }  // namespace shoal

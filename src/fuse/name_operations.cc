@@ -11,19 +11,19 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   request.enable_abandonment();
   SHOAL_CO_TRY(co_await check_node_access(request.get_caller(), location.parent, X_OK));
   SHOAL_CO_TRY(validate_name(location.name));
-  const Result<Attributes> attributes = co_await client_.lookup(to_location(location));
+  const Result<Resolved> resolved = co_await client_.resolve(to_location(location));
 
   ThreadLookups& lookups = request.get_lookups();
   if (lookups.latest.location != location) lookups.previous = std::move(lookups.latest);
   lookups.latest = {.location = std::move(location), .finished_at = loop_.now()};
-  if (attributes) {
-    lookups.latest.node_id = add_node(lookups.latest.location, *attributes, lookups.previous);
-    lookups.latest.attributes = *attributes;
-    lookups.latest.has_all_attributes = true;
-    reply_entry(request, lookups.latest.node_id, *attributes);
+  if (resolved) {
+    lookups.latest.node_id = add_node(lookups.latest.location, resolved->attributes, lookups.previous);
+    lookups.latest.attributes = resolved->attributes;
+    lookups.latest.has_all_attributes = resolved->is_complete;
+    reply_entry(request, lookups.latest.node_id, resolved->attributes);
   }
   lookup_history_.store_lookups(request.get_thread_id(), std::move(lookups));
-  co_return to_status(attributes);
+  co_return to_status(resolved);
 }
 
 Task<Result<Attributes>> FileSystem::check_directory_change(const Caller& caller, NodeId directory) {
