@@ -64,6 +64,9 @@ Task<Result<pb::ClusterStatus>> AdminClient::get_status() {
 }
 
 Task<Result<std::string>> AdminClient::export_backup() {
+  SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await get_status());
+  if (!status.has_volume())
+    co_return make_error(ErrorCode::kNotFound, "the configuration store has no volume");
   pb::ConfigRequest request;
   request.mutable_export_backup();
   SHOAL_CO_ASSIGN(pb::ConfigResponse response, co_await call(std::move(request)));
@@ -74,7 +77,6 @@ Task<Result<VolumeLayout>> AdminClient::fetch_layout() {
   SHOAL_CO_ASSIGN(std::string backup, co_await export_backup());
   SHOAL_CO_ASSIGN(const auto snapshot, decode_body<pb::ChecksummedRecord>(Bytes(std::move(backup))));
   SHOAL_CO_ASSIGN(const auto configuration, decode_body<pb::ConfigurationChange>(Bytes(snapshot.content())));
-  if (!configuration.has_volume()) co_return make_error(ErrorCode::kNotFound, "the cluster has no volume");
   VolumeLayout layout;
   layout.merge(configuration.layout());
   co_return layout;

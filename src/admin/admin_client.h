@@ -21,6 +21,7 @@ class AdminClient {
   Task<Result<pb::ConfigResponse>> call(pb::ConfigRequest request);
 
   Task<Result<pb::ClusterStatus>> get_status();
+  // Fails with kNotFound if the store has no volume, so that an erased store never replaces a good backup.
   Task<Result<std::string>> export_backup();
   // The layout that the store has recorded.
   Task<Result<VolumeLayout>> fetch_layout();

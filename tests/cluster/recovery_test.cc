@@ -88,6 +88,8 @@ TEST_F(RecoveryTest, RestoresTheStoreFromABackupThatPredatesGrowth) {
   const CommandResult restart = cluster.start();
   ASSERT_THAT(restart, Succeeds());
   EXPECT_THAT(restart.error_output, testing::HasSubstr("configuration store is empty"));
+  EXPECT_THAT(cluster.run_admin({"backup", backup_path, "--overwrite"}), FailsWith(1, "no volume"));
+  EXPECT_THAT(cluster.run_admin({"fsck"}), FailsWith(1, "no volume"));
   EXPECT_THAT(cluster.run_admin({"restore", cluster.get_path() / "admin.toml"}),
               FailsWith(1, "cannot restore"));
   ASSERT_THAT(cluster.run_admin({"restore", backup_path}), Succeeds());

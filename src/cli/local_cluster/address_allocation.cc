@@ -23,6 +23,7 @@ Result<bool> is_free(boost::asio::io_context& context, const HostAndPort& addres
   namespace ip = boost::asio::ip;
   boost::system::error_code error;
   const ip::tcp::endpoint endpoint(ip::make_address(address.host, error), address.port);
+  // NOLINTNEXTLINE(bugprone-unused-return-value): it is a copy of `error`.
   if (!error) ip::tcp::socket(context, endpoint.protocol()).bind(endpoint, error);
   if (!error || error == boost::asio::error::address_in_use) return !error;
   return make_system_error(error.value(), fmt::format("cannot bind to {}", format_address(address)));
