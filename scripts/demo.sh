@@ -21,30 +21,6 @@ print_step() {
   printf '\n== [%2d s] %s\n' "$SECONDS" "$*"
 }
 
-# Usage: wait_until TIMEOUT_SECONDS COMMAND...
-wait_until() {
-  local deadline=$((SECONDS + $1))
-  shift
-  until "$@"; do
-    ((SECONDS < deadline)) || exit_with_error "timeout while waiting for: $*"
-    sleep 0.1
-  done
-}
-
-has_exited() {
-  [[ ! -e /proc/$1/exe ]]
-}
-
-# Sends SIGKILL to the processes "$@" and waits until they have exited.
-kill_processes() {
-  local pid
-  for pid in "$@"; do
-    disown "$pid" 2>/dev/null || true # Suppresses bash's "Killed" message.
-    kill -KILL "$pid" 2>/dev/null || true
-  done
-  for pid in "$@"; do wait_until 60 has_exited "$pid"; done
-}
-
 get_node_pids() {
   local path
   for path in "$cluster_directory"/{servers,config-servers}/*/pid; do echo "$(<"$path")"; done

@@ -53,3 +53,27 @@ build_targets() {
   cmake -S "$REPOSITORY_ROOT" -B "$BUILD_DIRECTORY" -G Ninja --log-level=WARNING
   cmake --build "$BUILD_DIRECTORY" --parallel "$(get_job_count)" --target "$@"
 }
+
+# Usage: wait_until TIMEOUT_SECONDS COMMAND...
+wait_until() {
+  local deadline=$((SECONDS + $1))
+  shift
+  until "$@"; do
+    ((SECONDS < deadline)) || exit_with_error "timeout while waiting for: $*"
+    sleep 0.1
+  done
+}
+
+has_exited() {
+  [[ ! -e /proc/$1/exe ]]
+}
+
+# Sends SIGKILL to the processes "$@" and waits until they have exited.
+kill_processes() {
+  local pid
+  for pid in "$@"; do
+    disown "$pid" 2>/dev/null || true # Suppresses bash's "Killed" message.
+    kill -KILL "$pid" 2>/dev/null || true
+  done
+  for pid in "$@"; do wait_until 60 has_exited "$pid"; done
+}

@@ -32,7 +32,7 @@ class Benchmark {
         fmt::format("bench-{}-{:012x}", workload_name, loop_.generate_random() >> 16);
     report_.seed = run_.seed;
     report_.offered_operations_per_second = run_.operations_per_second;
-    SHOAL_TRY(loop_.run_until_complete(prepare_new_files()));
+    SHOAL_TRY(loop_.run_until_complete(prepare_files()));
     loop_.run_until_complete(run_timed_phase());
     record_status(save_record());
     return loop_.run_until_complete(finish_run());
@@ -85,12 +85,17 @@ class Benchmark {
     });
   }
 
-  Task<Status> prepare_new_files() {
+  Task<Status> prepare_files() {
+    if (options_.resume) {
+      SHOAL_CO_ASSIGN(report_.run_directory_name,
+                      resume_run_record(options_.record_path, workload_.file_sets));
+    }
     SHOAL_CO_TRY(co_await workers_.run_on_clients(&FileSystem::connect));
     fmt::print(stderr, "preparing /{}\n", report_.run_directory_name);
     SHOAL_CO_TRY(save_record());  // Reports an unwritable path before the run.
-    SHOAL_CO_TRY(co_await load_directories(&FileSystem::make_directory));
-    SHOAL_CO_TRY(co_await run_pass(create_initial_files));
+    SHOAL_CO_TRY(co_await load_directories(options_.resume ? &FileSystem::find_directory
+                                                           : &FileSystem::make_directory));
+    if (!options_.resume) SHOAL_CO_TRY(co_await run_pass(create_initial_files));
     for (FileSet& files : workload_.file_sets) files.count_files();
     co_return {};
   }
@@ -146,6 +151,9 @@ class Benchmark {
     const Measurements measurements = workers_.take_measurements();
     report_.total.merge(measurements);
     report_.intervals.push_back(summarize_interval(measurements, report_.duration, elapsed_time));
+    if (options_.keep_histograms) {
+      report_.intervals.back().latency_buckets = measurements.sum_operations().latencies.list_buckets();
+    }
     report_.duration = elapsed_time;
     fmt::print(stderr, "{}\n", format_progress(report_.intervals.back()));
   }

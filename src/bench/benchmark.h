@@ -16,6 +16,9 @@ struct BenchmarkOptions {
   std::uint64_t max_iteration_count = UINT64_MAX;
   double operations_per_second = 0;  // 0 is a closed loop.
   std::filesystem::path record_path;
+  // Continues in the directories of the run that wrote record_path, whose files had the same options.
+  bool resume = false;
+  bool keep_histograms = false;  // For each interval.
   bool cleanup = false;
 };
 

@@ -40,6 +40,15 @@ void LatencyHistogram::merge(const LatencyHistogram& other) {
   max_ = std::max(max_, other.max_);
 }
 
+std::vector<LatencyHistogram::Bucket> LatencyHistogram::list_buckets() const {
+  std::vector<Bucket> buckets;
+  for (std::size_t index = 0; index < bucket_counts_.size(); ++index) {
+    if (bucket_counts_[index] > 0)
+      buckets.push_back({Duration(get_bucket_max(index)), bucket_counts_[index]});
+  }
+  return buckets;
+}
+
 Duration LatencyHistogram::get_quantile(double fraction) const {
   const auto rank = static_cast<std::uint64_t>(std::ceil(fraction * static_cast<double>(sample_count_)));
   std::uint64_t cumulative_count = 0;

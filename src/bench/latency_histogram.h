@@ -10,11 +10,18 @@ namespace shoal::bench {
 
 class LatencyHistogram {
  public:
+  struct Bucket {
+    Duration max_latency{0};
+    std::uint64_t sample_count = 0;
+  };
+
   void add_sample(Duration latency);
   void merge(const LatencyHistogram& other);
 
   // `fraction` is in (0, 1]. Returns zero if there are no samples.
   [[nodiscard]] Duration get_quantile(double fraction) const;
+  // Returns the buckets that have samples, in ascending order.
+  [[nodiscard]] std::vector<Bucket> list_buckets() const;
   [[nodiscard]] Duration get_max() const { return max_; }
   [[nodiscard]] std::uint64_t get_sample_count() const { return sample_count_; }
 

@@ -141,9 +141,11 @@ class LibraryTarget final : public Target {
 
   std::vector<std::unique_ptr<FileSystem>> create_clients(AsioEventLoop& loop, std::size_t /*first_index*/,
                                                           std::size_t count) const override {
-    const auto transport = std::make_shared<TcpTransport>(loop, tls_context_);
+    std::shared_ptr<Transport> transport;
     std::vector<std::unique_ptr<FileSystem>> clients(count);
     for (std::unique_ptr<FileSystem>& client : clients) {
+      if (!transport || options_.separate_connections)
+        transport = std::make_shared<TcpTransport>(loop, tls_context_);
       client = std::make_unique<LibraryFileSystem>(transport, settings_, options_.create_with_content);
     }
     return clients;

@@ -15,6 +15,10 @@ struct LibraryTargetOptions {
   // Saves a file of up to one chunk in a single request. Off by default, because an application on a mount
   // cannot do that, so the figures would not be comparable. Turn it on to measure the library's limit.
   bool create_with_content = false;
+  // Gives each session its own transport, as if it ran on its own host. Off by default, because the
+  // connections then number the sessions times the sets. Turn it on to test a server with many connections
+  // (journal/scale.md).
+  bool separate_connections = false;
 };
 
 Result<std::unique_ptr<Target>> create_library_target(const LibraryTargetOptions& options);

@@ -49,12 +49,18 @@ Json encode_operations(const Report& report) {
 }
 
 Json encode_interval(const IntervalSummary& interval) {
-  return {{"end_seconds", round_to_thousandths(to_seconds(interval.end_time))},
-          {"operations_per_second", interval.operations_per_second},
-          {"p99_ms", to_milliseconds(interval.p99)},
-          {"max_ms", to_milliseconds(interval.max_latency)},
-          {"error_count", interval.error_count},
-          {"wrong_answer_count", interval.wrong_answer_count}};
+  Json encoded = {{"end_seconds", round_to_thousandths(to_seconds(interval.end_time))},
+                  {"operations_per_second", interval.operations_per_second},
+                  {"p99_ms", to_milliseconds(interval.p99)},
+                  {"max_ms", to_milliseconds(interval.max_latency)},
+                  {"error_count", interval.error_count},
+                  {"wrong_answer_count", interval.wrong_answer_count}};
+  if (!interval.latency_buckets) return encoded;
+  Json& buckets = encoded["latency_histogram"] = Json::array();
+  for (const LatencyHistogram::Bucket& bucket : *interval.latency_buckets) {
+    buckets.push_back(Json::array({to_milliseconds(bucket.max_latency), bucket.sample_count}));
+  }
+  return encoded;
 }
 
 std::string format_table_row(std::string_view name, const Json& operation) {

@@ -1,6 +1,7 @@
 // The result of a run, and its text and JSON forms. docs/benchmarking.md defines the fields.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,7 @@ struct IntervalSummary {
   Duration max_latency{0};
   std::uint64_t error_count = 0;
   std::uint64_t wrong_answer_count = 0;
+  std::optional<std::vector<LatencyHistogram::Bucket>> latency_buckets;
 };
 
 struct Report {

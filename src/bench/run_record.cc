@@ -24,6 +24,14 @@ nlohmann::json encode_file_set(const FileSet& files) {
       {"options", files.get_options()}, {"ranges", ranges}, {"unknown_files", files.get_unknown_file_ids()}};
 }
 
+// Returns the options that determine the files' final names and content.
+nlohmann::json encode_file_options(const std::deque<FileSet>& file_sets) {
+  nlohmann::json encoded;
+  for (const FileSet& files : file_sets)
+    encoded.emplace_back(files.get_options()).erase("temporary_name_pattern");
+  return encoded;
+}
+
 Status validate_options(const FileSetOptions& options, std::size_t range_count) {
   SHOAL_TRY(validate_name(options.name));
   if (options.writer_count != range_count || range_count == 0 || range_count > kMaxClientCount ||
@@ -80,6 +88,24 @@ Result<std::string> load_run_record(const std::filesystem::path& path, std::dequ
   Result<std::string> name = decode_record(text, file_sets);
   if (name) return name;
   return make_error(name.code(), "{} is not a benchmark record: {}", path.string(), name.error().to_string());
+}
+
+Result<std::string> resume_run_record(const std::filesystem::path& path, std::deque<FileSet>& file_sets) {
+  std::deque<FileSet> recorded_sets;
+  SHOAL_ASSIGN(std::string run_directory_name, load_run_record(path, recorded_sets));
+  const nlohmann::json recorded_options = encode_file_options(recorded_sets);
+  if (const nlohmann::json options = encode_file_options(file_sets); options != recorded_options) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot resume {}: options={} recorded_options={}",
+                      path.string(), options.dump(), recorded_options.dump());
+  }
+  for (std::size_t index = 0; index < file_sets.size(); ++index) {
+    const FileSet& recorded = recorded_sets[index];
+    for (std::size_t writer_index = 0; writer_index < recorded.get_options().writer_count; ++writer_index) {
+      file_sets[index].set_range(writer_index, recorded.get_range(writer_index));
+    }
+    for (const FileId file_id : recorded.get_unknown_file_ids()) file_sets[index].mark_unknown(file_id);
+  }
+  return run_directory_name;
 }
 
 }  // namespace shoal::bench

@@ -14,4 +14,8 @@ Status save_run_record(const std::filesystem::path& path, const std::string& run
 // Appends to `file_sets` and returns the name of the run directory.
 Result<std::string> load_run_record(const std::filesystem::path& path, std::deque<FileSet>& file_sets);
 
+// Gives `file_sets` the recorded state, and returns the name of the run directory. Fails unless their options
+// equal the recorded ones, apart from the temporary names.
+Result<std::string> resume_run_record(const std::filesystem::path& path, std::deque<FileSet>& file_sets);
+
 }  // namespace shoal::bench

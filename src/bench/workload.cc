@@ -91,6 +91,13 @@ Status configure_lookup(const WorkloadOptions& options, Workload& workload) {
   return {};
 }
 
+Status configure_miss(const WorkloadOptions& options, Workload& workload) {
+  const FileSet& files =
+      add_small_files(disable_temporary_names(options), workload, kDefaultInitialFileCount);
+  workload.run_iteration = [&files](Worker& worker) { return look_up_new_name(worker, files); };
+  return {};
+}
+
 Status configure_read(const WorkloadOptions& options, Workload& workload) {
   const FileSet& files =
       add_small_files(disable_temporary_names(options), workload, kDefaultInitialFileCount);
@@ -161,6 +168,7 @@ constexpr auto kWorkloadDefinitions = std::to_array<WorkloadDefinition>({
     {"publish", "Create under a temporary name, write, fsync, close, rename", 0, configure_publish},
     {"create", "Create under the final name, write, fsync, close", 0, configure_create},
     {"lookup", "Look up existing and missing names", 0, configure_lookup},
+    {"miss", "Look up missing names, each only once", 0, configure_miss},
     {"read", "Open and read small files", 0, configure_read},
     {"list", "List directories", 8, configure_list},
     {"pipeline", "Task directories: mkdir, poll, publish, read, list, delete", 0, configure_pipeline},

@@ -125,6 +125,8 @@ void add_target_options(CLI::App& command, BenchCommandOptions& options) {
       ->check(make_range_check(0, 1024));
   command.add_flag("--create-with-content", options.library.create_with_content,
                    "Library: create, write and sync a file of up to 1 MiB in one request");
+  command.add_flag("--separate-connections", options.library.separate_connections,
+                   "Library: give each session its own connections");
 }
 
 void add_load_options(CLI::App& command, BenchCommandOptions& options) {
@@ -189,10 +191,17 @@ void add_result_options(CLI::App& command, BenchCommandOptions& options) {
           "--check-fraction", options.benchmark.workload.check_fraction,
           "Share of the published files that another client checks at once. All are checked at the end")
       ->check(make_range_check(0.0, 1.0));
+  CLI::Option* const record = command
+                                  .add_option("--record", options.benchmark.record_path,
+                                              "Save the expected state here; verify reads it")
+                                  ->type_name("FILE")
+                                  ->default_str("");
   command
-      .add_option("--record", options.benchmark.record_path, "Save the expected state here; verify reads it")
-      ->type_name("FILE")
-      ->default_str("");
+      .add_flag("--resume", options.benchmark.resume,
+                "Continue in the directories of the run that wrote --record FILE")
+      ->needs(record);
+  command.add_flag("--histograms", options.benchmark.keep_histograms,
+                   "Add each second's latency histogram to the JSON result");
   command.add_flag("--cleanup", options.benchmark.cleanup, "Delete the files at the end, if nothing failed");
   command.add_flag("--json", options.json, "Print the result as JSON");
 }

@@ -45,6 +45,9 @@ void ServerUpdater::push_layout() {
     *update.mutable_assignment() = make_server_assignment(configuration_, report.heartbeat);
     transport_.push(report.connection_id, Service::kNode, encode_message(request));
   }
+  transport_.get_loop().get_logger().info("pushed the layout: version={} message_count={} message_bytes={}",
+                                          layout.get_version(), monitor_.get_reports().size(),
+                                          request.ByteSizeLong());
 }
 
 void ServerUpdater::refresh_usage() {

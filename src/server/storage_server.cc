@@ -66,6 +66,7 @@ class RunningStorageServer final : public StorageServer {
     for (const pb::HighWaterMark& mark : update.high_water_marks()) node_->add_high_water_mark(mark);
     // The store's version also advances with changes that do not concern this server.
     bool must_save = std::exchange(saved_layout_version_, layout_.get_version()) != layout_.get_version();
+    if (must_save) loop_.get_logger().info("received the layout: version={}", layout_.get_version());
     const pb::Assignment& assignment = update.assignment();
     if (assignment.member_id() == node_->get_member_id() &&
         assignment.version() >= state_.assignment().version()) {

@@ -14,6 +14,8 @@ Task<Status> publish_next_file(Worker& worker, FileSet& files, double check_prob
 // `popularity` ranks the initial files.
 Task<Status> look_up_popular_file(Worker& worker, const FileSet& files, const ZipfDistribution& popularity);
 Task<Status> look_up_missing_file(Worker& worker, const FileSet& files, const ZipfDistribution& popularity);
+// Looks up a random missing name, which no cache can know.
+Task<Status> look_up_new_name(Worker& worker, const FileSet& files);
 Task<Status> read_popular_file(Worker& worker, const FileSet& files, const ZipfDistribution& popularity);
 // Reads the newest file of a random writer, if it has one. Requires that no file is removed.
 Task<Status> read_newest_file(Worker& worker, const FileSet& files);

@@ -49,6 +49,13 @@ Task<Status> look_up_missing_file(Worker& worker, const FileSet& files, const Zi
                                     check_missing(worker.get_client(), *file.directory, file.name));
 }
 
+Task<Status> look_up_new_name(Worker& worker, const FileSet& files) {
+  const Directory& directory = files.get_directory(files.choose_directory(worker.generate_random()));
+  const std::string name = fmt::format("missing-{:016x}", worker.generate_random());
+  co_return co_await worker.measure(OperationKind::kLookupMiss,
+                                    check_missing(worker.get_client(), directory, name));
+}
+
 Task<Status> read_popular_file(Worker& worker, const FileSet& files, const ZipfDistribution& popularity) {
   return read_file(worker, files, choose_initial_file(worker, files, popularity));
 }

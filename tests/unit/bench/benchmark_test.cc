@@ -150,6 +150,38 @@ TEST_F(BenchmarkTest, VerifyFindsLaterDamageWithAnyClientCount) {
   EXPECT_EQ(verify_record()->total.wrong_answer_count, 1);
 }
 
+TEST_F(BenchmarkTest, AResumedRunContinuesInTheSameDirectory) {
+  options.workload.initial_file_count = 5;
+  const Report first_report = run_workload("publish");
+  options.resume = true;
+  EXPECT_FALSE(run_workload("lookup").total.has_failures());
+  const Report report = run_workload("publish");
+  EXPECT_FALSE(report.total.has_failures());
+  EXPECT_EQ(report.run_directory_name, first_report.run_directory_name);
+  EXPECT_EQ(report.total.verified_file_count, 5 + 2 * kIterationCount);
+}
+
+TEST_F(BenchmarkTest, ResumingRefusesOtherFileOptions) {
+  run_workload("publish");
+  options.resume = true;
+  ++options.workload.seed;
+  const Result<Report> report =
+      run_benchmark(MountTarget({root_path}), *find_workload_definition("publish"), options);
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, HasSubstr("cannot resume"));
+}
+
+TEST_F(BenchmarkTest, IntervalHistogramsCountEveryOperation) {
+  options.keep_histograms = true;
+  const nlohmann::json json = nlohmann::json::parse(format_json(run_workload("publish")));
+  std::uint64_t sample_count = 0;
+  for (const nlohmann::json& interval : json.at("series")) {
+    for (const nlohmann::json& bucket : interval.at("latency_histogram"))
+      sample_count += bucket.at(1).get<std::uint64_t>();
+  }
+  EXPECT_EQ(sample_count, kIterationCount);
+}
+
 TEST_F(BenchmarkTest, VerifyRejectsAnInvalidRecord) {
   run_workload("publish");
   const nlohmann::json valid_record = nlohmann::json::parse(std::ifstream(options.record_path));
