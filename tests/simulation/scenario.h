@@ -22,5 +22,7 @@ std::vector<Scenario> list_outage_scenarios();
 std::vector<Scenario> list_kill_point_scenarios();
 // Message orders that random faults rarely produce.
 std::vector<Scenario> list_race_scenarios();
+// Advisory locks survive faults, and exclude a holder that lost them.
+std::vector<Scenario> list_lock_scenarios();
 
 }  // namespace shoal::simulation

@@ -1,0 +1,110 @@
+#include "client/file_locks.h"
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+pb::FileLock make_exclusive_lock() {
+  pb::FileLock lock;
+  lock.set_is_exclusive(true);
+  lock.set_end(UINT64_MAX);
+  return lock;
+}
+
+// A client with one open file.
+struct LockUser {
+  LockUser(TestBed& test_bed, const std::string& name, InodeId inode_id)
+      : connection(test_bed.connect_client(name)),
+        file(connection.client.open_file(inode_id)),
+        locks(connection.client.open_locks(inode_id)) {}
+
+  ClientConnection connection;
+  std::unique_ptr<OpenFile> file;
+  std::unique_ptr<FileLocks> locks;
+};
+
+InodeId create_unrecorded_file(TestBed& test_bed) {
+  const Location location{test_bed.create_unrecorded_directory(), "locked"};
+  return expect_value(test_bed.get_simulation().run_task(test_bed.get_client().create(location, {})),
+                      "create")
+      .inode_id;
+}
+
+Task<Status> write_and_sync(OpenFile& file, std::uint64_t offset, std::string content) {
+  SHOAL_CO_TRY(co_await file.write(offset, Bytes(std::move(content))));
+  co_return co_await file.sync();
+}
+
+Task<> store_status(Task<Status> task, std::optional<Status>& status) { status = co_await task; }
+
+// The holder is cut off with a write in progress, and keeps repeating it until the network heals.
+void run_write_under_expired_lock(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()));
+  const InodeId inode_id = create_unrecorded_file(test_bed);
+  const LockUser holder(test_bed, "holder", inode_id);
+  const LockUser contender(test_bed, "contender", inode_id);
+  const std::array offsets{0 * kChunkSize, 3 * kChunkSize};
+  const std::uint64_t offset = simulation.get_random().choose_element(offsets);
+  expect_value(simulation.run_task(holder.locks->try_lock(make_exclusive_lock())), "the first lock");
+  expect_value(simulation.run_task(write_and_sync(*holder.file, offset, "one")), "the first write");
+
+  simulation.get_network().isolate("holder");
+  std::optional<Status> late_status;
+  TaskScope scope;
+  scope.spawn(store_status(write_and_sync(*holder.file, offset, "old"), late_status));
+  expect_value(
+      simulation.run_task(contender.locks->wait_for_lock(make_exclusive_lock(), [] { return false; })),
+      "waiting for the expiry");
+  expect_value(simulation.run_task(write_and_sync(*contender.file, offset, "new")), "the contender's write");
+  simulation.get_network().heal();
+
+  expect_true(simulation.run_until([&] { return late_status.has_value(); }, 1min), "the late write hangs");
+  expect_code(*late_status, ErrorCode::kLockExpired, "the late write");
+  expect_code(simulation.run_task(holder.locks->check_locks()), ErrorCode::kLockExpired, "check_locks");
+  const Bytes content = expect_value(simulation.run_task(contender.file->read(offset, 3)), "read");
+  expect_true(content.view() == "new", "the late write replaced the content with \"{}\"", content.view());
+}
+
+// Each step lasts longer than the lock timeout.
+void run_lock_through_failover_and_drain(Simulation& simulation) {
+  ClusterOptions options = ClusterOptions::generate(simulation.get_random());
+  options.set_count = 2;
+  TestBed test_bed(simulation, options);
+  Cluster& cluster = test_bed.get_cluster();
+  const InodeId inode_id = create_unrecorded_file(test_bed);
+  const LockUser holder(test_bed, "holder", inode_id);
+  const LockUser contender(test_bed, "contender", inode_id);
+  const auto expect_lock_held = [&](std::string_view step) {
+    for (Duration elapsed{}; elapsed < 3 * kFileLockTimeout; elapsed += 2s) {
+      expect_code(simulation.run_task(contender.locks->try_lock(make_exclusive_lock())),
+                  ErrorCode::kWouldBlock, step);
+      simulation.run_for(2s);
+    }
+    expect_value(simulation.run_task(holder.locks->check_locks()), step);
+  };
+  expect_value(simulation.run_task(holder.locks->try_lock(make_exclusive_lock())), "the first lock");
+  const SetId set_id = test_bed.find_owner(get_slot(inode_id));
+
+  for (Node* node : cluster.list_members(set_id)) node->machine.lose_power();
+  simulation.run_for(2 * kFileLockTimeout);
+  cluster.start_all_nodes();
+  expect_lock_held("locking after an outage");
+  expect_value(simulation.run_task(cluster.drain_set(set_id)), "drain");
+  expect_lock_held("locking during a drain");
+  cluster.wait_until_healthy();
+  expect_true(test_bed.find_owner(get_slot(inode_id)) != set_id, "the inode's slot did not move");
+  expect_lock_held("locking after a drain");
+  expect_value(simulation.run_task(holder.locks->unlock(make_exclusive_lock())), "unlock");
+  expect_value(simulation.run_task(contender.locks->try_lock(make_exclusive_lock())), "the second lock");
+}
+
+}  // namespace
+
+std::vector<Scenario> list_lock_scenarios() {
+  return {{"write-under-expired-lock", run_write_under_expired_lock},
+          {"lock-through-failover-and-drain", run_lock_through_failover_and_drain}};
+}
+
+}  // namespace shoal::simulation
