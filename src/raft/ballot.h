@@ -26,7 +26,9 @@ struct Ballot {
   // A rejoined majority satisfies every rule.
   [[nodiscard]] bool satisfies(ElectionRule rule) const {
     if (count_votes(wire::REJOINED) >= get_majority(voter_count)) return true;
-    if (rule == ElectionRule::kUnanimous) return count_votes(wire::ROLLED_BACK) == voter_count;
+    // Two voters may share only the rolled-back one with a majority of a membership that they have not seen.
+    const wire::RejoinState min_state = voter_count == 2 ? wire::RESTARTED : wire::ROLLED_BACK;
+    if (rule == ElectionRule::kUnanimous) return count_votes(min_state) == voter_count;
     return rule == ElectionRule::kGraceMajority &&
            count_votes(wire::GRACE_EXPIRED) >= get_majority(voter_count);
   }

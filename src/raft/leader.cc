@@ -11,7 +11,8 @@ Leader::Leader(Node& node)
       heartbeats_(node, quorum_),
       proposals_(node, quorum_),
       tick_timer_(node.loop),
-      transfer_timer_(node.loop) {}
+      transfer_timer_(node.loop),
+      membership_call_(node.loop, [this] { converge_membership(); }) {}
 
 void Leader::start(const Ballot& ballot) {
   append_membership(node_.memberships.get_latest());
@@ -98,6 +99,7 @@ void Leader::handle_applied_entry(const LogEntry& entry, std::any result) {
     for (const pb::RaftMember& member : std::exchange(removed_members_, {})) {
       node_.messenger.send(member, Channel::kHeartbeat, node_.create_removal_notice());
     }
+    membership_call_.schedule();
   }
   if (entry.index == first_index_) {
     is_serving_ = true;

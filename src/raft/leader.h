@@ -65,6 +65,7 @@ class Leader {
   std::vector<pb::RaftMember> removed_members_;
   Timer tick_timer_;
   Timer transfer_timer_;
+  ScheduledCall membership_call_;
 };
 
 }  // namespace shoal::raft

@@ -6,7 +6,7 @@ namespace shoal::raft {
 
 // The term's first entry is a membership entry, so this also requires a commit in the current term.
 bool Leader::can_change_membership() const {
-  return quorum_.is_leader_voter() && !is_transferring_ &&
+  return node_.is_running() && quorum_.is_leader_voter() && !is_transferring_ &&
          node_.memberships.get_latest().index() <= node_.applier.get_applied_index();
 }
 

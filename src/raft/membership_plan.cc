@@ -86,13 +86,7 @@ bool promote_learner(wire::Membership& membership, const MemberHealth& health) {
 // Prefers an unavailable voter, and takes the leader last. Returns 0 if none can be removed now.
 MemberId select_voter_to_remove(const wire::Membership& membership, MemberId leader_id,
                                 const MemberHealth& health) {
-  // An unavailable voter leaves before its successor is promoted. In the other order, the loss of the
-  // successor would leave two of four voters, and so no majority.
-  const bool has_surplus = membership.voters_size() > membership.desired_members_size();
-  const bool has_successor = std::ranges::any_of(membership.learners(), [&](const auto& learner) {
-    return health.caught_up_ids.contains(learner.id());
-  });
-  if (!has_surplus && !has_successor) return 0;
+  if (membership.voters_size() <= membership.desired_members_size()) return 0;
   const int available_count = count_available_voters(membership, health);
   const int majority = get_majority(membership.voters_size() - 1);
   MemberId selected_id = 0;
@@ -101,7 +95,7 @@ MemberId select_voter_to_remove(const wire::Membership& membership, MemberId lea
     if (!is_available(membership, health, voter)) return available_count >= majority ? voter.id() : 0;
     if (selected_id == 0 || selected_id == leader_id) selected_id = voter.id();
   }
-  return has_surplus && available_count - 1 >= majority ? selected_id : 0;
+  return available_count - 1 >= majority ? selected_id : 0;
 }
 
 bool record_convergence(wire::Membership& membership) {

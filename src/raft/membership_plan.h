@@ -14,8 +14,9 @@ struct MemberHealth {
 
 enum class MembershipStep : std::uint8_t { kNone, kAppend, kTransferLeadership };
 
-// For kAppend, changes `membership` by at most one voter. No step leaves the group without an available
-// majority or removes the leader, and none lowers the number of available voters below the desired one.
+// For kAppend, changes `membership` by at most one voter. No step removes the leader or leaves the group
+// without an available majority. A successor is promoted before the old voter is removed, even a dead one:
+// with only two voters in between, one lost disk loses committed entries (journal/raft.md).
 MembershipStep plan_membership_step(wire::Membership& membership, MemberId leader_id,
                                     const MemberHealth& health);
 

@@ -29,17 +29,24 @@ void Rejoin::start() {
 
 void Rejoin::restart(std::string_view reason) {
   incarnation_ = node_.loop.generate_random() | 1U;
+  finishing_.cancel_all();
   is_rejoining_ = true;
   record_rollback(reason);
 }
 
 void Rejoin::finish() {
-  if (!std::exchange(is_rejoining_, false)) return;
+  if (is_rejoining_ && finishing_.empty()) finishing_.spawn(save_and_finish());
+}
+
+// Until the end of a rollback is durable, a restart would bring it back, so it is not announced.
+Task<> Rejoin::save_and_finish() {
   if (node_.metadata.get().is_rolled_back()) {
+    node_.engine.clear_data_loss();
     node_.metadata.edit().set_is_rolled_back(false);
     node_.metadata.save();
-    node_.engine.clear_data_loss();
+    co_await node_.metadata.wait_until_saved();
   }
+  is_rejoining_ = false;
   node_.loop.get_logger().info("raft: rejoined: term={} last_index={}", node_.get_term(),
                                node_.engine.get_last_index());
   node_.notify_status_change();
@@ -82,7 +89,7 @@ void Rejoin::add_marks(const Marks& marks) {
 void Rejoin::check_own_mark(const pb::HighWaterMark& mark) {
   const std::uint64_t boot_count = node_.metadata.get().boot_count();
   const bool is_boot_count_stale = mark.boot_count() > boot_count - (is_rejoining_ ? 1 : 0);
-  if (is_rejoining_ &&
+  if (is_rejoining_ && finishing_.empty() &&
       (is_boot_count_stale || mark.term() > start_term_ || mark.committed_index() > start_last_index_)) {
     record_rollback(fmt::format("a peer holds a later mark: boot_count={} term={} committed_index={}",
                                 mark.boot_count(), mark.term(), mark.committed_index()));

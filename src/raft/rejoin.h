@@ -7,6 +7,7 @@
 
 #include "raft/membership.h"
 #include "runtime/event_loop.h"
+#include "runtime/task_scope.h"
 
 namespace shoal::raft {
 
@@ -35,6 +36,7 @@ class Rejoin {
   void add_marks(const Marks& marks);
 
  private:
+  Task<> save_and_finish();
   void check_own_mark(const pb::HighWaterMark& mark);
   void merge_peer_mark(const pb::HighWaterMark& mark);
   void record_rollback(std::string_view evidence);
@@ -48,6 +50,7 @@ class Rejoin {
   LogIndex start_last_index_ = 0;
   bool has_unsaved_marks_ = false;
   Timer save_timer_;
+  TaskScope finishing_;
 };
 
 }  // namespace shoal::raft

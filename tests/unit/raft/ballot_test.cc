@@ -24,6 +24,13 @@ TEST(BallotTest, RestartedAndRolledBackVotesCountOnlyWhenUnanimous) {
   EXPECT_EQ(select_rule({wire::REJOINED, wire::RESTARTED, wire::ROLLED_BACK}), ElectionRule::kUnanimous);
 }
 
+TEST(BallotTest, RolledBackVoteDoesNotCountAmongTwoVoters) {
+  const Ballot ballot{
+      .voter_count = 2,
+      .granted_votes = {{1, {.rejoin_state = wire::REJOINED}}, {2, {.rejoin_state = wire::ROLLED_BACK}}}};
+  EXPECT_EQ(ballot.select_rule(), std::nullopt);
+}
+
 TEST(BallotTest, GraceMajorityRequiresThatTheThirdIsSilent) {
   EXPECT_EQ(select_rule({wire::REJOINED, wire::GRACE_EXPIRED}), ElectionRule::kGraceMajority);
   EXPECT_EQ(select_rule({wire::REJOINED, wire::GRACE_EXPIRED}, 1), std::nullopt);

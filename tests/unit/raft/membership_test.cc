@@ -19,7 +19,13 @@ class MembershipTest : public GroupFixture {
 
 TEST_F(MembershipTest, DeadMemberIsReplacedAndLearnsOfItLater) {
   first_follower->machine.lose_power();
+  simulation.run_for(1s);
   group.set_desired_members(1, {leader, second_follower, &spare});
+  EXPECT_FALSE(simulation.run_until(
+      [this] {
+        return std::ranges::count_if(leader->get_status().members(), &pb::MemberStatus::is_voter) < 3;
+      },
+      2s));
   ASSERT_TRUE(converges_to(1));
   EXPECT_EQ(spare.get_status().role(), pb::ReplicaStatus::FOLLOWER);
   group.start(*first_follower);
