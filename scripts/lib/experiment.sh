@@ -53,8 +53,13 @@ report_figure() {
   echo "$1 $(calculate "($2) * 1000 | round / 1000")$verdict"
 }
 
-# Usage: start_cluster SERVER_COUNT OPTION...
+# Usage: start_cluster SERVER_COUNT OPTION... Also applies the parameter "layout", if the experiment has it.
 start_cluster() {
+  case ${parameters[layout]:-narrow-first} in
+    narrow-first) ;;
+    always-wide) set -- "$@" --always-wide ;;
+    *) exit_with_error "layout must be narrow-first or always-wide, not ${parameters[layout]}" ;;
+  esac
   print_step "Starting $1 servers"
   "$SHOAL" cluster up cluster --servers "$@" >/dev/null
 }

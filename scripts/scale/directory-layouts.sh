@@ -10,11 +10,7 @@ measure_peak() {
 }
 
 run_experiment() {
-  case ${parameters[layout]} in
-    narrow-first) start_cluster "${parameters[servers]}" ;;
-    always-wide) start_cluster "${parameters[servers]}" --always-wide ;;
-    *) exit_with_error "layout must be narrow-first or always-wide, not ${parameters[layout]}" ;;
-  esac
+  start_cluster "${parameters[servers]}"
   run_load single pipeline --clients 1 --duration "${parameters[seconds]}"
   local operation
   for operation in mkdir publish list rmdir; do

@@ -1,9 +1,9 @@
 # shellcheck shell=bash disable=SC2154
 # How much data growth moves, how even the sets end, and a rebalance that races a growing directory.
-parameters=([servers]=30 [added_servers]=3 [files]=200000)
+parameters=([servers]=30 [added_servers]=3 [files]=400000 [directories]=1000 [layout]=narrow-first)
 
 measure_moved_data() {
-  run_load fill create --clients 1000 --count "${parameters[files]}" --directories 64
+  run_load fill create --clients 1000 --count "${parameters[files]}" --directories "${parameters[directories]}"
   local old_set_count=$((parameters[servers] / 3)) added_set_count=$((parameters[added_servers] / 3))
   grow_cluster "${parameters[added_servers]}"
   wait_for_rebalance

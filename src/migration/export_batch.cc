@@ -7,12 +7,11 @@ namespace shoal {
 namespace {
 
 // A batch is one log entry at the destination; these bounds limit how long it delays other commits.
-constexpr std::uint64_t kMaxBatchBytes = kMiB;
 constexpr int kMaxBatchRecordCount = 1024;
 constexpr std::size_t kMaxScannedKeyCount = 4096;
 
 // Returns false once the batch is full.
-bool add_record(Store& store, ExportBatch& output, std::string_view key,
+bool add_record(Store& store, std::uint64_t max_bytes, ExportBatch& output, std::string_view key,
                 std::optional<std::string_view> value) {
   pb::Record& record = *output.batch.add_records();
   record.set_key(key.data(), key.size());
@@ -26,19 +25,21 @@ bool add_record(Store& store, ExportBatch& output, std::string_view key,
     record.set_value(value->data(), value->size());
     output.byte_count += value->size();
   }
-  return output.byte_count < kMaxBatchBytes && output.batch.records_size() < kMaxBatchRecordCount;
+  return output.byte_count < max_bytes && output.batch.records_size() < kMaxBatchRecordCount;
 }
 
-void add_scanned_records(Store& store, ExportBatch& output) {
+void add_scanned_records(Store& store, std::uint64_t max_bytes, ExportBatch& output) {
   pb::ImportProgress& next = *output.batch.mutable_next();
-  const std::optional<std::string> cursor = scan_slots(
-      store, SlotSet(output.batch.move().slots()), next.scan_cursor(), kMaxScannedKeyCount,
-      [&](std::string_view key, std::string_view value) { return add_record(store, output, key, value); });
+  const std::optional<std::string> cursor =
+      scan_slots(store, SlotSet(output.batch.move().slots()), next.scan_cursor(), kMaxScannedKeyCount,
+                 [&](std::string_view key, std::string_view value) {
+                   return add_record(store, max_bytes, output, key, value);
+                 });
   next.set_scan_cursor(cursor.value_or(""));
   next.set_scan_finished(!cursor);
 }
 
-void add_changed_records(Store& store, ExportBatch& output) {
+void add_changed_records(Store& store, std::uint64_t max_bytes, ExportBatch& output) {
   pb::ImportProgress& next = *output.batch.mutable_next();
   absl::btree_set<std::string> added_keys;
   std::size_t change_count = 0;
@@ -49,7 +50,7 @@ void add_changed_records(Store& store, ExportBatch& output) {
                  const std::optional<std::string> value = store.get(key);
                  // A retry record expires at the destination by itself.
                  const bool is_needed = value || get_table(key) != Table::kRetry;
-                 if (is_needed && !add_record(store, output, key, value)) return false;
+                 if (is_needed && !add_record(store, max_bytes, output, key, value)) return false;
                }
                return ++change_count < kMaxScannedKeyCount;
              });
@@ -67,17 +68,18 @@ void add_handoff(const SetState& state, pb::ImportBatch& batch) {
 
 }  // namespace
 
-ExportBatch build_export_batch(SetState& state, const MoveState& moves, const pb::ImportProgress& progress) {
+ExportBatch build_export_batch(SetState& state, const MoveState& moves, const pb::ImportProgress& progress,
+                               std::uint64_t max_bytes) {
   const pb::OutgoingMove& outgoing = *moves.get_outgoing();
   ExportBatch output;
   *output.batch.mutable_move() = outgoing.move();
   *output.batch.mutable_previous() = progress;
   *output.batch.mutable_next() = progress;
   if (!progress.scan_finished()) {
-    add_scanned_records(state.store, output);
+    add_scanned_records(state.store, max_bytes, output);
     return output;
   }
-  add_changed_records(state.store, output);
+  add_changed_records(state.store, max_bytes, output);
   if (outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF &&
       output.batch.next().change_id() == moves.get_last_change_id()) {
     add_handoff(state, output.batch);

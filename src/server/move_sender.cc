@@ -9,6 +9,11 @@ namespace {
 
 constexpr Duration kReplyDelay = 500ms;
 constexpr Duration kRetryDelay = 50ms;
+// A batch is one log entry at the destination; its size determines how long it delays other commits.
+constexpr std::uint64_t kMaxBatchBytes = kMiB;
+// Under a rate limit, batches shrink so that the rate is even.
+constexpr std::uint64_t kMinBatchBytes = 4 * kKiB;
+constexpr std::uint64_t kLimitedBatchesPerSecond = 10;
 // The slots are unavailable while this many changes are sent.
 constexpr std::uint64_t kHandoffBacklog = 1024;
 // If writes outrun the copy for this many batches, the handoff stops them.
@@ -91,10 +96,17 @@ bool MoveSender::is_ready_for_handoff(Transfer& transfer) const {
   return backlog <= kHandoffBacklog || transfer.stalled_batch_count >= kMaxStalledBatchCount;
 }
 
+std::uint64_t MoveSender::get_scan_batch_bytes() const {
+  if (max_bytes_per_second_ == 0) return kMaxBatchBytes;
+  return std::clamp(max_bytes_per_second_ / kLimitedBatchesPerSecond, kMinBatchBytes, kMaxBatchBytes);
+}
+
 Task<Status> MoveSender::send_batch(Transfer& transfer) {
   const MonotonicTime start_time = context_.loop.now();
   const std::uint64_t start_request_count = request_count_;
-  ExportBatch output = build_export_batch(context_.state, context_.moves, transfer.progress);
+  const bool is_scanning = !transfer.progress.scan_finished();
+  ExportBatch output = build_export_batch(context_.state, context_.moves, transfer.progress,
+                                          is_scanning ? get_scan_batch_bytes() : kMaxBatchBytes);
   std::vector<Bytes> payloads;
   for (Future<Result<Bytes>>& read : output.blob_reads) {
     SHOAL_CO_ASSIGN(Bytes content, co_await read);
@@ -113,9 +125,12 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
   transfer.progress = reply.response.move_status().progress();
   const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
   if (!outgoing || outgoing->phase() != pb::MOVE_PHASE_COPYING) co_return {};
-  if (is_ready_for_handoff(transfer)) co_return co_await advance(pb::MOVE_PHASE_HANDED_OFF);
-  if (!transfer.progress.scan_finished())
+  // Changes are sent at full speed: a limit below the rate of writes would keep the move from finishing.
+  if (is_scanning) {
     co_await throttle(start_time, start_request_count, output.byte_count);
+  } else if (is_ready_for_handoff(transfer)) {
+    co_return co_await advance(pb::MOVE_PHASE_HANDED_OFF);
+  }
   co_return {};
 }
 
@@ -143,13 +158,17 @@ Task<Status> MoveSender::advance(pb::MovePhase phase) {
 
 Task<> MoveSender::throttle(MonotonicTime start_time, std::uint64_t start_request_count,
                             std::uint64_t byte_count) {
-  const Duration elapsed = context_.loop.now() - start_time;
-  Duration delay =
-      request_count_ - start_request_count >= kBusyRequestCount ? std::min<Duration>(elapsed, 100ms) : 0s;
-  if (max_bytes_per_second_ != 0) {
-    delay = std::max(delay, Duration(Duration(1s).count() * byte_count / max_bytes_per_second_) - elapsed);
+  EventLoop& loop = context_.loop;
+  if (request_count_ - start_request_count >= kBusyRequestCount) {
+    co_await sleep_for(loop, std::min<Duration>(loop.now() - start_time, 100ms));
   }
-  if (delay > 0s) co_await sleep_for(context_.loop, delay);
+  // Each request of the controller ends the wait, because it may carry another limit.
+  while (max_bytes_per_second_ != 0) {
+    const Duration delay =
+        start_time + Duration(Duration(1s).count() * byte_count / max_bytes_per_second_) - loop.now();
+    if (delay <= 0s) break;
+    co_await phase_changed_.wait_for(delay);
+  }
 }
 
 }  // namespace shoal

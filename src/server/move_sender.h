@@ -27,6 +27,7 @@ class MoveSender {
 
   [[nodiscard]] bool is_transferred(const pb::Move& move) const;
   [[nodiscard]] bool is_recorded(const pb::Move& move) const;
+  [[nodiscard]] std::uint64_t get_scan_batch_bytes() const;
   Task<> run_outgoing_moves();
   Task<Status> send_batch(Transfer& transfer);
   bool is_ready_for_handoff(Transfer& transfer) const;

@@ -39,7 +39,6 @@ class ControlPlaneTest : public testing::TestWithParam<std::uint64_t> {
 
   // Returns once slow moves to a new set are recorded.
   void start_slow_growth() {
-    // The rate limit applies between batches, so each move must need several.
     for (int index = 0; index < 60; ++index) {
       test_bed_.create_file({kRootInodeId, fmt::format("large{}", index)}, S_IFREG,
                             std::string(kChunkSize, 'x'));
@@ -120,6 +119,18 @@ TEST_P(ControlPlaneTest, DryRunReturnsThePlanAndChangesNothing) {
   });
   EXPECT_NEAR(response->plan().moved_slot_count(), kSlotCount / 3.0, 1);
   EXPECT_EQ(cluster_.fetch_status().config_version(), version);
+}
+
+TEST_P(ControlPlaneTest, RateLimitHoldsForMovesSmallerThanOneBatchUntilItIsRemoved) {
+  update_rebalance(false, 16);
+  ASSERT_TRUE(simulation_.run_task(
+      cluster_.drain_set(fetch_layout().get_slot_map().find_owner(get_slot(kRootInodeId)).set_id)));
+  simulation_.run_for(60s);
+  EXPECT_GT(cluster_.fetch_status().remaining_slot_count(), 0);
+  update_rebalance(false, 0);
+  simulation_.run_for(10s);
+  EXPECT_EQ(cluster_.fetch_status().remaining_slot_count(), 0);
+  expect_balanced_and_intact(2);
 }
 
 TEST_P(ControlPlaneTest, PausedRebalanceMakesNoProgressUntilResumed) {
