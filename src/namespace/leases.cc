@@ -56,6 +56,9 @@ absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
     if (step->has_add_link() || step->has_drop_link()) {
       access = {.inode_id = step->has_add_link() ? step->add_link() : step->drop_link(),
                 .changes_attributes = true};
+    } else if (step->has_remove_directory()) {
+      access = {
+          .inode_id = step->remove_directory(), .changes_attributes = true, .changes_permissions = true};
     } else if (step->has_remove_entry() || step->insert_entry().replace()) {
       std::string key = make_entry_key(*find_entry_name(*step));
       if (state.leases.find(key) != nullptr) keys.push_back(std::move(key));
@@ -91,7 +94,7 @@ void grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& o
   if (outcome.attributes().has_stripes()) {
     // Another writer reaches later chunks before it reaches the inode. The new epoch makes it write them
     // again after this lease has been recalled.
-    pb::Inode inode = *get_inode(state, inode_id);
+    pb::Inode inode = get_existing_inode(state, inode_id);
     pb::StripeState& stripes = *inode.mutable_attributes()->mutable_stripes();
     stripes.set_data_epoch(stripes.data_epoch() + 1);
     put_inode(state, inode);

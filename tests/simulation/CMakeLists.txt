@@ -38,7 +38,8 @@ foreach(pair
     RebuildFromOneIndex:rebuild-under-load
     RecordAbortDecision:late-commit
     RefuseDuplicateImport:repeated-import
-    StopServingAtHandoff:random)
+    StopServingAtHandoff:random
+    WaitOutPreviousLeases:cut-off-reader)
   string(REPLACE ":" ";" pair ${pair})
   list(GET pair 0 rule)
   list(GET pair 1 scenario)

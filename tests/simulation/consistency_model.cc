@@ -37,12 +37,13 @@ std::string_view get_part_content(const Operation& operation, const ChunkPart& p
   return std::string_view(operation.content).substr(part.offset - operation.offset, part.length);
 }
 
-bool matches_attributes(const ReferenceFileSystem& file_system, const Attributes& attributes,
+bool matches_attributes(const ReferenceFileSystem& file_system, const Operation& operation,
                         const ModelOptions& options) {
+  const Attributes& attributes = operation.attributes;
   const ReferenceInode* inode = file_system.find_inode(attributes.inode_id);
-  if (inode == nullptr || inode->file_type != (attributes.mode & S_IFMT)) return false;
+  if (inode == nullptr || (inode->file_type | inode->permissions) != attributes.mode) return false;
   if (inode->link_count != attributes.link_count) return false;
-  if (S_ISDIR(inode->file_type)) return inode->parent_id == attributes.parent_id;
+  if (S_ISDIR(inode->file_type)) return operation.is_path_step || inode->parent_id == attributes.parent_id;
   return inode->size == attributes.size || (S_ISREG(inode->file_type) && !options.compares_file_sizes);
 }
 
@@ -72,8 +73,7 @@ bool observe_lookup(ModelState& state, const Operation& lookup, const ModelOptio
   const std::pair step(lookup.id, ChunkIndex{0});
   if (state.file_system.find_entry(lookup.location) == lookup.attributes.inode_id)
     state.read_steps.insert(step);
-  return matches_attributes(state.file_system, lookup.attributes, options) &&
-         state.read_steps.erase(step) > 0;
+  return matches_attributes(state.file_system, lookup, options) && state.read_steps.erase(step) > 0;
 }
 
 bool observe_read(ModelState& state, const Operation& read, const ReferenceInode& inode) {
@@ -83,7 +83,11 @@ bool observe_read(ModelState& state, const Operation& read, const ReferenceInode
   bool is_finished = read.content.size() <= read.length;
   for (const ChunkPart& part : parts) {
     const std::uint64_t length = std::min(part.length, inode.size - std::min(inode.size, part.offset));
-    if (inode.content.read(part.offset, length) == get_part_content(read, part)) {
+    const auto matches_part = [&](const ReferenceContent& content) {
+      return content.read(part.offset, length) == get_part_content(read, part);
+    };
+    if (matches_part(inode.content) ||
+        (read.may_read_cache && std::ranges::any_of(inode.cacheable_contents, matches_part))) {
       state.read_steps.emplace(read.id, part.chunk_index);
     }
     is_finished = is_finished && state.read_steps.contains({read.id, part.chunk_index});
@@ -97,7 +101,7 @@ bool observe_failure(const ReferenceFileSystem& file_system, const Operation& op
   if (operation.code == kNoSpace) {
     return operation.is_mutation() && operation.type != kUnlink && operation.type != kRemoveDirectory;
   }
-  if (is_namespace_mutation(operation)) {
+  if (is_namespace_mutation(operation) && operation.type != kChangeMode) {
     return file_system.find_errors(operation).contains(is_missing(operation.code) ? kNotFound
                                                                                   : operation.code);
   }
@@ -164,6 +168,16 @@ void restart_writes(ModelState& state, InodeId inode_id) {
   std::erase_if(state.written_chunks, [=](const auto& step) { return std::get<0>(step) == inode_id; });
 }
 
+// Returns the state after `write` has stored `content` in a chunk after the first.
+ModelState write_later_chunk(ModelState state, const Operation& write, std::uint64_t offset,
+                             std::string_view content) {
+  ReferenceInode& inode = state.file_system.get_inode(write.inode_id);
+  if (write.may_read_cache && std::ranges::count(inode.cacheable_contents, inode.content) == 0)
+    inode.cacheable_contents.push_back(inode.content);
+  inode.content.write(offset, content);
+  return state;
+}
+
 void discard_data(ModelState& state, InodeId inode_id, std::uint64_t kept_size) {
   ReferenceInode& inode = state.file_system.get_inode(inode_id);
   inode.content.erase_from(kept_size);
@@ -177,10 +191,9 @@ void add_truncated_attempts(std::vector<Transition>& transitions, const ModelSta
                             const Operation& write, const ChunkPart& part) {
   for (const std::uint64_t kept_size : state.file_system.find_inode(write.inode_id)->kept_sizes) {
     if (kept_size <= part.offset || kept_size >= part.offset + part.length) continue;
-    ModelState& next = transitions.emplace_back(Transition{state, false}).state;
-    next.file_system.get_inode(write.inode_id)
-        .content.write(part.offset, get_part_content(write, part).substr(0, kept_size - part.offset));
-    erase_written_chunks(next, write);
+    const std::string_view prefix = get_part_content(write, part).substr(0, kept_size - part.offset);
+    transitions.push_back({write_later_chunk(state, write, part.offset, prefix), false});
+    erase_written_chunks(transitions.back().state, write);
   }
 }
 
@@ -193,9 +206,10 @@ void add_cancellation(std::vector<Transition>& transitions, const ModelState& st
 
 Transition finish_write(ModelState state, const Operation& write, const ChunkPart& first_part) {
   erase_written_chunks(state, write);
-  if (write.code == kNoSpace) return {std::move(state)};
+  if (is_partial_write(write)) return {std::move(state)};
   ReferenceInode& inode = state.file_system.get_inode(write.inode_id);
   if (first_part.chunk_index == 0) inode.content.write(write.offset, get_part_content(write, first_part));
+  inode.cacheable_contents.clear();
   inode.size = std::max(inode.size, write.offset + write.content.size());
   return {std::move(state)};
 }
@@ -211,9 +225,9 @@ std::vector<Transition> list_write_transitions(const ModelState& state, const Op
   for (const ChunkPart& part : parts) {
     if (part.chunk_index == 0 || (is_written(part) && !write.is_restartable)) continue;
     if (write.is_restartable) add_truncated_attempts(transitions, state, write, part);
-    ModelState& next = transitions.emplace_back(Transition{state, false}).state;
-    next.file_system.get_inode(write.inode_id).content.write(part.offset, get_part_content(write, part));
-    next.written_chunks.emplace(write.inode_id, write.id, part.chunk_index);
+    transitions.push_back(
+        {write_later_chunk(state, write, part.offset, get_part_content(write, part)), false});
+    transitions.back().state.written_chunks.emplace(write.inode_id, write.id, part.chunk_index);
   }
   if (write.code == kNoSpace || std::ranges::all_of(parts, is_written)) {
     transitions.push_back(finish_write(state, write, parts.front()));
@@ -235,6 +249,7 @@ std::vector<Transition> list_resize_transitions(ModelState state, const Operatio
     inode.size += operation.content.size();
     if (inode.size > kChunkSize) restart_writes(state, operation.inode_id);
   }
+  inode.cacheable_contents.clear();
   transitions.push_back({std::move(state)});
   return transitions;
 }
@@ -252,7 +267,7 @@ bool take_observing_steps(ModelState& state, const Operation& operation, const M
   if (operation.type == kRead) return observe_read(state, operation, *inode);
   if (operation.type == kReadSymlink) return operation.content == inode->content.read(0, inode->size);
   return operation.attributes.inode_id == operation.inode_id &&
-         matches_attributes(state.file_system, operation.attributes, options);
+         matches_attributes(state.file_system, operation, options);
 }
 
 std::vector<Transition> list_transitions(const ModelState& state, const Operation& operation,

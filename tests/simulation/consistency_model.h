@@ -1,7 +1,7 @@
 // The atomic steps that each operation may take on the reference file system, given its recorded result.
 // Every operation is one step, except:
 // - A lookup resolves the name, and then reads the attributes.
-// - A read takes one step for each chunk, in any order.
+// - A read takes one step for each chunk, in any order. From a cache, it may miss an unfinished write.
 // - A write takes one step for each chunk after the first, and then one for the first chunk and the size.
 //   If it overlaps in time with a truncation or append, it may repeat the steps for the later chunks, and
 //   until its last repetition its bytes beyond the file size or a truncation may be discarded.

@@ -188,7 +188,7 @@ void FaultInjector::fill_disk(Node& node) {
   const std::uint64_t used_bytes = node.machine.get_disk_image().get_used_bytes();
   disk.capacity_bytes = used_bytes + random_.generate_below(used_bytes / 4 + 1);
   node.may_fail_writes = true;
-  driver_.set_allows_no_space(true);
+  driver_.allow_error(ErrorCode::kNoSpace);
   schedule_recovery([&disk] { disk.capacity_bytes = simulator::DiskConditions().capacity_bytes; });
 }
 
@@ -329,7 +329,7 @@ void FaultInjector::degrade_network() {
 }
 
 void FaultInjector::schedule_recovery(Callback recover) {
-  const Duration max_delay = is_active_ ? random_.choose_value({50ms, 1000ms, 3000ms, 12000ms}) : 0ms;
+  const Duration max_delay = is_active_ ? random_.choose_value({50ms, 1000ms, 3000ms, 15000ms}) : 0ms;
   recoveries_.emplace(++last_recovery_id_, std::move(recover));
   simulation_.schedule(random_.generate_duration(0ms, max_delay), [this, recovery_id = last_recovery_id_] {
     if (auto node = recoveries_.extract(recovery_id)) node.mapped()();

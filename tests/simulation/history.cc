@@ -44,11 +44,13 @@ std::string describe_call(const Operation& operation) {
       return "unlink " + location;
     case kRemoveDirectory:
       return "rmdir " + location;
+    case kChangeMode:
+      return fmt::format("chmod {:x} {:o}", inode_id, operation.permissions);
     case kRename:
       return fmt::format("rename {} {}{}", location, describe_location(operation.destination),
                          operation.rename_mode == RenameMode::kNoReplace ? " NOREPLACE" : "");
     case kLookup:
-      return "lookup " + location;
+      return (operation.is_path_step ? "resolve " : "lookup ") + location;
     case kGetAttributes:
       return fmt::format("getattr {:x}", inode_id);
     case kReadSymlink:
@@ -89,9 +91,9 @@ bool Operation::is_mutation() const { return type <= kRename || type >= kWrite; 
 
 std::string Operation::describe() const {
   using Seconds = std::chrono::duration<double>;
-  return fmt::format("#{} client {} [{:.6f}, {:.6f}] {} -> {}", id, client_index, Seconds(call_time).count(),
-                     is_indeterminate() ? INFINITY : Seconds(return_time).count(), describe_call(*this),
-                     describe_result(*this));
+  return fmt::format("#{} client {} [{:.6f}, {:.6f}] {}{} -> {}", id, client_index,
+                     Seconds(call_time).count(), is_indeterminate() ? INFINITY : Seconds(return_time).count(),
+                     describe_call(*this), keeps_file_open ? " (open file)" : "", describe_result(*this));
 }
 
 Operation& History::record_call(Operation operation, Duration now) {
@@ -103,20 +105,32 @@ Operation& History::record_call(Operation operation, Duration now) {
 
 void History::record_return(Operation& operation, ErrorCode code, Duration now) {
   operation.code = code;
-  if (code == ErrorCode::kTimeout) return;
+  if (code == ErrorCode::kTimeout ||
+      (code == ErrorCode::kIo && operation.is_mutation() && operation.type >= kWrite)) {
+    indeterminate_count_ += operation.is_mutation() ? 1 : 0;
+    return;
+  }
   operation.return_order = ++last_order_;
   operation.return_time = now;
 }
 
+void History::record_possible_loss(Operation& write) {
+  write.type = kWrite;
+  write.return_order = kNeverReturned;
+  ++indeterminate_count_;
+}
+
 void History::mark_restartable_writes() {
   for (const Operation& resize : operations_) {
-    if (resize.type != kTruncate && resize.type != kAppend) continue;
-    // A failed append stays pending until another writer cancels it.
-    const std::uint64_t end_order =
-        resize.type == kAppend && resize.code != ErrorCode::kOk ? kNeverReturned : resize.return_order;
+    const bool may_hold_lease = resize.is_mutation() && resize.keeps_file_open;
+    if (resize.type != kTruncate && resize.type != kAppend && !may_hold_lease) continue;
+    // A failed append and a write lease stay until another writer cancels them.
+    const bool may_stay = may_hold_lease || (resize.type == kAppend && resize.code != ErrorCode::kOk);
+    const std::uint64_t end_order = may_stay ? kNeverReturned : resize.return_order;
     for (Operation& write : operations_) {
-      write.is_restartable |= write.type == kWrite && write.inode_id == resize.inode_id &&
-                              write.call_order < end_order && resize.call_order < write.return_order;
+      write.is_restartable |= write.type == kWrite && &write != &resize &&
+                              write.inode_id == resize.inode_id && write.call_order < end_order &&
+                              resize.call_order < write.return_order;
     }
   }
 }

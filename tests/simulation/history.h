@@ -14,17 +14,19 @@ enum class OperationType : std::uint8_t {
   kLink,
   kUnlink,
   kRemoveDirectory,
+  kChangeMode,
   kRename,
   kLookup,
   kGetAttributes,
   kReadSymlink,
   kList,
   kRead,
-  kWrite,  // Includes the sync, as does kAppend.
+  kWrite,
   kAppend,
   kTruncate,
 };
-constexpr std::size_t kOperationTypeCount = 13;
+constexpr std::size_t kOperationTypeCount = 14;
+constexpr std::uint32_t kInitialPermissions = 0755;
 
 // The return order of an operation whose outcome is unknown. It may take effect at any later time.
 constexpr std::uint64_t kNeverReturned = UINT64_MAX;
@@ -47,6 +49,11 @@ struct Operation {
   std::uint64_t length = 0;     // kRead.
   std::string content;          // File data or a symlink target, written or read.
 
+  std::uint32_t permissions = 0;  // kChangeMode.
+  bool is_path_step = false;     // Uses resolve or get_permissions, which do not report a directory's parent.
+  bool keeps_file_open = false;  // Otherwise a write or append includes a sync.
+  bool may_read_cache = false;   // Clients of this history read chunks ahead.
+
   std::uint64_t call_order = 0;
   std::uint64_t return_order = kNeverReturned;
   Duration call_time{0};
@@ -66,8 +73,13 @@ class History {
  public:
   // The reference stays valid.
   Operation& record_call(Operation operation, Duration now);
-  // With kTimeout, the operation stays indeterminate.
+  // It stays indeterminate after a timeout, and if it is a write that failed because its lease was fenced.
   void record_return(Operation& operation, ErrorCode code, Duration now);
+
+  // Makes a write or append that has returned, but was not synced, an indeterminate write.
+  void record_possible_loss(Operation& write);
+  // The number of mutations that have ended without a known outcome.
+  [[nodiscard]] std::size_t get_indeterminate_count() const { return indeterminate_count_; }
 
   // Finds the inode that each kCreate made, from the uids that clients saw, and replaces unobserved ids
   // in listings. Fails if one creation made two inodes or two creations made one.
@@ -80,6 +92,7 @@ class History {
  private:
   std::deque<Operation> operations_;
   std::uint64_t last_order_ = 0;
+  std::size_t indeterminate_count_ = 0;
 };
 
 }  // namespace shoal::simulation

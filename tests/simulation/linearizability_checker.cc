@@ -133,6 +133,20 @@ bool accesses_file_data(const Operation& operation) {
          operation.code != ErrorCode::kStaleHandle;
 }
 
+// The chunks of a buffered write are saved, or lost, separately.
+void split_buffered_write(std::deque<Operation>& history) {
+  Operation& write = history.back();
+  const std::uint64_t first_length = kChunkSize - write.offset % kChunkSize;
+  if (write.type != OperationType::kWrite || !write.keeps_file_open || !write.is_indeterminate() ||
+      write.content.size() <= first_length)
+    return;
+  Operation& remainder = history.emplace_back(write);
+  remainder.id = ~write.id;
+  remainder.offset += first_length;
+  remainder.content.erase(0, first_length);
+  write.content.resize(first_length);
+}
+
 // Returns the history of each regular file's size and content, as a file with one link in the root.
 std::map<InodeId, std::deque<Operation>> split_by_file(const std::deque<Operation>& operations) {
   std::map<InodeId, std::deque<Operation>> histories;
@@ -146,10 +160,13 @@ std::map<InodeId, std::deque<Operation>> split_by_file(const std::deque<Operatio
       operation.type = OperationType::kGetAttributes;
       operation.inode_id = operation.attributes.inode_id;
       operation.attributes.link_count = 1;
+      operation.attributes.mode = S_IFREG | kInitialPermissions;
     } else if (!accesses_file_data(operation)) {
       continue;
     }
-    histories[operation.inode_id].push_back(std::move(operation));
+    std::deque<Operation>& history = histories[operation.inode_id];
+    history.push_back(std::move(operation));
+    split_buffered_write(history);
   }
   return histories;
 }

@@ -25,7 +25,8 @@ class LinearizabilityTest : public testing::Test {
                                  .type = kCreate,
                                  .location = std::move(location),
                                  .file_type = file_type});
-    operation.attributes = {.inode_id = inode_id, .mode = file_type, .uid = operation.id, .link_count = 1};
+    operation.attributes = {
+        .inode_id = inode_id, .mode = file_type | kInitialPermissions, .uid = operation.id, .link_count = 1};
     finish(operation);
   }
   void read(std::uint64_t offset, std::uint64_t length, std::string content) {

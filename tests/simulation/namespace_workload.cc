@@ -12,6 +12,7 @@ constexpr std::uint64_t kMaxContentLength = 24;
 constexpr std::uint64_t kMaxChunkIndex = 3;
 constexpr std::uint64_t kMaxDistanceFromBoundary = 32;
 constexpr std::size_t kMaxDirectoryCount = 6;
+constexpr std::size_t kHotReadCount = 3;
 
 }  // namespace
 
@@ -20,7 +21,9 @@ NamespaceWorkload::NamespaceWorkload(simulator::Random& random)
       name_count_(random.generate_between(2, 8)),
       max_chunk_index_(random.generate_between(0, kMaxChunkIndex)),
       directory_probability_(random.choose_value({0.05, 0.3, 0.8})),
-      focus_probability_(random.choose_value({0.0, 0.5, 0.9})) {
+      focus_probability_(random.choose_value({0.0, 0.5, 0.9})),
+      hot_read_probability_(random.choose_value({0.0, 0.2, 0.6})),
+      open_file_probability_(random.choose_value({0.0, 0.0, 0.3, 0.9})) {
   for (std::uint64_t& weight : weights_) weight = random.choose_value({0, 1, 2, 8});
   // Races on file data need long-lived files, and races on the tree need several directories.
   if (const std::uint64_t emphasis = random.generate_below(4); emphasis == 0) {
@@ -37,11 +40,36 @@ NamespaceWorkload::NamespaceWorkload(simulator::Random& random)
   }
 }
 
-void NamespaceWorkload::change_focus() { focus_ = random_.generate(); }
+void NamespaceWorkload::change_focus() {
+  focus_ = random_.generate();
+  hot_reads_.clear();
+}
 
-Operation NamespaceWorkload::generate_operation() {
+Operation NamespaceWorkload::generate_hot_read() {
+  if (hot_reads_.size() >= kHotReadCount && !random_.generate_bool(0.02))
+    return random_.choose_element(hot_reads_);
+  if (hot_reads_.size() >= kHotReadCount) hot_reads_.erase(hot_reads_.begin());
+  const Operation read = generate_arguments(random_.choose_value({kLookup, kLookup, kGetAttributes, kRead}));
+  return hot_reads_.emplace_back(read.is_mutation() ? generate_arguments(kLookup) : read);
+}
+
+Operation NamespaceWorkload::generate_operation(InodeId open_inode_id) {
+  if (random_.generate_bool(hot_read_probability_)) return generate_hot_read();
+  Operation operation = generate_arguments(choose_type());
+  if (operation.type < kRead || operation.type == kTruncate || !random_.generate_bool(open_file_probability_))
+    return operation;
+  operation.keeps_file_open = true;
+  if (open_inode_id != 0) operation.inode_id = open_inode_id;
+  if (operation.type == kRead) {
+    if (random_.generate_bool()) operation.offset = last_read_end_;
+    last_read_end_ = operation.offset + operation.length;
+  }
+  return operation;
+}
+
+Operation NamespaceWorkload::generate_arguments(OperationType type) {
   const bool prefers_directory = random_.generate_bool(directory_probability_);
-  Operation operation{.type = choose_type()};
+  Operation operation{.type = type, .may_read_cache = open_file_probability_ > 0};
   switch (operation.type) {
     case kCreate:
       if (prefers_directory && list_known_entries(S_IFDIR).size() < kMaxDirectoryCount)
@@ -52,6 +80,7 @@ Operation NamespaceWorkload::generate_operation() {
       operation.rename_mode = random_.generate_bool(0.3) ? RenameMode::kNoReplace : RenameMode::kReplace;
       [[fallthrough]];
     case kLookup:
+      operation.is_path_step = type == kLookup && random_.generate_bool();
       operation.location = choose_existing_location(prefers_directory ? S_IFDIR : 0);
       return operation;
     case kUnlink:
@@ -61,7 +90,11 @@ Operation NamespaceWorkload::generate_operation() {
     case kList:
       operation.inode_id = choose_directory();
       return operation;
+    case kChangeMode:
+      operation.permissions = random_.generate_below(01000);
+      [[fallthrough]];
     case kGetAttributes:
+      operation.is_path_step = type == kGetAttributes && prefers_directory && random_.generate_bool();
       operation.inode_id = choose_inode(prefers_directory ? S_IFDIR : S_IFREG);
       break;
     case kReadSymlink:
@@ -140,12 +173,15 @@ OperationType NamespaceWorkload::choose_type() {
   return static_cast<OperationType>(index);
 }
 
+const NamespaceWorkload::KnownEntry& NamespaceWorkload::choose_entry(const std::vector<KnownEntry>& entries) {
+  if (!random_.generate_bool(focus_probability_)) return random_.choose_element(entries);
+  return *std::ranges::min_element(entries, {},
+                                   [this](const KnownEntry& entry) { return entry.inode_id * focus_; });
+}
+
 InodeId NamespaceWorkload::choose_inode(std::uint32_t file_type) {
   const std::vector<KnownEntry> entries = list_known_entries(file_type);
-  if (entries.empty()) return 0;
-  if (!random_.generate_bool(focus_probability_)) return random_.choose_element(entries).inode_id;
-  return std::ranges::min(entries, {}, [this](const KnownEntry& entry) { return entry.inode_id * focus_; })
-      .inode_id;
+  return entries.empty() ? 0 : choose_entry(entries).inode_id;
 }
 
 InodeId NamespaceWorkload::choose_directory() {
@@ -159,8 +195,8 @@ Location NamespaceWorkload::choose_any_location() {
 
 Location NamespaceWorkload::choose_existing_location(std::uint32_t file_type) {
   const std::vector<KnownEntry> entries = list_known_entries(file_type);
-  return entries.empty() || random_.generate_bool(0.3) ? choose_any_location()
-                                                       : random_.choose_element(entries).location;
+  if (entries.empty() || random_.generate_bool(0.3)) return choose_any_location();
+  return (random_.generate_bool(0.3) ? choose_entry(entries) : random_.choose_element(entries)).location;
 }
 
 std::uint64_t NamespaceWorkload::choose_offset() {

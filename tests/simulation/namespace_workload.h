@@ -16,7 +16,10 @@ class NamespaceWorkload {
   // Draws the mix of operations.
   explicit NamespaceWorkload(simulator::Random& random);
 
-  Operation generate_operation();
+  // `open_inode_id` is the file that the client keeps open, or 0.
+  Operation generate_operation(InodeId open_inode_id);
+  // Returns one of a few reads that clients repeat, so that leases are granted.
+  Operation generate_hot_read();
   void observe_result(const Operation& operation);
   // Concentrates the following operations on one directory and one file.
   void change_focus();
@@ -34,6 +37,8 @@ class NamespaceWorkload {
   [[nodiscard]] std::vector<KnownEntry> list_known_entries(std::uint32_t file_type) const;
   std::uint64_t& get_weight(OperationType type) { return weights_.at(static_cast<std::size_t>(type)); }
   OperationType choose_type();
+  Operation generate_arguments(OperationType type);
+  const KnownEntry& choose_entry(const std::vector<KnownEntry>& entries);
   InodeId choose_inode(std::uint32_t file_type);
   InodeId choose_directory();
   Location choose_any_location();
@@ -50,7 +55,11 @@ class NamespaceWorkload {
   std::uint64_t max_chunk_index_;
   double directory_probability_;
   double focus_probability_;
+  double hot_read_probability_;
+  double open_file_probability_;
   std::uint64_t focus_ = 0;
+  std::vector<Operation> hot_reads_;
+  std::uint64_t last_read_end_ = 0;
   std::vector<KnownEntry> known_entries_;
 };
 

@@ -14,52 +14,25 @@ Status store_result(Result<T> result, T& output) {
 }
 
 NewFile make_new_file(const Operation& operation) {
-  NewFile file{.mode = operation.file_type | 0755, .uid = operation.id};
+  NewFile file{.mode = operation.file_type | kInitialPermissions, .uid = operation.id};
   if (S_ISLNK(operation.file_type)) file.symlink_target = operation.content;
   if (S_ISREG(operation.file_type)) file.content = Bytes(operation.content);
   return file;
 }
 
-Task<Status> call_open_file(Client& client, Operation& operation) {
-  const std::unique_ptr<OpenFile> file = client.open_file(operation.inode_id);
-  if (operation.type == kAppend) {
-    SHOAL_CO_ASSIGN(operation.offset, co_await file->append(Bytes(operation.content)));
-    co_return co_await file->sync();
-  }
-  SHOAL_CO_ASSIGN(const Bytes content, co_await file->read(operation.offset, operation.length));
+Task<Status> access_file(OpenFile& file, Operation& operation) {
+  if (operation.type == kWrite) co_return co_await file.write(operation.offset, Bytes(operation.content));
+  if (operation.type == kAppend)
+    co_return store_result(co_await file.append(Bytes(operation.content)), operation.offset);
+  SHOAL_CO_ASSIGN(const Bytes content, co_await file.read(operation.offset, operation.length));
   operation.content = content.view();
   co_return {};
 }
 
-Task<Status> call_client(Client& client, Operation& operation) {
-  const InodeId inode_id = operation.inode_id;
-  switch (operation.type) {
-    case kCreate:
-      co_return store_result(co_await client.create(operation.location, make_new_file(operation)),
-                             operation.attributes);
-    case kLink:
-      co_return to_status(co_await client.link(inode_id, operation.location));
-    case kUnlink:
-      co_return co_await client.unlink(operation.location);
-    case kRemoveDirectory:
-      co_return co_await client.remove_directory(operation.location);
-    case kRename:
-      co_return co_await client.rename(operation.location, operation.destination, operation.rename_mode);
-    case kLookup:
-      co_return store_result(co_await client.lookup(operation.location), operation.attributes);
-    case kGetAttributes:
-      co_return store_result(co_await client.get_attributes(inode_id), operation.attributes);
-    case kReadSymlink:
-      co_return store_result(co_await client.read_symlink(inode_id), operation.content);
-    case kList:
-      co_return store_result(co_await list_directory(client, inode_id), operation.entries);
-    case kWrite:
-      co_return co_await write_and_sync(client, inode_id, operation.offset, operation.content);
-    case kTruncate:
-      co_return to_status(co_await client.set_attributes(inode_id, {.size = operation.offset}));
-    default:
-      co_return co_await call_open_file(client, operation);
-  }
+Task<Result<Attributes>> look_up(Client& client, const Operation& operation) {
+  if (!operation.is_path_step) co_return co_await client.lookup(operation.location);
+  SHOAL_CO_ASSIGN(const Resolved resolved, co_await client.resolve(operation.location));
+  co_return resolved.attributes;
 }
 
 }  // namespace
@@ -83,14 +56,77 @@ Task<Status> write_and_sync(Client& client, InodeId inode_id, std::uint64_t offs
   co_return co_await file->sync();
 }
 
-Task<const Operation*> execute_operation(Client& client, Operation operation, History& history,
-                                         const simulator::Scheduler& scheduler) {
-  Operation& record = history.record_call(std::move(operation), scheduler.now());
-  const ErrorCode code = (co_await call_client(client, record)).code();
-  history.record_return(record, code, scheduler.now());
-  spdlog::logger& logger = client.get_router().get_loop().get_logger();
+Task<Status> OperationExecutor::call_client(Operation& operation) {
+  const InodeId inode_id = operation.inode_id;
+  switch (operation.type) {
+    case kCreate:
+      co_return store_result(co_await client_.create(operation.location, make_new_file(operation)),
+                             operation.attributes);
+    case kLink:
+      co_return to_status(co_await client_.link(inode_id, operation.location));
+    case kUnlink:
+      co_return co_await client_.unlink(operation.location);
+    case kRemoveDirectory:
+      co_return co_await client_.remove_directory(operation.location);
+    case kChangeMode:
+      co_return to_status(co_await client_.set_attributes(inode_id, {.permissions = operation.permissions}));
+    case kRename:
+      co_return co_await client_.rename(operation.location, operation.destination, operation.rename_mode);
+    case kLookup:
+      co_return store_result(co_await look_up(client_, operation), operation.attributes);
+    case kGetAttributes:
+      co_return store_result(co_await (operation.is_path_step ? client_.get_permissions(inode_id)
+                                                              : client_.get_attributes(inode_id)),
+                             operation.attributes);
+    case kReadSymlink:
+      co_return store_result(co_await client_.read_symlink(inode_id), operation.content);
+    case kList:
+      co_return store_result(co_await list_directory(client_, inode_id), operation.entries);
+    case kTruncate:
+      co_return to_status(co_await client_.set_attributes(inode_id, {.size = operation.offset}));
+    default:
+      co_return co_await call_file(operation);
+  }
+}
+
+Task<Status> OperationExecutor::call_file(Operation& operation) {
+  if (!operation.keeps_file_open) {
+    const std::unique_ptr<OpenFile> file = client_.open_file(operation.inode_id);
+    SHOAL_CO_TRY(co_await access_file(*file, operation));
+    co_return operation.is_mutation() ? co_await file->sync() : Status();
+  }
+  if (!file_) file_ = client_.open_file(open_inode_id_ = operation.inode_id);
+  SHOAL_CHECK(open_inode_id_ == operation.inode_id);
+  const Status status = co_await access_file(*file_, operation);
+  if (!status) {
+    discard_file();
+  } else if (operation.is_mutation()) {
+    unsynced_writes_.push_back(&operation);
+  }
+  co_return status;
+}
+
+Task<const Operation*> OperationExecutor::execute(Operation operation) {
+  operation.client_index = client_index_;
+  Operation& record = history_.record_call(std::move(operation), scheduler_.now());
+  const ErrorCode code = (co_await call_client(record)).code();
+  history_.record_return(record, code, scheduler_.now());
+  spdlog::logger& logger = client_.get_router().get_loop().get_logger();
   if (logger.should_log(spdlog::level::info)) logger.info("{}", record.describe());
   co_return &record;
+}
+
+Task<Status> OperationExecutor::close_file() {
+  if (!file_) co_return {};
+  const Status status = co_await file_->sync();
+  if (status) unsynced_writes_.clear();
+  discard_file();
+  co_return status;
+}
+
+void OperationExecutor::discard_file() {
+  for (Operation* write : std::exchange(unsynced_writes_, {})) history_.record_possible_loss(*write);
+  file_ = nullptr;
 }
 
 }  // namespace shoal::simulation

@@ -119,6 +119,7 @@ void run_paused_client(Simulation& simulation) {
   start_load(test_bed);
   simulator::SimulatedEventLoop& loop =
       test_bed.get_driver().get_workers().front().machine.get_process().get_loop();
+  test_bed.get_driver().allow_error(ErrorCode::kIo);
   loop.pause();
   for (const SetId set_id : {1, 2, 3}) {
     test_bed.get_driver().start_burst(20);
@@ -242,7 +243,7 @@ void run_full_disk(Simulation& simulation) {
   ClusterOptions options = generate_options(simulation, simulation.get_random().generate_between(1, 2));
   options.disk_capacity_bytes = 24 * kMiB;
   TestBed test_bed(simulation, options);
-  test_bed.get_driver().set_allows_no_space(true);
+  test_bed.get_driver().allow_error(ErrorCode::kNoSpace);
   const InodeId directory_id = test_bed.create_unrecorded_directory();
   const NewFile file{.content = Bytes(std::string(100 * kKiB, 'x'))};
   const auto create_file = [&](std::size_t index) {

@@ -8,13 +8,16 @@ void run_random_faults(Simulation& simulation) {
   ClusterOptions cluster_options = ClusterOptions::generate(random);
   FaultPlan plan = FaultPlan::generate(random, cluster_options);
   WorkloadOptions workload_options{.namespace_client_count = random.generate_between(2, 5),
-                                   .publish_client_count = random.generate_between(0, 3)};
+                                   .publish_client_count = random.generate_between(0, 3),
+                                   .reader_count = random.generate_between(0, 2)};
   const bool has_short_timeout = random.generate_bool(0.1);
   if (has_short_timeout) workload_options.request_timeout = 5s;
 
   TestBed test_bed(simulation, cluster_options, workload_options);
   WorkloadDriver& driver = test_bed.get_driver();
-  driver.set_allows_timeouts(has_short_timeout);
+  if (has_short_timeout) driver.allow_error(ErrorCode::kTimeout);
+  // A writer that is cut off is fenced.
+  driver.allow_error(ErrorCode::kIo);
   FaultInjector injector(test_bed, std::move(plan));
   for (std::uint64_t round_count = random.generate_between(4, 24); round_count > 0; --round_count) {
     driver.start_burst(random.generate_between(4, 20));

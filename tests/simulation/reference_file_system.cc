@@ -38,6 +38,8 @@ ReferenceFileSystem::ReferenceFileSystem() {
 }
 
 ErrorSet ReferenceFileSystem::find_errors(const Operation& operation) const {
+  if (operation.type == kChangeMode)
+    return find_inode(operation.inode_id) != nullptr ? ErrorSet{} : ErrorSet{kNotFound};
   if (operation.type == kRename) return find_rename_errors(operation);
   if (operation.type == kUnlink || operation.type == kRemoveDirectory) {
     return find_removal_errors(operation.location, operation.type == kRemoveDirectory);
@@ -74,6 +76,10 @@ ErrorSet ReferenceFileSystem::find_rename_errors(const Operation& operation) con
 }
 
 void ReferenceFileSystem::apply(const Operation& operation) {
+  if (operation.type == kChangeMode) {
+    get_inode(operation.inode_id).permissions = operation.permissions;
+    return;
+  }
   if (operation.type == kCreate) {
     ReferenceInode& inode = inodes_[operation.inode_id];
     inode.file_type = operation.file_type;

@@ -24,6 +24,8 @@ class ReferenceContent {
   void write(std::uint64_t offset, std::string_view content);
   void erase_from(std::uint64_t offset);
 
+  bool operator==(const ReferenceContent& other) const { return hash_ == other.hash_; }
+
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const ReferenceContent& content) {
     return Hash::combine(std::move(hash), content.hash_);
@@ -39,16 +41,18 @@ class ReferenceContent {
 
 struct ReferenceInode {
   std::uint32_t file_type = 0;
+  std::uint32_t permissions = kInitialPermissions;
   std::uint32_t link_count = 0;
   std::uint64_t size = 0;
   InodeId parent_id = 0;
   ReferenceContent content;
+  std::vector<ReferenceContent> cacheable_contents;  // The earlier versions since the last finished mutation.
   std::set<std::uint64_t> kept_sizes;  // Of the truncations that kept less than every later one.
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const ReferenceInode& inode) {
-    return Hash::combine(std::move(hash), inode.link_count, inode.size, inode.parent_id, inode.content,
-                         inode.kept_sizes);
+    return Hash::combine(std::move(hash), inode.permissions, inode.link_count, inode.cacheable_contents,
+                         inode.size, inode.parent_id, inode.content, inode.kept_sizes);
   }
 };
 
@@ -59,7 +63,7 @@ class ReferenceFileSystem {
  public:
   ReferenceFileSystem();
 
-  // For kCreate, kLink, kUnlink, kRemoveDirectory and kRename. Empty if the operation succeeds.
+  // For kCreate, kLink, kUnlink, kRemoveDirectory, kChangeMode and kRename. Empty if the operation succeeds.
   [[nodiscard]] ErrorSet find_errors(const Operation& operation) const;
   // Requires that find_errors is empty.
   void apply(const Operation& operation);

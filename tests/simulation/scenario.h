@@ -20,6 +20,8 @@ void run_random_faults(simulator::Simulation& simulation);
 std::vector<Scenario> list_outage_scenarios();
 // Each party of an operation is killed at each of its steps.
 std::vector<Scenario> list_kill_point_scenarios();
+// Holders of leases are cut off.
+std::vector<Scenario> list_lease_scenarios();
 // Message orders that random faults rarely produce.
 std::vector<Scenario> list_race_scenarios();
 // Advisory locks survive faults, and exclude a holder that lost them.

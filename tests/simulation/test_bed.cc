@@ -30,13 +30,13 @@ ClientConnection TestBed::connect_client(const std::string& name, Duration reque
   Machine& machine = simulation_.add_machine(name, Role::kClient);
   Client& client = cluster_.start_client(machine, request_timeout);
   expect_value(simulation_.run_task(client.connect(1min)), "connect");
-  return {client, machine, --last_client_index_};
+  return {
+      client, machine,
+      machine.get_process().emplace<OperationExecutor>(client, --last_client_index_, history_, simulation_)};
 }
 
 const Operation& TestBed::start_operation(const ClientConnection& connection, Operation operation) {
-  operation.client_index = connection.client_index;
-  connection.machine.get_process().spawn(
-      execute_operation(connection.client, std::move(operation), history_, simulation_));
+  connection.machine.get_process().spawn(connection.executor.execute(std::move(operation)));
   return history_.get_operations().back();
 }
 
@@ -115,11 +115,11 @@ void TestBed::read_subtree(InodeId directory_id) {
 
 void TestBed::verify_convergence() {
   driver_.wait_until_idle();
-  driver_.set_allows_timeouts(false);
+
   // Servers measure their free space periodically.
   simulation_.run_for(2 * cluster_.get_options().storage.reclaim_interval);
   cluster_.wait_until_healthy();
-  driver_.set_allows_no_space(false);
+  driver_.forbid_errors();
   run_burst(5);
   verify_history();
   cluster_.expect_clean_fsck();

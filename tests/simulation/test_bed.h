@@ -9,7 +9,7 @@ namespace shoal::simulation {
 struct ClientConnection {
   Client& client;
   Machine& machine;
-  int client_index = 0;
+  OperationExecutor& executor;
 };
 
 class TestBed {

@@ -1,13 +1,14 @@
 #include "simulation/workload_driver.h"
 
 #include "simulation/failure.h"
-#include "simulation/operation_executor.h"
 
 namespace shoal::simulation {
 namespace {
 
 // Each indeterminate mutation can double the time of the linearizability check.
 constexpr std::size_t kMaxIndeterminateCount = 4;
+constexpr std::size_t kMaxUnsyncedCount = 4;
+constexpr Duration kMaxOpenIdleTime = 1500ms;
 constexpr Duration kIdleTimeout = 4min;
 
 }  // namespace
@@ -20,16 +21,18 @@ WorkloadDriver::WorkloadDriver(Simulation& simulation, Cluster& cluster, History
       namespace_workload_(simulation.get_random()),
       publish_workload_(publish_workload),
       options_(options) {
-  for (std::size_t index = 1; index <= options.namespace_client_count + options.publish_client_count;
-       ++index) {
-    Machine& machine = simulation.add_machine(fmt::format("client{}", index), Role::kClient);
-    start_worker(workers_.emplace_back(
-        Worker{machine, static_cast<int>(index), index > options.namespace_client_count}));
+  std::vector<WorkerRole> roles(options.namespace_client_count, WorkerRole::kNamespace);
+  roles.insert(roles.end(), options.publish_client_count, WorkerRole::kPublisher);
+  roles.insert(roles.end(), options.reader_count, WorkerRole::kReader);
+  for (const WorkerRole role : roles) {
+    const int client_index = static_cast<int>(workers_.size()) + 1;
+    Machine& machine = simulation.add_machine(fmt::format("client{}", client_index), Role::kClient);
+    start_worker(workers_.emplace_back(Worker{machine, client_index, role}));
   }
 }
 
 void WorkloadDriver::start_burst(std::uint64_t operation_count) {
-  namespace_workload_.change_focus();
+  if (simulation_.get_random().generate_bool(0.4)) namespace_workload_.change_focus();
   for (Worker& worker : workers_) {
     worker.remaining_count = std::max(worker.remaining_count, operation_count);
     worker.burst_started->notify_all();
@@ -38,7 +41,8 @@ void WorkloadDriver::start_burst(std::uint64_t operation_count) {
 
 void WorkloadDriver::wait_until_idle() {
   const auto find_busy_worker = [this] {
-    return std::ranges::find_if(workers_, [](const Worker& worker) { return worker.remaining_count > 0; });
+    return std::ranges::find_if(
+        workers_, [](const Worker& worker) { return worker.remaining_count > 0 || worker.has_open_file; });
   };
   if (simulation_.run_until([&] { return find_busy_worker() == workers_.end(); }, kIdleTimeout)) return;
   const Worker& worker = *find_busy_worker();
@@ -49,9 +53,13 @@ void WorkloadDriver::wait_until_idle() {
   fail_scenario("client {} did not finish without faults: {}", worker.client_index, last_operation);
 }
 
+bool WorkloadDriver::has_many_unknown_outcomes() const {
+  return restart_count_ + history_.get_indeterminate_count() >= kMaxIndeterminateCount;
+}
+
 void WorkloadDriver::restart_worker(Worker& worker) {
-  if (indeterminate_count_ >= kMaxIndeterminateCount) return;
-  if (!worker.is_publisher && worker.remaining_count > 0) ++indeterminate_count_;
+  if (has_many_unknown_outcomes()) return;
+  if (worker.role == WorkerRole::kNamespace && worker.remaining_count > 0) ++restart_count_;
   worker.machine.crash();
   start_worker(worker);
 }
@@ -59,41 +67,61 @@ void WorkloadDriver::restart_worker(Worker& worker) {
 void WorkloadDriver::start_worker(Worker& worker) {
   Client& client = cluster_.start_client(worker.machine, options_.request_timeout);
   simulator::Process& process = worker.machine.get_process();
+  worker.has_open_file = false;
   worker.burst_started = &process.emplace<Notifier>(process.get_loop());
-  process.spawn(run_worker(worker, client));
+  process.spawn(run_worker(
+      worker, process.emplace<OperationExecutor>(client, worker.client_index, history_, simulation_)));
 }
 
-Task<> WorkloadDriver::run_worker(Worker& worker, Client& client) {
+Task<> WorkloadDriver::run_worker(Worker& worker, OperationExecutor& executor) {
+  Client& client = executor.get_client();
   expect_value(co_await client.connect(RouterOptions().request_timeout), "connect");
   simulator::Random& random = simulation_.get_random();
   while (true) {
-    while (worker.remaining_count == 0) co_await worker.burst_started->wait();
-    if (random.generate_bool(0.3))
-      co_await sleep_for(client.get_router().get_loop(), random.generate_duration(0ms, 3ms));
-    if (!allows_timeouts_ || indeterminate_count_ < kMaxIndeterminateCount)
-      co_await run_operation(worker, client);
+    while (worker.remaining_count == 0) {
+      if (co_await worker.burst_started->wait_for(kMaxOpenIdleTime)) continue;
+      co_await close_file(executor);
+      worker.has_open_file = false;
+    }
+    const Duration max_delay = worker.role == WorkerRole::kReader ? random.choose_value({5ms, 500ms}) : 3ms;
+    if (worker.role == WorkerRole::kReader || random.generate_bool(0.3)) {
+      co_await sleep_for(client.get_router().get_loop(), random.generate_duration(0ms, max_delay));
+    }
+    if (worker.role == WorkerRole::kPublisher) {
+      co_await run_publish_operation(client);
+    } else if (!allowed_errors_.contains(ErrorCode::kTimeout) || !has_many_unknown_outcomes()) {
+      co_await run_namespace_operation(worker.role, executor);
+    }
+    worker.has_open_file = executor.get_open_inode_id() != 0;
     --worker.remaining_count;
   }
 }
 
-Task<> WorkloadDriver::run_operation(const Worker& worker, Client& client) {
-  const bool allows_timeout = allows_timeouts_;
-  const bool allowed_no_space = allows_no_space_;
-  if (worker.is_publisher) {
-    const Status status = co_await publish_workload_.run_random_operation(client);
-    if (status.code() == ErrorCode::kNoSpace && (allowed_no_space || allows_no_space_)) co_return;
-    if (status.code() != ErrorCode::kTimeout || !allows_timeout) expect_value(status, "a publish operation");
-    co_return;
-  }
-  Operation operation = namespace_workload_.generate_operation();
-  operation.client_index = worker.client_index;
-  const Operation& record = *co_await execute_operation(client, std::move(operation), history_, simulation_);
+Task<> WorkloadDriver::run_publish_operation(Client& client) {
+  const Status status = co_await publish_workload_.run_random_operation(client);
+  if (status.code() == ErrorCode::kIo || !allowed_errors_.contains(status.code()))
+    expect_value(status, "a publish operation");
+}
+
+Task<> WorkloadDriver::run_namespace_operation(WorkerRole role, OperationExecutor& executor) {
+  if (executor.get_unsynced_count() >= kMaxUnsyncedCount || simulation_.get_random().generate_bool(0.05))
+    co_await close_file(executor);
+  const Operation& record = *co_await executor.execute(
+      role == WorkerRole::kReader ? namespace_workload_.generate_hot_read()
+                                  : namespace_workload_.generate_operation(executor.get_open_inode_id()));
   namespace_workload_.observe_result(record);
-  if (record.is_indeterminate() && record.is_mutation()) ++indeterminate_count_;
-  const bool is_expected = record.code == ErrorCode::kTimeout   ? allows_timeout
-                           : record.code == ErrorCode::kNoSpace ? allowed_no_space || allows_no_space_
-                                                                : true;
-  if (!is_expected) fail_scenario("unexpected failure: {}", record.describe());
+  const bool is_fault = record.code == ErrorCode::kTimeout || record.code == ErrorCode::kNoSpace ||
+                        record.code == ErrorCode::kIo;
+  if (is_fault && !allowed_errors_.contains(record.code)) {
+    fail_scenario("unexpected failure: {}: {}", Error{record.code, {}}.to_string(), record.describe());
+  }
+}
+
+Task<> WorkloadDriver::close_file(OperationExecutor& executor) {
+  const Status status = co_await executor.close_file();
+  // An unlinked file expires while its client is cut off.
+  const ErrorCode code = status.code() == ErrorCode::kStaleHandle ? ErrorCode::kIo : status.code();
+  if (!allowed_errors_.contains(code)) expect_value(status, "sync");
 }
 
 }  // namespace shoal::simulation

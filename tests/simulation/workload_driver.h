@@ -1,9 +1,12 @@
 // Client processes that run the namespace and publish workloads in bursts, one operation at a time each.
 #pragma once
 
+#include <set>
+
 #include "runtime/async.h"
 #include "simulation/cluster.h"
 #include "simulation/namespace_workload.h"
+#include "simulation/operation_executor.h"
 #include "simulation/publish_workload.h"
 
 namespace shoal::simulation {
@@ -11,14 +14,19 @@ namespace shoal::simulation {
 struct WorkloadOptions {
   std::size_t namespace_client_count = 3;
   std::size_t publish_client_count = 1;
+  std::size_t reader_count = 0;
   Duration request_timeout = RouterOptions().request_timeout;
 };
+
+// A reader slowly repeats the hot reads, so it still answers from its cache when it is cut off.
+enum class WorkerRole : std::uint8_t { kNamespace, kPublisher, kReader };
 
 struct Worker {
   Machine& machine;
   int client_index = 0;
-  bool is_publisher = false;
+  WorkerRole role = WorkerRole::kNamespace;
   std::uint64_t remaining_count = 0;  // Includes the operation in progress.
+  bool has_open_file = false;
   Notifier* burst_started = nullptr;  // Valid while the machine runs.
 };
 
@@ -30,20 +38,23 @@ class WorkloadDriver {
   std::deque<Worker>& get_workers() { return workers_; }
   // Has every worker run up to `operation_count` more operations.
   void start_burst(std::uint64_t operation_count);
-  // Fails the scenario unless the workers finish their operations. Advances the simulation.
+  // Fails the scenario unless the workers finish their operations and sync their files. Advances the
+  // simulation.
   void wait_until_idle();
   // Kills the worker's process and starts another, unless too many outcomes are already unknown.
   void restart_worker(Worker& worker);
 
-  // While set, a publish operation may fail with kNoSpace.
-  void set_allows_no_space(bool allows_no_space) { allows_no_space_ = allows_no_space; }
-  // While set, an operation may time out, if the request timeout is shorter than the default.
-  void set_allows_timeouts(bool allows_timeouts) { allows_timeouts_ = allows_timeouts; }
+  // kNoSpace, kTimeout and kIo fail the scenario unless they are allowed.
+  void allow_error(ErrorCode code) { allowed_errors_.insert(code); }
+  void forbid_errors() { allowed_errors_.clear(); }
 
  private:
+  [[nodiscard]] bool has_many_unknown_outcomes() const;
   void start_worker(Worker& worker);
-  Task<> run_worker(Worker& worker, Client& client);
-  Task<> run_operation(const Worker& worker, Client& client);
+  Task<> run_worker(Worker& worker, OperationExecutor& executor);
+  Task<> run_publish_operation(Client& client);
+  Task<> run_namespace_operation(WorkerRole role, OperationExecutor& executor);
+  Task<> close_file(OperationExecutor& executor);
 
   Simulation& simulation_;
   Cluster& cluster_;
@@ -52,9 +63,8 @@ class WorkloadDriver {
   PublishWorkload& publish_workload_;
   WorkloadOptions options_;
   std::deque<Worker> workers_;
-  std::size_t indeterminate_count_ = 0;
-  bool allows_no_space_ = false;
-  bool allows_timeouts_ = false;
+  std::size_t restart_count_ = 0;
+  std::set<ErrorCode> allowed_errors_;
 };
 
 }  // namespace shoal::simulation
