@@ -192,7 +192,7 @@ void add_truncated_attempts(std::vector<Transition>& transitions, const ModelSta
   for (const std::uint64_t kept_size : state.file_system.find_inode(write.inode_id)->kept_sizes) {
     if (kept_size <= part.offset || kept_size >= part.offset + part.length) continue;
     const std::string_view prefix = get_part_content(write, part).substr(0, kept_size - part.offset);
-    transitions.push_back({write_later_chunk(state, write, part.offset, prefix), false});
+    transitions.push_back({write_later_chunk(state, write, part.offset, prefix), false, true});
     erase_written_chunks(transitions.back().state, write);
   }
 }
@@ -201,7 +201,7 @@ void add_truncated_attempts(std::vector<Transition>& transitions, const ModelSta
 void add_cancellation(std::vector<Transition>& transitions, const ModelState& state, InodeId inode_id) {
   const ReferenceInode& inode = *state.file_system.find_inode(inode_id);
   if (!inode.content.has_data_from(inode.size)) return;
-  discard_data(transitions.emplace_back(Transition{state, false}).state, inode_id, inode.size);
+  discard_data(transitions.emplace_back(Transition{state, false, true}).state, inode_id, inode.size);
 }
 
 Transition finish_write(ModelState state, const Operation& write, const ChunkPart& first_part) {
@@ -225,8 +225,8 @@ std::vector<Transition> list_write_transitions(const ModelState& state, const Op
   for (const ChunkPart& part : parts) {
     if (part.chunk_index == 0 || (is_written(part) && !write.is_restartable)) continue;
     if (write.is_restartable) add_truncated_attempts(transitions, state, write, part);
-    transitions.push_back(
-        {write_later_chunk(state, write, part.offset, get_part_content(write, part)), false});
+    transitions.push_back({write_later_chunk(state, write, part.offset, get_part_content(write, part)), false,
+                           is_written(part)});
     transitions.back().state.written_chunks.emplace(write.inode_id, write.id, part.chunk_index);
   }
   if (write.code == kNoSpace || std::ranges::all_of(parts, is_written)) {

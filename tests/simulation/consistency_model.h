@@ -3,7 +3,7 @@
 // - A lookup resolves the name, and then reads the attributes.
 // - A read takes one step for each chunk, in any order. From a cache, it may miss an unfinished write.
 // - A write takes one step for each chunk after the first, and then one for the first chunk and the size.
-//   If it overlaps in time with a truncation or append, it may repeat the steps for the later chunks, and
+//   If the data epoch changes meanwhile, it may repeat the steps for the later chunks, and
 //   until its last repetition its bytes beyond the file size or a truncation may be discarded.
 // - A listing of a wide directory may omit a mutation that was not acknowledged when the listing began. It
 //   then omits all later mutations of that client and of those names.
@@ -51,6 +51,7 @@ struct ModelState {
 struct Transition {
   ModelState state;
   bool finishes_operation = true;
+  bool is_unlikely = false;  // Only guides the search.
 };
 
 // Takes the steps of `operation` that change no file, if their results match. Taking such a step early

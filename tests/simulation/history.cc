@@ -99,6 +99,7 @@ std::string Operation::describe() const {
 Operation& History::record_call(Operation operation, Duration now) {
   operation.id = operations_.size() + 1;
   operation.call_order = ++last_order_;
+  if (operation.open_order == 0) operation.open_order = operation.call_order;
   operation.call_time = now;
   return operations_.emplace_back(std::move(operation));
 }
@@ -129,7 +130,7 @@ void History::mark_restartable_writes() {
     const std::uint64_t end_order = may_stay ? kNeverReturned : resize.return_order;
     for (Operation& write : operations_) {
       write.is_restartable |= write.type == kWrite && &write != &resize &&
-                              write.inode_id == resize.inode_id && write.call_order < end_order &&
+                              write.inode_id == resize.inode_id && write.open_order < end_order &&
                               resize.call_order < write.return_order;
     }
   }

@@ -54,6 +54,7 @@ struct Operation {
   bool keeps_file_open = false;  // Otherwise a write or append includes a sync.
   bool may_read_cache = false;   // Clients of this history read chunks ahead.
 
+  std::uint64_t open_order = 0;  // The call order of the operation with which its client opened the file.
   std::uint64_t call_order = 0;
   std::uint64_t return_order = kNeverReturned;
   Duration call_time{0};
@@ -84,7 +85,8 @@ class History {
   // Finds the inode that each kCreate made, from the uids that clients saw, and replaces unobserved ids
   // in listings. Fails if one creation made two inodes or two creations made one.
   Status assign_created_inode_ids();
-  // Marks the writes that overlap in time with a truncation or an unfinished append of the same file.
+  // Marks the writes whose file may have changed its data epoch between its opening and their return:
+  // by a truncation, an append or a write lease.
   void mark_restartable_writes();
 
   [[nodiscard]] const std::deque<Operation>& get_operations() const { return operations_; }

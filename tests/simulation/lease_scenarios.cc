@@ -57,6 +57,8 @@ void run_cut_off_reader(Simulation& simulation) {
   const std::vector<std::pair<Operation, Operation>> conflicts{
       {resolve, {.type = kRename, .location = directory, .destination = {kRootInodeId, "renamed"}}},
       {resolve, {.type = kRemoveDirectory, .location = directory}},
+      {{.type = kGetAttributes, .inode_id = directory_id, .is_path_step = true},
+       {.type = kRemoveDirectory, .location = directory}},
       {resolve, {.type = kChangeMode, .inode_id = directory_id, .permissions = 0700}},
       {{.type = kLookup, .location = file}, {.type = kUnlink, .location = file}},
       {{.type = kRead, .inode_id = file_id, .length = 8},

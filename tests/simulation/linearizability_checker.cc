@@ -11,10 +11,14 @@ namespace {
 constexpr std::size_t kMaxConfigurationCount = 1'000'000;
 constexpr std::size_t kMaxExplainingOperationCount = 16;
 
+// A configuration that took an unlikely step ranks as if it had explained this many fewer operations.
+constexpr std::int64_t kUnlikelyStepPenalty = 6;
+
 struct Configuration {
   ModelState state;
   std::size_t called_count = 0;
   std::vector<const Operation*> unfinished;  // Of the called operations, by return order, then newest first.
+  std::int64_t penalty = 0;
 };
 
 class Search {
@@ -25,11 +29,9 @@ class Search {
   // Returns kIo if there is no linearization.
   ErrorCode find_linearization() {
     push_configuration({});
-    while (!stack_.empty() && !is_linearized_) {
+    while (!queue_.empty() && !is_linearized_) {
       if (visited_.size() > kMaxConfigurationCount) return ErrorCode::kTimeout;
-      const Configuration configuration = std::move(stack_.back());
-      stack_.pop_back();
-      push_successors(configuration);
+      push_successors(queue_.extract(std::prev(queue_.end())).mapped());
     }
     return is_linearized_ ? ErrorCode::kOk : ErrorCode::kIo;
   }
@@ -43,7 +45,9 @@ class Search {
     for (std::size_t index = configuration.unfinished.size(); index-- > 0;) {
       const Operation* operation = configuration.unfinished[index];
       for (Transition& transition : list_transitions(configuration.state, *operation, options_)) {
-        Configuration next{std::move(transition.state), configuration.called_count, configuration.unfinished};
+        Configuration next{std::move(transition.state), configuration.called_count, configuration.unfinished,
+                           configuration.penalty};
+        if (transition.is_unlikely || operation->is_indeterminate()) next.penalty += kUnlikelyStepPenalty;
         if (transition.finishes_operation) std::erase(next.unfinished, operation);
         push_configuration(std::move(next));
       }
@@ -56,18 +60,19 @@ class Search {
       is_linearized_ = true;
       return;
     }
-    const auto& [state, called_count, unfinished] = configuration;
+    const auto& [state, called_count, unfinished, penalty] = configuration;
     if (!visited_.insert(absl::HashOf(state, called_count, unfinished)).second) return;
     if (blocking_operation_ == nullptr ||
         unfinished.front()->return_order > blocking_operation_->return_order) {
       blocking_operation_ = unfinished.front();
     }
-    stack_.push_back(std::move(configuration));
+    const std::int64_t rank = static_cast<std::int64_t>(called_count) - std::ssize(unfinished) - penalty;
+    queue_.emplace(rank, std::move(configuration));
   }
 
   // Takes every observing step, and admits the operations called before an unfinished one returned.
   void advance(Configuration& configuration) const {
-    auto& [state, called_count, unfinished] = configuration;
+    auto& [state, called_count, unfinished, penalty] = configuration;
     std::erase_if(unfinished, [&](const Operation* operation) {
       return take_observing_steps(state, *operation, options_);
     });
@@ -83,7 +88,7 @@ class Search {
 
   const std::deque<Operation>& operations_;
   const ModelOptions& options_;
-  std::vector<Configuration> stack_;
+  std::multimap<std::int64_t, Configuration> queue_;  // The last is explored next.
   absl::flat_hash_set<std::size_t> visited_;
   const Operation* blocking_operation_ = nullptr;
   bool is_linearized_ = false;

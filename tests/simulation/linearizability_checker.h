@@ -1,5 +1,5 @@
 // Searches for an order of the operations' steps that respects real time and the consistency model.
-// The search is depth-first, and visits each pair of (unfinished operations, model state) once.
+// The search is best-first, and visits each pair of (unfinished operations, model state) once.
 // Linearizability is compositional, so the namespace and the data of each file are searched separately.
 #pragma once
 

@@ -95,7 +95,10 @@ Task<Status> OperationExecutor::call_file(Operation& operation) {
     SHOAL_CO_TRY(co_await access_file(*file, operation));
     co_return operation.is_mutation() ? co_await file->sync() : Status();
   }
-  if (!file_) file_ = client_.open_file(open_inode_id_ = operation.inode_id);
+  if (!file_) {
+    file_ = client_.open_file(open_inode_id_ = operation.inode_id);
+    open_order_ = operation.open_order;
+  }
   SHOAL_CHECK(open_inode_id_ == operation.inode_id);
   const Status status = co_await access_file(*file_, operation);
   if (!status) {
@@ -108,6 +111,8 @@ Task<Status> OperationExecutor::call_file(Operation& operation) {
 
 Task<const Operation*> OperationExecutor::execute(Operation operation) {
   operation.client_index = client_index_;
+  // A session's handles of one file share their knowledge of it.
+  if (operation.inode_id == open_inode_id_) operation.open_order = open_order_;
   Operation& record = history_.record_call(std::move(operation), scheduler_.now());
   const ErrorCode code = (co_await call_client(record)).code();
   history_.record_return(record, code, scheduler_.now());

@@ -41,6 +41,7 @@ class OperationExecutor {
   History& history_;
   const simulator::Scheduler& scheduler_;
   InodeId open_inode_id_ = 0;
+  std::uint64_t open_order_ = 0;
   std::unique_ptr<OpenFile> file_;
   std::vector<Operation*> unsynced_writes_;
 };
