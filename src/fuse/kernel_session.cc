@@ -22,7 +22,7 @@ constexpr unsigned kMaxBackgroundRequests = 256;
 
 std::uint64_t get_kernel_flags(const fuse_buf& init_request) {
   const auto* header = static_cast<const fuse_in_header*>(init_request.mem);
-  const auto* init = static_cast<const fuse_init_in*>(static_cast<const void*>(header + 1));
+  const auto* init = reinterpret_cast<const fuse_init_in*>(header + 1);
   const std::uint64_t second_flags = (init->flags & FUSE_INIT_EXT) != 0 ? init->flags2 : 0;
   return init->flags | second_flags << kSecondFlagsShift;
 }

@@ -26,7 +26,8 @@ class KillPoint {
         kill_initiator_(std::move(kill_initiator)) {}
 
   void count_packet(const Packet& packet) {
-    if (remaining_count_ == 0 || --remaining_count_ > 0) return;
+    if (remaining_count_ == 0) return;
+    if (--remaining_count_ > 0) return;
     const bool is_sender = party_ == Party::kSender || party_ == Party::kSendersGroup;
     node_ = cluster_.find_node(is_sender ? packet.get_source() : packet.get_destination());
   }

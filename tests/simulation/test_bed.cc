@@ -44,7 +44,7 @@ const Operation& TestBed::wait_for_return(const Operation& operation) {
   if (!simulation_.run_until([&operation] { return !operation.is_indeterminate(); }, kOperationTimeout)) {
     fail_scenario("an operation did not return: {}", operation.describe());
   }
-  return operation;
+  return operation;  // NOLINT(bugprone-return-const-ref-from-parameter): the history owns it.
 }
 
 const Operation& TestBed::run_operation(Operation operation) {

@@ -39,7 +39,7 @@ class DirectoryHandleTest : public testing::Test {
         *loop_.run_until_complete(handle_.read_entries(offset, max_count * kEntrySize));
     std::vector<std::string> names;
     for (std::size_t position = 0; position < buffer.size(); position += kEntrySize) {
-      const auto* entry = static_cast<const fuse_dirent*>(static_cast<const void*>(&buffer[position]));
+      const auto* entry = reinterpret_cast<const fuse_dirent*>(&buffer[position]);
       names.emplace_back(entry->name, entry->namelen);
       EXPECT_EQ(entry->off, offset + names.size());
     }
