@@ -18,6 +18,9 @@ constexpr std::uint64_t kMinSegmentsPerDisk = 64;
 constexpr std::uint64_t kStoredBytesPerBaseSize = 256;
 // In units of min_segment_bytes per interval.
 constexpr std::uint64_t kBusyRate = 4;
+// Freeing space costs an index flush, and every few flushes rewrite a whole level of the index. Under a light
+// load, only one in this many intervals may therefore free small amounts (journal/scale.md).
+constexpr std::uint64_t kLightLoadReclaimPeriod = 30;
 // In units of the base size.
 constexpr std::uint64_t kMaxIdleSize = 4;
 
@@ -70,7 +73,8 @@ std::uint64_t SegmentAllocator::get_base_size() const {
 }
 
 bool SegmentAllocator::is_busy() const {
-  return previous_interval_bytes_ >= kBusyRate * context_.options.min_segment_bytes;
+  if (previous_interval_bytes_ >= kBusyRate * context_.options.min_segment_bytes) return true;
+  return previous_interval_bytes_ > 0 && tick_count_ % kLightLoadReclaimPeriod != 0;
 }
 
 SegmentPosition SegmentAllocator::begin_frame() {
@@ -104,6 +108,7 @@ bool SegmentAllocator::should_replace_active_segment() const {
 }
 
 void SegmentAllocator::handle_tick() {
+  ++tick_count_;
   previous_interval_bytes_ = std::exchange(current_interval_bytes_, 0);
   if ((is_busy() && !context_.space.is_out_of_space) || !preparation_.empty() ||
       !should_replace_active_segment())

@@ -33,7 +33,7 @@ class SegmentAllocator {
   // Call once per reclaim_interval. While the load is low, replaces an oversized or mostly dead segment,
   // because only the space of earlier segments can be freed.
   void handle_tick();
-  // True if the last interval logged so much that background work should yield.
+  // True if background work should yield to the log: always at a high write rate, mostly at a low one.
   [[nodiscard]] bool is_busy() const;
   // True if the next frame, even an empty one, would leave a segment that should be freed.
   [[nodiscard]] bool has_pending_replacement() const { return is_replacing_ && spare_.has_value(); }
@@ -56,6 +56,7 @@ class SegmentAllocator {
   bool is_replacing_ = false;
   std::uint64_t current_interval_bytes_ = 0;
   std::uint64_t previous_interval_bytes_ = 0;
+  std::uint64_t tick_count_ = context_.loop.generate_random();  // Servers on one disk are out of phase.
   TaskScope preparation_;
 };
 
