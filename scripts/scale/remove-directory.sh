@@ -1,10 +1,10 @@
 # shellcheck shell=bash disable=SC2154
 # `rm -rf` of one large directory through a mount. It makes one call at a time, so it runs for long.
-parameters=([files]=2000000 [file_size]=256 [servers]=12)
+parameters=([files]=2000000 [file_size]=256 [servers]=12 [workload]=publish)
 
 run_experiment() {
   start_cluster "${parameters[servers]}"
-  run_load fill publish --clients 2000 --file-size "${parameters[file_size]}" --count "${parameters[files]}"
+  run_load fill "${parameters[workload]}" --clients 2000 --file-size "${parameters[file_size]}" --count "${parameters[files]}"
   start_mount
   print_step "Running rm -rf"
   local start_time=$EPOCHREALTIME

@@ -9,6 +9,8 @@ namespace {
 // Short, so that a repeated request carries the current pause and rate settings.
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kRetryDelay = 50ms;
+// The batches of concurrent moves queue ahead of the destination's own commits.
+constexpr int kMaxMoveCountPerDestination = 2;
 
 }  // namespace
 
@@ -64,17 +66,21 @@ void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) const {
   if (configuration_.get_volume().rebalance().is_paused()) return;
   // A set that is receiving slots cannot pass them on yet.
   std::set<SetId> busy_source_ids;
+  std::map<SetId, int> incoming_move_counts;
   for (const auto& [source_id, move] : configuration_.get_moves()) {
     busy_source_ids.insert({source_id, move.destination().id()});
+    ++incoming_move_counts[move.destination().id()];
   }
   const VolumeLayout& layout = configuration_.get_layout();
   const std::map<SetId, SlotSet> slots_by_owner = layout.get_slot_map().group_by_owner(kAllSlots);
   for (const pb::PlannedMove& planned : configuration_.plan_remaining_moves()) {
     const SetId source_id = planned.source_set_id();
-    if (!can_start_move(source_id) || !can_start_move(planned.destination_set_id()) ||
-        !busy_source_ids.insert(source_id).second) {
+    int& incoming_move_count = incoming_move_counts[planned.destination_set_id()];
+    if (incoming_move_count >= kMaxMoveCountPerDestination || !can_start_move(source_id) ||
+        !can_start_move(planned.destination_set_id()) || !busy_source_ids.insert(source_id).second) {
       continue;
     }
+    ++incoming_move_count;
     pb::Move& move = *change.add_moves();
     move.set_epoch(change.version());
     move.set_source_set_id(source_id);
