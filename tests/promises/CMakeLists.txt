@@ -1,0 +1,20 @@
+# The independent promise checker (docs/promise-checker.md).
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
+add_library(shoal_promises STATIC ${sources})
+target_include_directories(shoal_promises PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(shoal_promises PUBLIC shoal_client shoal_settings nlohmann_json::nlohmann_json
+                      PRIVATE shoal_warnings)
+
+add_executable(shoal_check_promises main.cc)
+target_link_libraries(shoal_check_promises PRIVATE shoal_promises shoal_warnings CLI11::CLI11)
+add_dependencies(shoal_check_promises shoal)
+
+add_executable(promise_checker_test checker_test.cc)
+target_link_libraries(promise_checker_test PRIVATE shoal_promises shoal_warnings GTest::gmock_main)
+gtest_discover_tests(promise_checker_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+
+add_test(NAME PromisesHoldUnderFaults
+         COMMAND shoal_check_promises run --sets 2 --widening-threshold 128 --interval-scale 4
+                 --faults kill-leader,pause-leader,no-majority,kill-config-store,grow,wipe-disks,kill-all)
+set_tests_properties(PromisesHoldUnderFaults PROPERTIES PROCESSORS 2)

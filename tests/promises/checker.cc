@@ -1,0 +1,170 @@
+#include "promises/checker.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <functional>
+#include <map>
+
+#include "promises/version_check.h"
+
+namespace shoal::promises {
+namespace {
+
+using CallList = std::vector<const Call*>;  // In order of start time.
+using Violations = std::vector<Violation>;
+
+CallList select_calls(const CallList& calls, std::initializer_list<CallKind> kinds) {
+  CallList selected_calls;
+  std::ranges::copy_if(calls, std::back_inserter(selected_calls),
+                       [&](const Call* call) { return std::ranges::count(kinds, call->kind) > 0; });
+  return selected_calls;
+}
+
+std::map<std::string_view, CallList> group_calls(const CallList& calls, std::string Call::* key) {
+  std::map<std::string_view, CallList> groups;
+  for (const Call* call : calls) groups[call->*key].push_back(call);
+  return groups;
+}
+
+const Call* find_call(const CallList& calls, const std::function<bool(const Call&)>& predicate) {
+  const auto position = std::ranges::find_if(calls, [&](const Call* call) { return predicate(*call); });
+  return position == calls.end() ? nullptr : *position;
+}
+
+bool precedes(const Call& first, const Call& second) { return first.end_time < second.start_time; }
+
+bool is_lost_claim(const Call& call) { return call.kind == CallKind::kClaim && call.error_number == EEXIST; }
+
+// The errors that docs/guarantees.md allows.
+bool is_error_allowed(const Call& call, const Call& fault) {
+  if (precedes(call, fault) || precedes(fault, call)) return false;
+  if (fault.object == kDiskFull) {
+    return call.error_number == ENOSPC &&
+           (call.operation == "create" || call.operation == "mkdir" || call.operation == "write" ||
+            call.operation == "append" || call.kind == CallKind::kSync);
+  }
+  if (call.client != fault.client || call.error_number != EIO) return false;
+  if (fault.object == kClientKilled) return true;
+  return fault.object == kClientIsolated &&
+         (call.kind == CallKind::kBufferedUpdate || call.kind == CallKind::kSync ||
+          call.operation == "write" || call.operation == "append");
+}
+
+void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {
+  for (const Call* call : calls) {
+    if (call->error_number == 0 || is_lost_claim(*call)) continue;
+    if (find_call(faults, [&](const Call& fault) { return is_error_allowed(*call, fault); })) continue;
+    violations.push_back({"application-error", fmt::format("errno={}", call->error_number), {call}});
+  }
+}
+
+void check_claims(const CallList& calls, Violations& violations) {
+  const CallList claims = select_calls(calls, {CallKind::kClaim});
+  const Call* winner = find_call(claims, [](const Call& claim) { return claim.error_number == 0; });
+  // A claim that failed with another error than EEXIST may have taken effect.
+  const auto can_be_owner = [&](const Call& claim, const Call& later_call) {
+    return (winner != nullptr ? &claim == winner : !is_lost_claim(claim)) && !precedes(later_call, claim);
+  };
+  for (const Call* call : claims) {
+    if (call->error_number == 0 && call != winner) {
+      violations.push_back({"two-winners", "two exclusive calls succeeded", {call, winner}});
+    }
+    if (is_lost_claim(*call) &&
+        !find_call(claims, [&](const Call& claim) { return can_be_owner(claim, *call); })) {
+      violations.push_back({"no-winner", "EEXIST before any call can have succeeded", {call}});
+    }
+  }
+  for (const Call* call : select_calls(calls, {CallKind::kClaimObservation})) {
+    if (call->error_number != 0) continue;
+    if (call->versions.empty()) {
+      const Call* finished_claim = find_call(claims, [&](const Call& claim) {
+        return (claim.error_number == 0 || is_lost_claim(claim)) && precedes(claim, *call);
+      });
+      if (finished_claim)
+        violations.push_back({"stale-or-lost", "the name is missing", {call, finished_claim}});
+    } else if (!find_call(claims, [&](const Call& claim) {
+                 return claim.version == call->versions[0].first && can_be_owner(claim, *call);
+               })) {
+      violations.push_back({"wrong-winner", "the file is not the winner's", {call}});
+    }
+  }
+}
+
+void check_append_observation(const Call& call, std::map<Version, const Call*> unseen_appends,
+                              Violations& violations) {
+  const Call* latest_append = nullptr;  // By start time, among the items so far.
+  for (const VersionRange& item : call.versions) {
+    const auto node = unseen_appends.extract(item.first);
+    if (!node || precedes(call, *node.mapped())) {
+      violations.push_back(
+          {"invalid-append", fmt::format("damaged or repeated item={}", item.first), {&call}});
+      return;
+    }
+    const Call* append = node.mapped();
+    if (latest_append != nullptr && append->error_number == 0 && precedes(*append, *latest_append)) {
+      violations.push_back(
+          {"append-order", "an earlier append is later in the file", {&call, append, latest_append}});
+    }
+    if (latest_append == nullptr || append->start_time > latest_append->start_time) latest_append = append;
+  }
+  for (const auto& [item, append] : unseen_appends) {
+    if (append->error_number != 0 || !precedes(*append, call)) continue;
+    violations.push_back({"stale-or-lost", fmt::format("missing item={}", item), {&call, append}});
+    return;
+  }
+}
+
+void check_appends(const CallList& calls, Violations& violations) {
+  std::map<Version, const Call*> appends;
+  for (const Call* call : select_calls(calls, {CallKind::kAppend})) appends[call->version] = call;
+  for (const Call* call : select_calls(calls, {CallKind::kAppendObservation})) {
+    if (call->error_number == 0) check_append_observation(*call, appends, violations);
+  }
+}
+
+void check_counter(const CallList& calls, Violations& violations) {
+  for (const Call* call : calls) {
+    const Call* greater_call = find_call(
+        calls, [&](const Call& other) { return precedes(other, *call) && other.version > call->version; });
+    if (greater_call)
+      violations.push_back({"counter-regression", "the value decreased", {call, greater_call}});
+  }
+}
+
+void check_outage(const Call& fault, const CallList& durable_calls, Violations& violations) {
+  if (fault.object != kNoMajority && fault.object != kNoConfigStore) return;
+  const Call* acknowledged_call = find_call(durable_calls, [&](const Call& call) {
+    return call.error_number == 0 && call.start_time > fault.start_time && call.end_time < fault.end_time;
+  });
+  if (fault.object == kNoMajority && acknowledged_call != nullptr) {
+    violations.push_back(
+        {"write-without-majority", "a change was acknowledged", {acknowledged_call, &fault}});
+  }
+  if (fault.object == kNoConfigStore && acknowledged_call == nullptr) {
+    violations.push_back({"needs-config-store", "no change was acknowledged", {&fault}});
+  }
+}
+
+}  // namespace
+
+std::vector<Violation> check_calls(const std::vector<Call>& calls) {
+  CallList sorted_calls;
+  for (const Call& call : calls) sorted_calls.push_back(&call);
+  std::ranges::sort(sorted_calls, {}, &Call::start_time);
+  const CallList faults = select_calls(sorted_calls, {CallKind::kFault});
+  const CallList durable_calls = select_calls(sorted_calls, {CallKind::kUpdate, CallKind::kAppend});
+
+  Violations violations;
+  check_errors(sorted_calls, faults, violations);
+  for (const auto& [object, group] : group_calls(sorted_calls, &Call::object)) {
+    check_versions(group, violations);
+    check_appends(group, violations);
+    check_counter(select_calls(group, {CallKind::kCounterObservation}), violations);
+  }
+  const CallList claims = select_calls(sorted_calls, {CallKind::kClaim, CallKind::kClaimObservation});
+  for (const auto& [path, group] : group_calls(claims, &Call::path)) check_claims(group, violations);
+  for (const Call* fault : faults) check_outage(*fault, durable_calls, violations);
+  return violations;
+}
+
+}  // namespace shoal::promises

@@ -1,0 +1,212 @@
+// Each rule is shown to accept a correct record, and to report a violation that is planted in it.
+#include "promises/checker.h"
+
+#include <gmock/gmock.h>
+
+#include <cerrno>
+
+#include "promises/report.h"
+#include "support/temporary_directory.h"
+
+namespace shoal::promises {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Call make_call(CallKind kind, int start_ms, int end_ms, Version version = 0, int error_number = 0) {
+  return {.kind = kind,
+          .start_time = 1ms * start_ms,
+          .end_time = 1ms * end_ms,
+          .client = "client",
+          .operation = "write",
+          .object = "recorder/workload/0/0",
+          .path = "path",
+          .version = version,
+          .error_number = error_number};
+}
+
+Call make_observation(int start_ms, int end_ms, VersionSet versions, CallKind kind = CallKind::kObservation) {
+  Call call = make_call(kind, start_ms, end_ms);
+  call.versions = std::move(versions);
+  return call;
+}
+
+Call make_fault(int start_ms, int end_ms, std::string_view effect, std::string client = "client") {
+  Call fault = make_call(CallKind::kFault, start_ms, end_ms);
+  fault.object = effect;
+  fault.client = std::move(client);
+  return fault;
+}
+
+std::vector<std::string> find_violated_rules(std::vector<Call> calls,
+                                             const std::vector<Call>& added_calls = {}) {
+  calls.insert(calls.end(), added_calls.begin(), added_calls.end());
+  std::vector<std::string> rules;
+  for (const Violation& violation : check_calls(calls)) rules.push_back(violation.rule);
+  return rules;
+}
+
+// Version 1 is written from 10 to 20 ms, and version 2 from 30 to 60 ms.
+std::vector<std::string> check_after_updates(const std::vector<Call>& calls) {
+  return find_violated_rules(
+      {make_call(CallKind::kUpdate, 10, 20, 1), make_call(CallKind::kUpdate, 30, 60, 2)}, calls);
+}
+
+TEST(VersionCheckTest, AcceptsEitherVersionDuringAnUpdate) {
+  EXPECT_THAT(check_after_updates({make_observation(0, 5, {{0}}), make_observation(31, 45, {{1}}),
+                                   make_observation(32, 40, {{2}}), make_observation(61, 62, {{2}})}),
+              IsEmpty());
+}
+
+TEST(VersionCheckTest, ReportsAStaleReadAndALostFile) {
+  EXPECT_THAT(check_after_updates({make_observation(61, 62, {{1}})}), ElementsAre("stale-or-lost"));
+  EXPECT_THAT(check_after_updates({make_observation(40, 41, {{0}})}), ElementsAre("stale-or-lost"));
+}
+
+TEST(VersionCheckTest, ReportsAVersionBeforeItsUpdate) {
+  EXPECT_THAT(check_after_updates({make_observation(21, 29, {{2}})}), ElementsAre("unwritten-version"));
+}
+
+TEST(VersionCheckTest, ReportsAResultThatMatchesNoVersion) {
+  EXPECT_THAT(check_after_updates({make_observation(40, 41, {})}), ElementsAre("invalid-state"));
+}
+
+TEST(VersionCheckTest, ReportsBothNamesOfARename) {
+  EXPECT_THAT(check_after_updates({make_observation(40, 41, {{2}}), make_observation(42, 43, {{1}})}),
+              ElementsAre("version-regression"));
+}
+
+TEST(VersionCheckTest, ReportsNeitherNameOfARename) {
+  const Call old_name_is_missing = make_observation(40, 41, {{0}, {2, kMaxVersion}});
+  const Call new_name_is_missing = make_observation(42, 43, {{0, 1}, {3, kMaxVersion}});
+  EXPECT_THAT(check_after_updates({old_name_is_missing, new_name_is_missing}),
+              ElementsAre("version-regression"));
+}
+
+TEST(VersionCheckTest, HonorsTheStepOfARange) {
+  EXPECT_THAT(check_after_updates({make_observation(61, 62, {{0, kMaxVersion, 2}})}), IsEmpty());
+  EXPECT_THAT(check_after_updates({make_observation(61, 62, {{1, kMaxVersion, 2}})}),
+              ElementsAre("stale-or-lost"));
+}
+
+TEST(VersionCheckTest, ChecksANonAtomicReadUnlessAnUpdateOverlapsIt) {
+  EXPECT_THAT(check_after_updates({make_observation(40, 41, {}, CallKind::kNonAtomicObservation)}),
+              IsEmpty());
+  EXPECT_THAT(check_after_updates({make_observation(61, 62, {}, CallKind::kNonAtomicObservation)}),
+              ElementsAre("invalid-state"));
+}
+
+TEST(VersionCheckTest, AllowsTheLossOfABufferedWriteOnlyIfItWasNotSynced) {
+  const Call write = make_call(CallKind::kBufferedUpdate, 70, 71, 3);
+  const Call old_content = make_observation(72, 73, {{2}});
+  EXPECT_THAT(check_after_updates({write, old_content, make_call(CallKind::kSync, 80, 81, 3)}),
+              ElementsAre("stale-or-lost"));
+  EXPECT_THAT(check_after_updates({write, old_content, make_call(CallKind::kSync, 80, 81, 3, EIO),
+                                   make_fault(71, 90, kClientIsolated)}),
+              IsEmpty());
+}
+
+TEST(VersionCheckTest, AllowsAFailedUpdateToTakeEffectOnce) {
+  const std::vector<Call> calls = {make_call(CallKind::kUpdate, 10, 20, 1, EIO),
+                                   make_fault(15, 25, kClientKilled), make_observation(30, 31, {{0}}),
+                                   make_observation(32, 33, {{1}})};
+  EXPECT_THAT(find_violated_rules(calls), IsEmpty());
+  EXPECT_THAT(find_violated_rules(calls, {make_observation(34, 35, {{0}})}),
+              ElementsAre("version-regression"));
+}
+
+TEST(ErrorCheckTest, AllowsAnErrorOnlyDuringAMatchingFault) {
+  const Call io_error = make_call(CallKind::kStep, 10, 20, 0, EIO);
+  EXPECT_THAT(find_violated_rules({io_error, make_fault(15, 25, kClientKilled)}), IsEmpty());
+  for (const Call& fault : {make_fault(21, 25, kClientKilled), make_fault(15, 25, kClientKilled, "other"),
+                            make_fault(15, 25, kDiskFull), make_fault(15, 25, "")}) {
+    EXPECT_THAT(find_violated_rules({io_error, fault}), ElementsAre("application-error"));
+  }
+}
+
+TEST(ErrorCheckTest, AllowsAFullDiskToRefuseWritesButNotRemovals) {
+  Call call = make_call(CallKind::kStep, 10, 20, 0, ENOSPC);
+  EXPECT_THAT(find_violated_rules({call, make_fault(0, 30, kDiskFull)}), IsEmpty());
+  call.operation = "unlink";
+  EXPECT_THAT(find_violated_rules({call, make_fault(0, 30, kDiskFull)}), ElementsAre("application-error"));
+}
+
+TEST(ClaimCheckTest, RequiresExactlyOneWinner) {
+  const Call winner = make_call(CallKind::kClaim, 10, 20, 1);
+  EXPECT_THAT(find_violated_rules({winner, make_call(CallKind::kClaim, 5, 15, 2, EEXIST)}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({winner, make_call(CallKind::kClaim, 5, 15, 2)}),
+              ElementsAre("two-winners"));
+  EXPECT_THAT(find_violated_rules({winner, make_call(CallKind::kClaim, 1, 9, 2, EEXIST)}),
+              ElementsAre("no-winner"));
+  EXPECT_THAT(find_violated_rules({make_call(CallKind::kClaim, 1, 9, 2, EEXIST)}), ElementsAre("no-winner"));
+}
+
+TEST(ClaimCheckTest, RequiresTheFileOfTheWinner) {
+  const auto check_owner = [](VersionSet owner) {
+    return find_violated_rules({make_call(CallKind::kClaim, 10, 20, 1),
+                                make_call(CallKind::kClaim, 10, 20, 2, EEXIST),
+                                make_observation(30, 31, std::move(owner), CallKind::kClaimObservation)});
+  };
+  EXPECT_THAT(check_owner({{1}}), IsEmpty());
+  EXPECT_THAT(check_owner({{2}}), ElementsAre("wrong-winner"));
+  EXPECT_THAT(check_owner({}), ElementsAre("stale-or-lost"));
+}
+
+TEST(AppendCheckTest, RequiresEachItemOnceAndInOrder) {
+  const auto check_items = [](VersionSet items) {
+    return find_violated_rules({make_call(CallKind::kAppend, 10, 20, 1),
+                                make_call(CallKind::kAppend, 11, 21, 2),
+                                make_call(CallKind::kAppend, 30, 40, 3),
+                                make_observation(50, 51, std::move(items), CallKind::kAppendObservation)});
+  };
+  EXPECT_THAT(check_items({{2}, {1}, {3}}), IsEmpty());
+  EXPECT_THAT(check_items({{1}, {3}}), ElementsAre("stale-or-lost"));
+  EXPECT_THAT(check_items({{1}, {2}, {2}, {3}}), ElementsAre("invalid-append"));
+  EXPECT_THAT(check_items({{1}, {0}, {3}}), ElementsAre("invalid-append"));
+  EXPECT_THAT(check_items({{1}, {3}, {2}}), ElementsAre("append-order"));
+}
+
+TEST(CounterCheckTest, ReportsADecrease) {
+  const Call first_call = make_call(CallKind::kCounterObservation, 10, 20, 8);
+  EXPECT_THAT(find_violated_rules({first_call, make_call(CallKind::kCounterObservation, 19, 30, 7)}),
+              IsEmpty());
+  EXPECT_THAT(find_violated_rules({first_call, make_call(CallKind::kCounterObservation, 21, 30, 7)}),
+              ElementsAre("counter-regression"));
+}
+
+TEST(OutageCheckTest, ReportsAChangeWithoutAMajority) {
+  EXPECT_THAT(check_after_updates({make_fault(25, 55, kNoMajority)}), IsEmpty());
+  EXPECT_THAT(check_after_updates({make_fault(25, 65, kNoMajority)}), ElementsAre("write-without-majority"));
+}
+
+TEST(OutageCheckTest, RequiresChangesWithoutTheConfigurationStore) {
+  EXPECT_THAT(check_after_updates({make_fault(25, 65, kNoConfigStore)}), IsEmpty());
+  EXPECT_THAT(check_after_updates({make_fault(25, 55, kNoConfigStore)}), ElementsAre("needs-config-store"));
+}
+
+TEST(RecordTest, ParsesWhatItFormatsAndRejectsOtherLines) {
+  const Call call = make_observation(1, 2, {{3}, {4, 10, 2}});
+  const Result<Call> parsed_call = parse_call(format_call(call));
+  ASSERT_TRUE(parsed_call);
+  EXPECT_TRUE(*parsed_call == call);
+  EXPECT_FALSE(parse_call("update\t1\t2"));
+  EXPECT_FALSE(parse_call("observation\t1\t2\t\t\t\t\t0\t0\t1:2:0\t"));
+}
+
+TEST(ReportTest, FailsOnAViolationOrAnUnobservedWorkload) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "calls.tsv";
+  RecordWriter record(path);
+  const auto passes_with = [&](const Call& call) {
+    record.write_call(call);
+    EXPECT_TRUE(record.flush());
+    return static_cast<bool>(check_records({.record_paths = {path}}));
+  };
+  EXPECT_FALSE(passes_with(make_call(CallKind::kUpdate, 10, 20, 1)));
+  EXPECT_TRUE(passes_with(make_observation(21, 22, {{1}})));
+  EXPECT_FALSE(passes_with(make_observation(23, 24, {{0}})));
+}
+
+}  // namespace
+}  // namespace shoal::promises

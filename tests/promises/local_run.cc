@@ -1,0 +1,103 @@
+#include "promises/local_run.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <optional>
+#include <thread>
+
+#include "promises/faults.h"
+#include "promises/report.h"
+
+namespace shoal::promises {
+namespace {
+
+namespace fs = std::filesystem;
+
+void print_progress(std::string_view message) {
+  fmt::print("[{}] {}\n", get_record_time() / 1s, message);
+  std::fflush(stdout);
+}
+
+Status start_mounts(TestCluster& cluster, std::size_t mount_count) {
+  for (std::size_t index = 0; index < mount_count; ++index) {
+    const Status status = access("/dev/fuse", R_OK | W_OK) == 0
+                              ? cluster.start_mount(fmt::format("mount-{}", index))
+                              : Status(ErrorCode::kNotPermitted);
+    if (status.code() == ErrorCode::kNotPermitted) {
+      print_progress("This system does not permit FUSE mounts: running through the library only.");
+      break;
+    }
+    SHOAL_TRY(status);
+  }
+  return {};
+}
+
+// The recorder is a separate process. A child of this one would otherwise inherit descriptors of a paused
+// mount, and block while it closes them.
+std::vector<std::string> get_recorder_arguments(const LoadOptions& load, const fs::path& directory,
+                                                const TestCluster& cluster) {
+  std::vector<std::string> arguments = {"/proc/self/exe",
+                                        "record",
+                                        "--config=" + cluster.get_client_config().string(),
+                                        "--output=" + (directory / "calls.tsv").string(),
+                                        fmt::format("--library-clients={}", load.library_client_count),
+                                        fmt::format("--widening-threshold={}", load.widening_threshold),
+                                        fmt::format("--interval-scale={}", load.interval_scale)};
+  for (const std::string& name : cluster.get_mount_names())
+    arguments.push_back("--mount=" + (directory / name).string());
+  return arguments;
+}
+
+Status inject_faults(const std::vector<std::string>& names, TestCluster& cluster, RecordWriter& record) {
+  for (const std::string& name : names) {
+    std::this_thread::sleep_for(2s);
+    print_progress(name);
+    SHOAL_TRY(inject_fault(name, cluster, record));
+    SHOAL_TRY(record.flush());
+  }
+  return {};
+}
+
+Status run_cluster(const LocalRunOptions& options, const fs::path& directory) {
+  RecordWriter record(directory / "faults.tsv");
+  // Destroyed after the mounts: a process with a pending FUSE request cannot exit.
+  std::optional<ChildProcess> recorder;
+  TestCluster cluster(options.executable, directory, record);
+  SHOAL_TRY(cluster.run_cluster_command(
+      "up", {fmt::format("--servers={}", 3 * options.set_count + 1), "--spares=1",
+             "--capacity=" + options.capacity, fmt::format("--replacement-delay={}", kReplacementDelay),
+             fmt::format("--widening-threshold={}", options.load.widening_threshold)}));
+  SHOAL_TRY(start_mounts(cluster, options.mount_count));
+  recorder.emplace(get_recorder_arguments(options.load, directory, cluster), directory / "recorder.log",
+                   directory / "recorder.log");
+  SHOAL_TRY(wait_until(kCommandTimeout, "the recorder",
+                       [&] { return fs::exists(directory / "calls.tsv.ready") || !recorder->is_running(); }));
+  const Status fault_status = inject_faults(options.fault_names, cluster, record);
+  print_progress(fault_status ? "Verifying every file" : fault_status.error().to_string());
+  recorder->send_signal(SIGTERM);
+  SHOAL_TRY(recorder->wait_for_success(kCommandTimeout));
+  SHOAL_TRY(record.flush());
+  const Status check_status =
+      check_records({.record_paths = {directory / "calls.tsv", directory / "faults.tsv"}});
+  SHOAL_TRY(fault_status);
+  SHOAL_TRY(cluster.check_processes());
+  SHOAL_ASSIGN(const std::string fsck_output,
+               cluster.run_admin_command({"fsck", "--scrub", "--require-all-replicas"}));
+  fmt::print("{}", fsck_output);
+  return check_status;
+}
+
+}  // namespace
+
+Status run_locally(const LocalRunOptions& options) {
+  std::string directory = fs::canonical(options.parent_directory) / "shoal-promises-XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr) return make_system_error(errno, directory);
+  print_progress("Logs and records: " + directory);
+  SHOAL_TRY(run_cluster(options, directory));
+  if (!options.keeps_files) fs::remove_all(directory);
+  return {};
+}
+
+}  // namespace shoal::promises

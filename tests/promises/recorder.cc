@@ -1,0 +1,208 @@
+#include "promises/recorder.h"
+
+#include <sys/stat.h>
+
+#include <csignal>
+#include <deque>
+#include <future>
+
+#include "promises/lane.h"
+
+namespace shoal::promises {
+namespace {
+
+constexpr std::size_t kWideningLaneCount = 6;
+constexpr std::size_t kStripedSize = 3 * kMiB + 12345;
+constexpr Duration kPendingCallReportAge = 30s;
+
+std::string get_large_directory(const std::string& recorder_name) { return recorder_name + "/large"; }
+
+// Lists the lanes of one recorder.
+class LanePlan {
+ public:
+  LanePlan(std::string recorder_name, const LoadOptions& load, const ClientList& clients)
+      : recorder_name_(std::move(recorder_name)), load_(load) {
+    add_name_workloads();
+    add_widening_workloads();
+    add_file_workloads();
+    add_lane("exclusive-create",
+             [&](auto directory) { return make_exclusive_create_object(directory, clients); });
+    add_lane("contended-append",
+             [&](auto directory) { return make_contended_append_object(directory, clients); });
+  }
+
+  std::vector<LaneOptions> take_lanes() { return std::move(lanes_); }
+
+ private:
+  using Factory = std::function<ObjectPointer(const std::string& directory)>;
+
+  LaneOptions& add_lane(std::string_view workload, const Factory& make_object, unsigned interval_scale = 1) {
+    interval_scale *= load_.interval_scale;
+    return lanes_.emplace_back(LaneOptions{
+        .directory = fmt::format("{}/{}/{}", recorder_name_, workload, lanes_.size()),
+        .make_object = [=](const std::string& directory, std::size_t) { return make_object(directory); },
+        .update_interval = 10ms * interval_scale,
+        .observation_interval = 20ms * interval_scale});
+  }
+
+  // One lane updates through random clients, and one through a fixed client.
+  void add_lane_pair(std::string_view workload, const Factory& make_object, unsigned interval_scale = 1) {
+    add_lane(workload, make_object, interval_scale);
+    add_lane(workload, make_object, interval_scale).updater_index = next_updater_index_++;
+  }
+
+  void add_name_workloads() {
+    const std::string large = get_large_directory(recorder_name_);
+    add_lane_pair("hot-name", [](auto directory) { return make_hot_name_object(directory, false); });
+    add_lane_pair("hot-directory", [](auto directory) { return make_hot_name_object(directory, true); });
+    add_lane_pair("rename-small",
+                  [](auto directory) { return make_rename_object(directory, {directory}, false, 1000); });
+    add_lane_pair(
+        "rename-large", [=](auto directory) { return make_rename_object(directory, {large}, false, 1000); },
+        2);
+    add_lane(
+        "rename-across",
+        [=](auto directory) { return make_rename_object(directory, {directory, large}, false, 1000); }, 2);
+    add_lane(
+        "rename-directory",
+        [=](auto directory) { return make_rename_object(directory, {directory, large}, true, 1000); }, 2);
+    add_lane("publish-small", [](auto directory) { return make_publish_object(directory, directory, 20); });
+    // A listing of a wide directory orders only the changes of one client, so these lanes have a fixed one.
+    add_lane("publish-large", [=](auto directory) {
+      return make_publish_object(directory, large, 1000);
+    }).updater_index = next_updater_index_++;
+  }
+
+  // The lanes share one directory for each generation, and together fill it to twice the threshold.
+  void add_widening_workloads() {
+    const auto get_parent = [name = recorder_name_](std::size_t generation) {
+      return fmt::format("{}/widening-{}", name, generation);
+    };
+    const Version file_count = 2 * load_.widening_threshold / kWideningLaneCount + 1;
+    for (std::size_t index = 0; index <= kWideningLaneCount; ++index) {
+      const bool is_rename = index == kWideningLaneCount;
+      LaneOptions& lane = add_lane(is_rename ? "rename-widening" : "publish-widening", {});
+      lane.make_object = [=](const std::string& directory, std::size_t generation) {
+        return is_rename ? make_rename_object(directory, {get_parent(generation)}, false, 2 * file_count)
+                         : make_publish_object(directory, get_parent(generation), file_count);
+      };
+      lane.get_shared_directory = get_parent;
+      lane.updater_index = next_updater_index_++;
+      lane.update_interval /= 5;
+      lane.has_idle_periods = false;
+    }
+  }
+
+  void add_file_workloads() {
+    add_lane_pair("replace", [](auto directory) { return make_replace_object(directory, 5000); });
+    add_lane_pair("overwrite", [](auto directory) { return make_overwrite_object(directory, 3000); });
+    add_lane_pair("append", make_append_object);
+    add_lane_pair("truncate", [](auto directory) { return make_truncate_object(directory, 1); });
+    add_lane_pair("permissions", make_permissions_object);
+    add_lane(
+        "replace-striped", [](auto directory) { return make_replace_object(directory, kStripedSize); }, 40);
+    add_lane(
+        "overwrite-striped", [](auto directory) { return make_overwrite_object(directory, kStripedSize); },
+        40);
+    add_lane("truncate-striped", [](auto directory) { return make_truncate_object(directory, 1000); }, 40);
+  }
+
+  std::string recorder_name_;
+  LoadOptions load_;
+  std::vector<LaneOptions> lanes_;
+  std::size_t next_updater_index_ = 0;
+};
+
+Result<RecordingClient> connect_client(const RecorderOptions& options, const std::string& name,
+                                       RecordWriter& record) {
+  SHOAL_ASSIGN(auto file_system, connect_library_client(options.config_path));
+  return RecordingClient(options.name + "-" + name, std::move(file_system), record);
+}
+
+Result<ClientList> connect_clients(const RecorderOptions& options, RecordWriter& record) {
+  const std::size_t client_count = options.load.library_client_count + options.mount_points.size();
+  if (client_count < 2 || client_count > kMaxClientCount) {
+    return make_error(ErrorCode::kInvalidArgument, "expected 2 to {} clients: client_count={}",
+                      kMaxClientCount, client_count);
+  }
+  ClientList clients;
+  for (std::size_t index = 0; index < options.load.library_client_count; ++index) {
+    SHOAL_ASSIGN(RecordingClient client, connect_client(options, fmt::format("library-{}", index), record));
+    clients.push_back(std::move(client));
+  }
+  for (const std::filesystem::path& mount_point : options.mount_points) {
+    clients.emplace_back(mount_point.filename(), open_mount(mount_point), record);
+  }
+  return clients;
+}
+
+// Fills the directory to twice the threshold. The checker reports any failed call.
+void fill_large_directory(const RecorderOptions& options, const RecordingClient& client) {
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::jthread> threads(32);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next_index++; index < 2 * options.load.widening_threshold;
+           index = next_index++) {
+        const std::string path = fmt::format("{}/filler-{}", get_large_directory(options.name), index);
+        static_cast<void>(client.record_change(
+            {.operation = "create", .path = path},
+            [&](FileSystem& file_system) { return to_status(file_system.create_file(path, 0644)); }));
+      }
+    });
+  }
+}
+
+Status run_workloads(const RecorderOptions& options, RecordWriter& record, const sigset_t& stop_signals) {
+  SHOAL_ASSIGN(const ClientList clients, connect_clients(options, record));
+  SHOAL_TRY(create_directories(clients[0], get_large_directory(options.name)));
+  fill_large_directory(options, clients[0]);
+
+  std::stop_source stop_source;
+  std::deque<Lane> lanes;
+  std::vector<std::string> recorder_names = options.remote_names;
+  recorder_names.push_back(options.name);
+  for (const std::string& name : recorder_names) {
+    for (LaneOptions& lane : LanePlan(name, options.load, clients).take_lanes()) {
+      lane.is_remote = name != options.name;
+      lanes.emplace_back(std::move(lane), clients, stop_source.get_token());
+    }
+  }
+  std::ofstream(options.record_path.string() + ".ready") << '\n';
+
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  stop_source.request_stop();
+  for (Lane& lane : lanes) lane.join_threads();
+
+  SHOAL_ASSIGN(const RecordingClient verifier, connect_client(options, "verifier", record));
+  std::vector<std::jthread> threads;
+  threads.reserve(lanes.size());
+  for (Lane& lane : lanes) threads.emplace_back([&] { lane.verify_objects(verifier); });
+  return {};
+}
+
+}  // namespace
+
+Status run_recorder(const RecorderOptions& options) {
+  umask(0);
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  RecordWriter record(options.record_path);
+  SHOAL_TRY(record.flush());
+  auto status = std::async(std::launch::async, [&] { return run_workloads(options, record, stop_signals); });
+  while (status.wait_for(10s) == std::future_status::timeout) {
+    static_cast<void>(record.flush());
+    for (const Call& call : record.get_pending_calls(kPendingCallReportAge)) {
+      fmt::print(stderr, "pending: {}\n", format_call(call));
+    }
+  }
+  SHOAL_TRY(status.get());
+  return record.flush();
+}
+
+}  // namespace shoal::promises

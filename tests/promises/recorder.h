@@ -1,0 +1,30 @@
+// Runs every workload on a volume until SIGTERM or SIGINT, then verifies all files through a new client.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace shoal::promises {
+
+struct LoadOptions {
+  std::size_t library_client_count = 2;
+  std::size_t widening_threshold = 2048;  // That of the volume.
+  unsigned interval_scale = 1;            // Multiplies the pauses between calls.
+};
+
+struct RecorderOptions {
+  std::filesystem::path config_path;
+  std::filesystem::path record_path;
+  std::vector<std::filesystem::path> mount_points;  // The last component names the client.
+  std::string name = "promises";                    // Of a new directory in the volume's root.
+  std::vector<std::string> remote_names;            // Other recorders, whose objects are observed too.
+  LoadOptions load;
+};
+
+// Creates `record_path` with the suffix ".ready" once the workloads run.
+Status run_recorder(const RecorderOptions& options);
+
+}  // namespace shoal::promises

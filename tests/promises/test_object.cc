@@ -1,0 +1,177 @@
+#include "promises/test_object.h"
+
+#include <algorithm>
+#include <cstring>
+#include <random>
+#include <thread>
+
+namespace shoal::promises {
+namespace {
+
+Version get_leading_version(const std::string& content) {
+  Version version = 0;
+  std::memcpy(&version, content.data(), std::min(content.size(), sizeof(version)));
+  return version;
+}
+
+std::string describe_result(const FileStatus& status) {
+  return fmt::format("size={} permissions={:o}", status.size, status.permissions);
+}
+
+std::string describe_result(const std::string& content) {
+  return fmt::format("size={} leading_version={} zero_count={}", content.size(), get_leading_version(content),
+                     std::ranges::count(content, '\0'));
+}
+
+std::string describe_result(const std::vector<std::string>& names) {
+  return fmt::format("name_count={}", names.size());
+}
+
+}  // namespace
+
+std::uint64_t generate_random(std::uint64_t limit) {
+  thread_local std::mt19937_64 generator(std::random_device{}());
+  return generator() % limit;
+}
+
+void TestObject::raise_recent_version(Version version) {
+  Version current_version = recent_version_;
+  while (current_version < version && !recent_version_.compare_exchange_weak(current_version, version)) {
+  }
+}
+
+Call TestObject::describe_call(CallKind kind, std::string operation, std::string path,
+                               Version version) const {
+  return {.kind = kind,
+          .operation = std::move(operation),
+          .object = directory_,
+          .path = std::move(path),
+          .version = version};
+}
+
+std::string TestObject::generate_content(Version version, std::size_t size) const {
+  std::mt19937_64 generator(std::hash<std::string>()(directory_) + version);
+  std::vector<std::uint64_t> words(size / sizeof(std::uint64_t) + 1);
+  std::ranges::generate(words, std::ref(generator));
+  words[0] = version;
+  return {reinterpret_cast<const char*>(words.data()), size};
+}
+
+VersionSet TestObject::decode_content(const std::string& content, std::size_t size) const {
+  const Version version = get_leading_version(content);
+  return content == generate_content(version, size) ? VersionSet{{version}} : VersionSet();
+}
+
+Status TestObject::sync_file(const RecordingClient& client, File& file, const std::string& path,
+                             Version version) const {
+  if (generate_random(2) == 0) {
+    SHOAL_TRY(client.record_change(describe_call(CallKind::kSync, "fsync", path, version),
+                                   [&](FileSystem&) { return file.sync(); }));
+  }
+  return client.record_change(describe_call(CallKind::kSync, "close", path, version),
+                              [&](FileSystem&) { return file.close(); });
+}
+
+Status TestObject::create_file(const RecordingClient& client, CallKind create_kind, const std::string& path,
+                               Version version, const std::string& content) const {
+  std::unique_ptr<File> file;
+  SHOAL_TRY(client.record_change(describe_call(create_kind, "create", path, version),
+                                 [&](FileSystem& file_system) -> Status {
+                                   SHOAL_ASSIGN(file, file_system.create_file(path, 0701));
+                                   return {};
+                                 }));
+  if (!content.empty()) {
+    SHOAL_TRY(client.record_change(describe_call(CallKind::kStep, "write", path, version),
+                                   [&](FileSystem&) { return file->write(content); }));
+  }
+  return sync_file(client, *file, path, version);
+}
+
+Status TestObject::publish_file(const RecordingClient& client, const std::string& path, Version version,
+                                const std::string& content) const {
+  const std::string temporary_path = fmt::format("{}/.part{}", directory_, version);
+  SHOAL_TRY(create_file(client, CallKind::kStep, temporary_path, version, content));
+  return rename_file(client, temporary_path, path, version);
+}
+
+Status TestObject::write_file(const RecordingClient& client, const std::string& path, OpenMode mode,
+                              Version version, const std::string& content) const {
+  SHOAL_ASSIGN(const auto file, open_file(client, path, mode));
+  SHOAL_TRY(client.record_change(describe_call(CallKind::kBufferedUpdate, "write", path, version),
+                                 [&](FileSystem&) { return file->write(content); }));
+  std::this_thread::sleep_for(1ms * generate_random(40));
+  return sync_file(client, *file, path, version);
+}
+
+Status TestObject::rename_file(const RecordingClient& client, const std::string& source,
+                               const std::string& destination, Version version) const {
+  return client.record_change(
+      describe_call(CallKind::kUpdate, "rename", destination, version),
+      [&](FileSystem& file_system) { return file_system.rename(source, destination); });
+}
+
+Result<std::unique_ptr<File>> TestObject::open_file(const RecordingClient& client, const std::string& path,
+                                                    OpenMode mode) const {
+  std::unique_ptr<File> file;
+  SHOAL_TRY(client.record_change(describe_call(CallKind::kStep, "open", path),
+                                 [&](FileSystem& file_system) -> Status {
+                                   SHOAL_ASSIGN(file, file_system.open_file(path, mode));
+                                   return {};
+                                 }));
+  return file;
+}
+
+template <typename T>
+void TestObject::observe_result(const RecordingClient& client, std::string operation, const Probe& probe,
+                                const std::function<Result<T>(FileSystem&)>& function,
+                                const Decoder<T>& decode) {
+  const Result<Observation> observation =
+      client.record_observation(describe_call(probe.kind, std::move(operation), probe.path),
+                                [&](FileSystem& file_system) -> Result<Observation> {
+                                  const Result<T> result = function(file_system);
+                                  if (result.code() == ErrorCode::kNotFound)
+                                    return Observation{probe.missing_versions, "ENOENT"};
+                                  SHOAL_TRY(result);
+                                  return Observation{decode(*result), describe_result(*result)};
+                                });
+  if (observation && probe.kind == CallKind::kObservation && !observation->versions.empty()) {
+    raise_recent_version(observation->versions[0].first);
+  }
+}
+
+void TestObject::observe_status(const RecordingClient& client, const Probe& probe,
+                                const Decoder<FileStatus>& decode) {
+  observe_result<FileStatus>(
+      client, "stat", probe, [&](FileSystem& file_system) { return file_system.get_status(probe.path); },
+      decode);
+}
+
+void TestObject::observe_content(const RecordingClient& client, const Probe& probe, std::size_t max_size,
+                                 const Decoder<std::string>& decode) {
+  observe_result<std::string>(
+      client, "open-read", probe,
+      [&](FileSystem& file_system) { return file_system.read_file(probe.path, max_size + 1); }, decode);
+}
+
+void TestObject::observe_open_file(const RecordingClient& client, const Probe& probe, std::size_t max_size,
+                                   const Decoder<std::string>& decode) {
+  const Result<std::unique_ptr<File>> file = open_file(client, probe.path, OpenMode::kRead);
+  for (int read_index = 0; file && read_index < 5; ++read_index) {
+    observe_result<std::string>(
+        client, "read", probe, [&](FileSystem&) { return (*file)->read(max_size + 1); }, decode);
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+void TestObject::observe_listing(const RecordingClient& client, const Probe& probe,
+                                 const Decoder<std::vector<std::string>>& decode) {
+  using Names = std::vector<std::string>;
+  observe_result<Names>(
+      client, "list", probe, [&](FileSystem& file_system) { return file_system.list_directory(probe.path); },
+      [&](Names names) {
+        std::ranges::sort(names);
+        return std::ranges::adjacent_find(names) == names.end() ? decode(names) : VersionSet();
+      });
+}
+
+}  // namespace shoal::promises

@@ -1,0 +1,88 @@
+// Files that one thread updates, version by version, while other threads observe them on every client.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <string>
+
+#include "promises/recording_client.h"
+
+namespace shoal::promises {
+
+// Returns a uniformly distributed value in [0, limit). Thread-safe.
+std::uint64_t generate_random(std::uint64_t limit);
+
+class TestObject {
+ public:
+  // `directory` belongs to this object alone, and is its name in the record.
+  TestObject(std::string directory, Version final_version)
+      : directory_(std::move(directory)), final_version_(final_version) {}
+  virtual ~TestObject() = default;
+
+  // Called for versions 1, 2, ... in turn, and never again after a failure.
+  virtual Status update(const RecordingClient& client, Version version) = 0;
+  // Thread-safe.
+  virtual void observe(const RecordingClient& client) = 0;
+  // Observes everything that the updates have left.
+  virtual void verify(const RecordingClient& client) { observe(client); }
+
+  [[nodiscard]] const std::string& get_directory() const { return directory_; }
+  [[nodiscard]] Version get_final_version() const { return final_version_; }
+  // Only selects the names that observers look up.
+  [[nodiscard]] Version get_recent_version() const { return recent_version_; }
+  void raise_recent_version(Version version);
+
+ protected:
+  // Maps the result of a call to the versions that would produce it.
+  template <typename T>
+  using Decoder = std::function<VersionSet(const T&)>;
+  struct Probe {
+    std::string path;
+    VersionSet missing_versions = {{0}};  // The versions in which `path` does not exist.
+    CallKind kind = CallKind::kObservation;
+  };
+
+  [[nodiscard]] Call describe_call(CallKind kind, std::string operation, std::string path,
+                                   Version version = 0) const;
+
+  // Pseudorandom bytes that depend on the object and on `version`, and that begin with `version`.
+  [[nodiscard]] std::string generate_content(Version version, std::size_t size) const;
+  // Returns the version whose content of `size` bytes is `content`, or no version.
+  [[nodiscard]] VersionSet decode_content(const std::string& content, std::size_t size) const;
+
+  // The create has `create_kind`; the write and the fsync or close are recorded as steps.
+  Status create_file(const RecordingClient& client, CallKind create_kind, const std::string& path,
+                     Version version, const std::string& content) const;
+  // Writes a temporary file, and renames it to `path` as the update.
+  Status publish_file(const RecordingClient& client, const std::string& path, Version version,
+                      const std::string& content) const;
+  // The write is the update. The file stays open and unsynced for a random time after it.
+  Status write_file(const RecordingClient& client, const std::string& path, OpenMode mode, Version version,
+                    const std::string& content) const;
+  Status rename_file(const RecordingClient& client, const std::string& source, const std::string& destination,
+                     Version version) const;
+  Result<std::unique_ptr<File>> open_file(const RecordingClient& client, const std::string& path,
+                                          OpenMode mode) const;
+
+  void observe_status(const RecordingClient& client, const Probe& probe, const Decoder<FileStatus>& decode);
+  void observe_content(const RecordingClient& client, const Probe& probe, std::size_t max_size,
+                       const Decoder<std::string>& decode);
+  // Reads repeatedly through one descriptor. The file must exist and must never be replaced.
+  void observe_open_file(const RecordingClient& client, const Probe& probe, std::size_t max_size,
+                         const Decoder<std::string>& decode);
+  // A listing that repeats a name matches no version.
+  void observe_listing(const RecordingClient& client, const Probe& probe,
+                       const Decoder<std::vector<std::string>>& decode);
+
+ private:
+  template <typename T>
+  void observe_result(const RecordingClient& client, std::string operation, const Probe& probe,
+                      const std::function<Result<T>(FileSystem&)>& function, const Decoder<T>& decode);
+  Status sync_file(const RecordingClient& client, File& file, const std::string& path, Version version) const;
+
+  std::string directory_;
+  Version final_version_;
+  std::atomic<Version> recent_version_ = 0;
+};
+
+}  // namespace shoal::promises
