@@ -142,7 +142,7 @@ void Cluster::start_node(Node& node) {
   if (status) return;
   handle_fatal_error(node, status.error());
   node.machine.crash();
-  if (status.code() == ErrorCode::kCorruption && node.is_damaged) node.machine.get_disk_image() = {};
+  if (status.code() == ErrorCode::kCorruption && node.is_damaged) erase_disk(node);
 }
 
 Status Cluster::open_server(Node& node) {
@@ -184,6 +184,12 @@ void Cluster::stop_node(Node& node, Callback on_stopped) {
 void Cluster::destroy_node(Node& node) {
   node.machine.lose_power();
   node.is_destroyed = true;
+}
+
+void Cluster::erase_disk(Node& node) {
+  node.machine.crash();
+  node.machine.get_disk_image() = {};
+  node.was_erased = true;
 }
 
 Client& Cluster::start_client(Machine& machine, Duration request_timeout) {

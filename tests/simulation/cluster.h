@@ -42,6 +42,7 @@ struct Node {
   std::string name;
   bool is_config_server = false;
   bool is_destroyed = false;
+  bool was_erased = false;
   // Without either of these, a fatal error of the server fails the scenario.
   bool is_damaged = false;
   bool may_fail_writes = false;
@@ -72,7 +73,9 @@ class Cluster {
   void start_all_nodes();
   // Hands leadership over, ends the process and calls `on_stopped`. Requires a running node.
   static void stop_node(Node& node, Callback on_stopped);
-  void destroy_node(Node& node);
+  static void destroy_node(Node& node);
+  // Ends the process.
+  static void erase_disk(Node& node);
 
   // Starts a client process on `machine`. Client::connect has not been called.
   Client& start_client(Machine& machine, Duration request_timeout = RouterOptions().request_timeout);

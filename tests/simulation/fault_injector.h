@@ -73,7 +73,7 @@ class FaultInjector {
 
   Node& choose_node();
   Machine& choose_machine();
-  // Returns false if another server of the node's group has been damaged.
+  // Returns false if the damage would be a second fault in the node's group.
   bool claim_damage(Node& node);
   void end_process(Node& node, bool loses_power);
   void end_processes(const NodeList& nodes, bool loses_power);

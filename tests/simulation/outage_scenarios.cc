@@ -31,7 +31,7 @@ Node& choose_member(TestBed& test_bed, SetId set_id) {
 void run_destroyed_replicas(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 3, 3));
   start_load(test_bed);
-  for (const SetId set_id : {1, 2, 3}) test_bed.get_cluster().destroy_node(choose_member(test_bed, set_id));
+  for (const SetId set_id : {1, 2, 3}) Cluster::destroy_node(choose_member(test_bed, set_id));
   test_bed.verify_convergence();
   for (const SetId set_id : {1, 2, 3}) {
     expect_true(test_bed.get_cluster().list_members(set_id).size() == 3, "set {} did not get a spare",
@@ -198,6 +198,25 @@ void run_config_disk_loss(Simulation& simulation) {
   expect_true(cluster.fetch_status().sets_size() == 2, "the configuration store lost the added set");
 }
 
+// A server comes back with the disk of a member that it has since replaced.
+template <bool kIsConfigServer>
+void run_copy_of_replaced_disk(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 1));
+  Cluster& cluster = test_bed.get_cluster();
+  start_load(test_bed);
+  const NodeList group = kIsConfigServer ? cluster.list_config_nodes() : cluster.list_members(1);
+  Node& node = *simulation.get_random().choose_element(group);
+  simulator::DiskImage image = node.machine.get_disk_image().clone();
+  Cluster::erase_disk(node);
+  cluster.start_node(node);
+  simulation.run_for(10s);
+  start_load(test_bed);
+  node.machine.crash();
+  node.machine.get_disk_image() = std::move(image);
+  cluster.start_node(node);
+  test_bed.verify_convergence();
+}
+
 // Every replica is damaged in turn, so the data survives only if the background scrub repairs each.
 void run_flipped_bits(Simulation& simulation) {
   ClusterOptions options = generate_options(simulation, 1);
@@ -229,8 +248,7 @@ void run_rebuild_under_load(Simulation& simulation) {
   }
   simulation.run_for(5s);
   Node& node = choose_member(test_bed, 1);
-  node.machine.crash();
-  node.machine.get_disk_image() = {};
+  Cluster::erase_disk(node);
   test_bed.get_cluster().start_node(node);
   for (int burst_count = 0; burst_count < 40; ++burst_count) {
     test_bed.run_burst(3);
@@ -332,6 +350,8 @@ std::vector<Scenario> list_outage_scenarios() {
           {"config-empty-disk", run_config_disk_loss<DiskLoss::kEmpty>},
           {"config-old-copy", run_config_disk_loss<DiskLoss::kOldCopy>},
           {"config-old-snapshot", run_config_disk_loss<DiskLoss::kOldSnapshot>},
+          {"storage-replaced-disk", run_copy_of_replaced_disk<false>},
+          {"config-replaced-disk", run_copy_of_replaced_disk<true>},
           {"flipped-bits", run_flipped_bits},
           {"rebuild-under-load", run_rebuild_under_load},
           {"full-disk", run_full_disk},
