@@ -176,6 +176,38 @@ std::map<InodeId, std::deque<Operation>> split_by_file(const std::deque<Operatio
   return histories;
 }
 
+// Replaces each written byte that no read returned by '?'. That changes no verdict, and merges the states
+// that differ only in the order of such bytes.
+void mask_unread_bytes(std::deque<Operation>& operations) {
+  absl::flat_hash_set<std::pair<std::uint64_t, char>> read_bytes;
+  for (const Operation& read : operations) {
+    if (read.type != OperationType::kRead) continue;
+    for (std::size_t index = 0; index < read.content.size(); ++index)
+      read_bytes.emplace(read.offset + index, read.content[index]);
+  }
+  for (Operation& write : operations) {
+    if (write.type != OperationType::kWrite) continue;
+    for (std::size_t index = 0; index < write.content.size(); ++index) {
+      if (!read_bytes.contains({write.offset + index, write.content[index]})) write.content[index] = '?';
+    }
+  }
+}
+
+// A stricter model has far fewer states, and explains most histories.
+Status search_file_history(std::deque<Operation> operations) {
+  const ModelOptions options{.compares_file_sizes = true};
+  mask_unread_bytes(operations);
+  for (const bool allows_restarts : {false, true}) {
+    std::deque<Operation> stricter = operations;
+    for (Operation& operation : stricter) {
+      operation.may_read_cache = false;
+      operation.is_restartable &= allows_restarts;
+    }
+    if (search_history(stricter, options)) return {};
+  }
+  return search_history(operations, options);
+}
+
 }  // namespace
 
 Status check_linearizability(History history, bool has_wide_directories) {
@@ -185,7 +217,7 @@ Status check_linearizability(History history, bool has_wide_directories) {
   std::erase_if(namespace_operations, accesses_file_data);
   SHOAL_TRY(search_history(namespace_operations, {.has_wide_directories = has_wide_directories}));
   for (const auto& [inode_id, operations] : split_by_file(history.get_operations())) {
-    SHOAL_TRY(search_history(operations, {.compares_file_sizes = true}));
+    SHOAL_TRY(search_file_history(operations));
   }
   return {};
 }
