@@ -27,6 +27,7 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, FileSystemOptions option
     : loop_(loop), client_(client), options_(options), files_(client), operation_finished_(loop) {}
 
 Task<> FileSystem::close_all_files() {
+  is_closing_ = true;
   while (!tasks_.empty()) co_await operation_finished_.wait();
   for (const std::uint64_t handle_id : files_.list_handle_ids()) co_await close_file_handle(handle_id);
   directories_.clear();

@@ -143,6 +143,7 @@ class FileSystem {
   FileTable files_;
   std::uint64_t last_directory_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
+  bool is_closing_ = false;
   Notifier operation_finished_;
   TaskScope tasks_;
 };

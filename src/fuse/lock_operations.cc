@@ -1,3 +1,5 @@
+#include <cerrno>
+
 #include "fuse/file_system.h"
 #include "fuse/lock_conversion.h"
 
@@ -25,8 +27,11 @@ Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id,
   // As on a local file system, a conversion drops the old flock, so two readers that upgrade do not deadlock.
   if (lock.is_flock()) SHOAL_CO_TRY(co_await locks.unlock(lock));
   if (!is_blocking) co_return status;
-  // The kernel turns EINTR into a restart of the call if the signal's handler asks for that.
-  co_return co_await locks.wait_for_lock(std::move(lock), [&request] { return request.is_interrupted(); });
+  const Status waited =
+      co_await locks.wait_for_lock(std::move(lock), [&] { return is_closing_ || request.is_interrupted(); });
+  // The kernel turns EINTR into a restart of the call, which is right only after a signal.
+  if (is_closing_) request.send_reply(fuse_reply_err, ENOTCONN);
+  co_return waited;
 }
 
 // Buffered writes are saved first, so the next holder neither waits for a recall nor misses lost writes.

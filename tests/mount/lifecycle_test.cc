@@ -1,8 +1,4 @@
-#include <fmt/format.h>
 #include <sys/syscall.h>
-
-#include <fstream>
-#include <thread>
 
 #include "mount/mount_test.h"
 
@@ -10,13 +6,6 @@ namespace shoal::mount_test {
 namespace {
 
 using MountLifecycleTest = MountTest;
-
-// A zombie has no command line.
-void wait_for_process_end(pid_t process_id) {
-  while (std::ifstream(fmt::format("/proc/{}/cmdline", process_id)).get() != EOF) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-}
 
 TEST_F(MountLifecycleTest, UnmountEndsTheProcess) {
   write_file(first_ / "file", "content");

@@ -104,6 +104,16 @@ TEST_F(LocksTest, SignalInterruptsAWait) {
   EXPECT_EQ(waiter.wait_for_exit(), EINTR);
 }
 
+TEST_F(LocksTest, EndOfTheMountEndsAWait) {
+  const FileDescriptor holder = open_shared_file(first_);
+  ASSERT_EQ(set_flock(holder, LOCK_EX), 0);
+  ChildProcess waiter([this] { return set_flock(open_shared_file(second_), LOCK_EX); });
+  waiter.wait_for_system_call(SYS_flock);
+  ::kill(get_mount_process(second_), SIGTERM);
+  // The kernel aborts a request that the mount has not read yet.
+  EXPECT_THAT(waiter.wait_for_exit(), testing::AnyOf(ENOTCONN, ECONNABORTED));
+}
+
 TEST_F(LocksTest, LocksSurviveARestartOfEveryServerAndMigration) {
   std::vector<FileDescriptor> holders;
   for (int index = 0; index < 32; ++index) {

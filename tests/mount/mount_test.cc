@@ -36,6 +36,7 @@ void MountTest::SetUp() {
 void MountTest::TearDown() {
   for (const path& mount_point : mount_points_) {
     if (is_mounted(mount_point)) unmount(mount_point);
+    wait_for_process_end(get_mount_process(mount_point));
     if (HasFailure()) std::cerr << read_file(get_log_path(mount_point));
   }
 }
@@ -45,8 +46,10 @@ path MountTest::add_mount(std::vector<std::string> options) {
   std::filesystem::create_directory(mount_point);
   options.insert(options.end(), {"--log-file", get_log_path(mount_point)});
   if (::geteuid() == 0) options.emplace_back("--allow-other");
-  EXPECT_THAT(run_mount(mount_point, std::move(options)), Succeeds());
-  return mount_points_.emplace_back(mount_point);
+  const CommandResult result = run_mount(mount_point, std::move(options));
+  EXPECT_THAT(result, Succeeds());
+  if (result.exit_code == 0) mount_points_.push_back(mount_point);
+  return mount_point;
 }
 
 CommandResult MountTest::run_mount(const path& mount_point, std::vector<std::string> options) const {

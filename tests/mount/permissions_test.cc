@@ -20,6 +20,11 @@ class PermissionsTest : public MountTest {
     directory_ = open_file(second_, O_PATH);
   }
 
+  void TearDown() override {
+    directory_ = FileDescriptor();
+    MountTest::TearDown();
+  }
+
   // Changes are made on the first mount, and tried on the second.
   void create_inode(const std::string& name, mode_t mode) {
     const path inode_path = first_ / name;

@@ -7,6 +7,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -99,6 +100,13 @@ int ChildProcess::wait_for_exit() {
   int status = 0;
   ::waitpid(std::exchange(process_id_, 0), &status, 0);
   return WIFEXITED(status) ? WEXITSTATUS(status) : -WTERMSIG(status);
+}
+
+// A zombie has no command line.
+void wait_for_process_end(pid_t process_id) {
+  while (std::ifstream(fmt::format("/proc/{}/cmdline", process_id)).get() != EOF) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
 }
 
 int call_as_user(const User& user, const std::function<long()>& system_call) {

@@ -54,6 +54,9 @@ class ChildProcess {
   pid_t process_id_;
 };
 
+// For a process that is not a child.
+void wait_for_process_end(pid_t process_id);
+
 struct User {
   uid_t uid = 0;
   gid_t gid = 0;

@@ -1,0 +1,89 @@
+# The mount: coherence and permissions under the kernel's FUSE client
+
+## Problem
+
+A call that has returned on one mount must be visible on every other (P3), and a path walk must not reach the root
+directory's set. The kernel caches names, attributes and pages by timeout, splits a system call into several requests,
+and decides some results without asking. The decisions below come from reading `fs/fuse`, `fs/namei.c` and
+`fs/dcache.c` of Linux 6.12 and `lib/fuse_lowlevel.c` of libfuse 3.14, and from runs on Linux 7.3.
+
+All timings are from one 32-core machine at a load average of 50 to 110 from other jobs, with the variants
+alternated. Only their ratios mean anything. Request counts do not depend on load.
+
+## Who checks permissions
+
+Requests for one operation by a user other than root, three directories deep, as kernel and server requests:
+
+| Option | `stat` | Missing name | Small read | Publish |
+|---|---|---|---|---|
+| The mount checks (chosen) | 5, 2.1 | 4, 1.1 | 8, 2.1 | 18, 6.5 |
+| `default_permissions` as well | 9, 6.1 | 8, 5.0 | 13, 8.1 | 34, 22.6 |
+
+The kernel's check is a GETATTR for each component. It looks the same as a `stat`, so it needs current times, which a
+path lease does not cover. The costs of checking in the mount: the kernel opens FIFOs and sockets without a request (15
+pjdfstest checks fail), and a refused lookup drops a dentry that another user's working directory may be below.
+`default_permissions` stays as an option for hosts where that matters.
+
+## File content
+
+| Option | Result |
+|---|---|
+| `WRITEBACK_CACHE` | Not built: the kernel then ignores the server's size and mtime |
+| Page cache, validated by a GETATTR before each read | Kept as `page_cache`. A 64 MiB file from a second mount: 396, 620, 640 MB/s in 1 MiB reads and 102, 123, 180 MB/s in 4 KiB reads |
+| Direct I/O (chosen) | 1.1, 1.7, 2.3 GB/s and 143, 144, 146 MB/s |
+
+Direct I/O refuses shared mappings unless `FUSE_DIRECT_IO_ALLOW_MMAP` (Linux 6.6) is negotiated, so older kernels get
+the page cache. There the kernel drops pages when size or mtime change. A writer that restores the mtime defeats that:
+the test read old bytes. The mount therefore reports ctime as mtime in the GETATTR that precedes a read, which no
+application sees. One race remains: the kernel discards a GETATTR reply if another reply for the inode was applied
+meanwhile, even an older one.
+
+## Flags that libfuse 3.14 does not pass on
+
+It sets `FUSE_CAP_PARALLEL_DIROPS` by default and then leaves it out of the INIT reply. The mount patches the reply
+through `fuse_session_custom_io`, for this flag, the mmap flag and `HANDLE_KILLPRIV_V2`. Missing names in one directory,
+64 threads, one mount: 2,752, 3,018, 3,318/s without it and 9,603, 10,401, 11,034/s with it.
+
+## Results that the kernel decides alone
+
+Each was predicted from the source, and its test fails when the remedy is taken out.
+
+| Failure | Cause | Remedy |
+|---|---|---|
+| Two mounts make the same rename and both succeed | The second kernel looks up the source before the first rename and the destination after it, sees one inode, and returns 0 | Consecutive lookups of two names by one thread never return the same node id |
+| `rename` of a directory that another mount has moved: `ESTALE` | The lookup must move the cached dentry, which needs the rename mutex that the caller holds. The one retry fails the same way | A directory gets a new node id under a new parent |
+| Looking up a former ancestor below an open directory: `ELOOP` | Outdated dentry ancestry | The same |
+
+Answering the second lookup with `ESTALE` was rejected on paper: the mount cannot tell a rename from a `stat`, whose
+retry must succeed.
+
+## Round trips that stay
+
+- **GETATTR after LOOKUP.** Reusing the lookup's attributes would halve the server requests of a `stat`. But
+  `open(O_PATH)` followed by `fstat` sends the same two requests, with any change of another mount between them, and no
+  time bound is safe, since a commit can be acknowledged just after the lookup was served. OPEN does reuse the lookup's
+  permissions: only a reopen through `/proc/self/fd` can tell.
+- **Three lookups under the directory lock in a publish.** LOOKUP carries no intent, so the miss before a create cannot
+  be folded into the create.
+- **FLUSH of a read-only descriptor.** `FOPEN_NOFLUSH` would save one kernel request, but FLUSH is the only notice that a
+  process has closed the file and so lost its `fcntl` locks.
+- **A LOOKUP for each path component.** Entry timeouts under a path lease would save 9 of a publish's 18 kernel requests.
+  Not built. An invalidation takes the parent's lock, which the call that caused the recall may hold.
+  Short timeouts without invalidation start when the caller is next scheduled, so they have no safe bound.
+
+## Signals
+
+Replying `EINTR` to every interrupt would fail `stat` in any program with a signal handler, so only a fatal signal ends a
+request, and only one without side effects. The first version looked for a pending `SIGKILL`, which the kernel sets for
+any fatal signal. That guess was wrong when another signal was already pending: the test's process hung. The mount now
+computes the fatal signals from the pending, blocked, ignored and caught masks.
+
+## Locks
+
+A session sends its whole list of locks on a file with every change, so splitting and merging ranges exists only in the
+client, a renewal is the same request, and the set stores one record for each session and file. Waiters poll with reads,
+which needs no queue that would have to survive failover; the cost is no fairness and up to 100 ms of delay.
+
+A client-side timeout alone does not protect the next holder: a client that was cut off repeats its write when the
+network heals. In the simulator that write succeeded in 10 of 10 seeds. An expired record now stays for 20 minutes and
+refuses it. Only writes of a session that holds locks pay for that check.
