@@ -89,7 +89,7 @@ Task<> WorkloadDriver::run_worker(Worker& worker, OperationExecutor& executor) {
     }
     if (worker.role == WorkerRole::kPublisher) {
       co_await run_publish_operation(client);
-    } else if (!allowed_errors_.contains(ErrorCode::kTimeout) || !has_many_unknown_outcomes()) {
+    } else if (!is_allowed(ErrorCode::kTimeout) || !has_many_unknown_outcomes()) {
       co_await run_namespace_operation(worker.role, executor);
     }
     worker.has_open_file = executor.get_open_inode_id() != 0;
@@ -99,7 +99,7 @@ Task<> WorkloadDriver::run_worker(Worker& worker, OperationExecutor& executor) {
 
 Task<> WorkloadDriver::run_publish_operation(Client& client) {
   const Status status = co_await publish_workload_.run_random_operation(client);
-  if (status.code() == ErrorCode::kIo || !allowed_errors_.contains(status.code()))
+  if (status.code() == ErrorCode::kIo || !is_allowed(status.code()))
     expect_value(status, "a publish operation");
 }
 
@@ -112,7 +112,7 @@ Task<> WorkloadDriver::run_namespace_operation(WorkerRole role, OperationExecuto
   namespace_workload_.observe_result(record);
   const bool is_fault = record.code == ErrorCode::kTimeout || record.code == ErrorCode::kNoSpace ||
                         record.code == ErrorCode::kIo;
-  if (is_fault && !allowed_errors_.contains(record.code)) {
+  if (is_fault && !is_allowed(record.code)) {
     fail_scenario("unexpected failure: {}: {}", Error{record.code, {}}.to_string(), record.describe());
   }
 }
@@ -121,7 +121,7 @@ Task<> WorkloadDriver::close_file(OperationExecutor& executor) {
   const Status status = co_await executor.close_file();
   // An unlinked file expires while its client is cut off.
   const ErrorCode code = status.code() == ErrorCode::kStaleHandle ? ErrorCode::kIo : status.code();
-  if (!allowed_errors_.contains(code)) expect_value(status, "sync");
+  if (!is_allowed(code)) expect_value(status, "sync");
 }
 
 }  // namespace shoal::simulation

@@ -46,6 +46,7 @@ class WorkloadDriver {
 
   // kNoSpace, kTimeout and kIo fail the scenario unless they are allowed.
   void allow_error(ErrorCode code) { allowed_errors_.insert(code); }
+  [[nodiscard]] bool is_allowed(ErrorCode code) const { return allowed_errors_.contains(code); }
   void forbid_errors() { allowed_errors_.clear(); }
 
  private:
