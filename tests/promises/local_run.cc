@@ -79,8 +79,7 @@ Status run_cluster(const LocalRunOptions& options, const fs::path& directory) {
   recorder->send_signal(SIGTERM);
   SHOAL_TRY(recorder->wait_for_success(kCommandTimeout));
   SHOAL_TRY(record.flush());
-  const Status check_status =
-      check_records({.record_paths = {directory / "calls.tsv", directory / "faults.tsv"}});
+  Status check_status = check_records({.record_paths = {directory / "calls.tsv", directory / "faults.tsv"}});
   SHOAL_TRY(fault_status);
   SHOAL_TRY(cluster.check_processes());
   SHOAL_ASSIGN(const std::string fsck_output,

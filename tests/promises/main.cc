@@ -71,7 +71,8 @@ int run_main(int argument_count, char** arguments) {
   const Status status = run_command->parsed()      ? run_locally(run_options)
                         : record_command->parsed() ? run_recorder(recorder_options)
                                                    : check_records(check_options);
-  fmt::print("{}\n", status ? "PASS" : "FAIL: " + status.error().to_string());
+  fmt::print("{}\n", status ? (record_command->parsed() ? "The record is complete." : "PASS")
+                            : "FAIL: " + status.error().to_string());
   return status ? 0 : 1;
 }
 

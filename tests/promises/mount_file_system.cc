@@ -13,6 +13,8 @@
 namespace shoal::promises {
 namespace {
 
+constexpr ssize_t kMinPageSize = 4096;
+
 Status check_return_value(ssize_t return_value, std::string_view function_name) {
   if (return_value >= 0) return {};
   return make_system_error(errno, function_name);
@@ -30,6 +32,10 @@ class MountFile final : public File {
     const ssize_t byte_count = pread(descriptor_, content.data(), length, 0);
     SHOAL_TRY(check_return_value(byte_count, "pread"));
     content.resize(byte_count);
+    // A read that fails midway returns a short count, and only the next one reports the error.
+    char next_byte = 0;
+    if (byte_count >= kMinPageSize)
+      SHOAL_TRY(check_return_value(pread(descriptor_, &next_byte, 1, byte_count), "pread"));
     return content;
   }
 

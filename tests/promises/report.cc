@@ -55,32 +55,45 @@ bool print_call_counts(const std::vector<Call>& calls) {
   return is_covered;
 }
 
-// Listings and multi-MiB transfers are slow without any fault.
-bool counts_as_stall(const Call& call, const Call& fault) {
-  return call.end_time >= fault.start_time && call.start_time <= fault.end_time &&
-         call.kind != CallKind::kFault && call.client != fault.client && call.operation != "list" &&
-         !call.object.empty() && call.object.find("-striped/") == std::string::npos;
+bool overlaps(const Call& first, const Call& second) {
+  return first.end_time >= second.start_time && first.start_time <= second.end_time;
+}
+
+// Listings and multi-MiB transfers are slow without any fault, and a paused client's calls wait for the
+// pause.
+bool counts_as_stall(const Call& call, const std::vector<const Call*>& faults) {
+  return call.kind != CallKind::kFault && call.operation != "list" && !call.object.empty() &&
+         call.object.find("-striped/") == std::string::npos &&
+         std::ranges::none_of(faults, [&](const Call* fault) {
+           return fault->client == call.client && overlaps(call, *fault);
+         });
 }
 
 void print_stalls(const std::vector<Call>& calls) {
-  fmt::print("\n{:<24} {:>10} {:>9} {:>9} {:>9}  {}\n", "fault", "duration s", "p99 ms", "p99.9 ms", "max ms",
+  std::vector<const Call*> faults;
+  for (const Call& call : calls) {
+    if (call.kind == CallKind::kFault) faults.push_back(&call);
+  }
+  fmt::print("\n{:<24} {:>10} {:>9} {:>9} {:>9}  {}\n", "fault", "duration s", "stall ms", "p99 ms", "max ms",
              "longest call");
-  for (const Call& fault : calls) {
-    if (fault.kind != CallKind::kFault) continue;
+  for (const Call* fault : faults) {
     std::vector<std::pair<Duration, const Call*>> latencies;
+    Duration stall{};
     for (const Call& call : calls) {
-      if (counts_as_stall(call, fault)) latencies.emplace_back(call.end_time - call.start_time, &call);
+      if (!overlaps(call, *fault) || !counts_as_stall(call, faults)) continue;
+      latencies.emplace_back(call.end_time - call.start_time, &call);
+      // Unlike a mount's calls, these wait for no kernel lock, and they reach every replica set.
+      if (call.operation == "create" && call.client.find("-library-") != std::string::npos) {
+        stall = std::max(stall, latencies.back().first);
+      }
     }
     if (latencies.empty()) continue;
     std::ranges::sort(latencies);
-    const auto get_quantile = [&](std::size_t per_mille) {
-      return to_milliseconds(latencies[(latencies.size() - 1) * per_mille / 1000].first);
-    };
-    const Call& longest_call = *latencies.back().second;
-    fmt::print("{:<24} {:>10.1f} {:>9.0f} {:>9.0f} {:>9.0f}  {} {} {}\n", fault.operation,
-               to_milliseconds(fault.end_time - fault.start_time) / 1000, get_quantile(990),
-               get_quantile(999), get_quantile(1000), longest_call.client, longest_call.operation,
-               longest_call.object);
+    const auto& [max_latency, longest_call] = latencies.back();
+    fmt::print("{:<24} {:>10.1f} {:>9.0f} {:>9.0f} {:>9.0f}  {} {} {}\n", fault->operation,
+               to_milliseconds(fault->end_time - fault->start_time) / 1000, to_milliseconds(stall),
+               to_milliseconds(latencies[latencies.size() * 99 / 100].first), to_milliseconds(max_latency),
+               longest_call->client, longest_call->operation, longest_call->object);
   }
 }
 
