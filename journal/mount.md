@@ -57,6 +57,10 @@ Each was predicted from the source, and its test fails when the remedy is taken 
 Answering the second lookup with `ESTALE` was rejected on paper: the mount cannot tell a rename from a `stat`, whose
 retry must succeed.
 
+A `stat` of a directory that had just been removed first returned `ESTALE`, on which the kernel resolves the path again.
+That was wrong for descriptors: `opendir` calls `fstat`, and 1 of 23,144 listings of a directory that another mount kept
+replacing failed. Directory nodes now keep their last attributes.
+
 ## Round trips that stay
 
 - **GETATTR after LOOKUP.** Reusing the lookup's attributes would halve the server requests of a `stat`. But

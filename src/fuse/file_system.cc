@@ -72,7 +72,7 @@ Task<Status> FileSystem::check_node_access(const Caller& caller, NodeId node_id,
 NodeId FileSystem::add_node(const NodeLocation& location, const Attributes& attributes,
                             const LookupRecord& excluded_lookup) {
   const bool is_excluded = excluded_lookup.attributes.inode_id == attributes.inode_id;
-  if (S_ISDIR(attributes.mode)) return nodes_.add_directory(location, attributes.inode_id, is_excluded);
+  if (S_ISDIR(attributes.mode)) return nodes_.add_directory(location, attributes, is_excluded);
   files_.update_permissions(attributes);
   return is_excluded ? excluded_lookup.node_id ^ kAliasBit : attributes.inode_id;
 }

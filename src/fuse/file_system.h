@@ -107,6 +107,9 @@ class FileSystem {
     return result.code() == ErrorCode::kNotFound ? Result<T>(ErrorCode::kStaleHandle) : std::move(result);
   }
 
+  // As map_missing_inode, but a missing directory has the attributes that were seen last.
+  Result<Attributes> map_missing_node(NodeId node_id, Result<Attributes> fetched) const;
+
   [[nodiscard]] Location to_location(const NodeLocation& location) const;
   // Returns the current mode, uid and gid.
   Task<Result<Attributes>> get_permissions(NodeId node_id);

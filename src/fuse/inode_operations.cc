@@ -20,17 +20,23 @@ bool is_empty(const AttributeChanges& changes) {
 
 }  // namespace
 
+// Servers keep no removed directory, but it can still be open, be a working directory, or be the result of
+// the current system call's lookup. As on a local disk, it then has no links.
+Result<Attributes> FileSystem::map_missing_node(NodeId node_id, Result<Attributes> fetched) const {
+  if (fetched.code() != ErrorCode::kNotFound) return fetched;
+  std::optional<Attributes> attributes = nodes_.find_attributes(node_id);
+  if (!attributes) return ErrorCode::kStaleHandle;
+  attributes->link_count = 0;
+  return *attributes;
+}
+
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
 Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool is_cache_validation) {
   request.enable_abandonment();
-  const LookupRecord* lookup = find_preceding_lookup(request, node_id);
   Result<Attributes> attributes =
-      map_missing_inode(co_await client_.get_attributes(nodes_.get_inode_id(node_id)));
-  // Another mount removed the directory during this stat, which therefore takes effect at its lookup.
-  if (attributes.code() == ErrorCode::kStaleHandle && lookup != nullptr && lookup->has_all_attributes) {
-    attributes = lookup->attributes;
-  }
+      map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id)));
   SHOAL_CO_TRY(attributes);
+  nodes_.update_attributes(node_id, *attributes);
   files_.update_permissions(*attributes);
   // The kernel drops cached pages when the modification time changes, but a writer can restore that time.
   // No application sees this reply.
@@ -67,7 +73,7 @@ Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, Attrib
 Task<Status> FileSystem::test_access(Request& request, NodeId node_id, int access_mask) {
   if (access_mask == F_OK) co_return {};
   request.enable_abandonment();
-  SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_inode(co_await get_permissions(node_id)));
+  SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_node(node_id, co_await get_permissions(node_id)));
   co_return check_access(request.get_caller(), permissions, access_mask);
 }
 

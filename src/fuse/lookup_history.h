@@ -14,9 +14,8 @@ namespace shoal {
 
 struct LookupRecord {
   NodeLocation location;
-  NodeId node_id = 0;  // 0 if the lookup failed.
-  Attributes attributes;
-  bool has_all_attributes = false;  // Otherwise only the id, mode, uid and gid were current.
+  NodeId node_id = 0;     // 0 if the lookup failed.
+  Attributes attributes;  // Of a directory, only the id, mode, uid and gid may have been current.
   MonotonicTime finished_at;
 };
 

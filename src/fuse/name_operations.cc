@@ -19,7 +19,6 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (resolved) {
     lookups.latest.node_id = add_node(lookups.latest.location, resolved->attributes, lookups.previous);
     lookups.latest.attributes = resolved->attributes;
-    lookups.latest.has_all_attributes = resolved->is_complete;
     reply_entry(request, lookups.latest.node_id, resolved->attributes);
   }
   lookup_history_.store_lookups(request.get_thread_id(), std::move(lookups));

@@ -14,7 +14,7 @@ void erase_if_equal(Index& index, const typename Index::key_type& key, NodeId no
 InodeId NodeTable::get_inode_id(NodeId node_id) const {
   if ((node_id & kDirectoryBit) == 0) return node_id & ~kAliasBit;
   const auto node = nodes_.find(node_id);
-  return node == nodes_.end() ? 0 : node->second.inode_id;
+  return node == nodes_.end() ? 0 : node->second.attributes.inode_id;
 }
 
 InodeId NodeTable::get_parent_inode_id(NodeId node_id) const {
@@ -28,15 +28,26 @@ std::optional<NodeId> NodeTable::find_directory(const NodeLocation& location) co
   return node->second;
 }
 
-NodeId NodeTable::add_directory(const NodeLocation& location, InodeId inode_id, bool needs_new_node) {
-  const auto existing = nodes_by_parent_and_inode_.find(std::pair(location.parent, inode_id));
+NodeId NodeTable::add_directory(const NodeLocation& location, const Attributes& attributes,
+                                bool needs_new_node) {
+  const auto existing = nodes_by_parent_and_inode_.find(std::pair(location.parent, attributes.inode_id));
   const bool is_reused = !needs_new_node && existing != nodes_by_parent_and_inode_.end();
   const NodeId node_id = is_reused ? existing->second : ++last_node_id_;
   DirectoryNode& node = nodes_[node_id];
-  node.inode_id = inode_id;
+  node.attributes = attributes;
   ++node.lookup_count;
   set_location(node_id, location);
   return node_id;
+}
+
+std::optional<Attributes> NodeTable::find_attributes(NodeId node_id) const {
+  const auto node = nodes_.find(node_id);
+  return node == nodes_.end() ? std::nullopt : std::optional(node->second.attributes);
+}
+
+void NodeTable::update_attributes(NodeId node_id, const Attributes& attributes) {
+  const auto node = nodes_.find(node_id);
+  if (node != nodes_.end()) node->second.attributes = attributes;
 }
 
 void NodeTable::forget_node(NodeId node_id, std::uint64_t lookup_count) {
@@ -71,13 +82,14 @@ void NodeTable::set_location(NodeId node_id, const NodeLocation& location) {
     node.location = location;
   }
   nodes_by_location_[location] = node_id;
-  nodes_by_parent_and_inode_[std::pair(location.parent, node.inode_id)] = node_id;
+  nodes_by_parent_and_inode_[std::pair(location.parent, node.attributes.inode_id)] = node_id;
 }
 
 void NodeTable::remove_from_indexes(NodeId node_id) {
   const DirectoryNode& node = nodes_.at(node_id);
   erase_if_equal(nodes_by_location_, node.location, node_id);
-  erase_if_equal(nodes_by_parent_and_inode_, std::pair(node.location.parent, node.inode_id), node_id);
+  erase_if_equal(nodes_by_parent_and_inode_, std::pair(node.location.parent, node.attributes.inode_id),
+                 node_id);
 }
 
 }  // namespace shoal

@@ -13,7 +13,7 @@
 #include <string>
 #include <utility>
 
-#include "layout/placement.h"
+#include "client/types.h"
 
 namespace shoal {
 
@@ -45,7 +45,11 @@ class NodeTable {
   [[nodiscard]] std::optional<NodeId> find_directory(const NodeLocation& location) const;
 
   // Counts one lookup of the directory at `location`. With `needs_new_node`, no existing node is returned.
-  NodeId add_directory(const NodeLocation& location, InodeId inode_id, bool needs_new_node = false);
+  NodeId add_directory(const NodeLocation& location, const Attributes& attributes,
+                       bool needs_new_node = false);
+  // The attributes that the kernel last received for a directory node, for when servers have removed it.
+  [[nodiscard]] std::optional<Attributes> find_attributes(NodeId node_id) const;
+  void update_attributes(NodeId node_id, const Attributes& attributes);
   void forget_node(NodeId node_id, std::uint64_t lookup_count);
 
   // Both mirror what the kernel does to its dentries after a successful call.
@@ -54,7 +58,7 @@ class NodeTable {
 
  private:
   struct DirectoryNode {
-    InodeId inode_id = 0;
+    Attributes attributes;
     NodeLocation location;
     std::uint64_t lookup_count = 0;
   };

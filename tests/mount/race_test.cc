@@ -83,6 +83,16 @@ TEST_F(RaceTest, DirectoryThatIsBeingRemovedExistsOrIsMissing) {
   }
 }
 
+// opendir calls fstat after open.
+TEST_F(RaceTest, OpenDirectoryThatWasReplacedIsEmptyAndHasNoLinks) {
+  for (const char* name : {"old", "new"}) std::filesystem::create_directory(first_ / name);
+  const FileDescriptor directory = open_file(second_ / "old", O_DIRECTORY);
+  ASSERT_EQ(rename_path(first_ / "new", first_ / "old"), 0);
+  EXPECT_EQ(get_status(directory).st_nlink, 0);
+  EXPECT_EQ(list_names("/proc/self/fd/" + std::to_string(directory.get())), std::set<std::string>());
+  EXPECT_EQ(get_errno(::mkdirat(directory.get(), "child", 0755)), ENOENT);
+}
+
 TEST_F(RaceTest, DirectoryThatAnotherMountMovedCanBeMovedAgain) {
   for (const char* name : {"a/moved", "b", "c"}) std::filesystem::create_directories(first_ / name);
   const FileDescriptor cached = open_file(second_ / "a/moved", O_DIRECTORY);

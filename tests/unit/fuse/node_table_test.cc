@@ -16,14 +16,14 @@ TEST(NodeTable, FileNodesAndTheirAliasesNeedNoState) {
 
 TEST(NodeTable, DirectoryKeepsItsNodeUnlessAnotherMountChangesItsParent) {
   NodeTable nodes;
-  const NodeId parent = nodes.add_directory({kRootInodeId, "parent"}, 10);
-  const NodeId node = nodes.add_directory({kRootInodeId, "a"}, 11);
-  EXPECT_EQ(nodes.add_directory({kRootInodeId, "b"}, 11), node);
+  const NodeId parent = nodes.add_directory({kRootInodeId, "parent"}, {.inode_id = 10});
+  const NodeId node = nodes.add_directory({kRootInodeId, "a"}, {.inode_id = 11});
+  EXPECT_EQ(nodes.add_directory({kRootInodeId, "b"}, {.inode_id = 11}), node);
   nodes.move_entry({kRootInodeId, "b"}, {parent, "c"});
-  EXPECT_EQ(nodes.add_directory({parent, "c"}, 11), node);
+  EXPECT_EQ(nodes.add_directory({parent, "c"}, {.inode_id = 11}), node);
   EXPECT_EQ(nodes.get_parent_inode_id(node), 10);
 
-  const NodeId moved_node = nodes.add_directory({kRootInodeId, "d"}, 11);
+  const NodeId moved_node = nodes.add_directory({kRootInodeId, "d"}, {.inode_id = 11});
   EXPECT_NE(moved_node, node);
   EXPECT_EQ(nodes.get_inode_id(moved_node), 11);
   EXPECT_EQ(nodes.get_inode_id(node), 11);
@@ -32,8 +32,8 @@ TEST(NodeTable, DirectoryKeepsItsNodeUnlessAnotherMountChangesItsParent) {
 TEST(NodeTable, NodeLastsUntilEveryLookupIsForgotten) {
   NodeTable nodes;
   const NodeLocation location{kRootInodeId, "a"};
-  const NodeId node = nodes.add_directory(location, 10);
-  nodes.add_directory(location, 10);
+  const NodeId node = nodes.add_directory(location, {.inode_id = 10});
+  nodes.add_directory(location, {.inode_id = 10});
   nodes.forget_node(node, 1);
   EXPECT_EQ(nodes.find_directory(location), node);
   nodes.forget_node(node, 1);
@@ -44,9 +44,9 @@ TEST(NodeTable, NodeLastsUntilEveryLookupIsForgotten) {
 TEST(NodeTable, RemovedNodeIsNotReusedAndDoesNotAffectItsSuccessor) {
   NodeTable nodes;
   const NodeLocation location{kRootInodeId, "a"};
-  const NodeId removed_node = nodes.add_directory(location, 10);
+  const NodeId removed_node = nodes.add_directory(location, {.inode_id = 10});
   nodes.remove_entry(location);
-  const NodeId node = nodes.add_directory(location, 10);
+  const NodeId node = nodes.add_directory(location, {.inode_id = 10});
   EXPECT_NE(node, removed_node);
   nodes.forget_node(removed_node, 1);
   EXPECT_EQ(nodes.find_directory(location), node);
