@@ -1,10 +1,15 @@
 #include "promises/lane.h"
 
+#include <condition_variable>
+
 namespace shoal::promises {
 namespace {
 
-void sleep_randomly(Duration mean_duration) {
-  std::this_thread::sleep_for(Duration(generate_random(2 * mean_duration.count() + 1)));
+void sleep_randomly(Duration mean_duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  const Duration duration(generate_random(2 * mean_duration.count() + 1));
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
 }
 
 }  // namespace
@@ -47,7 +52,8 @@ void Lane::update_object(std::size_t generation) {
        ++version) {
     if (!object.update(choose_updater(), version)) return;
     object.raise_recent_version(version);
-    sleep_randomly(options_.has_idle_periods && generate_random(40) == 0 ? 700ms : options_.update_interval);
+    sleep_randomly(options_.has_idle_periods && generate_random(40) == 0 ? 700ms : options_.update_interval,
+                   stop_token_);
   }
 }
 
@@ -66,7 +72,7 @@ void Lane::follow_remote_updater() {
 void Lane::run_observer(const RecordingClient& client) {
   while (!stop_token_.stop_requested()) {
     if (TestObject* object = choose_object()) object->observe(client);
-    sleep_randomly(options_.observation_interval);
+    sleep_randomly(options_.observation_interval, stop_token_);
   }
 }
 

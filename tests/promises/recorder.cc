@@ -51,12 +51,20 @@ class LanePlan {
     add_lane(workload, make_object, interval_scale).updater_index = next_updater_index_++;
   }
 
+  // Clients may cache an object longer if it changes rarely, so a third lane pauses for seconds.
+  void add_cached_lanes(std::string_view workload, const Factory& make_object) {
+    add_lane_pair(workload, make_object);
+    LaneOptions& lane = add_lane(workload, make_object);
+    lane.updater_index = next_slow_updater_index_++;
+    lane.update_interval = 4s;
+  }
+
   void add_name_workloads() {
     const std::string large = get_large_directory(recorder_name_);
-    add_lane_pair("hot-name", [](auto directory) { return make_hot_name_object(directory, false); });
-    add_lane_pair("hot-directory", [](auto directory) { return make_hot_name_object(directory, true); });
-    add_lane_pair("rename-small",
-                  [](auto directory) { return make_rename_object(directory, {directory}, false, 1000); });
+    add_cached_lanes("hot-name", [](auto directory) { return make_hot_name_object(directory, false); });
+    add_cached_lanes("hot-directory", [](auto directory) { return make_hot_name_object(directory, true); });
+    add_cached_lanes("rename-small",
+                     [](auto directory) { return make_rename_object(directory, {directory}, false, 1000); });
     add_lane_pair(
         "rename-large", [=](auto directory) { return make_rename_object(directory, {large}, false, 1000); },
         2);
@@ -66,6 +74,8 @@ class LanePlan {
     add_lane(
         "rename-directory",
         [=](auto directory) { return make_rename_object(directory, {directory, large}, true, 1000); }, 2);
+    add_cached_lanes("rename-subdirectory",
+                     [](auto directory) { return make_rename_object(directory, {directory}, true, 1000); });
     add_lane("publish-small", [](auto directory) { return make_publish_object(directory, directory, 20); });
     // A listing of a wide directory orders only the changes of one client, so these lanes have a fixed one.
     add_lane("publish-large", [=](auto directory) {
@@ -94,11 +104,11 @@ class LanePlan {
   }
 
   void add_file_workloads() {
-    add_lane_pair("replace", [](auto directory) { return make_replace_object(directory, 5000); });
-    add_lane_pair("overwrite", [](auto directory) { return make_overwrite_object(directory, 3000); });
-    add_lane_pair("append", make_append_object);
-    add_lane_pair("truncate", [](auto directory) { return make_truncate_object(directory, 1); });
-    add_lane_pair("permissions", make_permissions_object);
+    add_cached_lanes("replace", [](auto directory) { return make_replace_object(directory, 5000); });
+    add_cached_lanes("overwrite", [](auto directory) { return make_overwrite_object(directory, 3000); });
+    add_cached_lanes("append", make_append_object);
+    add_cached_lanes("truncate", [](auto directory) { return make_truncate_object(directory, 1); });
+    add_cached_lanes("permissions", make_permissions_object);
     add_lane(
         "replace-striped", [](auto directory) { return make_replace_object(directory, kStripedSize); }, 40);
     add_lane(
@@ -111,6 +121,7 @@ class LanePlan {
   LoadOptions load_;
   std::vector<LaneOptions> lanes_;
   std::size_t next_updater_index_ = 0;
+  std::size_t next_slow_updater_index_ = 0;
 };
 
 Result<RecordingClient> connect_client(const RecorderOptions& options, const std::string& name,
