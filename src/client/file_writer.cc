@@ -9,6 +9,7 @@ namespace {
 constexpr ChunkIndex kMaxReservedAheadCount = 256;
 // Another client's unfinished append is cancelled after this long, doubled with each cancellation.
 constexpr Duration kAppendGracePeriod = 1s;
+constexpr Duration kMaxAppendGracePeriod = 32s;
 
 // Returns the part of `content`, which starts at `offset` of the file, in `range`.
 std::vector<Bytes> slice_payload(const Bytes& content, std::uint64_t offset, const ChunkRange& range) {
@@ -168,7 +169,7 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, pb::LeaseInterest in
     // This attempt may still be pending; the next one cancels it at once.
     pending_epoch = stripes.data_epoch();
     cancel_time = loop.now();
-    grace_period *= 2;
+    grace_period = std::min(grace_period * 2, kMaxAppendGracePeriod);
   }
 }
 
