@@ -20,6 +20,13 @@ Duration get_grace_period(const pb::Transaction& transaction) {
   return 250ms * (1 << std::min(transaction.attempt_index(), 3U));
 }
 
+// The delay grows with the attempts, in case resolutions take longer than it. A detach belongs to a removal
+// that holds locks but has no priority here, so it always yields, before any grace period can end.
+Duration get_yield_delay(const pb::SetRequest& request) {
+  if (request.has_detach_directory()) return 10 * kYieldDelay;
+  return kYieldDelay * (1 << std::min(find_transaction(request)->attempt_index(), 6U));
+}
+
 bool must_yield(const pb::SetRequest& request, const Blocker& blocker) {
   const pb::Transaction* requester = find_transaction(request);
   const bool holds_locks =
@@ -78,10 +85,8 @@ Result<Duration> RequestGate::handle_blocker(const pb::SetRequest& request, cons
       start_recovery(*blocker.transaction);
     }
   }
-  if (must_yield(request, blocker)) {
-    // The delay grows with the attempts, in case resolutions take longer than it.
-    const Duration yield_delay =
-        kYieldDelay * (1 << std::min(find_transaction(request)->attempt_index(), 6U));
+  if (request.has_detach_directory() || must_yield(request, blocker)) {
+    const Duration yield_delay = get_yield_delay(request);
     if (now - wait.start_time >= yield_delay) return ErrorCode::kConflict;
     delay = std::min(delay, wait.start_time + yield_delay - now);
   }

@@ -166,6 +166,32 @@ void run_opposite_renames(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A removal holds a directory's name and waits for its entries. A rename holds an entry and needs the name.
+void run_removal_against_rename(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  const auto [location, directory_id] = create_directory_on_set(test_bed, 1);
+  const Location child = test_bed.find_name_on_set(directory_id, 2);
+  test_bed.create_file(child, S_IFDIR);
+  const ClientConnection remover = test_bed.connect_client("remover");
+  const ClientConnection renamer = test_bed.connect_client("renamer");
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(Request::kPrepare) && packet.request.prepare().step_index() == 1;
+  });
+  const Operation& rename =
+      test_bed.start_operation(renamer, {.type = kRename, .location = child, .destination = location});
+  gate.expect_packet();
+  const Operation& removal =
+      test_bed.start_operation(remover, {.type = kRemoveDirectory, .location = location});
+  simulation.run_for(20ms);
+  gate.release();
+  // A waiter aborts its blocker after 250 ms. Two that abort each other can repeat that without end.
+  for (const Operation* record : {&rename, &removal}) {
+    test_bed.wait_for_return(*record);
+    expect_true(record->return_time - record->call_time < 240ms, "a deadlock delayed {}", record->describe());
+  }
+  test_bed.verify_convergence();
+}
+
 // Each of two directories is moved below the other.
 void run_crossing_moves(Simulation& simulation) {
   const std::uint32_t widening_threshold =
@@ -242,6 +268,7 @@ std::vector<Scenario> list_race_scenarios() {
           {"late-attachment", run_late_attachment},
           {"repeated-import", run_repeated_import},
           {"opposite-renames", run_opposite_renames},
+          {"removal-against-rename", run_removal_against_rename},
           {"crossing-moves", run_crossing_moves},
           {"listing-with-lagging-clock", run_listing_with_lagging_clock},
           {"deposed-leader-and-rollback", run_deposed_leader_and_rollback}};
