@@ -23,7 +23,7 @@ Duration get_grace_period(const pb::Transaction& transaction) {
 // The delay grows with the attempts, in case resolutions take longer than it. A detach belongs to a removal
 // that holds locks but has no priority here, so it always yields, before any grace period can end.
 Duration get_yield_delay(const pb::SetRequest& request) {
-  if (request.has_detach_directory()) return 10 * kYieldDelay;
+  if (request.has_detach_directory()) return 4 * kYieldDelay;
   return kYieldDelay * (1 << std::min(find_transaction(request)->attempt_index(), 6U));
 }
 
