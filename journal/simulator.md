@@ -1,0 +1,64 @@
+# The simulator
+
+## Problem
+
+The promises must hold through crashes in the middle of a rename, a move or a disk write. Tests with real
+processes reach few of those moments and cannot repeat one. So all protocol code sits behind four interfaces
+(event loop, disk, index, transport), and whole clusters run in one thread in virtual time.
+
+## Decisions
+
+| Question | Choice | Why |
+|---|---|---|
+| A crash inside a disk job | Copy the disk image at the chosen write, let the job finish, restore the copy | Failing the later writes would run error paths that a power loss never runs. Blocks are shared, so the copy is cheap |
+| Isolation of seeds | One child process each | A failed `SHOAL_CHECK` fails one seed |
+| Identity of a file whose creation timed out | Its uid is the number of the creating operation | Any later lookup tells which creation made the inode, and shows an id issued twice |
+| Striped files | A few bytes around the 1 MiB boundaries | The real chunk size at the cost of small files |
+| Fault mix | Each seed enables a few kinds, and disturbs a few request types | With everything on, nothing makes progress |
+
+A random seed costs 0.14 s of CPU (mean of 33,000, on a shared 32-core machine), and 1.7 s with ASan and UBSan.
+The profile is flat; `malloc` and `free` were about 18% of it, so the executable links mimalloc.
+
+## The linearizability search
+
+The budget is 1 million configurations; exceeding it fails the seed.
+
+| Version | Seeds over the budget |
+|---|---|
+| Depth-first over the whole file system | 1 of 5,400. One wrong guess about two concurrent writes shows only at the final read, and the open guesses of all files multiply |
+| The same, forgetting files that nothing reads again; workload heavier on data | 2 of 3,000 |
+| Namespace and each file separately | 0 of 4,500; then 3 of 600 once clients kept files open |
+| Best-first, with a penalty for unlikely steps | Those three passed, in 0.9 to 7.5 s, and two other histories failed |
+| Unread bytes masked, and stricter models tried first | 0 of 33,000; the same three in under 0.3 s |
+
+## Bugs that it found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A short read of a striped file returned newer data with an older size | Size and last chunk come from two requests | Read the size again |
+| `stat` of a removed directory succeeded from the cache | `rmdir` recalled the lease on the name, not the one on the permissions | Recall both |
+| `rmdir d` and `rename d/x d` never finished | The emptiness check had no priority, so neither yielded. Each aborted the other after the same delay, and both started again | The check always yields |
+| A configuration server never came back | Its restored disk belonged to a member that had been replaced | Erase it and join again |
+| Abort with "No such file or directory" | A failed index read looked like a missing inode | `Store::has_failed` |
+| Signed overflow (UBSan) | An append doubled its grace period 33 times | Bound it |
+
+The first workload spread its operations evenly, and 6,000 seeds found no wrong answer. Concentrating a quarter
+of the seeds on one file gave 8 rejected histories in 3,000. The livelock appeared once in 33,000 seeds, as a
+timeout that looked like a harmless wait for a lease; only a trace of the requests told them apart.
+
+## What went wrong
+
+- **Removing a dead voter first.** A group with a dead voter passes through four voters, and losing the new one
+  then leaves no majority (3 of 6,000 seeds). Going through two voters instead passed these seeds, but the Raft
+  random test showed that it loses committed entries with one damaged disk, so it was reverted. The case is two
+  lost disks in one group, and the injector now counts an erased disk until its member has left.
+- **The first model of a striped write was stricter than the system.** A write whose data epoch changes (by a
+  truncation, an append or a write lease) writes its chunks again, so a concurrent reader can see it, then another
+  write, then it again, or only its part below a truncation. What remains after it returns is a serial order for
+  each chunk. Preventing this needs readers that fence chunks, which makes a read a commit. The model allows the
+  repetition only for such writes, and the guarantees say that a write beyond the first chunk is not atomic until
+  it returns.
+- **Convergence judged by `status`.** It lags: a destroyed server was still reported healthy. The check now also
+  asks the servers.
+- **A request timeout of 5 s after the faults.** A write lease that nobody releases delays a call by 12 s, as
+  documented. Seeds with that timeout now wait out the term before timeouts count as failures.
