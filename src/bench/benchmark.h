@@ -18,7 +18,8 @@ struct BenchmarkOptions {
   std::filesystem::path record_path;
   // Continues in the directories of the run that wrote record_path, whose files had the same options.
   bool resume = false;
-  bool keep_histograms = false;  // For each interval.
+  bool defer_verification = false;  // Leaves the final pass to a later run with the same record_path.
+  bool keep_histograms = false;     // For each interval.
   bool cleanup = false;
 };
 

@@ -34,6 +34,10 @@ void log_failure(const Error& error) {
 
 Task<Status> publish_file(FileSystem& client, const GeneratedFile& file) {
   const std::string& name = file.get_initial_name();
+  if (file.is_directory) {
+    co_return add_context(to_status(co_await client.make_directory(*file.directory, name)), "create",
+                          *file.directory, name);
+  }
   SHOAL_CO_TRY(add_context(co_await client.save_file(*file.directory, name, file.content), "save",
                            *file.directory, name));
   co_return co_await rename_to_final_name(client, file);
@@ -46,7 +50,8 @@ Task<Status> rename_to_final_name(FileSystem& client, const GeneratedFile& file)
 }
 
 Task<Status> remove_file(FileSystem& client, const GeneratedFile& file) {
-  co_return add_context(co_await client.unlink_file(*file.directory, file.name), "remove", *file.directory,
+  const auto remove = file.is_directory ? &FileSystem::remove_directory : &FileSystem::unlink_file;
+  co_return add_context(co_await (client.*remove)(*file.directory, file.name), "remove", *file.directory,
                         file.name);
 }
 
@@ -86,6 +91,10 @@ Task<Status> check_content(FileSystem& client, const GeneratedFile& file) {
 }
 
 Task<Status> check_published(FileSystem& client, const GeneratedFile& file) {
+  if (file.is_directory) {
+    co_return add_context(to_status(co_await client.find_directory(*file.directory, file.name)), "look up",
+                          *file.directory, file.name);
+  }
   SHOAL_CO_TRY(co_await check_content(client, file));
   if (file.temporary_name.empty()) co_return {};
   co_return co_await check_missing(client, *file.directory, file.temporary_name);

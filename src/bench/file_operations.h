@@ -13,6 +13,7 @@ struct GeneratedFile {
   std::string name;
   std::string temporary_name;  // Empty if the file is created under its final name.
   Content content;
+  bool is_directory = false;  // An empty directory, which has no temporary name and no content.
 
   [[nodiscard]] const std::string& get_initial_name() const {
     return temporary_name.empty() ? name : temporary_name;
@@ -52,7 +53,7 @@ Task<Result<std::unique_ptr<File>>> open_checked_file(FileSystem& client, const 
 Task<Status> check_block(File& handle, const GeneratedFile& file, std::uint64_t block_index);
 // Checks the size and every byte.
 Task<Status> check_content(FileSystem& client, const GeneratedFile& file);
-// Checks the content, and that the temporary name is missing.
+// Checks the content or that it is a directory, and that the temporary name is missing.
 Task<Status> check_published(FileSystem& client, const GeneratedFile& file);
 
 }  // namespace shoal::bench

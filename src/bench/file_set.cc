@@ -64,7 +64,8 @@ GeneratedFile FileSet::describe_file(FileId file_id) const {
   const std::uint64_t key = get_file_key(file_id);
   GeneratedFile file{.directory = &directories_[get_directory_index(file_id)],
                      .name = get_name(file_id),
-                     .content = {derive_key_for(KeyPurpose::kContent, key), options_.file_size}};
+                     .content = {derive_key_for(KeyPurpose::kContent, key), options_.file_size},
+                     .is_directory = options_.has_directory_entries};
   file.temporary_name = make_temporary_name(options_.temporary_name_pattern, file.name,
                                             derive_key_for(KeyPurpose::kTemporaryName, key));
   return file;

@@ -38,6 +38,7 @@ struct FileSetOptions {
   std::uint64_t file_size = 0;
   TemporaryNamePattern temporary_name_pattern = TemporaryNamePattern::kNone;
   std::uint64_t initial_file_count = 0;  // Files that are created before the timed phase.
+  bool has_directory_entries = false;    // Each "file" is an empty directory.
 };
 
 struct FileId {

@@ -7,13 +7,14 @@
 namespace shoal::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileSetOptions, name, seed, writer_count, directory_count, zipf_exponent,
-                                   file_size, temporary_name_pattern, initial_file_count)
+                                   file_size, temporary_name_pattern, initial_file_count,
+                                   has_directory_entries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileId, writer_index, sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SequenceRange, begin, end)
 
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr std::size_t kMaxRecordSize = 64 * kMiB;
 constexpr std::size_t kMaxFileSetCount = 8;
 

@@ -26,9 +26,10 @@ Worker::Worker(RunState& run, ThreadState& thread, std::size_t index, FileSystem
 Task<Status> Worker::run_timed_phase(const WorkerFunction& run_iteration) {
   next_arrival_time_ = get_current_time();
   if (is_open_loop()) schedule_next_arrival();
-  for (std::uint64_t index = index_; index < run_.max_iteration_count && run_.is_timing;
-       index += run_.worker_count) {
+  while (run_.is_timing && !has_ended_iterations_ &&
+         index_ + iteration_index_ * run_.worker_count < run_.max_iteration_count) {
     const Status status = co_await run_iteration(*this);
+    ++iteration_index_;
     record_status(status);
     if (!status) co_await sleep_for(thread_.loop, kDelayAfterFailure);
   }

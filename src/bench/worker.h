@@ -48,9 +48,11 @@ class Worker {
   std::uint64_t generate_random() { return derive_key(random_key_, random_index_++); }
   bool generate_bool(double probability) { return to_unit_interval(generate_random()) < probability; }
 
-  // Calls `run_iteration` until the timed phase ends or the worker has run its share of
-  // max_iteration_count. Records its failures.
+  // Calls `run_iteration` until the timed phase ends, the worker has run its share of max_iteration_count,
+  // or an iteration calls end_iterations. Records its failures.
   Task<Status> run_timed_phase(const WorkerFunction& run_iteration);
+  void end_iterations() { has_ended_iterations_ = true; }
+  [[nodiscard]] std::uint64_t get_iteration_index() const { return iteration_index_; }
 
   // Runs `operation` at its intended start time and records its latency from that time. Outside the timed
   // phase, it runs `operation` at once and records nothing. The caller propagates a failure.
@@ -90,6 +92,8 @@ class Worker {
   FileSystem& peer_;
   std::uint64_t random_key_;
   std::uint64_t random_index_ = 0;
+  std::uint64_t iteration_index_ = 0;
+  bool has_ended_iterations_ = false;
   MonotonicTime next_arrival_time_;
 };
 

@@ -108,6 +108,42 @@ Status configure_read(const WorkloadOptions& options, Workload& workload) {
   return {};
 }
 
+template <Task<Status> (*VisitNextFile)(Worker&, const FileSet&)>
+Status configure_cold_pass(const WorkloadOptions& options, Workload& workload) {
+  const FileSet& files =
+      add_small_files(disable_temporary_names(options), workload, kDefaultInitialFileCount);
+  workload.run_iteration = [&files](Worker& worker) { return VisitNextFile(worker, files); };
+  return {};
+}
+
+Status configure_rename(const WorkloadOptions& options, Workload& workload) {
+  FileSet& files = add_small_files(options, workload, kDefaultInitialFileCount);
+  workload.run_iteration = [&files, options](Worker& worker) {
+    return rename_random_file(worker, files, options.check_fraction);
+  };
+  return {};
+}
+
+Status configure_unlink(const WorkloadOptions& options, Workload& workload) {
+  FileSet& files = add_small_files(disable_temporary_names(options), workload, kDefaultInitialFileCount);
+  workload.run_iteration = [&files, options](Worker& worker) {
+    return remove_oldest_file(worker, files, options.check_fraction);
+  };
+  return {};
+}
+
+Status configure_mkdir(const WorkloadOptions& options, Workload& workload) {
+  FileSetOptions set_options = make_file_set_options(disable_temporary_names(options), "parents");
+  set_options.directory_count = options.directory_count.value_or(1);
+  set_options.file_size = 0;
+  set_options.has_directory_entries = true;
+  FileSet& directories = workload.file_sets.emplace_back(std::move(set_options));
+  workload.run_iteration = [&directories, options](Worker& worker) {
+    return publish_next_file(worker, directories, options.check_fraction);
+  };
+  return {};
+}
+
 Status configure_list(const WorkloadOptions& options, Workload& workload) {
   const FileSet& files =
       add_small_files(disable_temporary_names(options), workload, kDefaultInitialFileCount);
@@ -170,6 +206,13 @@ constexpr auto kWorkloadDefinitions = std::to_array<WorkloadDefinition>({
     {"lookup", "Look up existing and missing names", 0, configure_lookup},
     {"miss", "Look up missing names, each only once", 0, configure_miss},
     {"read", "Open and read small files", 0, configure_read},
+    {"cold-lookup", "Look up each file once, from another client than its writer", 0,
+     configure_cold_pass<look_up_next_file>},
+    {"cold-read", "Read each file once, from another client than its writer", 0,
+     configure_cold_pass<read_next_file>},
+    {"rename", "Rename files within their directory", 0, configure_rename},
+    {"unlink", "Delete each file", 0, configure_unlink},
+    {"mkdir", "Make empty directories", 0, configure_mkdir},
     {"list", "List directories", 8, configure_list},
     {"pipeline", "Task directories: mkdir, poll, publish, read, list, delete", 0, configure_pipeline},
     {"stream", "Write a large file, then read it from another client", 4, configure_stream},

@@ -200,9 +200,15 @@ void add_result_options(CLI::App& command, BenchCommandOptions& options) {
       .add_flag("--resume", options.benchmark.resume,
                 "Continue in the directories of the run that wrote --record FILE")
       ->needs(record);
+  CLI::Option* const defer_verification =
+      command
+          .add_flag("--defer-verification", options.benchmark.defer_verification,
+                    "Leave the final check, which fills client caches, to a later --resume or verify")
+          ->needs(record);
   command.add_flag("--histograms", options.benchmark.keep_histograms,
                    "Add each second's latency histogram to the JSON result");
-  command.add_flag("--cleanup", options.benchmark.cleanup, "Delete the files at the end, if nothing failed");
+  command.add_flag("--cleanup", options.benchmark.cleanup, "Delete the files at the end, if nothing failed")
+      ->excludes(defer_verification);
   command.add_flag("--json", options.json, "Print the result as JSON");
 }
 

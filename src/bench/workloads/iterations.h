@@ -22,6 +22,16 @@ Task<Status> read_newest_file(Worker& worker, const FileSet& files);
 // Requires that no file is created or removed.
 Task<Status> list_popular_directory(Worker& worker, const FileSet& files);
 
+// own_files.cc: each works on one existing file that the worker wrote, and ends the worker's iterations when
+// there is none left. With `check_probability`, the peer checks the result at once.
+
+// These visit each file once, through the peer, so no client cache has the answer.
+Task<Status> look_up_next_file(Worker& worker, const FileSet& files);
+Task<Status> read_next_file(Worker& worker, const FileSet& files);
+// Renames a random file to its temporary name and back, as two operations.
+Task<Status> rename_random_file(Worker& worker, FileSet& files, double check_probability);
+Task<Status> remove_oldest_file(Worker& worker, FileSet& files, double check_probability);
+
 // pipeline.cc
 
 // Makes a task directory, publishes `output_count` files in it, and removes it all. The peer polls for the

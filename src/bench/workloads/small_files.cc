@@ -19,6 +19,11 @@ Task<Status> read_file(Worker& worker, const FileSet& files, FileId file_id) {
                                     file.content.size);
 }
 
+OperationKind get_creation_kind(const GeneratedFile& file) {
+  if (file.is_directory) return OperationKind::kMkdir;
+  return file.temporary_name.empty() ? OperationKind::kCreate : OperationKind::kPublish;
+}
+
 }  // namespace
 
 Task<Status> publish_next_file(Worker& worker, FileSet& files, double check_probability) {
@@ -27,9 +32,8 @@ Task<Status> publish_next_file(Worker& worker, FileSet& files, double check_prob
   const bool is_checked = worker.generate_bool(check_probability);
   if (is_checked) SHOAL_CO_TRY(co_await check_missing(worker.get_peer(), *file.directory, file.name));
 
-  const OperationKind kind = file.temporary_name.empty() ? OperationKind::kCreate : OperationKind::kPublish;
-  const Status status =
-      co_await worker.measure(kind, publish_file(worker.get_client(), file), file.content.size);
+  const Status status = co_await worker.measure(get_creation_kind(file),
+                                                publish_file(worker.get_client(), file), file.content.size);
   files.record_creation(file_id, status);
   if (!status || !is_checked) co_return status;
   co_return co_await check_published(worker.get_peer(), file);

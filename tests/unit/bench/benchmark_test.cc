@@ -111,6 +111,48 @@ TEST_F(BenchmarkTest, LookupAndReadCheckEachAnswer) {
   EXPECT_EQ(run_workload("read", Fault::kWrongContent).total.wrong_answer_count, kIterationCount + 5);
 }
 
+TEST_F(BenchmarkTest, ColdWorkloadsAndUnlinkVisitEachFileOnce) {
+  options.workload.initial_file_count = 7;
+  options.max_iteration_count = UINT64_MAX;
+  for (const char* name : {"unlink", "cold-lookup", "cold-read"}) {
+    EXPECT_EQ(run_workload(name).total.sum_operations().completed_count, 7) << name;
+  }
+  EXPECT_EQ(list_files().size(), 2 * 7);
+  // The final pass reports each file again.
+  EXPECT_EQ(run_workload("cold-lookup", Fault::kWrongSize).total.wrong_answer_count, 2 * 7);
+  EXPECT_EQ(run_workload("cold-read", Fault::kWrongContent).total.wrong_answer_count, 2 * 7);
+}
+
+TEST_F(BenchmarkTest, UnlinkFindsAnIgnoredRemoval) {
+  options.workload.initial_file_count = 5;
+  EXPECT_EQ(run_workload("unlink", Fault::kIgnoredRemoval).total.wrong_answer_count, 1);  // The listing.
+  options.workload.check_fraction = 1;
+  EXPECT_EQ(run_workload("unlink", Fault::kIgnoredRemoval).total.wrong_answer_count, 5 + 1);
+}
+
+TEST_F(BenchmarkTest, RenameFindsAKeptName) {
+  options.workload.initial_file_count = options.max_iteration_count = options.workload.client_count;
+  options.workload.check_fraction = 1;
+  EXPECT_EQ(run_workload("rename").total.sum_operations().completed_count, 2 * options.workload.client_count);
+  EXPECT_EQ(run_workload("rename", Fault::kKeptTemporaryName).total.wrong_answer_count,
+            options.workload.client_count);
+}
+
+TEST_F(BenchmarkTest, MkdirVerifiesEachDirectory) {
+  const Report report = run_workload("mkdir");
+  EXPECT_EQ(report.total.verified_file_count, kIterationCount);
+  const std::filesystem::path parent_path = root_path + "/" + report.run_directory_name + "/parents-0";
+  std::filesystem::remove(std::filesystem::directory_iterator(parent_path)->path());
+  EXPECT_EQ(verify_record()->total.wrong_answer_count, 2);  // The lookup and the listing.
+}
+
+TEST_F(BenchmarkTest, ADeferredVerificationIsLeftToTheNextRun) {
+  options.defer_verification = true;
+  EXPECT_FALSE(run_workload("create", Fault::kWrongContent).total.has_failures());
+  options.defer_verification = false;
+  EXPECT_EQ(verify_record()->total.wrong_answer_count, kIterationCount);
+}
+
 TEST_F(BenchmarkTest, PipelineFailsEachTaskThatGetsAWrongAnswer) {
   for (const Fault fault :
        {Fault::kLostFile, Fault::kKeptTemporaryName, Fault::kWrongContent, Fault::kCachedMissingName,
@@ -185,7 +227,7 @@ TEST_F(BenchmarkTest, IntervalHistogramsCountEveryOperation) {
 TEST_F(BenchmarkTest, VerifyRejectsAnInvalidRecord) {
   run_workload("publish");
   const nlohmann::json valid_record = nlohmann::json::parse(std::ifstream(options.record_path));
-  const std::map<std::string, nlohmann::json> invalid_values = {{"/format_version", 2},
+  const std::map<std::string, nlohmann::json> invalid_values = {{"/format_version", 1},
                                                                 {"/directory", "../other"},
                                                                 {"/file_sets", nlohmann::json::array()},
                                                                 {"/file_sets/0/ranges", "text"},

@@ -1,0 +1,98 @@
+#!/bin/bash
+# Usage: measure.sh SYSTEM PARAMETER=VALUE... Prints one figure on each line: its name, a tab and its value.
+# scripts/compare.sh calls it in new network and mount namespaces. SYSTEM.sh defines start_system and, for a file
+# system, run_mount_daemon MOUNT_POINT, which stays in the foreground. It may replace the default functions below.
+set -euo pipefail
+# shellcheck source=scripts/lib/common.sh
+source "$(dirname "${BASH_SOURCE[0]}")/../lib/common.sh"
+# shellcheck source=scripts/lib/experiment.sh
+source "$REPOSITORY_ROOT/scripts/lib/experiment.sh"
+# shellcheck source=scripts/compare/workloads.sh
+source "$REPOSITORY_ROOT/scripts/compare/workloads.sh"
+
+# GlusterFS and MooseFS refuse 127.0.0.1 for servers. This address exists only in the namespace.
+readonly SERVER_ADDRESS=192.0.2.1
+# shellcheck disable=SC2034 # The systems use them.
+readonly SERVER_COUNT=12 REPLICA_COUNT=3
+
+daemon_pids=()
+mount_pids=()
+mount_points=()
+failure_count=0 # Runs with errors or wrong answers.
+
+# Prints the pids of the daemons that start_daemon did not start itself.
+list_child_daemons() { :; }
+
+# Runs once the first mounts exist.
+configure_root() { :; }
+
+measure_system() {
+  add_mounts "$MOUNT_COUNT"
+  configure_root
+  local group
+  for group in ${parameters[groups]//,/ }; do "measure_$group"; done
+}
+
+# Usage: start_daemon LOG_NAME COMMAND... The command must stay in the foreground.
+start_daemon() {
+  "${@:2}" &>"$1.log" &
+  daemon_pids+=($!)
+}
+
+# Usage: has_output PATTERN COMMAND...
+has_output() {
+  [[ $("${@:2}" 2>&1) =~ $1 ]]
+}
+
+# Adds mounts until there are $1.
+add_mounts() {
+  local mount_point
+  while ((${#mount_points[@]} < $1)); do
+    mount_point=$PWD/mount-${#mount_points[@]}
+    mkdir -p "$mount_point"
+    run_mount_daemon "$mount_point" &>"$mount_point.log" &
+    mount_pids+=($!)
+    mount_points+=("$mount_point")
+  done
+  for mount_point in "${mount_points[@]}"; do wait_until 60 mountpoint --quiet "$mount_point"; done
+}
+
+remove_mounts() {
+  local mount_point
+  for mount_point in "${mount_points[@]}"; do umount --lazy --no-canonicalize "$mount_point" || true; done
+  kill_processes "${mount_pids[@]}"
+  mount_pids=()
+  mount_points=()
+}
+
+stop_system() {
+  local exit_code=$? child_pids
+  set +e
+  remove_mounts
+  mapfile -t child_pids < <(list_child_daemons)
+  kill_processes "${daemon_pids[@]}" "${child_pids[@]}"
+  return "$exit_code"
+}
+
+(($(ip -oneline address | wc -l) == 0)) || exit_with_error "run scripts/compare.sh instead: it creates the namespaces"
+system=$1
+for argument in "${@:2}"; do parameters[${argument%%=*}]=${argument#*=}; done
+for group in ${parameters[groups]//,/ }; do
+  [[ $group != system && $(type -t "measure_$group") == function ]] || exit_with_error "unknown group '$group'"
+done
+BENCH=$(realpath "$SHOAL")
+# shellcheck source=/dev/null
+source "$REPOSITORY_ROOT/scripts/compare/$system.sh"
+
+ip link set lo up
+ip address add "$SERVER_ADDRESS/32" dev lo
+create_work_directory
+trap 'stop_system; remove_work_directory' EXIT
+sync --file-system . # Completes the previous system's deletions.
+
+print_figure system "$system"
+print_step "Starting $system"
+start_system >&2
+measure_system
+# Other systems may give wrong answers: the table marks them.
+[[ $system != shoalfs ]] || ((failure_count == 0)) || exit_with_error "failure_count=$failure_count"
