@@ -1,5 +1,7 @@
 #include "layout/placement.h"
 
+#include <algorithm>
+#include <array>
 #include <string>
 
 #include "common/big_endian.h"
@@ -8,8 +10,32 @@
 
 namespace shoal {
 
+namespace {
+
+constexpr std::array<std::string_view, 6> kTemporarySuffixes = {".tmp",     ".temp", ".part",
+                                                                ".partial", ".lock", "~"};
+// The dot and the six characters that mkstemp fills in.
+constexpr std::size_t kRandomSuffixLength = 7;
+
+// Returns NAME for NAME.tmp and the like, and for .NAME.XXXXXX as rsync makes it.
+std::string_view strip_temporary_affixes(std::string_view name) {
+  for (const std::string_view suffix : kTemporarySuffixes) {
+    if (name.ends_with(suffix)) return name.substr(0, name.size() - suffix.size());
+  }
+  if (name.size() > 1 + kRandomSuffixLength && name.front() == '.' &&
+      name.rfind('.') == name.size() - kRandomSuffixLength) {
+    return name.substr(1, name.size() - 1 - kRandomSuffixLength);
+  }
+  return name;
+}
+
+}  // namespace
+
 std::uint64_t hash_name(InodeId directory_id, std::string_view name) {
-  return hash_bytes(name, directory_id);
+  const std::uint64_t hash = hash_bytes(name, directory_id);
+  const std::string_view final_name = strip_temporary_affixes(name);
+  if (final_name.size() == name.size()) return hash;
+  return get_first_hash(get_slot(hash_bytes(final_name, directory_id))) | (hash & (get_first_hash(1) - 1));
 }
 
 Slot get_entry_slot(const pb::EntryName& name) {

@@ -29,6 +29,7 @@ constexpr std::uint64_t kMaxFileSize = kChunkSize << 30;
 constexpr Slot get_slot(std::uint64_t id_or_hash) { return id_or_hash >> kSlotShift; }
 constexpr std::uint64_t get_first_hash(Slot slot) { return std::uint64_t{slot} << kSlotShift; }
 
+// A temporary name of a common pattern gets the slot of its final name, so that its rename is one commit.
 std::uint64_t hash_name(InodeId directory_id, std::string_view name);
 Slot get_entry_slot(const pb::EntryName& name);
 Slot get_chunk_slot(InodeId inode_id, ChunkIndex chunk_index);
