@@ -18,9 +18,7 @@ Proposals::Proposals(Node& node, Quorum& quorum)
     : node_(node),
       released_index_(node.engine.get_last_index()),
       deferral_timer_(node.loop),
-      send_call_(node.loop, [this, &quorum] {
-        for (auto& [id, member] : quorum.get_members()) member.replicator.send_entries(released_index_);
-      }) {}
+      append_scheduler_(node, quorum) {}
 
 void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise) {
   const std::uint64_t byte_count = get_charged_bytes(*entry);
@@ -88,7 +86,7 @@ void Proposals::admit_bulk_proposals() {
 void Proposals::flush() {
   const LogIndex last_index = node_.engine.get_last_index();
   if (std::exchange(released_index_, last_index) == last_index) return;
-  send_call_.schedule();
+  append_scheduler_.release(last_index, appended_bulk_bytes_ != 0);
   node_.engine.request_sync();
 }
 

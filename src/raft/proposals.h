@@ -7,9 +7,9 @@
 #include <any>
 #include <deque>
 
+#include "raft/append_scheduler.h"
 #include "raft/quorum.h"
 #include "raft/replicated_log.h"
-#include "raft/scheduled_call.h"
 
 namespace shoal::raft {
 
@@ -55,7 +55,7 @@ class Proposals {
   int narrow_admission_count_ = 0;
   bool is_deferral_timer_running_ = false;
   Timer deferral_timer_;
-  ScheduledCall send_call_;
+  AppendScheduler append_scheduler_;
 };
 
 }  // namespace shoal::raft

@@ -22,6 +22,9 @@ struct ReplicaOptions {
   // How long restarted members wait for a silent one before a majority continues without it.
   Duration rejoin_grace_period = 5s;
 
+  // Members beyond a majority get small entries this much later, in one batch. 0 sends them at once.
+  Duration minority_delay = 4ms;
+
   // Proposals fail with kUnavailable while this many bytes wait to be applied.
   std::uint64_t max_pending_bytes = 64 * kMiB;
   std::uint64_t rebuild_bytes_per_second = 400 * kMiB;

@@ -1,0 +1,34 @@
+// Decides when each member is sent the released entries.
+//
+// A commit needs only a majority, so the fastest members that form one with the leader get small entries at
+// once, and the others a few milliseconds later, as one batch. Under light load that saves a third of the
+// syncs and messages of a group of three. If a fast member stalls, commits take that delay until a slower
+// member has overtaken it, which then takes its place.
+#pragma once
+
+#include "raft/quorum.h"
+#include "raft/scheduled_call.h"
+
+namespace shoal::raft {
+
+class AppendScheduler {
+ public:
+  AppendScheduler(Node& node, Quorum& quorum);
+
+  // With `is_bulk`, no member waits.
+  void release(LogIndex last_index, bool is_bulk);
+
+ private:
+  void send_to_majority();
+  void send_to_all();
+
+  Node& node_;
+  Quorum& quorum_;
+  LogIndex last_index_ = 0;
+  bool has_bulk_ = false;
+  bool is_timer_running_ = false;
+  Timer timer_;
+  ScheduledCall send_call_;
+};
+
+}  // namespace shoal::raft
