@@ -40,6 +40,9 @@ Task<Status> DirectoryMaintainer::try_widening(InodeId directory_id) {
   const pb::DirectoryState& directory = inode->attributes().directory();
   if (directory.spread() == pb::SPREAD_WIDE) co_return {};
 
+  // Before the freeze too, since that may mean waiting for leases to expire.
+  SHOAL_CO_TRY(co_await leases_.remove_marks(
+      context_.state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id))));
   // While the directory is narrow, this only shows that every set answers, so that the freeze is short.
   if (directory.spread() == pb::SPREAD_WIDENING || directory.entry_count() < kMaxNarrowEntryCount) {
     pb::SetRequest request;
@@ -52,8 +55,6 @@ Task<Status> DirectoryMaintainer::try_widening(InodeId directory_id) {
   }
   pb::SetCommand command;
   if (directory.spread() == pb::SPREAD_WIDENING) {
-    SHOAL_CO_TRY(co_await leases_.remove_marks(
-        context_.state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id))));
     command.set_finish_widening(directory_id);
     co_return co_await context_.propose_for_slot(home_slot, std::move(command));
   }

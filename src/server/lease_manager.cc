@@ -20,10 +20,11 @@ struct LeaseManager::Revocation {
 namespace {
 
 // Task directories and new files are removed soon, so their leases are short: a failover or a handoff
-// delays their removal by at most one term. A record that stays in use gets the long term.
-constexpr Duration kShortTerm = 300ms;
-constexpr Duration kLongTerm = 3s;
-constexpr Duration kLongTermMinAge = 5s;
+// delays their removal by at most one term. The term doubles as a record stays in use.
+constexpr Duration kFirstTerm = 300ms;
+constexpr Duration kMaxFileTerm = 600ms;
+constexpr Duration kMaxDirectoryTerm = 2400ms;
+constexpr int kAgePerTerm = 25;
 // A record that changes while it is read is not leased again at once.
 constexpr Duration kRecallBackoff = 1s;
 constexpr Duration kMarkIdleTimeout = 5s;
@@ -45,6 +46,7 @@ std::optional<LeaseTarget> find_lease_target(const SetState& state, const pb::Se
                                              const pb::Outcome& outcome) {
   if (request.has_lookup()) {
     if ((request.lease_interest() == pb::LEASE_INTEREST_DIRECTORY && !S_ISDIR(outcome.entry().file_type())) ||
+        state.widening_candidates.contains(request.lookup().directory_id()) ||
         state.widening_directories.contains(request.lookup().directory_id())) {
       return std::nullopt;
     }
@@ -96,7 +98,7 @@ void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId 
   holders.last_used = context_.loop.now();
   if (mark == nullptr) {
     if (holders.is_marking) return context_.log.flush_deferred();
-    return tasks_.spawn(mark_record(target->key, kShortTerm, target->covers_permissions_only));
+    return tasks_.spawn(mark_record(target->key, kFirstTerm, target->covers_permissions_only));
   }
   if (std::exchange(holders.write_lease_id, 0) != 0) holders.by_session.clear();
   const Duration term = std::chrono::milliseconds(mark->term_ms());
@@ -104,8 +106,11 @@ void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId 
   response.set_lease_ms(mark->term_ms());
   const auto age = static_cast<std::int64_t>(
       std::max(context_.state.get_clock(), context_.loop.get_wall_time_ns()) - mark->marked_at());
-  if (term < kLongTerm && Duration(age) >= kLongTermMinAge && !holders.is_marking) {
-    tasks_.spawn(mark_record(target->key, kLongTerm, target->covers_permissions_only));
+  const bool is_directory =
+      target->covers_permissions_only || S_ISDIR(response.outcome().entry().file_type());
+  if (term < (is_directory ? kMaxDirectoryTerm : kMaxFileTerm) && Duration(age) >= 2 * term * kAgePerTerm &&
+      !holders.is_marking) {
+    tasks_.spawn(mark_record(target->key, 2 * term, target->covers_permissions_only));
   }
 }
 
