@@ -15,7 +15,6 @@
 #include <random>
 #include <vector>
 
-#include "runtime/spin_until.h"
 #include "runtime/timer_queue.h"
 
 namespace shoal {
@@ -165,15 +164,14 @@ class AsioEventLoop::Implementation {
   std::shared_ptr<spdlog::logger> logger;
   std::mt19937_64 random_engine = create_random_engine();
   bool is_stop_requested = false;
-  Duration spin_duration = 0s;
+  Spinner spinner;
   asio::io_context context{1};
 
  private:
   void wait_for_events() {
     if (queues.posted.empty() && queues.deferred.empty()) {
       arm_wakeup_timer();
-      if (spin_until(spin_duration, [this] { return context.poll() > 0; })) return;
-      context.run_one();
+      spinner.wait([this] { return context.poll() > 0; }, [this] { context.run_one(); });
     }
     context.poll();
   }
@@ -248,7 +246,9 @@ void AsioEventLoop::set_termination_handler(Callback callback) {
   implementation_->set_termination_handler(std::move(callback));
 }
 
-void AsioEventLoop::set_spin_duration(Duration duration) { implementation_->spin_duration = duration; }
+void AsioEventLoop::set_spin_options(SpinOptions options) { implementation_->spinner = Spinner(options); }
+
+Duration AsioEventLoop::get_spin_duration() const { return implementation_->spinner.get_spin_duration(); }
 
 MonotonicTime AsioEventLoop::now() const { return std::chrono::steady_clock::now(); }
 

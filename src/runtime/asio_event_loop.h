@@ -8,6 +8,7 @@
 #include <type_traits>
 
 #include "runtime/event_loop.h"
+#include "runtime/spinner.h"
 #include "runtime/task.h"
 #include "runtime/task_scope.h"
 
@@ -49,10 +50,9 @@ class AsioEventLoop final : public EventLoop {
   // Runs `callback` on the loop for each SIGTERM and SIGINT, in place of the default action.
   void set_termination_handler(Callback callback);
 
-  // Polls for this long before blocking. On a virtual machine that saves about 30 us whenever input arrives
-  // within `duration`. It is 0 by default, because every other wait then costs `duration` of CPU time. Set it
-  // where cores are idle and latency matters most (journal/transport.md).
-  void set_spin_duration(Duration duration);
+  void set_spin_options(SpinOptions options);
+  // How long the loop would now poll before it blocks.
+  [[nodiscard]] Duration get_spin_duration() const;
 
   [[nodiscard]] MonotonicTime now() const override;
   [[nodiscard]] std::uint64_t get_wall_time_ns() const override;

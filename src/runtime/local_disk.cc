@@ -49,7 +49,7 @@ struct LocalDisk::State {
   State(AsioEventLoop& loop, fs::path path, FileDescriptor lock, const LocalDiskOptions& options)
       : directory(std::move(path)),
         directory_lock(std::move(lock)),
-        pools{{{loop, "disk-log", 1, WorkerPool::kDefaultIdleTimeout, options.log_spin_duration},
+        pools{{{loop, "disk-log", 1, WorkerPool::kDefaultIdleTimeout, /*spins=*/true},
                {loop, "disk-read", options.read_thread_count},
                {loop, "disk-background", 1}}} {}
 

@@ -13,9 +13,6 @@ namespace shoal {
 
 struct LocalDiskOptions {
   std::size_t read_thread_count = 2;
-  // How long the kLog thread polls for the next job. Trades CPU time for latency, and is 0 by default for the
-  // same reason as AsioEventLoop::set_spin_duration (journal/transport.md).
-  Duration log_spin_duration = 0s;
 };
 
 class LocalDisk final : public Disk {

@@ -2,17 +2,17 @@
 
 #include <pthread.h>
 
-#include "runtime/spin_until.h"
+#include "runtime/spinner.h"
 
 namespace shoal {
 
 WorkerPool::WorkerPool(AsioEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
-                       Duration idle_timeout, Duration spin_duration)
+                       Duration idle_timeout, bool spins)
     : loop_(loop),
       thread_name_(std::move(thread_name)),
       max_thread_count_(std::max<std::size_t>(max_thread_count, 1)),
       idle_timeout_(idle_timeout),
-      spin_duration_(spin_duration) {}
+      spins_(spins) {}
 
 WorkerPool::~WorkerPool() {
   {
@@ -27,7 +27,7 @@ WorkerPool::~WorkerPool() {
 void WorkerPool::submit(Callback work, Callback on_complete) {
   {
     const std::lock_guard lock(mutex_);
-    jobs_.push_back({std::move(work), std::move(on_complete)});
+    jobs_.push_back({std::move(work), std::move(on_complete), spins_ ? loop_.get_spin_duration() : 0s});
     has_jobs_ = true;
     if (threads_.size() < std::min(max_thread_count_, busy_thread_count_ + jobs_.size())) {
       const auto thread = threads_.emplace(threads_.end());
@@ -39,6 +39,7 @@ void WorkerPool::submit(Callback work, Callback on_complete) {
 
 void WorkerPool::run_thread(std::list<std::thread>::iterator thread) {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
+  Spinner spinner;
   std::unique_lock lock(mutex_);
   while (wait_for_job(lock)) {
     Job job = std::move(jobs_.front());
@@ -47,10 +48,11 @@ void WorkerPool::run_thread(std::list<std::thread>::iterator thread) {
     ++busy_thread_count_;
     lock.unlock();
     job.work();
+    const Duration spin_duration = job.spin_duration;
     loop_.post_from_other_thread([job = std::move(job)]() mutable {
       if (job.on_complete) job.on_complete();
     });
-    spin_until(spin_duration_, [&] { return has_jobs_ && lock.try_lock(); });
+    spinner.spin(spin_duration, [&] { return has_jobs_ && lock.try_lock(); });
     if (!lock) lock.lock();
     --busy_thread_count_;
   }

@@ -19,9 +19,10 @@ class WorkerPool {
  public:
   static constexpr Duration kDefaultIdleTimeout = 5s;
 
-  // `thread_name` has at most 15 characters. A thread polls for `spin_duration` before it blocks.
+  // `thread_name` has at most 15 characters. With `spins`, a thread polls for its next job
+  // whenever the loop polls for events.
   WorkerPool(AsioEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
-             Duration idle_timeout = kDefaultIdleTimeout, Duration spin_duration = 0s);
+             Duration idle_timeout = kDefaultIdleTimeout, bool spins = false);
   ~WorkerPool();
 
   // Runs `work` on a pool thread, then `on_complete` on the loop. Both are destroyed on the loop.
@@ -31,6 +32,7 @@ class WorkerPool {
   struct Job {
     Callback work;
     Callback on_complete;
+    Duration spin_duration;
   };
 
   void run_thread(std::list<std::thread>::iterator thread);
@@ -40,7 +42,7 @@ class WorkerPool {
   const std::string thread_name_;
   const std::size_t max_thread_count_;
   const Duration idle_timeout_;
-  const Duration spin_duration_;
+  const bool spins_;
 
   std::mutex mutex_;
   std::condition_variable job_available_;
