@@ -46,8 +46,8 @@ Three alternating runs, spinning for up to 100 µs and yielding between polls:
 | Server CPU for each call | 40 to 46 µs | | 21 to 27 µs |
 
 We expected spinning to buy latency with CPU. When the next event comes within about 40 µs it saves both. But every longer wait, such
-as the one for an fsync, costs the whole spin, and these closed loops have no such waits. It is therefore off by default, behind
-`AsioEventLoop::set_spin_duration` and `LocalDiskOptions::log_spin_duration`, until it has been measured on whole publishes.
+as the one for an fsync, costs the whole spin, and these closed loops have no such waits. It was therefore left off until it had been
+measured on whole publishes; speed.md has that, and the adaptive rule that is now the default.
 
 ## TLS
 

@@ -47,7 +47,7 @@ void add_add_servers_command(CLI::App& parent) {
   CLI::App& command = add_change_command(parent, "add-servers",
                                          "Form new replica sets from running servers and start a rebalance",
                                          {"shoal add-servers --config admin.toml --dry-run",
-                                          "shoal add-servers --config admin.toml node13 node14 node15"},
+                                          "shoal add-servers --config admin.toml host13 host14 host15"},
                                          request);
   add_server_selection_options(command, *request->mutable_add_servers());
 }
@@ -55,8 +55,8 @@ void add_add_servers_command(CLI::App& parent) {
 void add_replace_server_command(CLI::App& parent) {
   const auto request = std::make_shared<pb::ConfigRequest>();
   CLI::App& command = add_change_command(parent, "replace-server", "Move a server's replica to a spare",
-                                         {"shoal replace-server --config admin.toml node7",
-                                          "shoal replace-server --config admin.toml node7 --spare node40"},
+                                         {"shoal replace-server --config admin.toml host7",
+                                          "shoal replace-server --config admin.toml host7 --spare host40"},
                                          request);
   pb::ReplaceServer& replace = *request->mutable_replace_server();
   command.add_option("SERVER", *replace.mutable_server_name(), "The server to replace; it becomes a spare")
@@ -69,7 +69,7 @@ void add_remove_server_command(CLI::App& parent) {
   const auto request = std::make_shared<pb::ConfigRequest>();
   CLI::App& command = add_change_command(parent, "remove-server",
                                          "Withdraw a server from the volume; a spare takes over its replica",
-                                         {"shoal remove-server --config admin.toml node7"}, request);
+                                         {"shoal remove-server --config admin.toml host7"}, request);
   command.add_option("SERVER", *request->mutable_remove_server()->mutable_server_name(), "Server name")
       ->required();
 }
@@ -105,7 +105,7 @@ void add_safe_to_stop_command(CLI::App& parent) {
   const auto names = std::make_shared<std::vector<std::string>>();
   CLI::App& command = add_admin_command(
       parent, "safe-to-stop", "Exit with 0 if every replica set keeps its majority without these servers",
-      {"shoal safe-to-stop --config admin.toml node7 node8 && echo proceed"},
+      {"shoal safe-to-stop --config admin.toml host7 host8 && echo proceed"},
       [names](const AdminContext& context) { return show_stop_check(context, *names); });
   command.add_option("SERVER", *names, "Names of storage servers, or addresses of configuration servers")
       ->required()

@@ -27,6 +27,7 @@ Status run_node(const NodeSettings& settings, Options options) {
   SHOAL_ASSIGN(TlsContext tls_context, load_credential(settings.credential, Role::kServer));
   if (!settings.pid_file.empty()) SHOAL_TRY(lock_pid_file(settings.pid_file));
   AsioEventLoop loop;
+  loop.set_spin_options({.max_duration = settings.spin_duration});
   loop.set_termination_handler([&loop] { loop.stop(); });
   // The index and the engine's own caches share the memory setting equally.
   options.storage.memory_bytes = settings.memory / 2;
@@ -68,7 +69,7 @@ void add_server_command(CLI::App& parent) {
   CLI::App& command = add_command(
       parent, "server", "Run one storage server in the foreground",
       {"shoal server --config /etc/shoal/server.toml",
-       "shoal server --listen node1:7100 --config-servers cfg1:7000,cfg2:7000,cfg3:7000 \\",
+       "shoal server --listen host1:7100 --config-servers cfg1:7000,cfg2:7000,cfg3:7000 \\",
        "    --data-directory /srv/disk1/shoal --credential /etc/shoal/server.pem --failure-domain rack1"},
       [settings] { return run_storage_server(*settings); });
   add_node_options(command, NodeKind::kStorageServer, *settings);

@@ -43,6 +43,8 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
 
 std::string Error::to_string() const {
   if (!message.empty()) return message;
+  if (code == ErrorCode::kNotLeader) return "the server is not the leader";
+  if (code == ErrorCode::kUnavailable) return "the server is unavailable";
   return fmt::format("{} (code {})", std::generic_category().message(to_errno(code)), static_cast<int>(code));
 }
 

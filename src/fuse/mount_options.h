@@ -8,6 +8,7 @@
 
 #include "common/result.h"
 #include "common/units.h"
+#include "runtime/spinner.h"
 
 namespace shoal {
 
@@ -16,6 +17,7 @@ struct MountOptions {
   std::filesystem::path mount_point;
   std::filesystem::path log_path;  // Empty: stderr in the foreground, otherwise syslog.
   Duration connect_timeout = 10s;
+  Duration spin_duration = SpinOptions().max_duration;
   bool is_foreground = false;
   bool is_read_only = false;
   bool allows_other_users = false;

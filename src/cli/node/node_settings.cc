@@ -23,6 +23,7 @@ Status load_node_settings(const std::filesystem::path& path, NodeKind kind, Node
   reader.read_path("pid_file", settings.pid_file);
   reader.read_size("memory", settings.memory);
   reader.read_string("log_level", settings.log_level);
+  reader.read_duration("spin_duration", settings.spin_duration);
   if (kind == NodeKind::kStorageServer) {
     reader.read_string("name", settings.name);
     reader.read_string("failure_domain", settings.failure_domain);
@@ -93,6 +94,8 @@ void add_node_options(CLI::App& command, NodeKind kind, NodeSettings& settings) 
       ->type_name("FILE");
   add_size_option(command, "--memory", settings.memory, "Limit on all caches and write buffers together");
   command.add_option("--log-level", settings.log_level, "debug, info, warning or error");
+  add_duration_option(command, "--spin-duration", settings.spin_duration,
+                      "Longest busy wait for the next event under light load; 0s saves CPU and adds latency");
   if (kind == NodeKind::kStorageServer) {
     command.add_option("--name", settings.name, "Unique in the cluster; default: the advertised address");
     command.add_option("--failure-domain", settings.failure_domain,

@@ -9,6 +9,7 @@
 #include "common/result.h"
 #include "config/controller_options.h"
 #include "rpc/transport.h"
+#include "runtime/spinner.h"
 
 namespace shoal {
 
@@ -25,6 +26,7 @@ struct NodeSettings {
   std::filesystem::path pid_file;  // Optional.
   std::uint64_t memory = kGiB;
   std::string log_level = "info";
+  Duration spin_duration = SpinOptions().max_duration;
 
   // Storage servers only.
   std::string name;            // Empty: `advertise`.

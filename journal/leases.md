@@ -1,0 +1,37 @@
+# Leases
+
+## Problem
+
+Every cache must be coherent, a path walk must not load the root's set, and a failover must not stall everything for a
+lease term.
+
+## What survives a failover
+
+| Option | Result |
+|---|---|
+| Log every grant | A log entry for each client, record and term. Rejected on paper |
+| Log nothing; a new leader waits one term before any change | Every failover and handoff stalls all renames and writes. Rejected on paper |
+| Recall after the commit, before the reply | Readers of the new value can precede readers of the cached old one, and a new leader does not know what is pending. Rejected on paper |
+| Log a mark on each record that may be leased (chosen) | One deferred entry for each hot record. The state machine refuses to change a marked record, so a missed recall cannot give a wrong answer |
+
+## Terms
+
+The first version gave 0.3 s at first and 3 s after 5 s of use. In the demo, one mount operation then blocked for 3.9 s
+after a leader kill, while the library's longest stall was 0.46 s. That fits a wait for an inherited 3 s term, although we
+did not trace the operation. Short terms everywhere would put 12,000 clients × 2 records × 5 renewals/s on the root's set
+(arithmetic). Terms now double with the age of the mark, and stop at 0.6 s for files and 2.4 s for directories. Widening
+recalls its leases before it freezes the directory.
+
+## Write leases
+
+Granting one with every create adds a release entry to each publish and gains nothing, since the only write is synced at
+once. The lease is asked for with the second write.
+
+Fencing loses acknowledged, unsynced writes, so it happens only when another client needs the file, or after 15 minutes.
+A failover that outlasts the term only stops the holder from buffering.
+
+## Content
+
+Caching content under the lease itself would drop it at every expiry. Keyed by change time, it survives renewals and
+needs no invalidation, and read-ahead works without a lease too. The price: an overwrite of a later chunk that has not
+returned yet can be seen by an uncached reader before a cached one.
