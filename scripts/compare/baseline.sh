@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# An earlier build of ShoalFS. The current build still generates the closed-loop loads on its mounts.
+# An earlier build of ShoalFS. The current build still generates the loads on its mounts.
 
 # shellcheck disable=SC2034
 SHOAL=$BASELINE_SHOAL

@@ -57,9 +57,13 @@ add_mounts() {
   for mount_point in "${mount_points[@]}"; do wait_until 60 mountpoint --quiet "$mount_point"; done
 }
 
+# Gives the daemons time to end their sessions: a server would otherwise wait for their leases to expire.
 remove_mounts() {
-  local mount_point
+  local mount_point pid deadline=$((SECONDS + 20))
   for mount_point in "${mount_points[@]}"; do umount --lazy --no-canonicalize "$mount_point" || true; done
+  for pid in "${mount_pids[@]}"; do
+    until has_exited "$pid" || ((SECONDS >= deadline)); do sleep 0.1; done
+  done
   kill_processes "${mount_pids[@]}"
   mount_pids=()
   mount_points=()

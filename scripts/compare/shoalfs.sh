@@ -1,6 +1,6 @@
 # shellcheck shell=bash disable=SC2154
 # ShoalFS with default settings, and the groups of workloads that only it has. SHOAL runs the servers, the mounts
-# and the loads that use the library.
+# and the loads through the library.
 
 readonly SESSION_COUNT=1000 ADDED_SERVER_COUNT=3
 # Fixed offered loads in operations a second, so that versions can be compared.
@@ -88,12 +88,14 @@ measure_growth() {
   local name
   replace_cluster
   start_load library "${MAIN_JOB[@]}" --clients 500 --rate "$MAIN_JOB_LIBRARY_RATE"
-  start_load mounts "${MAIN_JOB[@]}" "${mount_points[@]/#/--mount=}" --clients 32 --rate "$MAIN_JOB_MOUNT_RATE"
+  SHOAL=$BENCH start_load mounts "${MAIN_JOB[@]}" "${mount_points[@]/#/--mount=}" --clients 32 \
+    --rate "$MAIN_JOB_MOUNT_RATE"
   run_growth kill_first_leader
   for name in library mounts; do
     print_growth_ratio "job $name growth/steady" "$name.json"
     print_result "job $name p99 ms" .p99_ms "$name.json"
     print_result "job $name p99.9 ms" .p999_ms "$name.json"
+    print_result "job $name max ms" .max_ms "$name.json"
     print_result "job $name stall ms" .longest_stall_ms "$name.json"
   done
 

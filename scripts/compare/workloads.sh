@@ -43,6 +43,23 @@ report_rate() {
   print_result "$1/s" "$STEADY_RATE"
 }
 
+# Usage: run_before_remount BENCH_ARGUMENT... Leaves every check to remount_and_verify. On CephFS, opening a file
+# that another mount has just renamed takes up to 5 s, which would stall the clients that check.
+run_before_remount() {
+  run_on_mounts 0 "$@" --check-fraction 0 --defer-verification --record "$(mktemp unverified-XXXXXX)"
+}
+
+remount_and_verify() {
+  remove_mounts
+  add_mounts "$MOUNT_COUNT"
+  local path initial_failure_count=$failure_count
+  for path in unverified-*; do
+    run_on_mounts 0 verify --record "$path"
+    rm "$path"
+  done
+  ((failure_count == initial_failure_count)) || print_figure "check after $group" FAILED
+}
+
 # All steps work on the files of the first. Only the last runs the final check, which would fill the caches.
 measure_files() {
   local shared=(--files 0 --seed "$RANDOM" --record files.record) file_count
@@ -61,16 +78,19 @@ measure_files() {
 }
 
 measure_publish() {
-  report_rate publish publish
+  run_before_remount publish --duration "${parameters[seconds]}"
+  print_result publish/s "$STEADY_RATE"
   print_result 'publish CPU us' .machine_cpu_us_per_operation
+  remount_and_verify
 }
 
 measure_serial() {
   local workload
   for workload in create publish; do
-    run_on_mounts 0 "$workload" --clients 1 --duration $(((parameters[seconds] + 1) / 2))
+    run_before_remount "$workload" --clients 1 --duration $(((parameters[seconds] + 1) / 2))
     print_result "1-thread $workload p50 ms" .p50_ms
   done
+  remount_and_verify
 }
 
 measure_pipeline() {
@@ -93,10 +113,10 @@ measure_wide() {
   add_mounts "$WIDE_MOUNT_COUNT"
   local workload
   for workload in create publish; do
-    report_rate "$WIDE_MOUNT_COUNT-mount $workload" "$workload" --clients "$WIDE_CLIENT_COUNT"
+    run_before_remount "$workload" --clients "$WIDE_CLIENT_COUNT" --duration "${parameters[seconds]}"
+    print_result "$WIDE_MOUNT_COUNT-mount $workload/s" "$STEADY_RATE"
   done
-  remove_mounts
-  add_mounts "$MOUNT_COUNT"
+  remount_and_verify
 }
 
 # shoalfs.sh replaces these groups, which apply to no other system.
