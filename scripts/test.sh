@@ -7,5 +7,4 @@ source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
 
 install_packages build run
 build_targets all
-ctest --test-dir "$BUILD_DIRECTORY" --parallel "$(get_job_count)" --timeout 900 --no-tests=error \
-  --output-on-failure --progress "$@"
+run_tests "$BUILD_DIRECTORY" 900 "$@"

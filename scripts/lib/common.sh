@@ -48,10 +48,26 @@ get_job_count() {
   echo "${SHOAL_JOBS:-$((core_count < memory_gib ? core_count : memory_gib))}"
 }
 
+# Usage: configure_build DIRECTORY CMAKE_OPTION...
+configure_build() {
+  cmake -S "$REPOSITORY_ROOT" -G Ninja --log-level=WARNING -B "$@"
+}
+
+# Usage: run_build DIRECTORY TARGET...
+run_build() {
+  cmake --build "$1" --parallel "$(get_job_count)" --target "${@:2}"
+}
+
 # Builds the CMake targets "$@" in BUILD_DIRECTORY.
 build_targets() {
-  cmake -S "$REPOSITORY_ROOT" -B "$BUILD_DIRECTORY" -G Ninja --log-level=WARNING
-  cmake --build "$BUILD_DIRECTORY" --parallel "$(get_job_count)" --target "$@"
+  configure_build "$BUILD_DIRECTORY"
+  run_build "$BUILD_DIRECTORY" "$@"
+}
+
+# Usage: run_tests DIRECTORY TIMEOUT_SECONDS CTEST_OPTION...
+run_tests() {
+  ctest --test-dir "$1" --timeout "$2" --parallel "$(get_job_count)" --no-tests=error --output-on-failure \
+    --progress "${@:3}"
 }
 
 # Usage: wait_until TIMEOUT_SECONDS COMMAND...
