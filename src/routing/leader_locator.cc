@@ -10,6 +10,12 @@ namespace {
 
 constexpr Duration kSilenceLimit = 200ms;
 constexpr Duration kProbeTimeout = 2s;
+// An overloaded leader is silent too, and probes from thousands of clients would keep its set overloaded.
+// So the silence limit grows with the round-trip time, and a search slows down as it goes on.
+constexpr int kSilenceLimitInRoundTrips = 4;
+constexpr Duration kFastSearchDuration = 600ms;
+constexpr int kSlowSearchDelayDivisor = 2;
+constexpr Duration kMaxSlowSearchDelay = 1s;
 constexpr Duration kLeaderWaitTimeout = 250ms;
 constexpr Duration kLayoutFetchTimeout = 2s;
 // The set's members may all have been replaced, or the set removed, so a long search refetches the layout.
@@ -42,7 +48,8 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   }
   Attempt attempt(loop_, state.leader);
   const Address& address = attempt.address;
-  if (state.attempts.empty()) state.last_progress = loop_.now();
+  const MonotonicTime send_time = loop_.now();
+  if (state.attempts.empty()) state.last_progress = send_time;
   state.attempts.push_back(attempt);
   if (!state.is_watched) tasks_.spawn(watch_for_silence(set_id, state));
   transport_.start_call(address, channel, Service::kSet, std::move(request), timeout, attempt.reply);
@@ -58,6 +65,7 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
     co_return ErrorCode::kUnavailable;
   }
   state.last_progress = loop_.now();
+  state.round_trip_time = std::min(state.round_trip_time, state.last_progress - send_time);
   state.may_follow_hint = true;
   co_return {};
 }
@@ -92,12 +100,17 @@ void LeaderLocator::start_search(SetId set_id, SetState& state) {
 
 Task<> LeaderLocator::search_for_leader(SetId set_id, SetState& state) {
   state.is_searching = true;
+  const MonotonicTime slow_search_start = loop_.now() + kFastSearchDuration;
   Backoff backoff(loop_, 4ms, 60ms);
   for (int round = 1; loop_.now() - state.last_demand < 2 * kLeaderWaitTimeout; ++round) {
     const MonotonicTime round_start = loop_.now();
     probe_members(set_id, state);
     if (round % kRoundsPerLayoutFetch == 0) tasks_.spawn(fetch_layout_once());
     co_await backoff.wait();
+    if (round_start > slow_search_start) {
+      co_await sleep_for(
+          loop_, std::min((round_start - slow_search_start) / kSlowSearchDelayDivisor, kMaxSlowSearchDelay));
+    }
     if (!state.leader.empty() && state.last_progress >= round_start) break;
   }
   state.is_searching = false;
@@ -119,12 +132,14 @@ Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address addres
   request.set_set_id(set_id);
   request.set_layout_version(layout_.get_version());
   request.mutable_ping();
+  const MonotonicTime send_time = loop_.now();
   const Result<Message> reply = co_await transport_.call(address, Channel::kDefault, Service::kSet,
                                                          encode_message(request), kProbeTimeout);
   const Result<pb::SetResponse> response = reply ? decode_body<pb::SetResponse>(reply->body) : reply.error();
   if (response) layout_.merge(response->layout_delta());
   if (response && response->outcome().error_code() == 0) {
     state.last_progress = loop_.now();
+    state.round_trip_time = state.last_progress - send_time;
     set_leader(state, address);
   } else if (response && !response->leader_address().empty()) {
     // The leader may be a member that this layout no longer lists, or does not list yet.
@@ -138,7 +153,9 @@ Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
   state.is_watched = true;
   while (!state.attempts.empty()) {
     co_await sleep_for(loop_, kSilenceLimit / 2);
-    if (!state.attempts.empty() && loop_.now() - state.last_progress >= kSilenceLimit) {
+    const Duration silence_limit =
+        std::clamp(kSilenceLimitInRoundTrips * state.round_trip_time, kSilenceLimit, kProbeTimeout);
+    if (!state.attempts.empty() && loop_.now() - state.last_progress >= silence_limit) {
       start_search(set_id, state);
     }
   }

@@ -43,6 +43,7 @@ class LeaderLocator {
     bool is_watched = false;
     MonotonicTime last_progress;
     MonotonicTime last_demand;
+    Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
     std::set<Address> probed_addresses;  // Those with a probe in flight.
     Notifier leader_found;
