@@ -47,8 +47,7 @@ Controller::Controller(Transport& transport, Replica& replica, ConfigStore& stor
       monitor_(loop_, configuration_, options.liveness_timeout),
       updater_(transport, store, monitor_),
       rebalancer_(transport, store, monitor_, [this] { request_pass(); }),
-      pass_requested_(loop_),
-      push_timer_(loop_) {
+      pass_requested_(loop_) {
   tasks_.spawn(run_passes());
   tasks_.spawn(store_high_water_marks_periodically());
 }
@@ -59,7 +58,7 @@ void Controller::start_request(pb::ConfigRequest request, ConnectionId connectio
 
 void Controller::handle_change(const pb::ConfigurationChange& change) {
   log_change(loop_.get_logger(), change);
-  push_timer_.start(Duration::zero(), [this] { updater_.push_layout(); });
+  updater_.request_push();
   request_pass();
 }
 

@@ -45,7 +45,7 @@ class Controller {
   Rebalancer rebalancer_;
   bool is_pass_requested_ = false;
   Notifier pass_requested_;
-  Timer push_timer_;
+
   TaskScope tasks_;
 };
 

@@ -2,8 +2,17 @@
 
 #include "config/membership_changes.h"
 #include "rpc/message_codec.h"
+#include "runtime/async.h"
 
 namespace shoal {
+namespace {
+
+// A whole layout for 1,000 servers is tens of megabytes. Sent at once, it would delay the store's own
+// heartbeats beyond the election timeout.
+constexpr std::size_t kMaxUnpausedPushBytes = 256 * kKiB;
+constexpr Duration kPushPause = 1ms;
+
+}  // namespace
 
 ServerUpdater::ServerUpdater(Transport& transport, ConfigStore& store, const ServerMonitor& monitor)
     : transport_(transport),
@@ -32,22 +41,43 @@ pb::ServerUpdate ServerUpdater::make_reply(const pb::Heartbeat& heartbeat) const
   return update;
 }
 
-void ServerUpdater::push_layout() {
+void ServerUpdater::request_push() {
+  if (push_task_.empty()) push_task_.spawn(push_layouts());
+}
+
+Task<> ServerUpdater::push_layouts() {
+  co_await sleep_for(transport_.get_loop(), Duration::zero());  // Leaves the store's call stack.
+  while (can_publish() && configuration_.get_layout().get_version() != pushed_version_)
+    co_await push_layout();
+}
+
+Task<> ServerUpdater::push_layout() {
   const VolumeLayout& layout = configuration_.get_layout();
-  if (!can_publish() || layout.get_version() == pushed_version_) return;
   pb::NodeRequest request;
   pb::ServerUpdate& update = *request.mutable_update();
   update.set_volume_id(configuration_.get_volume().id());
   *update.mutable_layout_delta() = layout.get_delta(std::exchange(pushed_version_, layout.get_version()));
   refresh_usage();
   if (usage_) *update.mutable_usage() = *usage_;
-  for (const auto& [name, report] : monitor_.get_reports()) {
-    *update.mutable_assignment() = make_server_assignment(configuration_, report.heartbeat);
-    transport_.push(report.connection_id, Service::kNode, encode_message(request));
+
+  const auto& reports = monitor_.get_reports();
+  std::size_t message_count = 0;
+  std::size_t unpaused_bytes = 0;
+  for (auto position = reports.begin(); position != reports.end();) {
+    const std::string name = position->first;
+    *update.mutable_assignment() = make_server_assignment(configuration_, position->second.heartbeat);
+    Message message = encode_message(request);
+    unpaused_bytes += message.body.size();
+    transport_.push(position->second.connection_id, Service::kNode, std::move(message));
+    ++message_count;
+    if (unpaused_bytes >= kMaxUnpausedPushBytes) {
+      unpaused_bytes = 0;
+      co_await sleep_for(transport_.get_loop(), kPushPause);
+    }
+    position = reports.upper_bound(name);
   }
   transport_.get_loop().get_logger().info("pushed the layout: version={} message_count={} message_bytes={}",
-                                          layout.get_version(), monitor_.get_reports().size(),
-                                          request.ByteSizeLong());
+                                          pushed_version_, message_count, request.ByteSizeLong());
 }
 
 void ServerUpdater::refresh_usage() {

@@ -6,6 +6,7 @@
 
 #include "config/config_store.h"
 #include "config/server_monitor.h"
+#include "runtime/task_scope.h"
 
 namespace shoal {
 
@@ -16,13 +17,15 @@ class ServerUpdater {
   // Returns an empty update while there is nothing to publish.
   [[nodiscard]] pb::ServerUpdate make_reply(const pb::Heartbeat& heartbeat) const;
   // Has no effect if the layout has not changed since the last call.
-  void push_layout();
+  void request_push();
   // Recomputes the usage that replies carry.
   void refresh_usage();
   // Logs the high-water marks that have advanced, so that they survive a power loss of every machine.
   Task<Status> store_high_water_marks();
 
  private:
+  Task<> push_layouts();
+  Task<> push_layout();
   [[nodiscard]] bool can_publish() const;
   [[nodiscard]] pb::HighWaterMark get_high_water_mark(const pb::RaftMember& member) const;
 
@@ -32,6 +35,7 @@ class ServerUpdater {
   const ServerMonitor& monitor_;
   std::uint64_t pushed_version_;
   std::optional<pb::VolumeUsage> usage_;
+  TaskScope push_task_;
 };
 
 }  // namespace shoal
