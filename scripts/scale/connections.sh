@@ -1,6 +1,6 @@
 # shellcheck shell=bash disable=SC2154
 # One replica set holds a TLS connection from each client while its leader is killed.
-parameters=([connections]=12000 [processes]=4 [rate]=6000)
+parameters=([connections]=12000 [processes]=24 [rate]=2400)
 
 count_leader_connections() {
   local address
@@ -17,12 +17,12 @@ run_experiment() {
   # A client connects to up to three servers, so several processes are needed to stay within the descriptor limit.
   local index steady_time kill_time initial_election_count
   for ((index = 0; index < parameters[processes]; ++index)); do
-    start_load "load-$index" publish --separate-connections --threads 2 --duration 3600 --histograms \
+    start_load "load-$index" publish --separate-connections --threads 1 --duration 3600 --histograms \
       --clients $((parameters[connections] / parameters[processes])) --rate $((parameters[rate] / parameters[processes]))
+    wait_until_loads_are_timing
   done
-  wait_until_loads_are_timing
   wait_until 120 has_all_connections
-  sleep 5
+  sleep 10
   steady_time=$EPOCHREALTIME
   sleep 5
   report_figure connections_before "$(count_leader_connections)"

@@ -11,6 +11,8 @@ measure_peak() {
 
 run_experiment() {
   start_cluster "${parameters[servers]}"
+  # The first requests between two sets wait for a TLS handshake.
+  run_load warmup publish --clients 1000 --count $((parameters[servers] * 100))
   run_load single pipeline --clients 1 --duration "${parameters[seconds]}"
   local operation
   for operation in mkdir publish list rmdir; do

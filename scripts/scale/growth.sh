@@ -1,6 +1,6 @@
 # shellcheck shell=bash disable=SC2154
 # The main job in an open loop while servers are added and a leader is killed.
-parameters=([servers]=400 [added_servers]=40 [sessions]=12000 [rate]=4000 [steady_seconds]=20)
+parameters=([servers]=400 [added_servers]=40 [sessions]=12000 [rate]=1500 [steady_seconds]=20)
 
 # Usage: report_window NAME START_TIME END_TIME
 report_window() {

@@ -6,7 +6,7 @@ parameters=([servers]=12 [files]=2000000 [small_files]=10000 [file_size]=256 [ro
 run_in_directory() {
   local -A file_counts=([small]=${parameters[small_files]} [large]=${parameters[files]})
   run_load "$1" "${@:2}" --seed "$seed" --clients 1000 --files "${file_counts[$1]}" \
-    --file-size "${parameters[file_size]}" --record "$1.record"
+    --file-size "${parameters[file_size]}" --record "$1.record" --verify-later
 }
 
 # Usage: compare_rates WORKLOAD BENCH_OPTION... Each round has a new small directory.
@@ -34,8 +34,7 @@ measure_listing() {
   ls -f "$directory" >names
   report_figure list_seconds "$(get_elapsed_seconds "$start_time")" '<= 5'
   report_figure mount_peak_memory_mib "$(get_memory_mib VmHWM "$mount_pid")"
-  local expected_count
-  expected_count=$(jq '.verified_file_count + 2' large.json)
+  local expected_count=$((parameters[files] + 3)) # With ".", ".." and the one file of the timed phase.
   report_figure listed_names "$(wc -l <names)" "== $expected_count"
   report_figure distinct_names "$(LC_ALL=C sort --unique names | wc -l)" "== $expected_count"
 }
@@ -47,4 +46,6 @@ run_experiment() {
   measure_listing
   compare_rates lookup --duration 3
   compare_rates publish --count "${parameters[publishes]}"
+  run_load verify verify --record large.record --clients 1000
+  report_figure verified_file_count "$(jq .verified_file_count verify.json)"
 }

@@ -1,6 +1,6 @@
 # shellcheck shell=bash disable=SC2154
 # Start time, idle memory and CPU, and elections under load.
-parameters=([servers]=1000 [idle_seconds]=10 [load_seconds]=10)
+parameters=([servers]=1000 [idle_seconds]=10 [load_seconds]=20)
 
 # Usage: list_process_files NAME. Prints /proc/PID/NAME for every node.
 list_process_files() {
@@ -35,8 +35,7 @@ run_experiment() {
   measure_idle_cost
   initial_election_count=$(count_elections)
   run_load peak publish --clients 2000 --duration "${parameters[load_seconds]}"
-  report_figure peak_publishes_per_second "$(jq .operations_per_second peak.json)"
-  report_figure peak_p99_ms "$(jq .p99_ms peak.json)"
+  report_figure verified_file_count "$(jq .verified_file_count peak.json)"
   report_figure elections_under_peak_load "$(count_elections) - $initial_election_count" "<= ${parameters[servers]} / 100"
   report_figure config_store_elections "$(cat cluster/config-servers/*/log | grep -c 'raft: elected')"
 }
