@@ -22,6 +22,10 @@ did not trace the operation. Short terms everywhere would put 12,000 clients × 
 (arithmetic). Terms now double with the age of the mark, and stop at 0.6 s for files and 2.4 s for directories. Widening
 recalls its leases before it freezes the directory.
 
+The promise checker then showed that a planned stop also delayed such changes by 3 s, although every holder was alive. A
+leader now recalls its read leases and removes their marks before it stops or hands slots off. After a crash the wait
+remains: ending it early needs the holders in the log.
+
 ## Write leases
 
 Granting one with every create adds a release entry to each publish and gains nothing, since the only write is synced at

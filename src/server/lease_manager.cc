@@ -87,7 +87,7 @@ bool LeaseManager::was_recently_recalled(const std::string& key) {
 void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId connection_id,
                                     pb::SetResponse& response) {
   const std::optional<LeaseTarget> target = find_lease_target(context_.state, request, response.outcome());
-  if (!target) return;
+  if (!target || drained_slots_.contains(request.slot())) return;
   const pb::LeaseMark* mark = context_.state.leases.find(target->key);
   if (mark != nullptr ? is_write_mark(*mark)
                       : context_.state.leases.size() >= kMaxMarkCount || was_recently_recalled(target->key)) {
@@ -253,6 +253,18 @@ Task<Status> LeaseManager::remove_marks(std::vector<std::string> keys) {
   if (revocations.empty()) co_return {};
   command.mutable_raise_clock();
   co_return to_status((co_await context_.propose(command)).outcome());
+}
+
+Task<bool> LeaseManager::drain(SlotSet slots) {
+  drained_slots_.add(slots);
+  std::vector<std::string> keys = context_.state.leases.list_keys({});
+  std::erase_if(keys, [&](const std::string& key) {
+    return is_write_mark(*context_.state.leases.find(key)) ||
+           !slots.contains(*find_record_slot(key, std::nullopt));
+  });
+  if (keys.empty()) co_return false;
+  static_cast<void>(co_await remove_marks(std::move(keys)));
+  co_return true;
 }
 
 Task<> LeaseManager::remove_unused_marks() {

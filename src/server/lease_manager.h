@@ -39,6 +39,11 @@ class LeaseManager {
   // Revokes the leases on `keys` and removes their marks.
   Task<Status> remove_marks(std::vector<std::string> keys);
 
+  // Grants no read lease in `slots` until resume_grants, and removes their read marks. The next leader or
+  // owner then has no leases to wait out. Returns false if there were none.
+  Task<bool> drain(SlotSet slots);
+  void resume_grants() { drained_slots_ = {}; }
+
  private:
   struct Holder {
     ConnectionId connection_id = 0;
@@ -71,6 +76,7 @@ class LeaseManager {
   // When this leader last took over slots whose holders it does not know.
   Timestamp takeover_clock_;
   MonotonicTime takeover_time_;
+  SlotSet drained_slots_;
   std::map<std::string, Holders> holders_;
   GenerationCache<std::string, MonotonicTime> recall_times_;
   TaskScope tasks_;

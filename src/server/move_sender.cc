@@ -24,7 +24,8 @@ constexpr std::uint64_t kBusyRequestCount = 8;
 
 }  // namespace
 
-MoveSender::MoveSender(LeaderContext& context) : context_(context), phase_changed_(context.loop) {
+MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases)
+    : context_(context), leases_(leases), phase_changed_(context.loop) {
   tasks_.spawn(run_outgoing_moves());
 }
 
@@ -129,9 +130,17 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
   if (is_scanning) {
     co_await throttle(start_time, start_request_count, output.byte_count);
   } else if (is_ready_for_handoff(transfer)) {
-    co_return co_await advance(pb::MOVE_PHASE_HANDED_OFF);
+    co_return co_await hand_off(SlotSet(outgoing->move().slots()));
   }
   co_return {};
+}
+
+Task<Status> MoveSender::hand_off(SlotSet slots) {
+  // The changes that were made during the recalls are sent first.
+  if (co_await leases_.drain(std::move(slots))) co_return {};
+  const Status status = co_await advance(pb::MOVE_PHASE_HANDED_OFF);
+  leases_.resume_grants();
+  co_return status;
 }
 
 Task<Status> MoveSender::purge_batch() {

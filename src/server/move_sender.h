@@ -3,12 +3,13 @@
 #pragma once
 
 #include "server/leader_context.h"
+#include "server/lease_manager.h"
 
 namespace shoal {
 
 class MoveSender {
  public:
-  explicit MoveSender(LeaderContext& context);
+  MoveSender(LeaderContext& context, LeaseManager& leases);
 
   // Starts the move if it is new, and waits briefly for its transfer.
   Task<Result<pb::MoveStatus>> run_move(const pb::SetRequest& request);
@@ -31,12 +32,14 @@ class MoveSender {
   Task<> run_outgoing_moves();
   Task<Status> send_batch(Transfer& transfer);
   bool is_ready_for_handoff(Transfer& transfer) const;
+  Task<Status> hand_off(SlotSet slots);
   Task<Status> purge_batch();
   Task<Status> advance(pb::MovePhase phase);
   // Sleeps after a batch that started at `start_time`, to keep to the rate limit and the share of time.
   Task<> throttle(MonotonicTime start_time, std::uint64_t start_request_count, std::uint64_t byte_count);
 
   LeaderContext& context_;
+  LeaseManager& leases_;
   Notifier phase_changed_;
   bool is_paused_ = false;
   std::uint64_t max_bytes_per_second_ = 0;

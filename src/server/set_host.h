@@ -24,6 +24,10 @@ class SetHost final : public StateMachine {
     return true;
   }
 
+  Task<> prepare_to_stop() {
+    if (service_) co_await service_->prepare_to_stop();
+  }
+
   [[nodiscard]] SetStatistics get_statistics() const {
     return service_ ? service_->get_statistics() : SetStatistics();
   }

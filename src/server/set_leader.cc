@@ -13,7 +13,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       proposer_(context_, gate_, leases_),
       directories_(context_, leases_),
       garbage_collector_(context_),
-      move_sender_(context_) {
+      move_sender_(context_, leases_) {
   directories_.start_pending_work();
 }
 

@@ -19,6 +19,7 @@ class SetLeader {
   Task<SetReply> handle_request(ConnectionId connection_id, pb::SetRequest request,
                                 std::vector<Bytes> payloads);
   void handle_applied_command();
+  Task<bool> drain_leases() { return leases_.drain(kAllSlots); }
 
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return move_sender_.get_exported_bytes(); }
 

@@ -10,6 +10,8 @@
 namespace shoal {
 namespace {
 
+constexpr Duration kLeaseDrainTimeout = 500ms;
+
 class ReplicaSetService final : public SetService {
  public:
   ReplicaSetService(SetId set_id, Transport& transport, VolumeLayout& layout, Store& store,
@@ -43,6 +45,16 @@ class ReplicaSetService final : public SetService {
     leader_.reset();
   }
 
+  Task<> prepare_to_stop() override {
+    if (!leader_) co_return;
+    // The recalls end with the term, which this task can outlive.
+    const Promise<bool> finished(transport_.get_loop());
+    Timer timer(transport_.get_loop());
+    timer.start(kLeaseDrainTimeout, [finished] { finished.set_value(false); });
+    request_tasks_.spawn(drain_leases(finished));
+    co_await finished.get_future();
+  }
+
   [[nodiscard]] SetStatistics get_statistics() const override {
     SetStatistics statistics{
         .stale_layout_count = stale_layout_count_,
@@ -61,6 +73,11 @@ class ReplicaSetService final : public SetService {
     std::uint64_t layout_version = 0;
     ConnectionId connection_id = 0;
   };
+
+  Task<> drain_leases(Promise<bool> finished) {
+    while (co_await leader_->drain_leases()) co_await sleep_for(transport_.get_loop(), 1ms);
+    finished.set_value(true);
+  }
 
   void learn_destination() {
     const std::optional<pb::OutgoingMove>& outgoing = machine_.get_moves().get_outgoing();
