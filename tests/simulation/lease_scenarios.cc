@@ -37,9 +37,9 @@ std::uint64_t count_requests(const ClientConnection& connection) {
   return connection.client.get_router().get_statistics().request_count;
 }
 
-// Repeats `read` until the lease has the long term, and requires that most repetitions send no request.
+// Repeats `read` until the lease has its longest term, and requires that most repetitions send no request.
 void acquire_read_lease(TestBed& test_bed, const ClientConnection& holder, const Operation& read) {
-  constexpr std::uint64_t kReadCount = 160;
+  constexpr std::uint64_t kReadCount = 2600;
   for (std::uint64_t index = 0; index < kReadCount; ++index) {
     test_bed.get_simulation().run_for(50ms);
     test_bed.wait_for_return(test_bed.start_operation(holder, read));
