@@ -1,5 +1,6 @@
 #!/bin/bash
-# Installs missing packages and runs clang-format, shellcheck and clang-tidy on all code, including tests.
+# Installs missing packages and runs clang-format, shellcheck, a check of the module order, and clang-tidy.
+# Usage: scripts/lint.sh [SOURCE...]. Sources limit clang-tidy, which is the only slow check, to those files.
 set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
@@ -9,22 +10,46 @@ list_files() {
   git ls-files -z --cached --others --exclude-standard -- "$@"
 }
 
+check_format() {
+  list_files '*.h' '*.cc' '*.c' | xargs -0 clang-format-19 --dry-run --Werror
+}
+
+check_scripts() {
+  list_files '*.sh' .ci/run | xargs -0 shellcheck --external-sources
+}
+
+# A module may include only itself and its direct or indirect dependencies in CMakeLists.txt.
+check_module_includes() {
+  local -A allowed_patterns=([proto]=proto)
+  local module dependencies dependency status=0
+  while read -r module dependencies; do
+    allowed_patterns[$module]=$module
+    for dependency in $dependencies; do
+      [[ $dependency == shoal_* ]] && allowed_patterns[$module]+="|${allowed_patterns[${dependency#shoal_}]}"
+    done
+    grep --recursive --line-number --perl-regexp "^#include \"(?!(${allowed_patterns[$module]}|shoal)/)\\w+/" \
+      "src/$module" && status=1
+  done < <(tr '\n' ' ' <CMakeLists.txt | grep --only-matching --perl-regexp 'add_shoal_module\(\K[^)]*')
+  return "$status"
+}
+
+check_with_clang_tidy() {
+  build_targets shoal_proto || return # The generated headers and compile_commands.json.
+  # clang-tidy prints the number of suppressed warnings in system headers even with --quiet.
+  list_files "${sources[@]}" |
+    xargs -0 --max-args=1 --max-procs="$(get_job_count)" clang-tidy-19 --quiet -p "$BUILD_DIRECTORY" 2>&1 |
+    sed -E '/^[0-9]+ warnings? generated\.$/d'
+}
+
+sources=('*.cc')
+(($# == 0)) || mapfile -t sources < <(realpath "$@")
 install_packages build lint
 cd "$REPOSITORY_ROOT"
+
 failed_checks=()
-
-echo "Running clang-format"
-list_files '*.h' '*.cc' '*.c' | xargs -0 clang-format-19 --dry-run --Werror || failed_checks+=(clang-format)
-
-echo "Running shellcheck"
-list_files '*.sh' .ci/run | xargs -0 shellcheck --external-sources || failed_checks+=(shellcheck)
-
-echo "Running clang-tidy"
-build_targets shoal_proto # The generated headers and compile_commands.json.
-# clang-tidy prints the number of suppressed warnings in system headers even with --quiet.
-list_files '*.cc' |
-  xargs -0 --max-args=1 --max-procs="$(get_job_count)" clang-tidy-19 --quiet -p "$BUILD_DIRECTORY" 2>&1 |
-  sed -E '/^[0-9]+ warnings? generated\.$/d' || failed_checks+=(clang-tidy)
-
+for check in check_format check_scripts check_module_includes check_with_clang_tidy; do
+  echo "Running $check"
+  "$check" || failed_checks+=("$check")
+done
 ((${#failed_checks[@]} == 0)) || exit_with_error "failed checks: ${failed_checks[*]}"
 echo "All checks passed"

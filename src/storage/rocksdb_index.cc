@@ -186,6 +186,8 @@ class RocksDbIndexFactory final : public IndexFactory {
       : directory_(std::move(directory)), memory_bytes_(memory_bytes), options_(make_options(memory_bytes)) {}
 
   Result<std::shared_ptr<Index>> open_index(const std::string& name) override {
+    // RocksDB logs an error if it has to create the directory itself.
+    SHOAL_TRY(convert_status(options_.env->CreateDirIfMissing(directory_ / name), "create"));
     rocksdb::DB* database = nullptr;
     SHOAL_TRY(convert_status(rocksdb::DB::Open(options_, directory_ / name, &database), "open"));
     return storage::create_filtered_index(

@@ -7,7 +7,6 @@ namespace shoal {
 
 class TestAuthority {
  public:
-  [[nodiscard]] const std::string& get_pem() const { return pem_; }
   [[nodiscard]] std::string issue_pem(Role role) const { return *issue_credential(pem_, role); }
   [[nodiscard]] TlsContext issue_context(Role role) const {
     return *TlsContext::parse_credential(issue_pem(role));
