@@ -33,6 +33,8 @@ void add_mount_command(CLI::App& parent) {
   command.add_flag("-f,--foreground", options.is_foreground, "Run until unmounted, and log to stderr");
   command.add_option("--log-file", options.log_path, "Append the log to this file instead of syslog")
       ->default_str("");
+  command.add_option("--metrics-address", options.metrics_address, "Serve Prometheus metrics; default: off")
+      ->type_name("HOST:PORT");
   command.add_flag("-r,--read-only", options.is_read_only, "Refuse changes with EROFS");
   command.add_flag("--allow-other", options.allows_other_users,
                    "Let all users of this host use the mount, subject to file permissions");

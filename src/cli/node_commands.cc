@@ -4,9 +4,11 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/credential_file.h"
+#include "cli/node/node_metrics.h"
 #include "cli/node/node_settings.h"
 #include "cli/node/pid_file.h"
 #include "config/config_server.h"
+#include "metrics/metrics_endpoint.h"
 #include "rpc/tcp_transport.h"
 #include "runtime/local_disk.h"
 #include "server/storage_server.h"
@@ -40,6 +42,10 @@ Status run_node(const NodeSettings& settings, Options options) {
   options.config_addresses = settings.config_servers;
   options.on_fatal_error = exit_on_storage_failure;
   SHOAL_ASSIGN(const auto server, Server::open(loop, *disk, *index_factory, transport, std::move(options)));
+  const auto collect_metrics = [&server](MetricSnapshot& snapshot) {
+    collect_node_metrics(*server, snapshot);
+  };
+  SHOAL_ASSIGN(const auto metrics, MetricsEndpoint::open(loop, settings.metrics_address, collect_metrics));
   spdlog::info("started: pid={} address={} data_directory={}", ::getpid(), settings.advertise,
                settings.data_directory.string());
   loop.run();

@@ -12,6 +12,9 @@
 
 namespace shoal {
 
+// The uid and gid that root acts as under a root-squash credential.
+constexpr std::uint32_t kAnonymousId = 65534;
+
 struct Caller {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;

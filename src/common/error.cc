@@ -37,6 +37,9 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kOutOfRange, ENXIO},
     {ErrorCode::kInterrupted, EINTR},
     {ErrorCode::kTooManyLocks, ENOLCK},
+    {ErrorCode::kSymlinkLoop, ELOOP},
+    {ErrorCode::kBadHandle, EBADF},
+    {ErrorCode::kBusy, EBUSY},
 });
 
 }  // namespace

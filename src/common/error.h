@@ -38,6 +38,9 @@ enum class ErrorCode : std::uint8_t {
   kInterrupted = 22,
   kLockExpired = 30,
   kTooManyLocks = 31,
+  kSymlinkLoop = 40,
+  kBadHandle = 41,
+  kBusy = 42,
 
   // Refusals after which the same request is sent again.
   kUnavailable = 64,  // The outcome of a mutation is unknown.

@@ -54,6 +54,18 @@ class ConfigNode {
     static_cast<void>(co_await engine_->flush_applied_state());
   }
 
+  [[nodiscard]] pb::NodeStatus get_status() const {
+    pb::NodeStatus status;
+    status.set_name(options_.address);
+    status.set_layout_version(store_.get_configuration().get_layout().get_version());
+    *status.mutable_replica() = replica_.get_status();
+    return status;
+  }
+
+  [[nodiscard]] std::optional<pb::ClusterStatus> get_cluster_status() const {
+    return controller_ ? controller_->get_cluster_status() : std::nullopt;
+  }
+
  private:
   ReplicaOptions make_replica_options() {
     ReplicaOptions options = options_.replica;
@@ -82,14 +94,6 @@ class ConfigNode {
     set_status(*response.mutable_outcome(), request ? Status(ErrorCode::kNotLeader) : to_status(request));
     if (request) response.set_leader_address(replica_.get_leader_address());
     responder(encode_message(response));
-  }
-
-  [[nodiscard]] pb::NodeStatus get_status() const {
-    pb::NodeStatus status;
-    status.set_name(options_.address);
-    status.set_layout_version(store_.get_configuration().get_layout().get_version());
-    *status.mutable_replica() = replica_.get_status();
-    return status;
   }
 
   Transport& transport_;
@@ -123,6 +127,14 @@ class RunningConfigServer final : public ConfigServer {
   Task<> prepare_to_stop() override {
     is_stopping_ = true;
     if (tasks_.empty() && node_) co_await node_->prepare_to_stop();
+  }
+
+  [[nodiscard]] pb::NodeStatus get_status() const override {
+    return node_ ? node_->get_status() : pb::NodeStatus();
+  }
+
+  [[nodiscard]] std::optional<pb::ClusterStatus> get_cluster_status() const override {
+    return node_ ? node_->get_cluster_status() : std::nullopt;
   }
 
  private:

@@ -5,9 +5,11 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "config/controller_options.h"
+#include "proto/config.pb.h"
 #include "raft/replica_options.h"
 #include "rpc/transport.h"
 #include "runtime/disk.h"
@@ -37,6 +39,10 @@ class ConfigServer {
 
   // Hands leadership over and flushes the applied state. Destroy the task, then the server.
   virtual Task<> prepare_to_stop() = 0;
+
+  [[nodiscard]] virtual pb::NodeStatus get_status() const = 0;
+  // Only the leader has one. Its leadership is not confirmed.
+  [[nodiscard]] virtual std::optional<pb::ClusterStatus> get_cluster_status() const = 0;
 };
 
 }  // namespace shoal

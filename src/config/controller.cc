@@ -62,6 +62,11 @@ void Controller::handle_change(const pb::ConfigurationChange& change) {
   request_pass();
 }
 
+std::optional<pb::ClusterStatus> Controller::get_cluster_status() const {
+  if (!monitor_.has_complete_view()) return std::nullopt;
+  return build_cluster_status(monitor_, rebalancer_.get_move_progress());
+}
+
 Task<> Controller::serve_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder) {
   pb::ConfigResponse response;
   const Status status = co_await execute_request(request, connection_id, response);

@@ -20,6 +20,8 @@ class Controller {
   void start_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder);
   // Call after every change of the configuration.
   void handle_change(const pb::ConfigurationChange& change);
+  // Empty until the servers have had time to report to this leader.
+  [[nodiscard]] std::optional<pb::ClusterStatus> get_cluster_status() const;
 
  private:
   Task<> serve_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder);

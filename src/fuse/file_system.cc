@@ -2,13 +2,12 @@
 
 #include <cerrno>
 
-#include "fuse/stat_conversion.h"
+#include "client/file_status.h"
 #include "fuse/thread_status.h"
 
 namespace shoal {
 namespace {
 
-constexpr std::uint32_t kAnonymousId = 65534;
 // A thread's next request follows a lookup of the same system call within microseconds on an idle host.
 constexpr Duration kPrecedingLookupTimeout = 10ms;
 

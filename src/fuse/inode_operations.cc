@@ -1,7 +1,7 @@
 #include <sys/statvfs.h>
 
+#include "client/file_status.h"
 #include "fuse/file_system.h"
-#include "fuse/stat_conversion.h"
 
 namespace shoal {
 namespace {

@@ -93,6 +93,10 @@ void KernelSession::read_requests() {
       stop_reading();
       return;
     }
+    if (timer_ != nullptr) {
+      const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
+      timer_->record_request(header->unique, header->opcode, loop_.now());
+    }
     fuse_session_process_buf(session_, &buffer_);
   }
 }
@@ -102,6 +106,10 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count)
     auto* init = static_cast<fuse_init_out*>(parts[1].iov_base);
     init->flags |= static_cast<std::uint32_t>(flags);
     init->flags2 |= static_cast<std::uint32_t>(flags >> kSecondFlagsShift);
+  }
+  if (timer_ != nullptr) {
+    const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
+    timer_->record_reply(header->unique, -header->error, loop_.now());
   }
   return ::writev(descriptor, parts, part_count);
 }

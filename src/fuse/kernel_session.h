@@ -10,6 +10,7 @@
 
 #include "fuse/file_system.h"
 #include "fuse/libfuse.h"
+#include "fuse/request_timer.h"
 #include "runtime/asio_event_loop.h"
 
 namespace shoal {
@@ -28,6 +29,8 @@ class KernelSession {
   // Returns after an unmount or stop_reading(). Call it once.
   Future<bool> wait_until_ended() { return ended_.get_future(); }
   void stop_reading();
+  // Requests are timed only if this is called. `timer` outlives the session.
+  void set_request_timer(RequestTimer& timer) { timer_ = &timer; }
 
   // For libfuse's callbacks.
   [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
@@ -40,6 +43,7 @@ class KernelSession {
 
   AsioEventLoop& loop_;
   FileSystem* file_system_ = nullptr;
+  RequestTimer* timer_ = nullptr;
   fuse_session* session_ = nullptr;
   fuse_buf buffer_ = {};
   std::unique_ptr<DescriptorWatch> watch_;

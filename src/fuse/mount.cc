@@ -12,6 +12,8 @@
 
 #include "fuse/daemon.h"
 #include "fuse/kernel_session.h"
+#include "fuse/mount_metrics.h"
+#include "metrics/metrics_endpoint.h"
 #include "rpc/tcp_transport.h"
 #include "settings/client_settings.h"
 
@@ -79,7 +81,13 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, const MountOption
     co_return make_error(status.code(), "cannot reach the servers in {}: {}", options.config_path.string(),
                          status.error().to_string());
   }
+  RequestTimer timer;
+  const auto collect_metrics = [&](MetricSnapshot& snapshot) {
+    collect_mount_metrics(timer, client.get_router(), snapshot);
+  };
+  SHOAL_CO_ASSIGN(const auto metrics, MetricsEndpoint::open(loop, options.metrics_address, collect_metrics));
   KernelSession session(loop);
+  if (metrics) session.set_request_timer(timer);
   FileSystem file_system(loop, client,
                          {.squashes_root = squashes_root, .uses_page_cache = options.uses_page_cache});
   loop.set_termination_handler([&session] { session.stop_reading(); });

@@ -35,6 +35,8 @@ Status apply_option(std::string_view option, MountOptions& options) {
     options.log_path = value;
   } else if (name == "spin_duration") {
     SHOAL_ASSIGN(options.spin_duration, parse_duration(value));
+  } else if (name == "metrics_address") {
+    options.metrics_address = value;
   } else if (name == "connect_timeout") {
     SHOAL_ASSIGN(options.connect_timeout, parse_duration(value));
   } else if (contains(kKernelOptions, option)) {

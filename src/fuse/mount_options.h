@@ -16,6 +16,7 @@ struct MountOptions {
   std::filesystem::path config_path;
   std::filesystem::path mount_point;
   std::filesystem::path log_path;  // Empty: stderr in the foreground, otherwise syslog.
+  std::string metrics_address;     // Empty: no metrics.
   Duration connect_timeout = 10s;
   Duration spin_duration = SpinOptions().max_duration;
   bool is_foreground = false;

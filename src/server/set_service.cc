@@ -63,6 +63,10 @@ class ReplicaSetService final : public SetService {
       const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(field_number);
       statistics.request_counts[field->name()] = count;
     }
+    for (const auto& [field_number, durations] : request_latencies_) {
+      const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(field_number);
+      statistics.request_latencies[field->name()] = durations;
+    }
     return statistics;
   }
 
@@ -105,8 +109,11 @@ class ReplicaSetService final : public SetService {
   }
 
   Task<> serve(ReplyContext context, pb::SetRequest request, std::vector<Bytes> payloads) {
+    const int operation = request.operation_case();
+    const MonotonicTime start_time = transport_.get_loop().now();
     send_reply(context, co_await leader_->handle_request(context.connection_id, std::move(request),
                                                          std::move(payloads)));
+    request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
   }
 
   void send_reply(ReplyContext& context, SetReply reply) {
@@ -138,6 +145,7 @@ class ReplicaSetService final : public SetService {
   ReplicatedLog& log_;
   SetStateMachine machine_;
   absl::btree_map<int, std::uint64_t> request_counts_;
+  std::map<int, DurationHistogram> request_latencies_;
   std::uint64_t stale_layout_count_ = 0;
   std::uint64_t exported_bytes_ = 0;
   std::optional<SetLeader> leader_;

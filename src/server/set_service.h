@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "common/duration_histogram.h"
 #include "layout/volume_layout.h"
 #include "raft/replicated_log.h"
 #include "rpc/transport.h"
@@ -15,6 +16,7 @@ namespace shoal {
 
 struct SetStatistics {
   std::map<std::string, std::uint64_t> request_counts;  // By operation name.
+  OperationLatencies request_latencies;
   std::uint64_t stale_layout_count = 0;
   std::uint64_t exported_bytes = 0;
 };

@@ -35,6 +35,7 @@ class StorageNode {
 
   [[nodiscard]] std::uint64_t get_member_id() const { return replica_.get_status().member_id(); }
   [[nodiscard]] pb::NodeStatus get_status() const;
+  [[nodiscard]] SetStatistics get_statistics() const { return set_host_.get_statistics(); }
 
  private:
   ReplicaOptions make_replica_options();

@@ -55,6 +55,10 @@ class RunningStorageServer final : public StorageServer {
     return status;
   }
 
+  [[nodiscard]] OperationLatencies get_request_latencies() const override {
+    return node_ ? node_->get_statistics().request_latencies : OperationLatencies();
+  }
+
  private:
   void handle_update(const pb::ServerUpdate& update) {
     if (update.volume_id() == 0 || (state_.volume_id() != 0 && state_.volume_id() != update.volume_id()))

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/duration_histogram.h"
 #include "proto/config.pb.h"
 #include "raft/replica_options.h"
 #include "rpc/transport.h"
@@ -42,6 +43,7 @@ class StorageServer {
   virtual Task<> prepare_to_stop() = 0;
 
   [[nodiscard]] virtual pb::NodeStatus get_status() const = 0;
+  [[nodiscard]] virtual OperationLatencies get_request_latencies() const = 0;
 };
 
 }  // namespace shoal

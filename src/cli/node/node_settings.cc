@@ -17,6 +17,7 @@ Status load_node_settings(const std::filesystem::path& path, NodeKind kind, Node
   SHOAL_ASSIGN(SettingsReader reader, SettingsReader::open(path));
   reader.read_address("listen", settings.listen);
   reader.read_address("advertise", settings.advertise);
+  reader.read_address("metrics_address", settings.metrics_address);
   reader.read_addresses("config_servers", settings.config_servers);
   reader.read_path("data_directory", settings.data_directory);
   reader.read_path("credential", settings.credential);
@@ -92,6 +93,8 @@ void add_node_options(CLI::App& command, NodeKind kind, NodeSettings& settings) 
   command
       .add_option("--pid-file", settings.pid_file, "File that holds the pid, locked while the server runs")
       ->type_name("FILE");
+  command.add_option("--metrics-address", settings.metrics_address, "Serve Prometheus metrics; default: off")
+      ->type_name("HOST:PORT");
   add_size_option(command, "--memory", settings.memory, "Limit on all caches and write buffers together");
   command.add_option("--log-level", settings.log_level, "debug, info, warning or error");
   add_duration_option(command, "--spin-duration", settings.spin_duration,

@@ -19,7 +19,8 @@ constexpr std::uint64_t kMinNodeMemory = 16 * kMiB;
 
 struct NodeSettings {
   Address listen;
-  Address advertise;  // Empty: `listen`.
+  Address advertise;        // Empty: `listen`.
+  Address metrics_address;  // Empty: no metrics.
   std::vector<Address> config_servers;
   std::filesystem::path data_directory;
   std::filesystem::path credential;

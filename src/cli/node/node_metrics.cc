@@ -1,0 +1,101 @@
+#include "cli/node/node_metrics.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+namespace shoal {
+namespace {
+
+void add_replica_metrics(const pb::NodeStatus& status, MetricSnapshot& snapshot) {
+  const pb::ReplicaStatus& replica = status.replica();
+  snapshot.add_gauge("shoal_layout_version", "Version of the volume layout that the process knows",
+                     status.layout_version());
+  snapshot.add_gauge("shoal_replica_is_leader", "1 if the replica leads its group",
+                     replica.role() == pb::ReplicaStatus::LEADER);
+  snapshot.add_gauge("shoal_replica_is_rejoining", "1 from a restart until the replica may vote",
+                     replica.is_rejoining());
+  snapshot.add_gauge("shoal_replica_is_rebuilding", "1 while the replica is copied from a peer",
+                     replica.is_rebuilding());
+  snapshot.add_gauge("shoal_replica_rebuilt_bytes", "Bytes that the current rebuild has copied",
+                     replica.rebuilt_bytes());
+  snapshot.add_gauge("shoal_replica_term", "Raft term", replica.term());
+  snapshot.add_gauge("shoal_replica_commit_index", "Last committed log index", replica.commit_index());
+  snapshot.add_gauge("shoal_replica_applied_index", "Last applied log index", replica.applied_index());
+  snapshot.add_counter("shoal_elections_total", "Elections that the replica has started",
+                       replica.election_count());
+  snapshot.add_counter("shoal_log_syncs_total", "Syncs of the log", replica.sync_count());
+  snapshot.add_gauge("shoal_disk_capacity_bytes", "Disk space of the server", replica.disk_total_bytes());
+  snapshot.add_gauge("shoal_disk_available_bytes", "Unused disk space of the server",
+                     replica.disk_available_bytes());
+}
+
+// An upper bound: a rebuild in progress counts in full.
+std::uint64_t get_rebuild_backlog(const pb::ClusterStatus& status) {
+  std::uint64_t byte_count = 0;
+  for (const pb::SetStatus& set : status.sets()) {
+    byte_count +=
+        set.stored_bytes() * std::ranges::count_if(set.members(), [](const pb::MemberStatus& member) {
+          return !member.is_voter() || member.is_rebuilding();
+        });
+  }
+  return byte_count;
+}
+
+void add_membership_metrics(const pb::ClusterStatus& status, MetricSnapshot& snapshot) {
+  for (int health = pb::SetStatus::Health_MIN; health <= pb::SetStatus::Health_MAX; ++health) {
+    snapshot.add_gauge("shoal_cluster_sets", "Replica sets by health",
+                       std::ranges::count(status.sets(), health, &pb::SetStatus::health),
+                       {{"health", absl::AsciiStrToLower(pb::SetStatus::Health_Name(health))}});
+  }
+  for (int state = pb::ServerStatus::State_MIN; state <= pb::ServerStatus::State_MAX; ++state) {
+    for (const bool is_alive : {true, false}) {
+      const auto server_count = std::ranges::count_if(status.servers(), [&](const pb::ServerStatus& server) {
+        return server.state() == state && server.is_alive() == is_alive;
+      });
+      snapshot.add_gauge("shoal_cluster_servers", "Storage servers by state and liveness", server_count,
+                         {{"alive", is_alive ? "true" : "false"},
+                          {"state", absl::AsciiStrToLower(pb::ServerStatus::State_Name(state))}});
+    }
+  }
+}
+
+void add_cluster_metrics(const pb::ClusterStatus& status, MetricSnapshot& snapshot) {
+  add_membership_metrics(status, snapshot);
+  snapshot.add_gauge("shoal_cluster_config_version", "Version of the configuration", status.config_version());
+  snapshot.add_gauge("shoal_cluster_capacity_bytes", "Space for files, counting one replica",
+                     status.usage().total_bytes());
+  snapshot.add_gauge("shoal_cluster_available_bytes", "Unused space for files, counting one replica",
+                     status.usage().available_bytes());
+  snapshot.add_gauge("shoal_cluster_rebalance_backlog_slots", "Slots that remain to be moved",
+                     status.remaining_slot_count());
+  snapshot.add_gauge("shoal_cluster_rebalance_backlog_bytes", "Estimate of the bytes that remain to be moved",
+                     status.remaining_bytes());
+  snapshot.add_gauge("shoal_cluster_rebuild_backlog_bytes", "Size of the replicas that are being rebuilt",
+                     get_rebuild_backlog(status));
+}
+
+}  // namespace
+
+void collect_node_metrics(const StorageServer& server, MetricSnapshot& snapshot) {
+  const pb::NodeStatus status = server.get_status();
+  add_replica_metrics(status, snapshot);
+  snapshot.add_gauge("shoal_server_set_id", "Id of the server's replica set, or 0",
+                     status.replica().group_id());
+  snapshot.add_counter("shoal_server_stale_layout_refusals_total", "Requests refused for a stale layout",
+                       status.stale_layout_count());
+  snapshot.add_counter("shoal_server_exported_bytes_total", "Bytes sent to other sets by rebalance",
+                       status.exported_bytes());
+  snapshot.add_latencies("shoal_server_request_duration_seconds",
+                         "Time from the arrival of a request at the leader to its reply",
+                         server.get_request_latencies());
+}
+
+void collect_node_metrics(const ConfigServer& server, MetricSnapshot& snapshot) {
+  add_replica_metrics(server.get_status(), snapshot);
+  if (const std::optional<pb::ClusterStatus> status = server.get_cluster_status()) {
+    add_cluster_metrics(*status, snapshot);
+  }
+}
+
+}  // namespace shoal
