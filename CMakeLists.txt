@@ -51,6 +51,7 @@ add_shoal_module(admin shoal_routing shoal_namespace)
 add_shoal_module(settings shoal_rpc PkgConfig::tomlplusplus)
 add_shoal_module(metrics shoal_rpc PkgConfig::prometheus)
 add_shoal_module(fuse shoal_client shoal_metrics shoal_settings PkgConfig::fuse3)
+add_shoal_module(c_api shoal_client shoal_settings)
 add_shoal_module(bench shoal_client shoal_settings nlohmann_json::nlohmann_json)
 add_shoal_module(cli shoal_admin shoal_bench shoal_config shoal_fuse shoal_metrics shoal_server CLI11::CLI11)
 
@@ -62,6 +63,7 @@ if(NOT SHOAL_SANITIZER)
   target_link_libraries(shoal PRIVATE mimalloc)
 endif()
 
+include(cmake/library.cmake)
 
 if(SHOAL_BUILD_TESTS)
   enable_testing()

@@ -1,0 +1,13 @@
+# libshoal.so: the C API and the modules below it, of which only the shoal_* functions are exported.
+set(export_list ${PROJECT_SOURCE_DIR}/src/c_api/exports.map)
+add_library(libshoal SHARED $<TARGET_OBJECTS:shoal_c_api>)
+target_include_directories(libshoal INTERFACE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(libshoal PRIVATE shoal_c_api)
+target_link_options(libshoal PRIVATE -Wl,--version-script=${export_list})
+# SOVERSION changes when a change to shoal.h breaks programs that are already linked.
+set_target_properties(libshoal PROPERTIES OUTPUT_NAME shoal VERSION ${PROJECT_VERSION} SOVERSION 0
+                      LINKER_LANGUAGE CXX LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
+                      LINK_DEPENDS ${export_list})
+
+add_executable(publish_example examples/publish.c)
+target_link_libraries(publish_example PRIVATE libshoal Threads::Threads shoal_warnings)

@@ -1,0 +1,99 @@
+/* libshoal: access to a ShoalFS volume without a mount. The manual is library.md.
+ *
+ * Results: a call returns 0 or a byte count on success, and a negative errno on failure. errno is
+ * unspecified. Paths: relative to the root of the volume, with or without a leading '/'. Symbolic links are
+ * followed where the POSIX call of the same name follows them. An absolute link target starts at the root of
+ * the volume. Durability: every change is durable and visible to all clients when its call returns, except
+ * that shoal_pwrite and shoal_append are durable only after shoal_fsync or shoal_close. Failures: calls block
+ * during a failover. After request_timeout they return -ETIMEDOUT, and a change may or may not have taken
+ * effect. Threads: any number may use one client or file at once. A directory stream is for one thread at a
+ * time. No call may overlap or follow the one that frees its handle. A child of fork gets -EBADF from
+ * inherited handles, and must call exec before it connects.
+ */
+#pragma once
+
+#include <fcntl.h>
+#include <stddef.h>
+#include <sys/stat.h>
+#include <sys/types.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* NOLINTBEGIN(modernize-*, readability-identifier-naming): this header is C. */
+
+typedef struct shoal_client shoal_client;
+typedef struct shoal_file shoal_file;
+typedef struct shoal_directory shoal_directory;
+
+typedef struct shoal_directory_entry {
+  ino_t inode_id;
+  mode_t file_type; /* The S_IFMT bits of the mode. */
+  char name[256];   /* NUL-terminated. */
+} shoal_directory_entry;
+
+/* For shoal_rename and shoal_publish: fail with -EEXIST if the destination exists. */
+#define SHOAL_NOREPLACE 1u
+
+/* Describes the calling thread's last failed call. Never NULL; valid until that thread's next call. */
+const char* shoal_get_last_error(void);
+
+/* Sessions. */
+
+/* Reads the client.toml at config_path, and waits at most timeout_ms for the first server's answer. The
+ * client keeps the effective uid and gid, the supplementary groups and the umask that the process has now. */
+int shoal_connect(const char* config_path, unsigned timeout_ms, shoal_client** client);
+/* Frees the client. Returns -EBUSY, and frees nothing, while it has an open file or directory stream. */
+int shoal_disconnect(shoal_client* client);
+
+/* Creates or replaces a regular file atomically and durably: readers see no part of the content until they
+ * see all of it. A symbolic link at path is replaced, not followed. flags is 0 or SHOAL_NOREPLACE. */
+int shoal_publish(shoal_client* client, const char* path, const void* content, size_t length, mode_t mode,
+                  unsigned flags);
+
+/* Regular files. */
+
+/* flags is O_RDONLY, O_WRONLY or O_RDWR, with any of O_CREAT, O_EXCL, O_TRUNC, O_NOFOLLOW, O_SYNC, O_DSYNC
+ * and O_CLOEXEC. Any other flag is -EINVAL. The file stays usable after its last link is removed. */
+int shoal_open(shoal_client* client, const char* path, int flags, mode_t mode, shoal_file** file);
+/* Returns fewer than length bytes only at the end of the file. */
+ssize_t shoal_pread(shoal_file* file, void* buffer, size_t length, off_t offset);
+/* Returns length. After a failure, any part of the range may have been written. */
+ssize_t shoal_pwrite(shoal_file* file, const void* content, size_t length, off_t offset);
+/* Writes at the end of the file, atomically with respect to all clients, and returns length. Stores the
+ * position of the first byte in *offset unless offset is NULL. length is from 1 byte to 64 MiB. */
+ssize_t shoal_append(shoal_file* file, const void* content, size_t length, off_t* offset);
+int shoal_ftruncate(shoal_file* file, off_t length);
+int shoal_fstat(shoal_file* file, struct stat* status);
+int shoal_fsync(shoal_file* file);
+/* Syncs a writable file and returns the result. Frees the file even if the sync fails. */
+int shoal_close(shoal_file* file);
+
+/* Names. */
+
+int shoal_stat(shoal_client* client, const char* path, struct stat* status);
+int shoal_lstat(shoal_client* client, const char* path, struct stat* status);
+int shoal_mkdir(shoal_client* client, const char* path, mode_t mode);
+int shoal_rmdir(shoal_client* client, const char* path);
+int shoal_unlink(shoal_client* client, const char* path);
+/* flags is 0 or SHOAL_NOREPLACE. */
+int shoal_rename(shoal_client* client, const char* old_path, const char* new_path, unsigned flags);
+/* As on Linux, a symbolic link at old_path is not followed. */
+int shoal_link(shoal_client* client, const char* old_path, const char* new_path);
+int shoal_symlink(shoal_client* client, const char* target, const char* path);
+/* Copies at most size bytes of the target, without a NUL, and returns their number. */
+ssize_t shoal_readlink(shoal_client* client, const char* path, char* buffer, size_t size);
+
+/* Directory streams: the entries at the time of the first shoal_readdir, unordered, without "." and "..". */
+
+int shoal_opendir(shoal_client* client, const char* path, shoal_directory** directory);
+/* Returns 1 after filling *entry, and 0 at the end. */
+int shoal_readdir(shoal_directory* directory, shoal_directory_entry* entry);
+int shoal_closedir(shoal_directory* directory);
+
+/* NOLINTEND(modernize-*, readability-identifier-naming) */
+
+#ifdef __cplusplus
+}
+#endif

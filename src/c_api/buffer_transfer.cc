@@ -1,0 +1,39 @@
+#include "c_api/buffer_transfer.h"
+
+#include <algorithm>
+
+namespace shoal::c_api {
+namespace {
+
+constexpr std::uint64_t kMaxTransferSize = 8 * kChunkSize;
+
+// Transfers end on chunk boundaries, so that a call stays atomic within each chunk.
+std::size_t get_transfer_size(std::uint64_t offset, std::size_t remaining_size) {
+  return std::min(remaining_size, kMaxTransferSize - offset % kChunkSize);
+}
+
+}  // namespace
+
+Task<Result<std::size_t>> read_into_buffer(OpenFile& file, std::uint64_t offset, std::span<char> buffer) {
+  std::size_t read_size = 0;
+  while (read_size < buffer.size()) {
+    const std::size_t length = get_transfer_size(offset + read_size, buffer.size() - read_size);
+    SHOAL_CO_ASSIGN(const Bytes content, co_await file.read(offset + read_size, length));
+    std::ranges::copy(content.view(), buffer.data() + read_size);
+    read_size += content.size();
+    if (content.size() < length) break;
+  }
+  co_return read_size;
+}
+
+Task<Status> write_from_buffer(OpenFile& file, std::uint64_t offset, std::string_view content) {
+  while (!content.empty()) {
+    const std::size_t length = get_transfer_size(offset, content.size());
+    SHOAL_CO_TRY(co_await file.write(offset, Bytes(std::string(content.substr(0, length)))));
+    offset += length;
+    content.remove_prefix(length);
+  }
+  co_return {};
+}
+
+}  // namespace shoal::c_api

@@ -1,0 +1,138 @@
+// The exported functions on regular files.
+#include "c_api/buffer_transfer.h"
+#include "c_api/call.h"
+#include "client/file_status.h"
+
+// All members but `client` and `flags` belong to the loop's thread.
+struct shoal_file {  // NOLINT(readability-identifier-naming): declared in the C header.
+  shoal_client& client;
+  const int flags;
+  shoal::Attributes inode;
+  std::unique_ptr<shoal::OpenFile> file;
+};
+
+namespace shoal::c_api {
+namespace {
+
+constexpr int kSupportedOpenFlags = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_SYNC | O_CLOEXEC;
+constexpr std::size_t kMaxAppendSize = 64 * kMiB;
+
+bool is_writable(const shoal_file& handle) { return (handle.flags & O_ACCMODE) != O_RDONLY; }
+
+Status check_writable(const shoal_file* file) {
+  SHOAL_TRY(check_not_null({{"file", file}}));
+  return is_writable(*file) ? Status() : Error{ErrorCode::kBadHandle, "the file was opened with O_RDONLY"};
+}
+
+Status check_not_negative(std::string_view name, off_t value) {
+  return value >= 0 ? Status() : make_error(ErrorCode::kInvalidArgument, "{}={} is negative", name, value);
+}
+
+Task<Status> sync_if_requested(shoal_file& handle) {
+  if ((handle.flags & O_DSYNC) == 0) co_return {};
+  co_return co_await handle.file->sync();
+}
+
+}  // namespace
+
+extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mode_t mode, shoal_file** file) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_not_null({{"client", client}, {"path", path}, {"file", static_cast<void*>(file)}}));
+    if ((flags & ~kSupportedOpenFlags) != 0 || (flags & O_ACCMODE) == O_ACCMODE) {
+      return make_error(ErrorCode::kInvalidArgument, "flags={:#o} includes an unsupported flag", flags);
+    }
+    return client->run_task([&](Volume& volume) -> Task<Status> {
+      SHOAL_CO_ASSIGN(const Attributes inode, co_await volume.prepare_open(path, flags, mode));
+      *file = new shoal_file{*client, flags, inode, volume.get_client().open_file(inode.inode_id)};
+      ++client->open_handle_count;
+      co_return {};
+    });
+  });
+}
+
+extern "C" ssize_t shoal_pread(shoal_file* file, void* buffer, size_t length, off_t offset) {
+  return run_call([&]() -> Result<std::size_t> {
+    SHOAL_TRY(check_not_null({{"file", file}}));
+    if ((file->flags & O_ACCMODE) == O_WRONLY) {
+      return Error{ErrorCode::kBadHandle, "the file was opened with O_WRONLY"};
+    }
+    SHOAL_TRY(check_buffer({"buffer", buffer}, length));
+    SHOAL_TRY(check_not_negative("offset", offset));
+    return file->client.thread.run_task(
+        [&] { return read_into_buffer(*file->file, offset, {static_cast<char*>(buffer), length}); });
+  });
+}
+
+extern "C" ssize_t shoal_pwrite(shoal_file* file, const void* content, size_t length, off_t offset) {
+  return run_call([&]() -> Result<std::size_t> {
+    SHOAL_TRY(check_writable(file));
+    SHOAL_TRY(check_buffer({"content", content}, length));
+    SHOAL_TRY(check_not_negative("offset", offset));
+    return file->client.run_task([&](Volume& volume) -> Task<Result<std::size_t>> {
+      SHOAL_CO_TRY(co_await volume.clear_privilege_bits(file->inode));
+      SHOAL_CO_TRY(
+          co_await write_from_buffer(*file->file, offset, {static_cast<const char*>(content), length}));
+      SHOAL_CO_TRY(co_await sync_if_requested(*file));
+      co_return length;
+    });
+  });
+}
+
+extern "C" ssize_t shoal_append(shoal_file* file, const void* content, size_t length, off_t* offset) {
+  return run_call([&]() -> Result<std::size_t> {
+    SHOAL_TRY(check_writable(file));
+    SHOAL_TRY(check_not_null({{"content", content}}));
+    if (length == 0 || length > kMaxAppendSize) {
+      return make_error(ErrorCode::kInvalidArgument, "length={} is not from 1 to {}", length, kMaxAppendSize);
+    }
+    const Bytes bytes(std::string(static_cast<const char*>(content), length));
+    return file->client.run_task([&](Volume& volume) -> Task<Result<std::size_t>> {
+      SHOAL_CO_TRY(co_await volume.clear_privilege_bits(file->inode));
+      SHOAL_CO_ASSIGN(const std::uint64_t start, co_await file->file->append(bytes));
+      SHOAL_CO_TRY(co_await sync_if_requested(*file));
+      if (offset != nullptr) *offset = static_cast<off_t>(start);
+      co_return length;
+    });
+  });
+}
+
+extern "C" int shoal_ftruncate(shoal_file* file, off_t length) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_writable(file));
+    SHOAL_TRY(check_not_negative("length", length));
+    return file->client.run_task([&](Volume& volume) { return volume.truncate_file(file->inode, length); });
+  });
+}
+
+extern "C" int shoal_fstat(shoal_file* file, struct stat* status) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_not_null({{"file", file}, {"status", status}}));
+    SHOAL_ASSIGN(const Attributes inode, file->client.run_task([&](Volume& volume) {
+      return volume.get_client().get_attributes(file->inode.inode_id);
+    }));
+    *status = to_stat(inode);
+    return {};
+  });
+}
+
+extern "C" int shoal_fsync(shoal_file* file) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_not_null({{"file", file}}));
+    return file->client.thread.run_task([&] { return file->file->sync(); });
+  });
+}
+
+extern "C" int shoal_close(shoal_file* file) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_not_null({{"file", file}}));
+    return file->client.thread.run_task([&]() -> Task<Status> {
+      const std::unique_ptr<shoal_file> handle(file);
+      Status status;
+      if (is_writable(*handle)) status = co_await handle->file->sync();
+      --handle->client.open_handle_count;
+      co_return status;
+    });
+  });
+}
+
+}  // namespace shoal::c_api

@@ -1,0 +1,52 @@
+// Resolves one path as path_resolution(7) describes, and checks search permission on each directory.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "client/permissions.h"
+
+namespace shoal::c_api {
+
+enum class LastSymlink : std::uint8_t { kFollow, kNoFollow };
+
+class PathWalker {
+ public:
+  // Resolves all components but the last. `client` and `caller` outlive the walker.
+  static Task<Result<PathWalker>> walk_to_parent(Client& client, const Caller& caller, std::string_view path);
+
+  // Returns no value if only the last component is missing. Following a link moves the walker to its target.
+  Task<Result<std::optional<Attributes>>> find_inode(LastSymlink last_symlink);
+  // As find_inode, but a missing last component is kNotFound.
+  Task<Result<Attributes>> get_inode(LastSymlink last_symlink);
+
+  // False if the path is the root or ends in "." or "..". It then denotes get_directory().
+  [[nodiscard]] bool has_name() const { return !name_.empty(); }
+  [[nodiscard]] bool has_trailing_slash() const { return has_trailing_slash_; }
+  // Only its id, mode, uid and gid are current.
+  [[nodiscard]] const Attributes& get_directory() const { return directories_.back(); }
+  [[nodiscard]] Location get_location() const { return {get_directory().inode_id, name_}; }
+
+ private:
+  PathWalker(Client& client, const Caller& caller, const Attributes& root)
+      : client_(client), caller_(caller), directories_{root} {}
+
+  // Makes `path` the next part to resolve.
+  Status push_components(std::string_view path);
+  Task<Status> push_link_target(InodeId inode_id);
+  // Resolves the pending components, and leaves the last in name_.
+  Task<Status> resolve_components();
+  Task<Status> enter_directory(std::string name);
+
+  Client& client_;
+  const Caller& caller_;
+  std::vector<Attributes> directories_;          // From the root to the current directory.
+  std::vector<std::string> pending_components_;  // The next one is at the back.
+  std::string name_;
+  bool has_trailing_slash_ = false;
+  int followed_link_count_ = 0;
+};
+
+}  // namespace shoal::c_api

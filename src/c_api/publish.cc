@@ -1,0 +1,45 @@
+#include "c_api/publish.h"
+
+#include "c_api/buffer_transfer.h"
+
+namespace shoal::c_api {
+namespace {
+
+Task<Status> save_content(Client& client, InodeId inode_id, std::string_view content) {
+  const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
+  const Status written = co_await write_from_buffer(*file, 0, content);
+  const Status synced = co_await file->sync();
+  co_return written ? synced : written;
+}
+
+}  // namespace
+
+Task<Status> publish_file(EventLoop& loop, Volume& volume, Publication publication) {
+  SHOAL_CO_ASSIGN(const PathWalker walker, co_await volume.walk_to_parent(publication.path));
+  if (!walker.has_name() || walker.has_trailing_slash()) co_return ErrorCode::kIsDirectory;
+  const Location destination = walker.get_location();
+  const bool is_small = publication.content.size() <= kChunkSize;
+  NewFile file{.mode = S_IFREG | publication.permissions};
+  if (is_small) {
+    file.content = Bytes(std::string(publication.content));
+    const Status created =
+        to_status(co_await volume.create_inode(walker.get_directory(), destination.name, file));
+    if (created.code() != ErrorCode::kExists || publication.rename_mode == RenameMode::kNoReplace) {
+      co_return created;
+    }
+  }
+
+  SHOAL_CO_TRY(co_await volume.check_removal(walker));
+  Client& client = volume.get_client();
+  const Location temporary{destination.directory_id,
+                           fmt::format(".shoal-publish-{:016x}", loop.generate_random())};
+  SHOAL_CO_ASSIGN(const Attributes inode,
+                  co_await volume.create_inode(walker.get_directory(), temporary.name, std::move(file)));
+  Status status;
+  if (!is_small) status = co_await save_content(client, inode.inode_id, publication.content);
+  if (status) status = co_await client.rename(temporary, destination, publication.rename_mode);
+  if (!status && status.code() != ErrorCode::kTimeout) static_cast<void>(co_await client.unlink(temporary));
+  co_return status;
+}
+
+}  // namespace shoal::c_api

@@ -1,0 +1,53 @@
+// shoal_connect and shoal_disconnect.
+#include "c_api/call.h"
+
+namespace shoal::c_api {
+namespace {
+
+constexpr Duration kDisconnectTimeout = 2s;
+
+Task<Status> open_connection(shoal_client& handle, TlsContext tls_context, const ClientSettings& settings,
+                             Identity identity, Duration timeout) {
+  auto connection = std::make_unique<Connection>(handle.thread.get_loop(), std::move(tls_context), settings,
+                                                 std::move(identity));
+  SHOAL_CO_TRY(co_await connection->client.connect(timeout));
+  handle.connection = std::move(connection);
+  co_return {};
+}
+
+Task<Status> close_connection(shoal_client& handle) {
+  co_await handle.connection->client.disconnect(kDisconnectTimeout);
+  handle.connection.reset();
+  co_return {};
+}
+
+}  // namespace
+
+extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal_client** client) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_not_null({{"config_path", config_path}, {"client", static_cast<void*>(client)}}));
+    if (timeout_ms == 0) return Error{ErrorCode::kInvalidArgument, "timeout_ms must be greater than 0"};
+    SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(config_path));
+    SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
+    SHOAL_ASSIGN(const Identity identity, get_process_identity(tls_context.get_role()));
+    auto handle = std::make_unique<shoal_client>();
+    SHOAL_TRY(handle->thread.run_task(
+        [&] { return open_connection(*handle, tls_context, settings, identity, timeout_ms * 1ms); }));
+    *client = handle.release();
+    return {};
+  });
+}
+
+extern "C" int shoal_disconnect(shoal_client* client) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_not_null({{"client", client}}));
+    if (const std::size_t count = client->open_handle_count; count != 0) {
+      return make_error(ErrorCode::kBusy, "{} files or directory streams are still open", count);
+    }
+    SHOAL_TRY(client->thread.run_task([&] { return close_connection(*client); }));
+    delete client;
+    return {};
+  });
+}
+
+}  // namespace shoal::c_api

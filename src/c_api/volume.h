@@ -1,0 +1,47 @@
+// The operations of a Client by path, with the permission checks that a mount makes.
+// Thread safety: belongs to the Client's event loop. A string_view argument outlives the task.
+#pragma once
+
+#include "c_api/identity.h"
+#include "c_api/path_walker.h"
+
+namespace shoal::c_api {
+
+class Volume {
+ public:
+  Volume(Client& client, Identity identity) : client_(client), identity_(std::move(identity)) {}
+
+  Task<Result<PathWalker>> walk_to_parent(std::string_view path);
+  Task<Result<Attributes>> get_attributes(std::string_view path, LastSymlink last_symlink);
+  Task<Result<std::string>> read_symlink(std::string_view path);
+  Task<Result<std::unique_ptr<DirectoryStream>>> open_directory(std::string_view path);
+
+  // Finds, creates or truncates a regular file as the `flags` of open(2) specify.
+  Task<Result<Attributes>> prepare_open(std::string_view path, int flags, std::uint32_t mode);
+  // For a file that is open for writing. Both clear setuid and setgid as a write does, and update `inode`.
+  Task<Status> truncate_file(Attributes& inode, std::uint64_t size);
+  Task<Status> clear_privilege_bits(Attributes& inode);
+
+  // Sets the owner of `file` and applies the umask.
+  Task<Result<Attributes>> create_inode(std::string_view path, NewFile file);
+  Task<Result<Attributes>> create_inode(const Attributes& directory, std::string name, NewFile file);
+  Task<Status> create_link(std::string_view old_path, std::string_view new_path);
+  Task<Status> remove_file(std::string_view path);
+  Task<Status> remove_directory(std::string_view path);
+  Task<Status> rename_entry(std::string_view old_path, std::string_view new_path, RenameMode mode);
+  // Checks that the caller may remove or replace the walker's last component, if that exists.
+  Task<Status> check_removal(const PathWalker& walker);
+
+  [[nodiscard]] Client& get_client() const { return client_; }
+
+ private:
+  [[nodiscard]] Status check_access(const Attributes& inode, int access_mask) const;
+  Task<Status> check_creation(const Attributes& directory, const std::string& name);
+  Task<Status> check_moved_inode(const PathWalker& source, const PathWalker& destination);
+  Task<Result<Attributes>> open_existing_file(Attributes inode, int flags);
+
+  Client& client_;
+  Identity identity_;
+};
+
+}  // namespace shoal::c_api
