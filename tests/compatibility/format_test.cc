@@ -1,0 +1,105 @@
+// A fixture holds cluster/, whose nodes listen on the loopback address that it records, and expected/.
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+#include "client/file_status.h"
+#include "cluster/test_client.h"
+#include "support/result_matchers.h"
+
+namespace shoal {
+namespace {
+
+using std::filesystem::directory_iterator;
+using std::filesystem::path;
+using testing::ElementsAre;
+using testing::Pair;
+
+std::vector<path> list_fixtures() {
+  std::vector<path> fixtures(directory_iterator(SHOAL_FIXTURE_DIRECTORY), {});
+  std::ranges::sort(fixtures);
+  return fixtures;
+}
+
+class StoredFormatTest : public testing::TestWithParam<path> {
+ protected:
+  void SetUp() override {
+    const std::string command =
+        fmt::format("tar --extract --preserve-permissions --file '{}' --directory '{}'", GetParam().string(),
+                    cluster_.get_path().parent_path().string());
+    ASSERT_EQ(std::system(command.c_str()), 0) << command;
+    ASSERT_THAT(cluster_.start(), Succeeds());
+    ASSERT_TRUE(cluster_.wait_until_healthy());
+    client_.emplace(cluster_);
+  }
+
+  Client& get_client() { return client_->get_client(); }
+
+  template <typename T>
+  T await_value(Task<Result<T>> task) {
+    Result<T> result = client_->get_loop().run_until_complete(std::move(task));
+    EXPECT_THAT(result, IsOk());
+    return result ? *std::move(result) : T();
+  }
+
+  void verify_directory(InodeId directory_id, const path& expected_directory) {
+    std::multiset<std::string> names;
+    const std::unique_ptr<DirectoryStream> stream = get_client().open_directory(directory_id);
+    for (std::vector<DirectoryEntry> page; !(page = await_value(stream->read_page())).empty();) {
+      for (const DirectoryEntry& entry : page) names.insert(entry.name);
+    }
+    std::multiset<std::string> expected_names;
+    for (const path& expected_path : directory_iterator(expected_directory)) {
+      expected_names.insert(expected_path.filename());
+      verify_inode(await_value(get_client().lookup({directory_id, expected_path.filename()})), expected_path);
+    }
+    EXPECT_EQ(names, expected_names);
+  }
+
+  void verify_inode(const Attributes& inode, const path& expected_path) {
+    SCOPED_TRACE(expected_path);
+    const struct stat actual = to_stat(inode);
+    struct stat expected = {};
+    ASSERT_EQ(::lstat(expected_path.c_str(), &expected), 0);
+    ASSERT_EQ(actual.st_mode, expected.st_mode);
+    if (S_ISDIR(inode.mode)) return verify_directory(inode.inode_id, expected_path);
+    EXPECT_EQ(actual.st_nlink, expected.st_nlink);
+    EXPECT_EQ(actual.st_size, expected.st_size);
+    EXPECT_EQ(actual.st_mtim.tv_sec, expected.st_mtim.tv_sec);
+    EXPECT_EQ(actual.st_mtim.tv_nsec, expected.st_mtim.tv_nsec);
+    if (S_ISLNK(inode.mode)) {
+      EXPECT_EQ(await_value(get_client().read_symlink(inode.inode_id)), read_symlink(expected_path));
+    } else if (S_ISREG(inode.mode)) {
+      std::ifstream expected_file(expected_path, std::ios::binary);
+      const std::string expected_content(std::istreambuf_iterator<char>(expected_file), {});
+      const std::unique_ptr<OpenFile> file = get_client().open_file(inode.inode_id);
+      EXPECT_TRUE(await_value(file->read(0, inode.size + 1)).view() == expected_content);
+    }
+  }
+
+  auto get_extended_attributes(const std::string& volume_path) {
+    const Attributes inode = await_value(get_client().lookup_path(volume_path));
+    return await_value(get_client().get_extended_attributes(inode.inode_id));
+  }
+
+  LocalCluster cluster_;
+  std::optional<TestClient> client_;
+};
+
+TEST_P(StoredFormatTest, OpensWithEveryFileAndAcceptsWrites) {
+  verify_directory(kRootInodeId, cluster_.get_path().parent_path() / "expected");
+  EXPECT_THAT(get_extended_attributes("wide/hard-link"), ElementsAre(Pair("user.sample", "NA12878")));
+  EXPECT_THAT(get_extended_attributes("wide"), ElementsAre(Pair("user.project", "genomes")));
+
+  const FileSizes new_files = make_file_sizes("new", 10);
+  for (const char* directory_name : {"narrow", "wide"}) {
+    EXPECT_THAT(client_->publish_files(directory_name, new_files), IsOk());
+    EXPECT_THAT(client_->verify_files(directory_name, new_files), IsOk());
+  }
+  EXPECT_THAT(cluster_.check_volume(), Prints("Clean"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, StoredFormatTest, testing::ValuesIn(list_fixtures()));
+
+}  // namespace
+}  // namespace shoal
