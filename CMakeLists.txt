@@ -64,6 +64,8 @@ if(NOT SHOAL_SANITIZER)
 endif()
 
 include(cmake/library.cmake)
+include(cmake/install.cmake)
+include(cmake/package.cmake)
 
 if(SHOAL_BUILD_TESTS)
   enable_testing()
