@@ -40,6 +40,8 @@ The budget is 1 million configurations; exceeding it fails the seed.
 | `rmdir d` and `rename d/x d` never finished | The emptiness check had no priority, so neither yielded. Each aborted the other after the same delay, and both started again | The check always yields |
 | A configuration server never came back | Its restored disk belonged to a member that had been replaced | Erase it and join again |
 | Abort with "No such file or directory" | A failed index read looked like a missing inode | `Store::has_failed` |
+| `EIO` from a read with one damaged replica | The only intact copy was on a server that was down | The read is repeated while a peer is silent |
+| **Data loss** with one damaged replica, in the same seed | While that server was down, a rebuild copied the damage to the third replica. The server was then rebuilt from that | A rebuild waits for a silent peer |
 | Signed overflow (UBSan) | An append doubled its grace period 33 times | Bound it |
 
 The first workload spread its operations evenly, and 6,000 seeds found no wrong answer. Concentrating a quarter
@@ -58,6 +60,8 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
   each chunk. Preventing this needs readers that fence chunks, which makes a read a commit. The model allows the
   repetition only for such writes, and the guarantees say that a write beyond the first chunk is not atomic until
   it returns.
+- **A snapshot of an earlier member.** Seeds with snapshots disable the rejoin grace period, which the erasure of
+  such a disk then needs. Snapshots are now restored only under the same member id.
 - **Convergence judged by `status`.** It lags: a destroyed server was still reported healthy. The check now also
   asks the servers.
 - **A request timeout of 5 s after the faults.** A write lease that nobody releases delays a call by 12 s, as

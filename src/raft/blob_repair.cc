@@ -31,6 +31,11 @@ Task<Result<Bytes>> fetch_blob(Node& node, std::string key, int attempt_index) {
 Task<> serve_blob(Node& node, std::string key, ReplyPath path) {
   Result<Bytes> blob = ErrorCode::kInvalidArgument;
   if (is_blob_key(key)) blob = co_await node.engine.read_local_blob(std::move(key));
+  // A restarted replica may not have replayed the blob yet. Without a reply, the peer tries again.
+  const bool has_unapplied_entries = node.applier.get_applied_index() < node.engine.get_last_index();
+  if (blob.code() == ErrorCode::kNotFound && has_unapplied_entries && node.rejoin.is_rejoining() &&
+      !node.rebuild.is_running())
+    co_return;
   Packet reply;
   if (blob) {
     reply.envelope.mutable_blob_reply();

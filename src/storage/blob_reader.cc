@@ -50,27 +50,30 @@ Task<Result<Bytes>> BlobReader::read_or_repair(std::string key, BlobLocation loc
 
 Task<Result<Bytes>> BlobReader::repair_blob(std::string key, BlobLocation location) {
   ++context_.statistics.checksum_failure_count;
-  std::optional<Bytes> content = find_cached_blob(location);
-  if (!content || !verify_blocks(location, 0, content->view()))
+  const std::optional<Bytes> cached = find_cached_blob(location);
+  Result<Bytes> content = cached.value_or(Bytes());
+  if (!cached || !verify_blocks(location, 0, cached->view()))
     content = co_await fetch_verified_blob(key, location);
   if (!content) {
-    const Error error = make_error(ErrorCode::kCorruption,
-                                   "blob is damaged and no peer supplied a copy: key={}", escape_name(key));
-    context_.loop.get_logger().error("{}", error.message);
-    co_return error;
+    context_.loop.get_logger().error("{}", content.error().message);
+    co_return content;
   }
   co_await store_copy(std::move(key), {std::move(location), *content});
   co_return *std::move(content);
 }
 
-Task<std::optional<Bytes>> BlobReader::fetch_verified_blob(std::string key, BlobLocation location) {
+Task<Result<Bytes>> BlobReader::fetch_verified_blob(std::string key, BlobLocation location) {
+  bool has_silent_peer = false;
   for (int attempt_index = 0; attempt_index < kMaxFetchAttemptCount && context_.callbacks.fetch_blob;
        ++attempt_index) {
     const Result<Bytes> content = co_await context_.callbacks.fetch_blob(key, attempt_index);
     if (content && content->size() == location.size && verify_blocks(location, 0, content->view()))
       co_return *content;
+    has_silent_peer |= content.code() == ErrorCode::kUnavailable || content.code() == ErrorCode::kTimeout;
   }
-  co_return std::nullopt;
+  // A peer that did not answer may hold an intact copy, so the read can be repeated.
+  co_return make_error(has_silent_peer ? ErrorCode::kUnavailable : ErrorCode::kCorruption,
+                       "blob is damaged and no peer supplied a copy: key={}", escape_name(key));
 }
 
 // The copy gets a pack of its own: writing in place would put the synced neighbours in its blocks at risk.

@@ -28,7 +28,7 @@ class BlobReader {
  private:
   using CacheKey = std::pair<SegmentId, std::uint64_t>;
 
-  Task<std::optional<Bytes>> fetch_verified_blob(std::string key, BlobLocation location);
+  Task<Result<Bytes>> fetch_verified_blob(std::string key, BlobLocation location);
   Task<> store_copy(std::string key, BlobContent blob);
 
   EngineContext& context_;

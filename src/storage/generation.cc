@@ -76,6 +76,8 @@ Task<Result<StateBatch>> Generation::read_batch(std::shared_ptr<IndexReader> sna
   for (StateRecord& record : batch->records) {
     if (!record.is_damaged || !record.location) continue;
     Result<Bytes> blob = co_await blob_reader_.repair_blob(record.key, *record.location);
+    // A rebuild waits for a silent peer. Otherwise the damage could replace the only intact copy.
+    if (blob.code() == ErrorCode::kUnavailable && content == BatchContent::kBlobs) co_return blob.error();
     if (!blob) continue;
     record.content = *std::move(blob);
     record.is_damaged = false;

@@ -46,7 +46,8 @@ class Store {
   // Returns the length of the blob whose key has the value `location`.
   [[nodiscard]] virtual std::uint64_t get_blob_size(std::string_view location) const = 0;
   // Reads [offset, offset + length) of the blob that `key` names at the time of the call, even if it is
-  // removed meanwhile. Verifies checksums, and repairs from a peer before it fails with kCorruption.
+  // removed meanwhile. Verifies checksums, and repairs from a peer before it fails with kCorruption,
+  // or with kUnavailable if a peer did not answer.
   virtual Future<Result<Bytes>> read_blob(std::string_view key, std::uint64_t offset,
                                           std::uint64_t length) = 0;
 };

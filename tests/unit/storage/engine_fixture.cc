@@ -121,7 +121,7 @@ Status EngineFixture::start() {
 }
 
 Task<Result<Bytes>> EngineFixture::fetch_from_peer(std::string key) {
-  if (peer_ == nullptr) co_return ErrorCode::kUnavailable;
+  if (peer_ == nullptr) co_return ErrorCode::kNotFound;
   co_return co_await peer_->engine_->read_local_blob(std::move(key));
 }
 
