@@ -180,7 +180,10 @@ bool FaultInjector::claim_damage(Node& node) {
 
 // The first call for a node saves its disk.
 void FaultInjector::restore_disk(Node& node, bool keeps_identity) {
-  const auto [saved, is_new] = saved_images_.try_emplace(node.name, node.machine.get_disk_image().clone());
+  // A snapshot of another member amounts to a lost disk, which needs the grace period.
+  const std::uint64_t member_id = keeps_identity ? node.get_replica_status().member_id() : 0;
+  const auto [saved, is_new] =
+      saved_images_.try_emplace({node.name, member_id}, node.machine.get_disk_image().clone());
   if (is_new) return;
   node.machine.crash();
   simulator::DiskImage& image = node.machine.get_disk_image() = saved->second.clone();

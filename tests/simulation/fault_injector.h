@@ -101,7 +101,8 @@ class FaultInjector {
   std::uint64_t last_recovery_id_ = 0;
   std::map<std::uint64_t, Callback> recoveries_;
   std::map<SetId, Node*> damaged_nodes_;  // kNoSet is the configuration store.
-  std::map<std::string, simulator::DiskImage> saved_images_;
+  std::map<std::pair<std::string, std::uint64_t>, simulator::DiskImage>
+      saved_images_;  // By name and member id.
   std::size_t destroyed_count_ = 0;
   std::size_t growth_count_ = 0;
   std::size_t triggered_burst_count_ = 0;
