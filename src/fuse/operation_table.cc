@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "common/bulk_memory.h"
 #include "fuse/kernel_session.h"
 #include "fuse/lock_conversion.h"
 #include "fuse/stat_conversion.h"
@@ -99,7 +100,7 @@ void add_file_operations(fuse_lowlevel_ops& table) {
   };
   table.write = [](fuse_req_t request, fuse_ino_t /*node_id*/, const char* content, std::size_t length,
                    off_t offset, fuse_file_info* info) {
-    dispatch(request, &FileSystem::write_file, *info, offset, Bytes(std::string(content, length)));
+    dispatch(request, &FileSystem::write_file, *info, offset, copy_to_buffer({content, length}));
   };
   table.fallocate = [](fuse_req_t request, fuse_ino_t /*node_id*/, int mode, off_t offset, off_t length,
                        fuse_file_info* info) {

@@ -1,6 +1,7 @@
 #include "rpc/frame_parser.h"
 
 #include "common/big_endian.h"
+#include "common/bulk_memory.h"
 
 namespace shoal {
 
@@ -62,7 +63,7 @@ void FrameParser::start_field(Field field, std::size_t size) {
   field_ = field;
   field_size_ = size;
   filled_size_ = 0;
-  if (field != Field::kHeader && size > 0) field_buffer_ = std::make_shared_for_overwrite<char[]>(size);
+  if (field != Field::kHeader && size > 0) field_buffer_ = allocate_buffer(size);
 }
 
 void FrameParser::start_next_payload() {

@@ -1,12 +1,15 @@
 // Uninitialized memory that satisfies the alignment of direct I/O.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
 #include <span>
 #include <string_view>
 
+#include "common/bulk_memory.h"
 #include "common/bytes.h"
 #include "runtime/disk.h"
 
@@ -19,18 +22,30 @@ class AlignedBuffer {
  public:
   // Returns `size` bytes, a multiple of kDiskBlockSize, and invalidates earlier results.
   std::span<char> allocate(std::size_t size) {
-    if (size > capacity_) {
-      memory_.reset(static_cast<char*>(std::aligned_alloc(kDiskBlockSize, size)), std::free);
-      SHOAL_CHECK(memory_ != nullptr, "out of memory: size={}", size);
-      capacity_ = size;
-    }
+    if (size > capacity_) grow_memory(size);
     return {memory_.get(), size};
   }
 
   [[nodiscard]] Bytes get_bytes(std::size_t size) const { return {memory_, {memory_.get(), size}}; }
 
  private:
-  std::shared_ptr<char> memory_;
+  // Pages that are never touched cost nothing, and a larger mapping avoids touching new ones after growth.
+  static constexpr std::size_t kMinMappingSize = 8 * kHugePageSize;
+
+  void grow_memory(std::size_t size) {
+    capacity_ = size;
+    if (size > kPooledBufferSize) {
+      capacity_ = std::max(std::bit_ceil(size), kMinMappingSize);
+      memory_ = allocate_huge_pages(capacity_);
+    } else if (fits_pooled_buffer(size)) {
+      memory_ = allocate_buffer(size);
+    } else {
+      memory_.reset(static_cast<char*>(std::aligned_alloc(kDiskBlockSize, size)), std::free);
+      SHOAL_CHECK(memory_ != nullptr, "out of memory: size={}", size);
+    }
+  }
+
+  std::shared_ptr<char[]> memory_;
   std::size_t capacity_ = 0;
 };
 
