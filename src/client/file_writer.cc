@@ -95,7 +95,33 @@ Task<Result<pb::Outcome>> FileWriter::modify_chunks(const Modification& modifica
        co_await await_all(session_.get_loop(), std::move(writes), kMaxConcurrentChunkCount)) {
     SHOAL_CO_TRY(status);
   }
-  co_return co_await modify_inode(modification, &stripes);
+  const bool can_share_request = lease_id_ != 0 && modification.offset >= kChunkSize &&
+                                 !modification.content.empty() && !modification.finishes_append &&
+                                 modification.lease_interest == pb::LEASE_INTEREST_NONE;
+  co_return co_await (can_share_request ? publish_write(modification, stripes)
+                                        : modify_inode(modification, &stripes));
+}
+
+Task<Result<pb::Outcome>> FileWriter::publish_write(const Modification& modification,
+                                                    const pb::StripeState& stripes) {
+  if (queued_publications_.empty() ||
+      queued_publications_.back()->stripes.data_epoch() != stripes.data_epoch()) {
+    queued_publications_.push_back(std::make_shared<Publication>(Publication{.stripes = stripes}));
+  }
+  const std::shared_ptr<Publication> publication = queued_publications_.back();
+  if (modification.end > publication->last_write.end) publication->last_write = modification;
+  if (publisher_.empty()) publisher_.spawn(send_publications());
+  while (!publication->outcome) co_await publication_finished_.wait();
+  co_return *publication->outcome;
+}
+
+Task<> FileWriter::send_publications() {
+  while (!queued_publications_.empty()) {
+    const std::shared_ptr<Publication> publication = std::move(queued_publications_.front());
+    queued_publications_.pop_front();
+    publication->outcome.emplace(co_await modify_inode(publication->last_write, &publication->stripes));
+    publication_finished_.notify_all();
+  }
 }
 
 Task<Status> FileWriter::modify_later_chunk(const Modification& modification, const pb::StripeState& stripes,

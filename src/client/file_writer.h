@@ -2,6 +2,8 @@
 // namespace/file_data.h describes the protocol. Calls may run concurrently.
 #pragma once
 
+#include <deque>
+#include <memory>
 #include <optional>
 
 #include "client/session.h"
@@ -13,7 +15,8 @@ Status check_file_range(std::uint64_t offset, std::uint64_t length);
 
 class FileWriter {
  public:
-  FileWriter(Session& session, InodeId inode_id) : session_(session), inode_id_(inode_id) {}
+  FileWriter(Session& session, InodeId inode_id)
+      : session_(session), inode_id_(inode_id), publication_finished_(session.get_loop()) {}
 
   // Requests carry this write lease, and fail once it has been fenced. 0 for none.
   void set_lease_id(std::uint64_t lease_id);
@@ -35,12 +38,22 @@ class FileWriter {
     pb::LeaseInterest lease_interest = pb::LEASE_INTEREST_NONE;
   };
 
+  // One WriteInode request that publishes several finished writes to later chunks, all of one data epoch.
+  struct Publication {
+    Modification last_write;  // The one with the greatest end.
+    pb::StripeState stripes;
+    std::optional<Result<pb::Outcome>> outcome;
+  };
+
   pb::SetRequest make_request(pb::LeaseInterest interest = pb::LEASE_INTEREST_NONE) const;
   Task<Result<pb::Outcome>> modify(Modification modification);
   Task<Result<pb::StripeState>> reserve(Interval chunk_indexes);
   Task<Result<pb::Outcome>> modify_chunks(const Modification& modification, const pb::StripeState& stripes);
   Task<Status> modify_later_chunk(const Modification& modification, const pb::StripeState& stripes,
                                   ChunkIndex index);
+  // Has the effect of modify_inode, in a request shared with other buffered writes.
+  Task<Result<pb::Outcome>> publish_write(const Modification& modification, const pb::StripeState& stripes);
+  Task<> send_publications();
   // Writes the part in the first chunk. With `stripes`, also publishes the writes to later chunks.
   Task<Result<pb::Outcome>> modify_inode(const Modification& modification, const pb::StripeState* stripes);
 
@@ -49,6 +62,9 @@ class FileWriter {
   std::uint64_t lease_id_ = 0;
   // From the latest reservation. Servers refuse it once it is outdated.
   std::optional<pb::StripeState> stripes_;
+  std::deque<std::shared_ptr<Publication>> queued_publications_;  // Not sent yet.
+  Notifier publication_finished_;
+  TaskScope publisher_;
 };
 
 }  // namespace shoal

@@ -43,8 +43,8 @@ void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promis
     return;
   }
   append_proposal(std::move(proposal));
-  if (urgency == Urgency::kImmediate) {
-    narrow_admission_count_ = kNarrowAdmissionCount;
+  if (urgency == Urgency::kImmediate) narrow_admission_count_ = kNarrowAdmissionCount;
+  if (urgency != Urgency::kDeferred) {
     flush();
   } else if (!std::exchange(is_deferral_timer_running_, true)) {
     deferral_timer_.start(kMaxDeferral, [this] {

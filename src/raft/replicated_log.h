@@ -31,7 +31,8 @@ class StateMachine {
 
 enum class Urgency : std::uint8_t {
   kImmediate,
-  kDeferred,  // Rides on the next sync, or starts one after a delay of up to 200 ms.
+  kStreaming,  // As kImmediate, for a small command of a stream: it does not slow the bulk commands.
+  kDeferred,   // Rides on the next sync, or starts one after a delay of up to 200 ms.
 };
 
 class ReplicatedLog {
