@@ -18,6 +18,7 @@ constexpr std::size_t kHintCacheSize = 256;
 Session::Session(Transport& transport, RouterOptions options)
     : id(transport.get_loop().generate_random()),
       router(transport, layout, std::move(options)),
+      replicas(transport, router),
       leases(router, id),
       content(transport.get_loop()),
       wide_directories_(kWideDirectoryCacheSize),

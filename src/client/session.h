@@ -13,6 +13,7 @@
 #include "client/recall_dispatcher.h"
 #include "client/types.h"
 #include "common/generation_cache.h"
+#include "routing/replica_reader.h"
 #include "routing/router.h"
 #include "runtime/async.h"
 
@@ -60,6 +61,7 @@ class Session {
   const std::uint64_t id;
   VolumeLayout layout;
   Router router;
+  ReplicaReader replicas;
   // The files on which the session has advisory locks. A set refuses writes to them once those have expired.
   absl::btree_set<InodeId> locked_inodes;
   LeaseCache leases;

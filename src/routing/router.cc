@@ -14,7 +14,9 @@ constexpr Duration kMaxAttemptTimeout = 30s;
 constexpr std::size_t kBulkThreshold = 64 * kKiB;
 
 Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
-  const bool is_bulk = request.has_import_batch() || request.read_chunk().length() >= kBulkThreshold ||
+  const pb::ReadChunk& read = request.read_chunk();
+  const bool is_bulk = request.has_import_batch() ||
+                       (read.length() >= kBulkThreshold && !read.returns_blob_ranges()) ||
                        (!payloads.empty() && payloads.front().size() >= kBulkThreshold);
   return is_bulk ? Channel::kBulk : Channel::kDefault;
 }

@@ -29,6 +29,8 @@ SetReply make_reply(const Status& status);
 struct RouterOptions {
   std::vector<Address> seed_addresses;  // Any storage servers, for the first layout.
   Duration request_timeout = 5min;
+  // A read of a later chunk of this length or more may be served by any member, for one more round trip.
+  std::uint32_t min_replica_read_bytes = 256 * kKiB;
 };
 
 struct RouterStatistics {
@@ -82,6 +84,7 @@ class Router {
 
   [[nodiscard]] const VolumeLayout& get_layout() const { return layout_; }
   [[nodiscard]] const RouterStatistics& get_statistics() const { return statistics_; }
+  [[nodiscard]] const RouterOptions& get_options() const { return options_; }
   [[nodiscard]] Duration get_request_timeout() const { return options_.request_timeout; }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 

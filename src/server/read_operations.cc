@@ -152,9 +152,7 @@ Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply&
   if (!chunk) co_return {};
   reply.response.set_chunk_epoch(chunk->data_epoch());
 
-  // All reads start before the first suspension, so they see one version of the chunk.
-  const Slot slot = get_chunk_slot(request.inode_id(), request.chunk_index());
-  std::vector<Future<Result<Bytes>>> reads;
+  pb::BlobRangeList blobs;
   for (const pb::Extent& extent : chunk->extents()) {
     const std::uint32_t begin = std::max(extent.offset(), request.offset());
     const std::uint32_t end =
@@ -166,12 +164,27 @@ Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply&
       continue;
     }
     reply.response.add_payload_offsets(begin);
-    reads.push_back(state.store.read_blob(make_blob_key(slot, extent.blob_id()),
-                                          extent.blob_offset() + begin - extent.offset(), end - begin));
+    pb::BlobRange& range = *blobs.add_ranges();
+    range.set_slot(get_chunk_slot(request.inode_id(), request.chunk_index()));
+    range.set_blob_id(extent.blob_id());
+    range.set_offset(extent.blob_offset() + begin - extent.offset());
+    range.set_length(end - begin);
+  }
+  if (!request.returns_blob_ranges()) co_return co_await read_blobs(state.store, blobs, reply.payloads);
+  *reply.response.mutable_blob_ranges() = std::move(blobs);
+  co_return {};
+}
+
+Task<Status> read_blobs(Store& store, const pb::BlobRangeList& blobs, std::vector<Bytes>& payloads) {
+  // All reads start before the first suspension, so they see one version of a chunk.
+  std::vector<Future<Result<Bytes>>> reads;
+  for (const pb::BlobRange& range : blobs.ranges()) {
+    reads.push_back(
+        store.read_blob(make_blob_key(range.slot(), range.blob_id()), range.offset(), range.length()));
   }
   for (Future<Result<Bytes>>& read : reads) {
     SHOAL_CO_ASSIGN(Bytes content, co_await read);
-    reply.payloads.push_back(std::move(content));
+    payloads.push_back(std::move(content));
   }
   co_return {};
 }

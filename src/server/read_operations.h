@@ -9,5 +9,7 @@ namespace shoal {
 Status read_state(LeaderContext& context, const pb::SetRequest& request, pb::SetResponse& response);
 
 Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply& reply);
+// Appends one payload for each range. Blobs are immutable, so any member may call it.
+Task<Status> read_blobs(Store& store, const pb::BlobRangeList& blobs, std::vector<Bytes>& payloads);
 
 }  // namespace shoal

@@ -8,6 +8,7 @@
 #include "layout/protocol_limits.h"
 #include "layout/slot_map.h"
 #include "namespace/blockers.h"
+#include "namespace/extents.h"
 
 namespace shoal {
 namespace {
@@ -127,6 +128,16 @@ bool fits_in_chunk(std::uint64_t offset, std::uint64_t length) {
   return length == 0 || (offset <= kChunkSize && length <= kChunkSize - offset);
 }
 
+Status validate_blob_ranges(const pb::BlobRangeList& blobs) {
+  std::uint64_t total_length = 0;
+  for (const pb::BlobRange& range : blobs.ranges()) {
+    SHOAL_TRY(require(range.slot() < kSlotCount, "the slot of a blob is out of range"));
+    total_length += range.length();
+  }
+  return require(blobs.ranges_size() <= 2 * kMaxExtentCount && total_length <= kChunkSize,
+                 "the blob ranges exceed one chunk");
+}
+
 Status validate_fields(const Request& request, std::size_t payload_size) {
   if (request.write_inode().end() > kMaxFileSize || request.set_attributes().size() > kMaxFileSize ||
       request.append().length() > kMaxFileSize) {
@@ -145,6 +156,8 @@ Status validate_fields(const Request& request, std::size_t payload_size) {
     case Request::kReadChunk:
       return require(fits_in_chunk(request.read_chunk().offset(), request.read_chunk().length()),
                      "a read crosses the end of its chunk");
+    case Request::kReadBlobs:
+      return validate_blob_ranges(request.read_blobs());
     case Request::kWriteInode:
       return require(
           fits_in_chunk(request.write_inode().offset(),

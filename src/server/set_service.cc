@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "rpc/message_codec.h"
+#include "server/read_operations.h"
 #include "server/request_validation.h"
 #include "server/set_leader.h"
 
@@ -94,6 +95,11 @@ class ReplicaSetService final : public SetService {
                          peer.connection_id};
     const Status status = request ? validate_request(*request, message.payloads, peer.role) : request.error();
     if (!status) return send_reply(context, make_reply(status));
+    if (request->has_read_blobs() && request->set_id() == machine_.get_state().get_set_id()) {
+      ++request_counts_[request->operation_case()];
+      return blob_read_tasks_.spawn(
+          serve_blobs(std::move(context), std::move(*request->mutable_read_blobs())));
+    }
     if (!leader_ || request->set_id() != machine_.get_state().get_set_id()) {
       SetReply reply = make_reply(ErrorCode::kNotLeader);
       if (request->set_id() == machine_.get_state().get_set_id()) {
@@ -114,6 +120,12 @@ class ReplicaSetService final : public SetService {
     send_reply(context, co_await leader_->handle_request(context.connection_id, std::move(request),
                                                          std::move(payloads)));
     request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
+  }
+
+  Task<> serve_blobs(ReplyContext context, pb::BlobRangeList blobs) {
+    SetReply reply;
+    const Status status = co_await read_blobs(machine_.get_state().store, blobs, reply.payloads);
+    send_reply(context, status ? std::move(reply) : make_reply(status));
   }
 
   void send_reply(ReplyContext& context, SetReply reply) {
@@ -150,6 +162,7 @@ class ReplicaSetService final : public SetService {
   std::uint64_t exported_bytes_ = 0;
   std::optional<SetLeader> leader_;
   TaskScope request_tasks_;
+  TaskScope blob_read_tasks_;  // They do not depend on leadership.
 };
 
 }  // namespace

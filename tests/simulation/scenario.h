@@ -24,6 +24,8 @@ std::vector<Scenario> list_kill_point_scenarios();
 std::vector<Scenario> list_lease_scenarios();
 // Message orders that random faults rarely produce.
 std::vector<Scenario> list_race_scenarios();
+// Followers serve file content, but never stale content.
+std::vector<Scenario> list_replica_read_scenarios();
 // Advisory locks survive faults, and exclude a holder that lost them.
 std::vector<Scenario> list_lock_scenarios();
 

@@ -1,0 +1,74 @@
+#include "routing/replica_reader.h"
+
+#include <algorithm>
+
+#include "rpc/message_codec.h"
+
+namespace shoal {
+namespace {
+
+// The longest delay that a silent member adds to a read.
+constexpr Duration kFetchTimeout = 500ms;
+constexpr Duration kProbeInterval = 1s;
+// A member that answers probes but not reads in time would otherwise delay a read every second.
+constexpr Duration kExclusionPeriod = 10s;
+
+}  // namespace
+
+Task<SetReply> ReplicaReader::read_chunk(Slot slot, pb::SetRequest request) {
+  const SetId set_id = router_.get_layout().get_slot_map().find_owner(slot).set_id;
+  const bool is_large = request.read_chunk().length() >= router_.get_options().min_replica_read_bytes;
+  if (const Address address = is_large ? choose_member(set_id) : Address(); !address.empty()) {
+    pb::SetRequest reference_request = request;
+    reference_request.mutable_read_chunk()->set_returns_blob_ranges(true);
+    SetReply reply = co_await router_.call_slot(slot, std::move(reference_request));
+    if (!reply.get_status() || reply.response.blob_ranges().ranges().empty()) co_return reply;
+    if (auto payloads = co_await fetch_blobs(set_id, address, reply.response.blob_ranges())) {
+      reply.payloads = *std::move(payloads);
+      co_return reply;
+    }
+  }
+  co_return co_await router_.call_slot(slot, std::move(request));
+}
+
+Address ReplicaReader::choose_member(SetId set_id) {
+  const pb::ReplicaSet* replica_set = router_.get_layout().find_set(set_id);
+  if (replica_set == nullptr) return {};
+  EventLoop& loop = router_.get_loop();
+  std::vector<Address> addresses;
+  for (const pb::ServerEndpoint& server : replica_set->servers()) {
+    Member& member = members_[server.address()];
+    if (member.is_responsive) {
+      addresses.push_back(server.address());
+    } else if (loop.now() >= member.next_probe_time) {
+      member.next_probe_time = loop.now() + kProbeInterval;
+      probes_.spawn(fetch_blobs(set_id, server.address(), {}));
+    }
+  }
+  return addresses.empty() ? Address() : addresses[loop.generate_random() % addresses.size()];
+}
+
+Task<Result<std::vector<Bytes>>> ReplicaReader::fetch_blobs(SetId set_id, Address address,
+                                                            pb::BlobRangeList blobs) {
+  pb::SetRequest request;
+  request.set_set_id(set_id);
+  request.set_layout_version(router_.get_layout().get_version());
+  *request.mutable_read_blobs() = std::move(blobs);
+  Result<Message> reply = co_await transport_.call(address, Channel::kBulk, Service::kSet,
+                                                   encode_message(request), kFetchTimeout);
+  const Result<pb::SetResponse> response = reply ? decode_body<pb::SetResponse>(reply->body) : reply.error();
+  const Status status = response ? to_status(response->outcome()) : response.error();
+  // A missing blob is normal: the member has not applied its write yet, or has applied its removal.
+  members_[address] = {
+      .is_responsive = status || status.code() == ErrorCode::kNotFound,
+      .next_probe_time = router_.get_loop().now() +
+                         (request.read_blobs().ranges().empty() ? kProbeInterval : kExclusionPeriod)};
+  SHOAL_CO_TRY(status);
+  if (!std::ranges::equal(reply->payloads, request.read_blobs().ranges(), {}, &Bytes::size,
+                          &pb::BlobRange::length)) {
+    co_return make_error(ErrorCode::kCorruption, "{} returned blob ranges of unexpected lengths", address);
+  }
+  co_return std::move(reply->payloads);
+}
+
+}  // namespace shoal

@@ -1,0 +1,39 @@
+// Spreads large reads of chunks over all members of a replica set.
+//
+// The leader answers the read with references to blobs instead of content, which is its linearization point.
+// A blob is immutable and its key is never reused, so any member that has the blob returns the same bytes,
+// however far it lags. If the chosen member lacks a blob or is silent, the leader repeats the whole read.
+#pragma once
+
+#include <map>
+
+#include "routing/router.h"
+
+namespace shoal {
+
+class ReplicaReader {
+ public:
+  ReplicaReader(Transport& transport, Router& router) : transport_(transport), router_(router) {}
+
+  // Has the result of Router::call_slot for `request`, which is a ReadChunk.
+  Task<SetReply> read_chunk(Slot slot, pb::SetRequest request);
+
+ private:
+  // A member is used only after it has answered a probe, so that no read waits for a connection attempt.
+  struct Member {
+    bool is_responsive = false;
+    MonotonicTime next_probe_time;
+  };
+
+  // Returns a responsive member, or an empty address. Starts the probes that are due.
+  Address choose_member(SetId set_id);
+  // Fails unless the member returns every range in full. Without ranges, it is a probe.
+  Task<Result<std::vector<Bytes>>> fetch_blobs(SetId set_id, Address address, pb::BlobRangeList blobs);
+
+  Transport& transport_;
+  Router& router_;
+  std::map<Address, Member> members_;
+  TaskScope probes_;
+};
+
+}  // namespace shoal
