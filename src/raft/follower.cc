@@ -71,7 +71,8 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   reply.set_lease_expiry_ns(heartbeat.lease_expiry_ns());
   reply.set_applied_index(node_.applier.get_applied_index());
   reply.set_is_rebuilding(node_.rebuild.is_running());
-  reply.set_is_out_of_space(node_.engine.get_space().is_out_of_space);
+  // A rebuild that fills the disk frees the old state itself, and must not make the group refuse writes.
+  reply.set_is_out_of_space(node_.engine.get_space().is_out_of_space && !node_.rebuild.is_running());
   *reply.mutable_mark() = node_.rejoin.get_own_mark();
   node_.messenger.reply(std::move(path), std::move(packet));
   advance_commit_index(heartbeat.commit_index());

@@ -82,7 +82,14 @@ TEST_F(RebuildTest, DiskTooSmallForTwoStatesDiscardsTheOldOne) {
   first_follower->machine.get_disk_conditions().capacity_bytes =
       first_follower->machine.get_disk_image().get_used_bytes() + 8 * kLargePayloadSize;
   group.start(*first_follower);
-  EXPECT_TRUE(group.wait_until([this] { return first_follower->get_status().is_rolled_back(); }));
+  bool was_rolled_back = false;
+  bool was_out_of_space = false;
+  EXPECT_TRUE(group.wait_until([&] {
+    was_rolled_back |= first_follower->get_status().is_rolled_back();
+    was_out_of_space |= leader->replica->is_out_of_space();
+    return was_rolled_back && group.is_healthy();
+  }));
+  EXPECT_FALSE(was_out_of_space);
 }
 
 TEST_F(RebuildTest, DamagedBlobIsRepairedFromAPeer) {
