@@ -50,10 +50,26 @@ bool is_error_allowed(const Call& call, const Call& fault) {
           call.operation == "write" || call.operation == "append");
 }
 
+// A replaced file stays readable only while its client is never out of contact for this long.
+bool is_expired_open_file(const Call& call, const Call& fault, const CallList& calls) {
+  constexpr Duration kContactTimeout = 20s;
+  return call.error_number == ESTALE && call.operation == "open-read" && fault.object == kClientIsolated &&
+         call.client == fault.client &&
+         std::min(call.end_time, fault.end_time) - std::max(call.start_time, fault.start_time) >=
+             kContactTimeout &&
+         find_call(calls, [&](const Call& other) {
+           return other.operation == "rename" && other.path == call.path && !precedes(other, call) &&
+                  !precedes(call, other);
+         }) != nullptr;
+}
+
 void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {
   for (const Call* call : calls) {
     if (call->error_number == 0 || is_lost_claim(*call)) continue;
-    if (find_call(faults, [&](const Call& fault) { return is_error_allowed(*call, fault); })) continue;
+    if (find_call(faults, [&](const Call& fault) {
+          return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls);
+        }))
+      continue;
     violations.push_back({"application-error", fmt::format("errno={}", call->error_number), {call}});
   }
 }

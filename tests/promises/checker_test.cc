@@ -132,6 +132,18 @@ TEST(ErrorCheckTest, AllowsAFullDiskToRefuseWritesButNotRemovals) {
   EXPECT_THAT(find_violated_rules({call, make_fault(0, 30, kDiskFull)}), ElementsAre("application-error"));
 }
 
+TEST(ErrorCheckTest, AllowsAReplacedFileToExpireOnlyAfterTwentySecondsWithoutContact) {
+  Call read = make_call(CallKind::kObservation, 0, 30000, 0, ESTALE);
+  read.operation = "open-read";
+  Call rename = make_call(CallKind::kUpdate, 10, 20, 1);
+  rename.operation = "rename";
+  EXPECT_THAT(find_violated_rules({read, rename, make_fault(5, 21000, kClientIsolated)}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({read, rename, make_fault(5, 19000, kClientIsolated)}),
+              ElementsAre("application-error"));
+  EXPECT_THAT(find_violated_rules({read, make_fault(5, 21000, kClientIsolated)}),
+              ElementsAre("application-error"));
+}
+
 TEST(ClaimCheckTest, RequiresExactlyOneWinner) {
   const Call winner = make_call(CallKind::kClaim, 10, 20, 1);
   EXPECT_THAT(find_violated_rules({winner, make_call(CallKind::kClaim, 5, 15, 2, EEXIST)}), IsEmpty());

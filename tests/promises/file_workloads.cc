@@ -68,12 +68,15 @@ class ReplaceObject final : public FileObject {
 
 class OverwriteObject final : public FileObject {
  public:
-  OverwriteObject(std::string directory, std::size_t size) : FileObject(std::move(directory), 1000, size) {}
+  OverwriteObject(std::string directory, std::size_t size, std::size_t writes_per_sync)
+      : FileObject(std::move(directory), 1000, size), writes_per_sync_(writes_per_sync) {}
 
  private:
   Status change_file(const RecordingClient& client, Version version) override {
-    return write_file(client, get_path(), OpenMode::kWrite, version, get_content(version));
+    return write_file(client, get_path(), OpenMode::kWrite, version, get_content(version), writes_per_sync_);
   }
+
+  std::size_t writes_per_sync_;
 };
 
 // Each version has another size, so stat identifies it too.
@@ -106,8 +109,9 @@ class ResizingObject : public FileObject {
 
 class AppendObject final : public ResizingObject {
  public:
-  explicit AppendObject(std::string directory)
-      : ResizingObject(std::move(directory), kItemCount, kItemCount * kItemSize) {}
+  AppendObject(std::string directory, std::size_t writes_per_sync)
+      : ResizingObject(std::move(directory), kItemCount, kItemCount * kItemSize),
+        writes_per_sync_(writes_per_sync) {}
 
  private:
   static constexpr Version kItemCount = 300;
@@ -115,12 +119,14 @@ class AppendObject final : public ResizingObject {
 
   Status change_file(const RecordingClient& client, Version version) override {
     return write_file(client, get_path(), OpenMode::kAppend, version,
-                      get_content(version).substr(get_size(version - 1)));
+                      get_content(version).substr(get_size(version - 1)), writes_per_sync_);
   }
   [[nodiscard]] std::size_t get_size(Version version) const override { return version * kItemSize; }
   [[nodiscard]] std::string get_content(Version version) const override {
     return generate_content(1, get_size(version));
   }
+
+  std::size_t writes_per_sync_;
 };
 
 // Version 3N + 1 writes the whole file, 3N + 2 shrinks it, and 3N + 3 extends it with zeros.
@@ -132,7 +138,7 @@ class TruncateObject final : public ResizingObject {
  private:
   Status change_file(const RecordingClient& client, Version version) override {
     if (version % 3 == 1)
-      return write_file(client, get_path(), OpenMode::kWrite, version, get_content(version));
+      return write_file(client, get_path(), OpenMode::kWrite, version, get_content(version), 1);
     return client.record_change(
         describe_call(CallKind::kUpdate, "truncate", get_path(), version),
         [&](FileSystem& file_system) { return file_system.truncate(get_path(), get_size(version)); });
@@ -180,12 +186,12 @@ ObjectPointer make_replace_object(std::string directory, std::size_t size) {
   return std::make_unique<ReplaceObject>(std::move(directory), size);
 }
 
-ObjectPointer make_overwrite_object(std::string directory, std::size_t size) {
-  return std::make_unique<OverwriteObject>(std::move(directory), size);
+ObjectPointer make_overwrite_object(std::string directory, std::size_t size, std::size_t writes_per_sync) {
+  return std::make_unique<OverwriteObject>(std::move(directory), size, writes_per_sync);
 }
 
-ObjectPointer make_append_object(std::string directory) {
-  return std::make_unique<AppendObject>(std::move(directory));
+ObjectPointer make_append_object(std::string directory, std::size_t writes_per_sync) {
+  return std::make_unique<AppendObject>(std::move(directory), writes_per_sync);
 }
 
 ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit) {

@@ -55,6 +55,7 @@ void Lane::update_object(std::size_t generation) {
     sleep_randomly(options_.has_idle_periods && generate_random(40) == 0 ? 700ms : options_.update_interval,
                    stop_token_);
   }
+  static_cast<void>(object.finish_updates());
 }
 
 void Lane::follow_remote_updater() {

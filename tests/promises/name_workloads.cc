@@ -119,9 +119,11 @@ class RenameObject final : public TestObject {
 
   Status update(const RecordingClient& client, Version version) override {
     if (version > 1) return rename_file(client, get_path(version - 1), get_path(version), version);
-    if (is_directory_)
-      return make_directory(client, describe_call(CallKind::kUpdate, "mkdir", get_path(1), 1));
-    return create_file(client, CallKind::kUpdate, get_path(1), 1, "");
+    if (!is_directory_) return create_file(client, CallKind::kUpdate, get_path(1), 1, "");
+    const std::string temporary_path = get_directory() + "/new";
+    SHOAL_TRY(make_directory(client, describe_call(CallKind::kStep, "mkdir", temporary_path)));
+    SHOAL_TRY(create_file(client, CallKind::kStep, temporary_path + "/child", 1, ""));
+    return rename_file(client, temporary_path, get_path(1), 1);
   }
 
   void observe(const RecordingClient& client) override {
@@ -145,7 +147,9 @@ class RenameObject final : public TestObject {
   }
 
   void observe_name(const RecordingClient& client, Version version) {
-    observe_status(client, {get_path(version), exclude_version(version)},
+    // A path through a directory uses the client's cache of ancestors.
+    const std::string path = get_path(version) + (is_directory_ && generate_random(4) > 0 ? "/child" : "");
+    observe_status(client, {path, exclude_version(version)},
                    [&](const FileStatus&) { return VersionSet{{version}}; });
   }
 

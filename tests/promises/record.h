@@ -34,7 +34,7 @@ using VersionSet = std::vector<VersionRange>;
 enum class CallKind : std::uint8_t {
   kStep,                  // Only has to succeed.
   kUpdate,                // Produces `version`, durably.
-  kBufferedUpdate,        // Produces `version`, which is durable after the kSync of that version.
+  kBufferedUpdate,        // Produces `version`, which is durable after a kSync of at least that version.
   kSync,                  // An fsync or close.
   kObservation,           // Its result matches exactly `versions`. None: a result that no version explains.
   kNonAtomicObservation,  // Likewise, but an overlapping update may cause any result.

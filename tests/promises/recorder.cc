@@ -59,6 +59,15 @@ class LanePlan {
     lane.update_interval = 4s;
   }
 
+  // A client may buffer the writes to a file only while others leave it alone, so observations are rare.
+  void add_buffered_lanes(std::string_view workload, const Factory& make_object) {
+    for (const Duration observation_interval : {1s, 3s, 3s, 6s}) {
+      LaneOptions& lane = add_lane(workload, make_object);
+      lane.updater_index = next_updater_index_++;
+      lane.observation_interval = observation_interval;
+    }
+  }
+
   void add_name_workloads() {
     const std::string large = get_large_directory(recorder_name_);
     add_cached_lanes("hot-name", [](auto directory) { return make_hot_name_object(directory, false); });
@@ -106,7 +115,10 @@ class LanePlan {
   void add_file_workloads() {
     add_cached_lanes("replace", [](auto directory) { return make_replace_object(directory, 5000); });
     add_cached_lanes("overwrite", [](auto directory) { return make_overwrite_object(directory, 3000); });
-    add_cached_lanes("append", make_append_object);
+    add_cached_lanes("append", [](auto directory) { return make_append_object(directory); });
+    add_buffered_lanes("overwrite-buffered",
+                       [](auto directory) { return make_overwrite_object(directory, 3000, 40); });
+    add_buffered_lanes("append-buffered", [](auto directory) { return make_append_object(directory, 40); });
     add_cached_lanes("truncate", [](auto directory) { return make_truncate_object(directory, 1); });
     add_cached_lanes("permissions", make_permissions_object);
     add_lane(

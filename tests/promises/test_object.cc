@@ -95,12 +95,24 @@ Status TestObject::publish_file(const RecordingClient& client, const std::string
 }
 
 Status TestObject::write_file(const RecordingClient& client, const std::string& path, OpenMode mode,
-                              Version version, const std::string& content) const {
-  SHOAL_ASSIGN(const auto file, open_file(client, path, mode));
-  SHOAL_TRY(client.record_change(describe_call(CallKind::kBufferedUpdate, "write", path, version),
-                                 [&](FileSystem&) { return file->write(content); }));
+                              Version version, const std::string& content, std::size_t writes_per_sync) {
+  UnsyncedFile target = std::exchange(unsynced_file_, {});
+  if (!target.file) {
+    target = {.client = &client, .path = path};
+    SHOAL_ASSIGN(target.file, open_file(client, path, mode));
+  }
+  SHOAL_TRY(target.client->record_change(describe_call(CallKind::kBufferedUpdate, "write", path, version),
+                                         [&](FileSystem&) { return target.file->write(content); }));
+  unsynced_file_ = std::move(target);
+  unsynced_file_.version = version;
+  if (++unsynced_file_.write_count < writes_per_sync) return {};
   std::this_thread::sleep_for(1ms * generate_random(40));
-  return sync_file(client, *file, path, version);
+  return finish_updates();
+}
+
+Status TestObject::finish_updates() {
+  const UnsyncedFile target = std::exchange(unsynced_file_, {});
+  return target.file ? sync_file(*target.client, *target.file, target.path, target.version) : Status();
 }
 
 Status TestObject::rename_file(const RecordingClient& client, const std::string& source,

@@ -21,6 +21,8 @@ class TestObject {
 
   // Called for versions 1, 2, ... in turn, and never again after a failure.
   virtual Status update(const RecordingClient& client, Version version) = 0;
+  // Syncs and closes the file that write_file left open, if any.
+  Status finish_updates();
   // Thread-safe.
   virtual void observe(const RecordingClient& client) = 0;
   // Observes everything that the updates have left.
@@ -56,9 +58,10 @@ class TestObject {
   // Writes a temporary file, and renames it to `path` as the update.
   Status publish_file(const RecordingClient& client, const std::string& path, Version version,
                       const std::string& content) const;
-  // The write is the update. The file stays open and unsynced for a random time after it.
+  // The write is the update. One descriptor, of the first `client`, takes `writes_per_sync` writes, and stays
+  // unsynced for a random time after the last.
   Status write_file(const RecordingClient& client, const std::string& path, OpenMode mode, Version version,
-                    const std::string& content) const;
+                    const std::string& content, std::size_t writes_per_sync);
   Status rename_file(const RecordingClient& client, const std::string& source, const std::string& destination,
                      Version version) const;
   Result<std::unique_ptr<File>> open_file(const RecordingClient& client, const std::string& path,
@@ -75,6 +78,14 @@ class TestObject {
                        const Decoder<std::vector<std::string>>& decode);
 
  private:
+  struct UnsyncedFile {
+    const RecordingClient* client = nullptr;
+    std::unique_ptr<File> file;
+    std::string path;
+    Version version = 0;
+    std::size_t write_count = 0;
+  };
+
   template <typename T>
   void observe_result(const RecordingClient& client, std::string operation, const Probe& probe,
                       const std::function<Result<T>(FileSystem&)>& function, const Decoder<T>& decode);
@@ -83,6 +94,7 @@ class TestObject {
   std::string directory_;
   Version final_version_;
   std::atomic<Version> recent_version_ = 0;
+  UnsyncedFile unsynced_file_;
 };
 
 }  // namespace shoal::promises

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <map>
 #include <optional>
-#include <set>
 
 namespace shoal::promises {
 namespace {
@@ -49,15 +48,17 @@ class VersionCheck {
  public:
   VersionCheck(const std::vector<const Call*>& calls, std::vector<Violation>& violations)
       : violations_(violations) {
-    std::set<Version> synced_versions;
+    Version synced_version = 0;
     for (const Call* call : calls) {
-      if (call->kind == CallKind::kSync && call->error_number == 0) synced_versions.insert(call->version);
+      if (call->kind == CallKind::kSync && call->error_number == 0) {
+        synced_version = std::max(synced_version, call->version);
+      }
     }
     for (const Call* call : calls) {
       if (call->kind != CallKind::kUpdate && call->kind != CallKind::kBufferedUpdate) continue;
       updates_.push_back(call);
       // A failed update may take effect at any later time. A write that was not synced may also be undone.
-      if (call->kind == CallKind::kBufferedUpdate && !synced_versions.contains(call->version)) {
+      if (call->kind == CallKind::kBufferedUpdate && call->version > synced_version) {
         max_stable_version_ = std::min(max_stable_version_, call->version - 1);
       } else if (call->error_number == 0) {
         acknowledged_.add_call(*call, call->version);

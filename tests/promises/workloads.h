@@ -24,8 +24,8 @@ ObjectPointer make_hot_name_object(std::string directory, bool is_directory);
 // One file: file_workloads.cc.
 
 ObjectPointer make_replace_object(std::string directory, std::size_t size);
-ObjectPointer make_overwrite_object(std::string directory, std::size_t size);
-ObjectPointer make_append_object(std::string directory);
+ObjectPointer make_overwrite_object(std::string directory, std::size_t size, std::size_t writes_per_sync = 1);
+ObjectPointer make_append_object(std::string directory, std::size_t writes_per_sync = 1);
 // Writes, shrinks and extends in turn. Sizes are up to 4,000 times `size_unit`.
 ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit);
 ObjectPointer make_permissions_object(std::string directory);
