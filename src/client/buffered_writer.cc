@@ -33,6 +33,7 @@ bool BufferedWriter::may_buffer() const {
 Task<Result<std::uint64_t>> BufferedWriter::write(std::optional<std::uint64_t> offset, Bytes content) {
   SHOAL_CO_TRY(check_file_range(offset.value_or(file_size_), content.size()));
   if (content.empty()) co_return offset.value_or(file_size_);
+  const std::uint64_t initial_error_count = error_count_;
   while (is_acquiring_ || lease_id_ != 0) {
     if (may_buffer() && pending_runs_.size() < kMaxPendingRunCount) {
       const std::uint64_t start = offset.value_or(file_size_);
@@ -41,6 +42,8 @@ Task<Result<std::uint64_t>> BufferedWriter::write(std::optional<std::uint64_t> o
     }
     if (lease_id_ != 0 && !may_buffer()) request_release();
     co_await changed_.wait();
+    // Otherwise an append would take the position of the lost ones.
+    if (error_count_ != initial_error_count) co_return last_error_;
   }
   co_return co_await write_through(offset, std::move(content));
 }

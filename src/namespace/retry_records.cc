@@ -7,11 +7,23 @@
 #include "namespace/records.h"
 
 namespace shoal {
+namespace {
+
+std::string make_retry_key(const pb::RetryId& retry_id) {
+  return make_key(Table::kRetry, retry_id.session_id(), retry_id.lane());
+}
+
+}  // namespace
+
+bool has_run(SetState& state, const pb::SetRequest& request) {
+  const auto record = get_record<pb::RetryRecord>(state.store, make_retry_key(request.retry_id()));
+  return record && record->sequence() >= request.retry_id().sequence();
+}
 
 void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
               absl::FunctionRef<Status()> mutate) {
   const pb::RetryId& retry_id = request.retry_id();
-  const std::string key = make_key(Table::kRetry, retry_id.session_id(), retry_id.lane());
+  const std::string key = make_retry_key(retry_id);
   pb::RetryRecord record = get_record<pb::RetryRecord>(state.store, key).value_or(pb::RetryRecord());
   if (record.sequence() == retry_id.sequence() && is_enforced(SafetyRule::kCheckRetryRecord)) {
     outcome = std::move(*record.mutable_outcome());

@@ -12,6 +12,9 @@ namespace shoal {
 void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
               absl::FunctionRef<Status()> mutate);
 
+// True if run_once would not run `request`, because its lane has reached it.
+bool has_run(SetState& state, const pb::SetRequest& request);
+
 // Merges a record from another set. Its retention period starts again.
 void import_retry_record(SetState& state, std::string_view key, std::string_view value);
 

@@ -3,6 +3,7 @@
 #include "namespace/extents.h"
 #include "namespace/file_data.h"
 #include "namespace/leases.h"
+#include "namespace/retry_records.h"
 #include "routing/chunk_content.h"
 #include "server/read_operations.h"
 
@@ -66,6 +67,8 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command,
   // The state machine refuses a fenced writer, which must not recall its successor's lease.
   if (!check_write_lease(context_.state, request)) co_return {};
   for (std::string& key : find_lease_conflicts(context_.state, request)) {
+    // A repeated write must not wait for the lease that it was granted itself.
+    if (has_run(context_.state, request)) co_return {};
     SHOAL_CO_TRY(co_await leases_.revoke(std::move(key), command, revocations));
   }
   if (request.lease_interest() == pb::LEASE_INTEREST_WRITE &&

@@ -80,6 +80,28 @@ void run_cut_off_reader(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// The first append after a fence waits for the buffered ones, and must fail with them.
+void run_append_after_fence(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation), {0, 0});
+  const InodeId inode_id = test_bed.create_file({kRootInodeId, "log"});
+  const ClientConnection holder = test_bed.connect_client("holder");
+  const auto start_append = [&](const char* content) -> const Operation& {
+    return test_bed.start_operation(
+        holder, {.type = kAppend, .inode_id = inode_id, .content = content, .keeps_file_open = true});
+  };
+  for (const char* content : {"0", "1", "2"}) test_bed.wait_for_return(start_append(content));
+  simulation.get_network().isolate("holder");
+  const Operation read{.type = kRead, .inode_id = inode_id, .length = 16};
+  const std::string saved_content = test_bed.expect_success(read).content;
+  start_append("3");
+  simulation.get_network().heal();
+  // The history records a failed write as one that never returned.
+  simulation.run_for(30s);
+  const Operation& last_read = test_bed.expect_success(read);
+  expect_true(last_read.content == saved_content, "an append followed lost ones: {}", last_read.describe());
+  test_bed.verify_convergence();
+}
+
 // Another client needs a file whose writes are buffered. The writer saves them, or is fenced and told so.
 template <bool kIsCutOff>
 void run_buffering_writer(Simulation& simulation) {
@@ -121,6 +143,7 @@ void run_buffering_writer(Simulation& simulation) {
 
 std::vector<Scenario> list_lease_scenarios() {
   return {{"cut-off-reader", run_cut_off_reader},
+          {"append-after-fence", run_append_after_fence},
           {"recalled-writer", run_buffering_writer<false>},
           {"cut-off-writer", run_buffering_writer<true>}};
 }
