@@ -125,11 +125,17 @@ run_fsck() {
 }
 
 get_server_pid() {
-  echo "$(<"cluster/servers/$1/pid")"
+  cat "cluster/servers/$1/pid"
 }
 
 get_first_leader() {
   query_status '[.replica_sets[].leader | values][0]'
+}
+
+kill_first_leader() {
+  local pid
+  pid=$(get_server_pid "$(get_first_leader)")
+  kill_processes "$pid"
 }
 
 # Usage: get_memory_mib FIELD PID, for a field of /proc/PID/status such as VmRSS or VmHWM.

@@ -31,7 +31,7 @@ run_experiment() {
 
   print_step "Killing the leader"
   kill_time=$EPOCHREALTIME
-  kill_processes "$(get_server_pid "$(get_first_leader)")"
+  kill_first_leader
   sleep 10
   wait_until 120 has_all_connections
   report_figure connections_after "$(count_leader_connections)" ">= ${parameters[connections]}"

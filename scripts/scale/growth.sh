@@ -26,7 +26,7 @@ run_experiment() {
   kill -STOP "${load_pids[paused]}"
   growth_time=$EPOCHREALTIME
   grow_cluster "${parameters[added_servers]}"
-  kill_processes "$(get_server_pid "$(get_first_leader)")"
+  kill_first_leader
   wait_for_rebalance
   sleep 2
   end_time=$EPOCHREALTIME

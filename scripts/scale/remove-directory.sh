@@ -1,6 +1,6 @@
 # shellcheck shell=bash disable=SC2154
 # `rm -rf` of one large directory through a mount. It makes one call at a time, so it runs for long.
-parameters=([files]=2000000 [file_size]=256 [servers]=12 [workload]=publish)
+parameters=([files]=2000000 [file_size]=256 [servers]=12 [workload]=create)
 
 run_experiment() {
   start_cluster "${parameters[servers]}"
