@@ -1,0 +1,47 @@
+# The C library and the metrics
+
+## Publishing through the library
+
+A POSIX publish is five calls, only because POSIX cannot create a file with its content. The protocol can, so `shoal_publish`
+first tries one create under the final name, and falls back to a temporary file if the name exists or the content exceeds a chunk.
+
+32 threads on one client, 6,400 files of 4 KiB in one directory three levels deep, 12 servers, three alternating runs. The
+32-core machine had a load average of 70 to 85 from other work, so compare the rows, not the absolute rates. Requests are from
+`shoal counters`, in the first run.
+
+| Form | Requests a file | Files/s | Client CPU a file |
+|---|--:|---|---|
+| `shoal_publish`, new name | 1.1 | 3,576; 4,103; 3,515 | 74 to 82 µs |
+| Open, write, fsync, close, rename | 3.1 | 1,457; 1,435; 1,197 | 221 to 262 µs |
+| `shoal_publish`, replacing a file | 5.8 | 1,074; 1,044; 1,022 | 227 to 256 µs |
+
+The failed first attempt costs a replacement one request. Looking the name up first would cost every new file one instead, and new
+files are the main job. Path leases make the walk cost under 0.05 requests a file.
+
+Each call crosses to the client's loop thread and back. Running the loop on the calling thread would save that, but nothing would
+then answer lease recalls between calls, and other clients would wait out a lease term for an idle program. This was not built.
+
+The tests link the library's objects instead of `libshoal.so`: the test fixture has its own copy of the generated messages, and
+Protocol Buffers allows each file to be registered once in a process.
+
+## Metrics
+
+prometheus-cpp's `Histogram` and `Counter` are thread-safe objects that the request path would update. That would put the library
+into the protocol code and the simulator, and duplicate the counters that `shoal counters` already reads. Instead the request path
+increments plain integers, and a scrape posts one callback to the event loop, which copies them. The price is that a blocked loop
+gives an empty scrape.
+
+| Added to each request | CPU, three runs of 5 million in a loop | When |
+|---|---|---|
+| Server: two clock reads and a bucket | 69, 75, 78 ns | Always; too little to deserve a switch |
+| Mount: the same, and a hash table of pending requests | 80, 83, 91 ns | Only with `metrics_address` |
+
+Mounts measure at the FUSE device, where the opcode and request id are in every header, so no operation needed a change.
+
+## Packaging
+
+Units name `shoal` without a directory, the pkg-config file uses `${pcfiledir}`, and `mount.shoal` finds the binary relative to
+itself. The package and `cmake --install` therefore install identical files under any prefix.
+
+Following the deployment guide on 13 containers with systemd showed one gap: a server that is removed while it runs registers
+again, and is listed as down for ever once it stops. The guide now removes it a second time.
