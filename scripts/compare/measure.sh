@@ -10,7 +10,7 @@ source "$REPOSITORY_ROOT/scripts/lib/experiment.sh"
 # shellcheck source=scripts/compare/workloads.sh
 source "$REPOSITORY_ROOT/scripts/compare/workloads.sh"
 
-# GlusterFS and MooseFS refuse 127.0.0.1 for servers. This address exists only in the namespace.
+# The other systems listen on this address, which exists only in the namespace.
 readonly SERVER_ADDRESS=192.0.2.1
 # shellcheck disable=SC2034 # The systems use them.
 readonly SERVER_COUNT=12 REPLICA_COUNT=3

@@ -39,7 +39,7 @@ measure_library() {
 
   run_on_library publish --rate "$STREAM_NEIGHBOR_RATE"
   print_result 'p99 without stream ms' .p99_ms
-  start_load stream stream-write --mount "${mount_points[0]}" --clients 1 --duration 600
+  SHOAL=$BENCH start_load stream stream-write --mount "${mount_points[0]}" --clients 1 --duration 600
   wait_until_loads_are_timing
   run_on_library publish --rate "$STREAM_NEIGHBOR_RATE"
   stop_loads
