@@ -17,6 +17,9 @@ constexpr Duration kListingPinTimeout = 10min;
 // The holder of a write lease may be fenced this long after its last renewal.
 constexpr Duration kWriteLeaseTerm = 10s;
 
+// A set's clock follows the wall clock up to this value, the year 2116.
+constexpr std::uint64_t kMaxWallTimeNs = std::uint64_t{1} << 62;
+
 constexpr std::uint32_t kMaxListingPageSize = 16384;
 constexpr int kMaxBatchItemCount = 16384;
 constexpr std::uint32_t kMaxLinkCount = 65000;

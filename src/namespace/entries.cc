@@ -10,15 +10,16 @@ namespace shoal {
 namespace {
 
 void update_narrow_directory(SetState& state, InodeId directory_id, const EntryChange& change) {
-  pb::Inode inode = get_existing_inode(state, directory_id);
-  pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
+  Result<pb::Inode> inode = get_directory(state, directory_id);
+  if (!inode) return;
+  pb::DirectoryState& directory = *inode->mutable_attributes()->mutable_directory();
   directory.set_entry_count(directory.entry_count() + (change.next ? 1 : 0) - (change.previous ? 1 : 0));
   directory.set_created_count(
       std::max<std::int64_t>(0, std::int64_t{directory.created_count()} + change.created_count_difference));
   // The time advances with every change, also when a transaction is resolved with an earlier timestamp.
-  update_modification_time(*inode.mutable_attributes(),
+  update_modification_time(*inode->mutable_attributes(),
                            std::max(change.timestamp, directory.modified_at() + 1));
-  put_inode(state, inode);
+  put_inode(state, *inode);
   const std::uint32_t threshold = state.get_identity().options().widening_threshold();
   if (directory.spread() == pb::SPREAD_NARROW &&
       std::max(directory.entry_count(), directory.created_count()) >= threshold) {

@@ -156,7 +156,9 @@ void trim_chunks(SetState& state, const pb::TrimChunks& request) {
 void finish_truncation(SetState& state, const pb::FinishTruncation& request) {
   Result<pb::Inode> inode = get_inode(state, request.inode_id());
   if (!inode) return;
-  auto& truncations = *inode->mutable_attributes()->mutable_stripes()->mutable_truncations();
+  pb::StripeState& stripes = *inode->mutable_attributes()->mutable_stripes();
+  if (stripes.fence_epoch() <= request.data_epoch()) stripes.clear_fence_epoch();
+  auto& truncations = *stripes.mutable_truncations();
   truncations.erase(truncations.begin(),
                     std::ranges::upper_bound(truncations, request.data_epoch(), {}, &pb::Truncation::epoch));
   if (truncations.empty()) state.store.remove(make_key(Table::kTruncated, request.inode_id()));
@@ -171,16 +173,22 @@ void defragment_chunk(SetState& state, const pb::DefragmentChunk& request) {
     put_record(state.store, make_chunk_key(request.inode_id(), request.chunk_index()), *chunk);
     return;
   }
-  pb::Inode inode = get_existing_inode(state, request.inode_id());
-  *inode.mutable_first_chunk() = *std::move(chunk);
-  put_inode(state, inode);
+  update_inode(state, request.inode_id(),
+               [&](pb::Inode& inode) { *inode.mutable_first_chunk() = *std::move(chunk); });
 }
 
 void fence_chunk_writes(SetState& state, InodeId inode_id) {
   Result<pb::Inode> inode = get_inode(state, inode_id);
   if (!inode || !inode->attributes().has_stripes()) return;
-  truncate_stripes(state, *inode->mutable_attributes(), inode->attributes().size());
+  pb::Attributes& attributes = *inode->mutable_attributes();
+  truncate_stripes(state, attributes, attributes.size());
+  attributes.mutable_stripes()->set_fence_epoch(attributes.stripes().data_epoch());
   put_inode(state, *inode);
+}
+
+bool is_being_fenced(SetState& state, InodeId inode_id) {
+  const Result<pb::Inode> inode = get_inode(state, inode_id);
+  return inode && inode->attributes().stripes().fence_epoch() != 0;
 }
 
 void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
@@ -197,8 +205,12 @@ void remove_file(SetState& state, pb::Inode inode) {
   const pb::Attributes& attributes = inode.attributes();
   clear_range(state, get_slot(attributes.inode_id()), *inode.mutable_first_chunk(), {0, kChunkSize});
   state.store.remove(make_inode_key(attributes.inode_id()));
-  if (attributes.has_stripes()) {
-    put_record(state.store, make_key(Table::kTruncated, attributes.inode_id()), attributes.stripes());
+  if (!attributes.has_stripes()) return;
+  const std::string key = make_key(Table::kTruncated, attributes.inode_id());
+  if (attributes.stripes().reserved_bounds().empty()) {
+    state.store.remove(key);
+  } else {
+    put_record(state.store, key, attributes.stripes());
   }
 }
 

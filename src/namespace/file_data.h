@@ -24,8 +24,11 @@ void trim_chunks(SetState& state, const pb::TrimChunks& request);
 void finish_truncation(SetState& state, const pb::FinishTruncation& request);
 void defragment_chunk(SetState& state, const pb::DefragmentChunk& request);
 
-// Raises the data epoch, so that no write to a later chunk that is in progress can be published.
+// Raises the data epoch, so that no write to a later chunk that is in progress can be published. Such a write
+// can still change a chunk in place until the leader has raised the epoch of every chunk too.
 void fence_chunk_writes(SetState& state, InodeId inode_id);
+// True from fence_chunk_writes until every chunk refuses the fenced writes.
+bool is_being_fenced(SetState& state, InodeId inode_id);
 // Changes `inode`, which the caller saves.
 void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size);
 // Removes the inode and its first chunk, and leaves a kTruncated record if it has later chunks.

@@ -44,7 +44,8 @@ Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb
   if (record.sequence() > retry_id.sequence()) return ErrorCode::kRetryExpired;
   if (request.was_holding() && record.locks().empty()) return make_expiry_error(request.inode_id());
   if (request.has_acquired() &&
-      find_conflict(state, request.inode_id(), retry_id.session_id(), request.acquired())) {
+      (find_conflict(state, request.inode_id(), retry_id.session_id(), request.acquired()) ||
+       is_being_fenced(state, request.inode_id()))) {
     return ErrorCode::kWouldBlock;
   }
   if (request.locks().empty()) {

@@ -2,7 +2,8 @@
 //
 // A session decides between its own lock owners, and sends its whole list with every change or renewal. The
 // set decides between sessions. A record that is not renewed loses its locks but stays for kRetryRetention,
-// so that the writes which its session sent under those locks are refused, however late they arrive.
+// so that the writes which its session sent under those locks are refused, however late they arrive. The
+// chunks on other sets learn of the expiry later, and no lock on the file is granted until they all have.
 #pragma once
 
 #include <optional>

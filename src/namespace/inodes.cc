@@ -31,12 +31,6 @@ Result<pb::Inode> get_inode(SetState& state, InodeId inode_id) {
   return *std::move(inode);
 }
 
-pb::Inode get_existing_inode(SetState& state, InodeId inode_id) {
-  Result<pb::Inode> inode = get_inode(state, inode_id);
-  SHOAL_CHECK(inode || state.store.has_failed(), "inode {:x} is missing", inode_id);
-  return inode ? *std::move(inode) : pb::Inode();
-}
-
 Result<pb::Inode> get_directory(SetState& state, InodeId directory_id) {
   Result<pb::Inode> inode = get_inode(state, directory_id);
   if (inode && !is_directory(*inode)) return ErrorCode::kNotDirectory;
@@ -53,6 +47,13 @@ Result<pb::Inode> get_regular_file(SetState& state, InodeId inode_id) {
 
 void put_inode(SetState& state, const pb::Inode& inode) {
   put_record(state.store, make_inode_key(inode.attributes().inode_id()), inode);
+}
+
+void update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::Inode&)> update) {
+  Result<pb::Inode> inode = get_inode(state, inode_id);
+  if (!inode) return;
+  update(*inode);
+  put_inode(state, *inode);
 }
 
 pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
@@ -99,13 +100,15 @@ void update_modification_time(pb::Attributes& attributes, Timestamp timestamp) {
 }
 
 void change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp) {
-  pb::Inode inode = get_existing_inode(state, inode_id);
-  pb::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_link_count(attributes.link_count() + difference);
-  update_change_time(attributes, timestamp);
-  put_inode(state, inode);
-  if (attributes.link_count() == 0)
-    state.store.put(make_key(Table::kOrphan, state.get_clock(), inode_id), {});
+  if (!state.owns(get_slot(inode_id))) return;
+  update_inode(state, inode_id, [&](pb::Inode& inode) {
+    pb::Attributes& attributes = *inode.mutable_attributes();
+    if (is_directory(inode) || attributes.link_count() == 0) return;
+    attributes.set_link_count(attributes.link_count() + difference);
+    update_change_time(attributes, timestamp);
+    if (attributes.link_count() == 0)
+      state.store.put(make_key(Table::kOrphan, state.get_clock(), inode_id), {});
+  });
 }
 
 Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Outcome& outcome) {

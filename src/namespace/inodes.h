@@ -12,13 +12,13 @@ inline bool is_directory(const pb::Inode& inode) { return S_ISDIR(inode.attribut
 
 // Fails with kNotFound.
 Result<pb::Inode> get_inode(SetState& state, InodeId inode_id);
-// Requires that the inode exists. Returns an empty one if the store has failed.
-pb::Inode get_existing_inode(SetState& state, InodeId inode_id);
 // Fails with kNotFound or kNotDirectory.
 Result<pb::Inode> get_directory(SetState& state, InodeId directory_id);
 // Fails with kStaleHandle if the inode is gone, or with the error of reading or writing its file type.
 Result<pb::Inode> get_regular_file(SetState& state, InodeId inode_id);
 void put_inode(SetState& state, const pb::Inode& inode);
+// Saves the inode as `update` leaves it. Has no effect if the inode does not exist.
+void update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::Inode&)> update);
 
 // Returns an inode with one link. It is not saved.
 pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
@@ -29,7 +29,7 @@ void create_root_directory(SetState& state);
 void update_change_time(pb::Attributes& attributes, Timestamp timestamp);
 void update_modification_time(pb::Attributes& attributes, Timestamp timestamp);
 
-// `difference` is 1 or -1. Requires that the inode exists.
+// `difference` is 1 or -1. Has no effect unless `inode_id` is a linked file in one of the set's slots.
 void change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp);
 
 Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Outcome& outcome);

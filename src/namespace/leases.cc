@@ -94,10 +94,10 @@ void grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& o
   if (outcome.attributes().has_stripes()) {
     // Another writer reaches later chunks before it reaches the inode. The new epoch makes it write them
     // again after this lease has been recalled.
-    pb::Inode inode = get_existing_inode(state, inode_id);
-    pb::StripeState& stripes = *inode.mutable_attributes()->mutable_stripes();
-    stripes.set_data_epoch(stripes.data_epoch() + 1);
-    put_inode(state, inode);
+    update_inode(state, inode_id, [](pb::Inode& inode) {
+      pb::StripeState& stripes = *inode.mutable_attributes()->mutable_stripes();
+      stripes.set_data_epoch(stripes.data_epoch() + 1);
+    });
   }
   pb::LeaseMark mark;
   mark.set_marked_at(state.get_clock());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/safety_rule.h"
+#include "layout/protocol_limits.h"
 #include "namespace/inodes.h"
 #include "namespace/records.h"
 
@@ -67,7 +68,8 @@ void SetState::initialize(const pb::InitializeSet& request) {
 }
 
 void SetState::start_command(Timestamp wall_time, Timestamp observed_clock) {
-  counters_.set_clock(std::max({counters_.clock() + 1, observed_clock + 1, wall_time}));
+  counters_.set_clock(
+      std::max({counters_.clock() + 1, observed_clock + 1, std::min(wall_time, kMaxWallTimeNs)}));
 }
 
 void SetState::finish_command() {

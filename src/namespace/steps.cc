@@ -122,8 +122,7 @@ void insert_entry(SetState& state, const pb::Step::InsertEntry& step, const Step
 
 void remove_entry(SetState& state, const RemoveEntry& step, Timestamp timestamp) {
   std::optional<pb::Entry> entry = find_entry(state, step.name());
-  if (state.store.has_failed()) return;
-  SHOAL_CHECK(entry.has_value());
+  if (!entry) return;
   const bool is_unlink = step.purpose() == RemoveEntry::PURPOSE_UNLINK;
   if (is_unlink && step.removed_inode_id() == 0) change_link_count(state, entry->inode_id(), -1, timestamp);
   change_entry(
@@ -132,9 +131,9 @@ void remove_entry(SetState& state, const RemoveEntry& step, Timestamp timestamp)
 }
 
 void set_parent(SetState& state, const pb::Step::SetParent& step) {
-  pb::Inode directory = get_existing_inode(state, step.directory_id());
-  directory.mutable_attributes()->mutable_directory()->set_parent_id(step.parent_id());
-  put_inode(state, directory);
+  update_inode(state, step.directory_id(), [&](pb::Inode& directory) {
+    directory.mutable_attributes()->mutable_directory()->set_parent_id(step.parent_id());
+  });
 }
 
 void remove_directory(SetState& state, InodeId directory_id) {
@@ -204,9 +203,8 @@ void touch_renamed_inode(SetState& state, StepContext& context) {
   if (!context.renamed_entry) return;
   const InodeId inode_id = context.renamed_entry->inode_id();
   if (!is_local_and_unlocked(state, inode_id)) return context.outcome.set_untouched_inode_id(inode_id);
-  pb::Inode inode = get_existing_inode(state, inode_id);
-  update_change_time(*inode.mutable_attributes(), state.get_clock());
-  put_inode(state, inode);
+  update_inode(state, inode_id,
+               [&](pb::Inode& inode) { update_change_time(*inode.mutable_attributes(), state.get_clock()); });
 }
 
 }  // namespace shoal

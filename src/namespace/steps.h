@@ -1,5 +1,8 @@
 // The steps of which every namespace mutation is made. A step that passed check_step cannot fail in
 // apply_step, provided that its locks were held in between.
+//
+// A set cannot verify that a client's steps form a valid operation, since the others may be on other sets. So
+// apply_step skips whatever is missing and never aborts: every replica would abort at each replay of the log.
 #pragma once
 
 #include <optional>

@@ -91,12 +91,12 @@ Status finish_widening(SetState& state, InodeId directory_id) {
                 return true;
               });
   for (const std::string& key : entry_keys) state.store.remove(key);
-  pb::Inode inode = get_existing_inode(state, directory_id);
-  pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
-  directory.set_spread(pb::SPREAD_WIDE);
-  directory.clear_entry_count();
-  directory.clear_created_count();
-  put_inode(state, inode);
+  update_inode(state, directory_id, [](pb::Inode& inode) {
+    pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
+    directory.set_spread(pb::SPREAD_WIDE);
+    directory.clear_entry_count();
+    directory.clear_created_count();
+  });
   return {};
 }
 

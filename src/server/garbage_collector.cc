@@ -177,7 +177,8 @@ Task<Status> GarbageCollector::collect_file_chunks(InodeId inode_id, std::string
   pb::SetRequest request;
   request.mutable_trim_chunks()->set_inode_id(inode_id);
   if (inode) *request.mutable_trim_chunks()->mutable_stripes() = stripes;
-  const ChunkIndex first_index = inode ? get_chunk_index(stripes.truncations(0).size()) : 0;
+  const bool concerns_all_chunks = !inode || stripes.fence_epoch() != 0;
+  const ChunkIndex first_index = concerns_all_chunks ? 0 : get_chunk_index(stripes.truncations(0).size());
   const IntervalSet chunk_indexes =
       IntervalSet(stripes.reserved_bounds()).intersect(IntervalSet({first_index, UINT32_MAX}));
 

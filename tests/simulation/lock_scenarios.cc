@@ -67,6 +67,31 @@ void run_write_under_expired_lock(Simulation& simulation) {
   expect_true(content.view() == "new", "the late write replaced the content with \"{}\"", content.view());
 }
 
+// The next holder only reads, so the late write would reach a chunk that has seen no newer one.
+void run_read_after_expired_lock(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()));
+  const InodeId inode_id = create_unrecorded_file(test_bed);
+  const LockUser holder(test_bed, "holder", inode_id);
+  const LockUser contender(test_bed, "contender", inode_id);
+  const std::string content(3 * kChunkSize, 'x');
+  expect_value(simulation.run_task(holder.locks->try_lock(make_exclusive_lock())), "the first lock");
+  expect_value(simulation.run_task(write_and_sync(*holder.file, 0, content)), "the first write");
+
+  simulation.get_network().isolate("holder");
+  std::optional<Status> late_status;
+  TaskScope scope;
+  scope.spawn(store_status(write_and_sync(*holder.file, kChunkSize, "old"), late_status));
+  expect_value(
+      simulation.run_task(contender.locks->wait_for_lock(make_exclusive_lock(), [] { return false; })),
+      "waiting for the expiry");
+  simulation.get_network().heal();
+
+  expect_true(simulation.run_until([&] { return late_status.has_value(); }, 1min), "the late write hangs");
+  expect_code(*late_status, ErrorCode::kLockExpired, "the late write");
+  const Bytes result = expect_value(simulation.run_task(contender.file->read(0, content.size())), "read");
+  expect_true(result.view() == content, "the late write changed the file under the next holder's lock");
+}
+
 // Each step lasts longer than the lock timeout.
 void run_lock_through_failover_and_drain(Simulation& simulation) {
   ClusterOptions options = ClusterOptions::generate(simulation.get_random());
@@ -104,6 +129,7 @@ void run_lock_through_failover_and_drain(Simulation& simulation) {
 
 std::vector<Scenario> list_lock_scenarios() {
   return {{"write-under-expired-lock", run_write_under_expired_lock},
+          {"read-after-expired-lock", run_read_after_expired_lock},
           {"lock-through-failover-and-drain", run_lock_through_failover_and_drain}};
 }
 
