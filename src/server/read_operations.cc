@@ -84,18 +84,18 @@ void scan_records(SetState& state, const pb::ScanRecords& request, pb::SetRespon
   });
 }
 
-void describe_set(const LeaderContext& context, pb::SetDescription& description) {
-  *description.mutable_identity() = context.state.get_identity();
-  *description.mutable_counters() = context.state.get_counters();
-  if (context.moves.get_outgoing()) *description.mutable_outgoing_move() = *context.moves.get_outgoing();
-  description.set_intent_count(context.state.transactions.get_intents().size());
-  description.set_decision_count(context.state.transactions.get_decisions().size());
+void describe_set(const SetState& state, const MoveState& moves, pb::SetDescription& description) {
+  *description.mutable_identity() = state.get_identity();
+  *description.mutable_counters() = state.get_counters();
+  if (moves.get_outgoing()) *description.mutable_outgoing_move() = *moves.get_outgoing();
+  description.set_intent_count(state.transactions.get_intents().size());
+  description.set_decision_count(state.transactions.get_decisions().size());
 }
 
 }  // namespace
 
-Status read_state(LeaderContext& context, const pb::SetRequest& request, pb::SetResponse& response) {
-  SetState& state = context.state;
+Status read_state(SetState& state, const MoveState& moves, const pb::SetRequest& request,
+                  pb::SetResponse& response) {
   switch (request.operation_case()) {
     case pb::SetRequest::kLookup:
       return look_up_name(state, request.lookup(), *response.mutable_outcome());
@@ -131,7 +131,7 @@ Status read_state(LeaderContext& context, const pb::SetRequest& request, pb::Set
       scan_records(state, request.scan_records(), response);
       return {};
     case pb::SetRequest::kDescribeSet:
-      describe_set(context, *response.mutable_description());
+      describe_set(state, moves, *response.mutable_description());
       return {};
     case pb::SetRequest::kPing:
       return {};

@@ -15,7 +15,8 @@ namespace {
 
 using Request = pb::SetRequest;
 
-constexpr Timestamp kMaxTimestamp = Timestamp{1} << 62;  // The year 2116.
+// Unknown fields are stored with their message, and a record must fit in a batch of a move.
+constexpr std::size_t kMaxRequestSize = 4 * kMiB;
 constexpr std::uint32_t kSquashedId = 65534;
 constexpr int kMaxSlotBoundCount = kSlotCount;
 
@@ -24,25 +25,21 @@ Status require(bool condition, std::string_view requirement) {
   return make_error(ErrorCode::kInvalidArgument, "invalid request: {}", requirement);
 }
 
-bool needs_retry_id(const Request& request) {
-  return request.has_execute() || request.has_prepare() || request.has_write_inode() ||
-         request.has_write_chunk() || request.has_append() || request.has_reserve_chunks() ||
-         request.has_set_attributes() || request.has_set_extended_attribute() || request.has_set_file_locks();
-}
-
 Status authorize(const Request& request, Role role) {
-  if (role == Role::kServer || role == Role::kAdministrator) return {};
+  if (role == Role::kServer) return {};
   if (request.has_fetch_directory() || request.has_recover_transaction() || request.has_pull_entries() ||
       request.has_touch_directories() || request.has_trim_chunks() || request.has_initialize_set() ||
-      request.has_run_move() || request.has_import_batch() || request.has_scan_records() ||
-      request.has_describe_set()) {
+      request.has_run_move() || request.has_import_batch()) {
+    return Error{ErrorCode::kAccessDenied, "the request needs a server credential"};
+  }
+  if (role != Role::kAdministrator && (request.has_scan_records() || request.has_describe_set())) {
     return Error{ErrorCode::kAccessDenied, "the request needs a server or administrator credential"};
   }
   // Readers take shared locks.
   if (request.has_set_file_locks() && !has_exclusive_lock(request.set_file_locks().locks())) return {};
   if (role == Role::kReadOnlyClient &&
       (needs_retry_id(request) || request.has_resolve() || request.has_detach_directory() ||
-       request.has_release_write_lease())) {
+       request.has_renew_write_lease() || request.has_release_write_lease())) {
     return Error{ErrorCode::kReadOnly, "the client's credential is read-only"};
   }
   return {};
@@ -103,8 +100,9 @@ Status validate_step(const pb::Step& step, bool is_prepared, std::size_t payload
 }
 
 Status validate_transaction(const pb::Transaction& transaction) {
-  return require(transaction.decision_slot() < kSlotCount && transaction.started_at() < kMaxTimestamp,
-                 "a transaction's decision slot or start time is out of range");
+  // Sequence 0 would be the id of a request without a transaction, which its locks would then not block.
+  return require(transaction.decision_slot() < kSlotCount && transaction.sequence() != 0,
+                 "a transaction's decision slot or sequence is out of range");
 }
 
 Status validate_steps(const Request& request, std::size_t payload_size) {
@@ -194,7 +192,72 @@ Status validate_fields(const Request& request, std::size_t payload_size) {
   }
 }
 
-// Returns the slot of an operation on one slot.
+bool covers_items(const SlotSet& slots, const auto& items, auto get_item_slot) {
+  return items.size() <= kMaxBatchItemCount &&
+         std::ranges::all_of(items, [&](const auto& item) { return slots.contains(get_item_slot(item)); });
+}
+
+Status validate_slots(const Request& request) {
+  if (const std::optional<Slot> slot = find_operation_slot(request)) {
+    return require(request.has_slot() && request.slot() == *slot && !request.has_slots(),
+                   "the slot is not that of the operation");
+  }
+  if (request.operation_case() >= Request::kPing) {
+    return require(!request.has_slot() && !request.has_slots(), "a request to a set has no slots");
+  }
+  SHOAL_TRY(request.has_slots() ? validate_slot_list(request.slots())
+                                : require((request.has_resolve() || request.has_acknowledge_recall()) &&
+                                              request.has_slot() && request.slot() < kSlotCount,
+                                          "the operation needs slots"));
+  const SlotSet slots = get_request_slots(request);
+  const pb::TrimChunks& trim = request.trim_chunks();
+  return require(
+      covers_items(slots, request.resolve().resolutions(),
+                   [](const pb::Resolution& item) { return item.slot(); }) &&
+          covers_items(slots, request.get_many_attributes().inode_ids(), get_slot) &&
+          covers_items(slots, request.renew_handles().inode_ids(), get_slot) &&
+          covers_items(slots, request.touch_directories().times(),
+                       [](const pb::DirectoryTime& item) { return get_slot(item.directory_id()); }) &&
+          covers_items(slots, trim.chunk_indexes(),
+                       [&](ChunkIndex index) { return get_chunk_slot(trim.inode_id(), index); }),
+      "too many items, or an item outside the request's slots");
+}
+
+Status validate_payloads(const Request& request, std::span<const Bytes> payloads) {
+  if (request.has_import_batch()) {
+    const auto blob_count = std::ranges::count_if(
+        request.import_batch().records(),
+        [](const pb::Record& record) { return record.has_value() && is_blob_key(record.key()); });
+    return require(blob_count == std::ssize(payloads), "an import needs one payload for each blob");
+  }
+  const bool takes_payload =
+      request.has_execute() || request.has_write_inode() || request.has_write_chunk() || request.has_append();
+  return require(payloads.empty() || (takes_payload && payloads.size() == 1 && !payloads.front().empty() &&
+                                      payloads.front().size() <= kChunkSize),
+                 "unexpected, empty or oversized payload");
+}
+
+// The limit rises with the wall clock. With a fixed one, a request just below it would raise the set's clock
+// beyond it, and every client that saw that clock would be refused for ever.
+Status validate_timestamps(const Request& request, Timestamp wall_time) {
+  Timestamp timestamp = std::max(
+      {request.clock(), request.retry_id().started_at(), request.execute().transaction().started_at(),
+       request.prepare().transaction().started_at(), request.recover_transaction().started_at()});
+  for (const pb::Resolution& resolution : request.resolve().resolutions()) {
+    timestamp = std::max(timestamp, resolution.timestamp());
+  }
+  return require(timestamp < kMaxWallTimeNs + std::min(wall_time, kMaxWallTimeNs),
+                 "a timestamp is out of range");
+}
+
+}  // namespace
+
+bool needs_retry_id(const Request& request) {
+  return request.has_execute() || request.has_prepare() || request.has_write_inode() ||
+         request.has_write_chunk() || request.has_append() || request.has_reserve_chunks() ||
+         request.has_set_attributes() || request.has_set_extended_attribute() || request.has_set_file_locks();
+}
+
 std::optional<Slot> find_operation_slot(const Request& request) {
   switch (request.operation_case()) {
     case Request::kLookup:
@@ -245,59 +308,12 @@ std::optional<Slot> find_operation_slot(const Request& request) {
   }
 }
 
-bool covers_items(const SlotSet& slots, const auto& items, auto get_item_slot) {
-  return items.size() <= kMaxBatchItemCount &&
-         std::ranges::all_of(items, [&](const auto& item) { return slots.contains(get_item_slot(item)); });
-}
-
-Status validate_slots(const Request& request) {
-  if (const std::optional<Slot> slot = find_operation_slot(request)) {
-    return require(request.has_slot() && request.slot() == *slot && !request.has_slots(),
-                   "the slot is not that of the operation");
-  }
-  if (request.operation_case() >= Request::kPing) {
-    return require(!request.has_slot() && !request.has_slots(), "a request to a set has no slots");
-  }
-  SHOAL_TRY(request.has_slots() ? validate_slot_list(request.slots())
-                                : require((request.has_resolve() || request.has_acknowledge_recall()) &&
-                                              request.has_slot() && request.slot() < kSlotCount,
-                                          "the operation needs slots"));
-  const SlotSet slots = get_request_slots(request);
-  const pb::TrimChunks& trim = request.trim_chunks();
-  return require(
-      covers_items(slots, request.resolve().resolutions(),
-                   [](const pb::Resolution& item) {
-                     return item.timestamp() < kMaxTimestamp ? item.slot() : kSlotCount;
-                   }) &&
-          covers_items(slots, request.get_many_attributes().inode_ids(), get_slot) &&
-          covers_items(slots, request.renew_handles().inode_ids(), get_slot) &&
-          covers_items(slots, request.touch_directories().times(),
-                       [](const pb::DirectoryTime& item) { return get_slot(item.directory_id()); }) &&
-          covers_items(slots, trim.chunk_indexes(),
-                       [&](ChunkIndex index) { return get_chunk_slot(trim.inode_id(), index); }),
-      "too many items, or an item outside the request's slots");
-}
-
-Status validate_payloads(const Request& request, std::span<const Bytes> payloads) {
-  if (request.has_import_batch()) {
-    const auto blob_count = std::ranges::count_if(
-        request.import_batch().records(),
-        [](const pb::Record& record) { return record.has_value() && is_blob_key(record.key()); });
-    return require(blob_count == std::ssize(payloads), "an import needs one payload for each blob");
-  }
-  const bool takes_payload =
-      request.has_execute() || request.has_write_inode() || request.has_write_chunk() || request.has_append();
-  return require(payloads.empty() || (takes_payload && payloads.size() == 1 && !payloads.front().empty() &&
-                                      payloads.front().size() <= kChunkSize),
-                 "unexpected, empty or oversized payload");
-}
-
-}  // namespace
-
-Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads, Role role) {
+Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads, Role role,
+                        Timestamp wall_time) {
   SHOAL_TRY(authorize(request, role));
-  SHOAL_TRY(require(request.clock() < kMaxTimestamp && request.retry_id().started_at() < kMaxTimestamp,
-                    "the clock is out of range"));
+  SHOAL_TRY(require(request.has_import_batch() || request.ByteSizeLong() <= kMaxRequestSize,
+                    "the message exceeds 4 MiB"));
+  SHOAL_TRY(validate_timestamps(request, wall_time));
   SHOAL_TRY(require(needs_retry_id(request) ? request.retry_id().sequence() != 0 : !request.has_retry_id(),
                     "exactly a mutation of one slot has a retry id"));
   SHOAL_TRY(validate_payloads(request, payloads));

@@ -4,12 +4,19 @@
 
 #include <span>
 
+#include "layout/placement.h"
 #include "proto/set_service.pb.h"
 #include "rpc/transport.h"
 
 namespace shoal {
 
 // Also replaces user and group id 0 in the requests of a root-squashed client.
-Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads, Role role);
+Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads, Role role,
+                        Timestamp wall_time);
+
+// True for the mutations of one slot, which take effect once.
+bool needs_retry_id(const pb::SetRequest& request);
+// Returns the slot of an operation on one slot.
+std::optional<Slot> find_operation_slot(const pb::SetRequest& request);
 
 }  // namespace shoal

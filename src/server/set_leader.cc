@@ -102,7 +102,7 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
     garbage_collector_.renew_handles(request.renew_handles());
     co_return {};
   }
-  SHOAL_CO_TRY(read_state(context_, request, reply.response));
+  SHOAL_CO_TRY(read_state(context_.state, context_.moves, request, reply.response));
   if (request.lease_interest() != pb::LEASE_INTEREST_NONE)
     leases_.grant_read_lease(request, connection_id, reply.response);
   co_return {};

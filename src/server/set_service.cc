@@ -93,7 +93,9 @@ class ReplicaSetService final : public SetService {
     Result<pb::SetRequest> request = decode_body<pb::SetRequest>(message.body);
     ReplyContext context{std::move(responder), request ? request->layout_version() : layout_.get_version(),
                          peer.connection_id};
-    const Status status = request ? validate_request(*request, message.payloads, peer.role) : request.error();
+    const Status status = request ? validate_request(*request, message.payloads, peer.role,
+                                                     transport_.get_loop().get_wall_time_ns())
+                                  : request.error();
     if (!status) return send_reply(context, make_reply(status));
     if (request->has_read_blobs() && request->set_id() == machine_.get_state().get_set_id()) {
       ++request_counts_[request->operation_case()];
