@@ -22,6 +22,7 @@ Requests for one operation by a user other than root, three directories deep, as
 The kernel's check is a GETATTR for each component. It looks the same as a `stat`, so it needs current times, which a
 path lease does not cover. The costs of checking in the mount: the kernel opens FIFOs and sockets without a request (15
 pjdfstest checks fail), and a refused lookup drops a dentry that another user's working directory may be below.
+Refusing the LOOKUP of a FIFO instead was rejected on paper: it would break `stat` and `unlink` of it.
 `default_permissions` stays as an option for hosts where that matters.
 
 ## File content
@@ -32,8 +33,9 @@ pjdfstest checks fail), and a refused lookup drops a dentry that another user's 
 | Page cache, validated by a GETATTR before each read | Kept as `page_cache`. A 64 MiB file from a second mount: 396, 620, 640 MB/s in 1 MiB reads and 102, 123, 180 MB/s in 4 KiB reads |
 | Direct I/O (chosen) | 1.1, 1.7, 2.3 GB/s and 143, 144, 146 MB/s |
 
-Direct I/O refuses shared mappings unless `FUSE_DIRECT_IO_ALLOW_MMAP` (Linux 6.6) is negotiated, so older kernels get
-the page cache. There the kernel drops pages when size or mtime change. A writer that restores the mtime defeats that:
+Direct I/O refuses shared mappings unless `FUSE_DIRECT_IO_ALLOW_MMAP` (Linux 6.6) is negotiated, so older kernels need
+the page cache for them. It was automatic there at first; because of the race below it is now an option, and a shared
+mapping fails with `ENODEV` without it. With it the kernel drops pages when size or mtime change. A writer that restores the mtime defeats that:
 the test read old bytes. The mount therefore reports ctime as mtime in the GETATTR that precedes a read, which no
 application sees. One race remains: the kernel discards a GETATTR reply if another reply for the inode was applied
 meanwhile, even an older one.
@@ -65,8 +67,9 @@ replacing failed. Directory nodes now keep their last attributes.
 
 - **GETATTR after LOOKUP.** Reusing the lookup's attributes would halve the server requests of a `stat`. But
   `open(O_PATH)` followed by `fstat` sends the same two requests, with any change of another mount between them, and no
-  time bound is safe, since a commit can be acknowledged just after the lookup was served. OPEN does reuse the lookup's
-  permissions: only a reopen through `/proc/self/fd` can tell.
+  time bound is safe, since a commit can be acknowledged just after the lookup was served. OPEN reused the lookup's
+  permissions for 10 ms at first, which let a reopen through `/proc/self/fd` pass a `chmod` that had returned. Now only
+  root's does, and other users pay one more server request unless the file is leased.
 - **Three lookups under the directory lock in a publish.** LOOKUP carries no intent, so the miss before a create cannot
   be folded into the create.
 - **FLUSH of a read-only descriptor.** `FOPEN_NOFLUSH` would save one kernel request, but FLUSH is the only notice that a
@@ -91,3 +94,7 @@ which needs no queue that would have to survive failover; the cost is no fairnes
 A client-side timeout alone does not protect the next holder: a client that was cut off repeats its write when the
 network heals. In the simulator that write succeeded in 10 of 10 seeds. An expired record now stays for 20 minutes and
 refuses it. Only writes of a session that holds locks pay for that check.
+
+The record is in the inode's slot, so a late write to a later chunk still changed bytes in place under the next holder's
+lock. The expiry now raises the data epoch of every reserved chunk, and no lock is granted until that is done. Refusing
+at the chunk without the wait would need the next holder's reads to be commits.

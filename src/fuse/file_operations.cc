@@ -63,7 +63,9 @@ Task<Status> FileSystem::create_file(Request& request, NodeLocation location, st
 // If another mount has replaced or removed the file since the lookup, the open takes effect at the lookup:
 // servers keep an unlinked inode for a grace period, which the handle renews.
 Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) {
-  const LookupRecord* lookup = find_preceding_lookup(request, node_id);
+  // The lookup may be that of an earlier open(O_PATH), so it is used only if permissions do not matter.
+  const bool needs_permissions = !request.get_caller().is_root() || (flags & kOpenForExecution) != 0;
+  const LookupRecord* lookup = needs_permissions ? nullptr : find_preceding_lookup(request, node_id);
   SHOAL_CO_ASSIGN(const Attributes permissions, lookup != nullptr
                                                     ? Result<Attributes>(lookup->attributes)
                                                     : map_missing_inode(co_await get_permissions(node_id)));

@@ -23,8 +23,8 @@ namespace shoal {
 struct FileSystemOptions {
   bool squashes_root = false;
   // Reads go through the page cache, which the kernel validates with a GETATTR before each one. It gains
-  // shared mmap on kernels before 6.6, where it is turned on automatically. Elsewhere it is off, because
-  // it adds a request to each uncached read and is exposed to a race in the kernel (journal/mount.md).
+  // shared mmap on kernels before 6.6; turn it on only for that. It is off because it adds a request to
+  // each uncached read, and a race in the kernel can return outdated bytes (journal/mount.md).
   bool uses_page_cache = false;
 };
 
@@ -39,7 +39,6 @@ class FileSystem {
     tasks_.spawn(run_operation<Parameters...>(handle, operation, std::forward<Arguments>(arguments)...));
   }
   void forget_node(NodeId node_id, std::uint64_t lookup_count) { nodes_.forget_node(node_id, lookup_count); }
-  void enable_page_cache() { options_.uses_page_cache = true; }
   // Finishes the running operations and closes every file. Call it after the last request.
   Task<> close_all_files();
 

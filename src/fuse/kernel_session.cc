@@ -81,7 +81,9 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   // A symbolic link's target never changes, and inode ids are not reused.
   connection.want |= connection.capable & FUSE_CAP_CACHE_SYMLINKS;
   extra_init_flags_ = get_kernel_flags(buffer_) & kExtraInitFlags;
-  if ((extra_init_flags_ & kAllowMmapWithDirectIo) == 0) file_system_->enable_page_cache();
+  if ((extra_init_flags_ & kAllowMmapWithDirectIo) == 0) {
+    loop_.get_logger().info("on this kernel, shared mappings need the mount option page_cache");
+  }
   initialized_.set_value({});
 }
 

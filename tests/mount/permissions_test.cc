@@ -1,4 +1,6 @@
 // The mount applies the permission rules to each kind of request. tests/unit/client covers the rules.
+#include <fmt/format.h>
+#include <sys/prctl.h>
 #include <sys/xattr.h>
 
 #include "mount/mount_test.h"
@@ -74,6 +76,23 @@ TEST_F(PermissionsTest, RevokedSearchPermissionAppliesAtOnce) {
   ASSERT_EQ(::chmod((first_ / "directory").c_str(), 0750), 0);
   EXPECT_EQ(open_as(kOther, "directory/file", O_RDONLY), EACCES);
   EXPECT_EQ(open_as(kOther, "directory", O_DIRECTORY), EACCES);
+}
+
+// The second open sends no lookup, so it looks like the end of the first.
+TEST_F(PermissionsTest, ReopeningAPathDescriptorUsesTheCurrentMode) {
+  create_inode("file", 0644);
+  const FileDescriptor first_directory = open_file(first_, O_PATH);
+  const auto reopen_after_chmod = [&] {
+    ::prctl(PR_SET_DUMPABLE, 1);
+    const FileDescriptor other_file(::openat(first_directory.get(), "file", O_RDONLY));
+    const std::string link = fmt::format("/proc/self/fd/{}", ::open("file", O_PATH));
+    return ::fchmod(other_file.get(), 0) == 0 ? ::open(link.c_str(), O_RDONLY) : 0;
+  };
+  // An outdated lookup shows only if the chmod is fast.
+  for (int attempt_index = 0; attempt_index < 20; ++attempt_index) {
+    ASSERT_EQ(::chmod((first_ / "file").c_str(), 0644), 0);
+    ASSERT_EQ(call_as(kOwner, reopen_after_chmod), EACCES);
+  }
 }
 
 TEST_F(PermissionsTest, StickyDirectoryProtectsOtherUsersFiles) {
