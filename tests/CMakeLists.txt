@@ -31,5 +31,10 @@ foreach(suite_file ${suite_files})
   add_subdirectory(${directory})
 endforeach()
 
-# The control plane is tested on whole simulated clusters.
+# The control plane and the client are tested on whole simulated clusters.
 target_link_libraries(config_test PRIVATE shoal_simulation)
+target_link_libraries(client_test PRIVATE shoal_simulation)
+
+foreach(module migration namespace server)
+  target_link_libraries(${module}_test PRIVATE shoal_test_set)
+endforeach()

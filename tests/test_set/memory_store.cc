@@ -1,0 +1,44 @@
+#include "test_set/memory_store.h"
+
+#include "runtime/asio_event_loop.h"
+
+namespace shoal {
+
+void MemoryStore::set_payloads(std::vector<Bytes> payloads) {
+  payloads_ = std::move(payloads);
+  used_payload_indexes_.clear();
+}
+
+std::optional<std::string> MemoryStore::get(std::string_view key) {
+  const auto record = records_.find(key);
+  return record == records_.end() ? std::nullopt : std::optional(record->second);
+}
+
+void MemoryStore::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
+  auto record = records_.lower_bound(begin);
+  while (record != records_.end() && record->first < end && visitor(record->first, record->second)) ++record;
+}
+
+void MemoryStore::put(std::string_view key, std::string value) {
+  SHOAL_CHECK(!key.empty() && !is_blob_key(key));
+  records_.insert_or_assign(std::string(key), std::move(value));
+}
+
+void MemoryStore::put_blob(std::string_view key, std::size_t payload_index) {
+  SHOAL_CHECK(payload_index < payloads_.size() && used_payload_indexes_.insert(payload_index).second);
+  records_.insert_or_assign(std::string(key), std::string(payloads_[payload_index].view()));
+}
+
+void MemoryStore::remove(std::string_view key) { records_.erase(std::string(key)); }
+
+Future<Result<Bytes>> MemoryStore::read_blob(std::string_view key, std::uint64_t offset,
+                                             std::uint64_t length) {
+  static AsioEventLoop idle_loop;
+  const auto blob = records_.find(key);
+  SHOAL_CHECK(blob != records_.end() && offset + length <= blob->second.size());
+  const Promise<Result<Bytes>> content(idle_loop);
+  content.set_value(Bytes(blob->second.substr(offset, length)));
+  return content.get_future();
+}
+
+}  // namespace shoal

@@ -1,0 +1,39 @@
+// A Store in a map. It aborts if its caller breaks a requirement of the interface.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "storage/store.h"
+
+namespace shoal {
+
+class MemoryStore final : public Store {
+ public:
+  using RecordMap = std::map<std::string, std::string, std::less<>>;
+
+  // Sets the payloads of the entry that is applied next.
+  void set_payloads(std::vector<Bytes> payloads);
+  // The value of a blob is its content.
+  [[nodiscard]] const RecordMap& get_records() const { return records_; }
+
+  std::optional<std::string> get(std::string_view key) override;
+  void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
+  [[nodiscard]] bool has_failed() const override { return false; }
+  void put(std::string_view key, std::string value) override;
+  void put_blob(std::string_view key, std::size_t payload_index) override;
+  void remove(std::string_view key) override;
+  [[nodiscard]] std::uint64_t get_blob_size(std::string_view location) const override {
+    return location.size();
+  }
+  // The result is ready at once.
+  Future<Result<Bytes>> read_blob(std::string_view key, std::uint64_t offset, std::uint64_t length) override;
+
+ private:
+  RecordMap records_;
+  std::vector<Bytes> payloads_;
+  std::set<std::size_t> used_payload_indexes_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,112 @@
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include "migration/export_batch.h"
+#include "test_set/test_set.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::string_view kMove =
+    "move { epoch: 2 slots { bounds: [0, 100] } source_set_id: 1 destination { id: 2 } }";
+
+// Moves the root directory's slot from set 1 to set 2, one record at a time.
+struct TestMove {
+  struct Import {
+    pb::SetRequest request;
+    std::vector<Bytes> payloads;
+  };
+
+  void begin() {
+    SHOAL_CHECK(
+        source.call(parse_request(fmt::format("run_move {{ {} }}", kMove)), {}, Role::kServer).get_status());
+  }
+
+  void advance(pb::MovePhase phase) {
+    source.apply(
+        parse_command(fmt::format("advance_move {{ epoch: 2 phase: {} }}", pb::MovePhase_Name(phase))));
+  }
+
+  void send_import(const Import& import) {
+    status = destination.call(import.request, import.payloads, Role::kServer).response.move_status();
+  }
+
+  void send_next_batch() {
+    ExportBatch output = build_export_batch(source.get_state(), source.get_moves(), status.progress(), 1);
+    Import& import = imports.emplace_back();
+    *import.request.mutable_import_batch() = std::move(output.batch);
+    for (Future<Result<Bytes>>& read : output.blob_reads) import.payloads.push_back(*read.await_resume());
+    send_import(import);
+  }
+
+  void finish() {
+    advance(pb::MOVE_PHASE_HANDED_OFF);
+    while (!status.transferred()) send_next_batch();
+    while (source.get_moves().get_outgoing()) advance(pb::MOVE_PHASE_TRANSFERRED);
+  }
+
+  TestSet source{1};
+  TestSet destination{2};
+  pb::MoveStatus status;
+  std::vector<Import> imports;
+};
+
+TEST(Move, DestinationGetsEveryWriteDespiteRestartsAndRepeatedBatches) {
+  EXPECT_TRUE(rc::check([] {
+    TestMove move;
+    std::map<InodeId, std::string> expected{{move.source.create_file("first", "initial"), "initial"}};
+    move.begin();
+    move.send_next_batch();
+    for (int index = 0; index < 40; ++index) {
+      const std::string content = fmt::format("data-{:02}", index);
+      const int operation = *rc::gen::element(0, 1, 2, 3, 4, 4, 4);
+      if (operation == 0) {
+        expected[move.source.create_file(content, content)] = content;
+      } else if (operation == 1) {
+        const InodeId inode_id = (*rc::gen::elementOf(expected)).first;
+        move.source.write_first_chunk(inode_id, 0, expected[inode_id] = content);
+      } else if (operation == 2) {
+        move.source.reload();
+        move.destination.reload();
+      } else if (operation == 3) {
+        move.send_import(move.imports[*rc::gen::inRange<std::size_t>(0, move.imports.size())]);
+      } else {
+        move.send_next_batch();
+      }
+    }
+    move.finish();
+    for (const auto& [inode_id, content] : expected)
+      RC_ASSERT(move.destination.read_first_chunk(inode_id) == content);
+    RC_ASSERT(move.destination.list_keys(Table::kBlob).size() == expected.size());
+    for (const Table table : {Table::kBlob, Table::kInode, Table::kNarrowEntry}) {
+      RC_ASSERT(move.source.list_keys(table).empty());
+    }
+  }));
+}
+
+TEST(Move, SlotHasNoOwnerBetweenTheHandoffAndTheLastBatch) {
+  TestMove move;
+  move.begin();
+  move.advance(pb::MOVE_PHASE_HANDED_OFF);
+  EXPECT_EQ(move.source.call("get_attributes: 1").get_code(), ErrorCode::kStaleLayout);
+  EXPECT_EQ(move.destination.call("get_attributes: 1").get_code(), ErrorCode::kStaleLayout);
+  move.finish();
+  EXPECT_EQ(move.destination.call("slot_epoch: 1 get_attributes: 1").get_code(), ErrorCode::kStaleLayout);
+  EXPECT_EQ(move.destination.call("slot_epoch: 2 get_attributes: 1").get_code(), ErrorCode::kOk);
+}
+
+TEST(Move, LateBatchesChangeNothingAndIdsAreNotReused) {
+  TestMove move;
+  const InodeId inode_id = move.source.create_file("file", "old");
+  move.begin();
+  move.finish();
+  // Sequence 1 of this lane has moved with the slot, so the first request is taken for its repetition.
+  EXPECT_EQ(move.destination.create_file("file"), inode_id);
+  move.destination.write_first_chunk(inode_id, 0, "new");
+  for (const TestMove::Import& import : move.imports) move.send_import(import);
+  EXPECT_EQ(move.destination.read_first_chunk(inode_id), "new");
+  EXPECT_GT(move.destination.create_file("other"), inode_id);
+}
+
+}  // namespace
+}  // namespace shoal
