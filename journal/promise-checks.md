@@ -1,0 +1,74 @@
+# Checking the promises from the outside
+
+## Problem
+
+The simulator runs no kernel, FUSE, socket or real disk, and was written with knowledge of the implementation. The
+[promise checker](../docs/promise-checker.md) was written from the promises, the docs and the public client headers alone.
+
+## Design
+
+Every object has one sequence of updates, and each result is decoded into the set of versions that would produce it. Choosing
+the least feasible version for each observation then decides linearizability without a search, so a record of 5 million calls
+is checked in under a minute. A general search over concurrent writers was not built; contention has its own rules instead
+(exclusive creates, concurrent appends). The cost: two renames or overwrites of one name never race here.
+
+The unit tests plant a violation for each rule. Once, files of a live run were also changed behind the recorder's back
+(flipped bits, extra names, other modes): 19 of the 21 workloads of that time reported a wrong answer. `hot-name` and
+`replace-striped` did not; the cause was not investigated. Both share their rules with workloads that did.
+
+## Runs
+
+One machine: 32 cores, shared with other jobs. Eight machines: six servers of 3 cores with 12 to 18 server processes, and two
+clients with three mounts and two library sessions in all; virtual machines, with a round trip of at least 2 ms and processors
+that differ by up to a factor of 2. Every run ended with a clean `shoal fsck --scrub`, and no server exited by itself.
+
+| Machines | Code of | Faults | Calls | Violations |
+|---|---|---|---|---|
+| 1 | about 5b93f4f | All 25 | 863,878 | 17 of finding 1; 1 checker error |
+| 8 | about 5b93f4f | Network | 1,512,916 | 3 of finding 1; 1 checker error |
+| 8 | about 5b93f4f | Crashes | 2,247,607 | 16 of finding 1 |
+| 1 | 675d1eb | All 25 | 1,595,266 | 2 of finding 1 |
+| 8 | 675d1eb | Network | 2,528,993 | 0 |
+| 1 | about 007af78 | All 25 | 1,244,404 | 0 |
+| 8 | about 007af78 | Network | 2,976,977 | 10 of finding 2 |
+| 8 | about 007af78 | Crashes | 5,468,748 | 0 |
+| 1 | ebf951c | Paused and killed mounts, no majority, leader kill and stop | 350,906 | 0 |
+
+- **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
+  holder; growth while a server is cut off and a mount is paused for 28 s; wall clock jumps of up to 5 hours.
+- **Crashes:** power loss of single servers, of all, and of all with only two replicas of each set returning; the configuration
+  store down; growth with two power losses; one replica of every set destroyed at once.
+
+## Findings
+
+| | Finding | Outcome |
+|---|---|---|
+| 1 | `stat` of a directory that another client was removing failed with `ESTALE`, without any fault | Fixed in 458c5a4; not seen since |
+| 2 | After a paused mount lost its buffered appends, its next append succeeded and left a gap: `0,1,5` for `0,1,2,3,4,5` | Fixed in bd5adf3. That append now fails with `EIO` |
+| 3 | Changes to leased objects stalled for about 3 s after any change of leader, planned stops included | Terms were shortened, and a handoff recalls leases. The longest call is now 756 ms after a kill, 336 ms after a stop |
+| 4 | A live holder of a write lease waited for its own lease after a failover: 16 s, and 27 s across several power losses | Fixed. Rechecked on one machine only, with one outage |
+| 5 | A dead or paused writer delays readers by 10 to 12 s, and by 24 s when two restarts follow each other | Remains: each new leader restarts the wait |
+| 6 | About 23 s pass after a full disk's files are removed until half of the space is reported free | Remains |
+
+## Stalls
+
+The longest publish in `shoal bench publish` on the eight machines (675d1eb, 12 servers, 5 s a trial), with the signal sent to
+one set's leader:
+
+| Load | No fault | SIGKILL | SIGTERM |
+|---|---|---|---|
+| Peak: 256 clients, 7,000 to 8,100 a second | 131 ms | 503, 493, 471 ms | 121, 119, 114 ms |
+| Open loop: 1,000 a second | 57 ms | 428, 434, 425 ms | 76, 81, 100 ms |
+
+A planned stop adds 19 to 43 ms at the lower load; there is no measurement with a baseline low enough to show a whole publish
+under 50 ms. The checker's longest create was 2.4 and 3.7 s after a power loss everywhere, and 6.7 and 6.9 s when only two
+replicas returned, which includes about 1 s until the restart.
+
+## What the checker got wrong
+
+- **Its first workloads hardly used leases.** Busy objects get short leases or none, and a client buffers only from a
+  descriptor's second write. The sign was that a paused mount delayed nobody. Slowly changing objects exposed finding 3, and
+  rarely read files with many writes exposed findings 2, 4 and 5. A passing run says little until a fault visibly costs time.
+- **It took a short read for the end of the file.** A mount that is stopped during a 3 MiB read returns a short count, and
+  reports the error on the next call. The recorder now makes that call.
+- **It reported a documented `ESTALE`:** a file was replaced while its reader was paused for 28 s. Exactly that case is allowed now.
