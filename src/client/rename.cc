@@ -10,8 +10,9 @@ namespace {
 
 class Rename {
  public:
-  Rename(Session& session, Location source, Location destination, RenameMode mode)
-      : session_(session),
+  Rename(Client& client, Session& session, Location source, Location destination, RenameMode mode)
+      : client_(client),
+        session_(session),
         source_(std::move(source)),
         destination_(std::move(destination)),
         may_replace_(mode == RenameMode::kReplace),
@@ -53,11 +54,18 @@ class Rename {
       target_.reset();
       SHOAL_CO_TRY(co_await prepare_drop_link(transaction, replaced_id));
     }
-    co_return record_refusal(transaction, co_await transaction.commit({std::move(insert)}));
+    std::vector<Task<Status>> requests;
+    requests.push_back(transaction.commit({std::move(insert)}));
+    if (untouched_inode_id_ != 0) requests.push_back(touch_inode());
+    co_return record_refusal(transaction,
+                             (co_await await_all(session_.get_loop(), std::move(requests))).front());
   }
 
-  // The renamed inode, if no server has updated its change time.
-  [[nodiscard]] InodeId get_untouched_inode_id() const { return untouched_inode_id_; }
+  // Updates the change time of the renamed inode, if no server has. The rename does not depend on it.
+  Task<Status> touch_inode() {
+    if (untouched_inode_id_ == 0) co_return {};
+    co_return to_status(co_await client_.set_attributes(std::exchange(untouched_inode_id_, 0), {}));
+  }
 
  private:
   Status record_refusal(const Transaction& transaction, Status status) {
@@ -98,6 +106,7 @@ class Rename {
     co_return {};
   }
 
+  Client& client_;
   Session& session_;
   Location source_;
   Location destination_;
@@ -116,16 +125,14 @@ Task<Status> Client::rename(Location source, Location destination, RenameMode mo
     SHOAL_CO_TRY(co_await fetch_entry(*session_, source));
     co_return mode == RenameMode::kNoReplace ? ErrorCode::kExists : Status();
   }
-  Rename rename(*session_, source, destination, mode);
+  Rename rename(*this, *session_, source, destination, mode);
   session_->set_hint(source, nullptr);
   session_->set_hint(destination, nullptr);
   const Status status = co_await Transaction::run(
       *session_, [&](Transaction& transaction) { return rename.try_once(transaction); });
   // Two links of one file both stay, as POSIX specifies.
   if (status.code() == ErrorCode::kSameFile) co_return {};
-  if (status && rename.get_untouched_inode_id() != 0) {
-    static_cast<void>(co_await set_attributes(rename.get_untouched_inode_id(), {}));
-  }
+  if (status) static_cast<void>(co_await rename.touch_inode());
   co_return status;
 }
 
