@@ -17,6 +17,8 @@ class GarbageCollector {
 
   void renew_handles(const pb::InodeList& inodes);
   void renew_pin(const pb::ListingId& listing);
+  // A client that was cut off may write a chunk after its file was removed, so the file is checked later.
+  void record_chunk_write(InodeId inode_id, ChunkIndex index) { written_chunks_[inode_id].add(index); }
 
  private:
   using Collection = Task<Status> (GarbageCollector::*)();
@@ -31,6 +33,9 @@ class GarbageCollector {
   Task<Status> collect_orphans();
   Task<Status> collect_chunks();
   Task<Status> collect_file_chunks(InodeId inode_id, std::string record);
+  Task<Status> send_trim_requests(const pb::SetRequest& request, const IntervalSet& chunk_indexes);
+  Task<Status> collect_late_chunks();
+  Task<Status> remove_chunks_if_inode_is_missing(InodeId inode_id, IntervalSet chunk_indexes);
   Task<Status> collect_retry_records();
   Task<Status> collect_listings();
   Task<Status> collect_file_locks();
@@ -43,6 +48,7 @@ class GarbageCollector {
   std::deque<std::pair<MonotonicTime, Timestamp>> clock_samples_;
   absl::btree_map<InodeId, MonotonicTime> handle_renewals_;
   absl::btree_map<ListingPins::PinId, MonotonicTime> pin_renewals_;
+  absl::btree_map<InodeId, IntervalSet> written_chunks_;  // Since the last collect_late_chunks.
   // No orphan record below this key remains, unless slots were acquired after it was set.
   std::string orphan_cursor_;
   Timestamp orphan_cursor_set_at_ = 0;

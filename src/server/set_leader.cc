@@ -66,10 +66,14 @@ Task<SetReply> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequ
 
 Task<SetReply> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest request,
                                           std::vector<Bytes> payloads) {
+  const InodeId chunk_inode_id = request.write_chunk().inode_id();
+  const ChunkIndex chunk_index = request.write_chunk().chunk_index();
   const bool is_streaming = request.write_inode().has_data_epoch() || request.has_reserve_chunks();
   SetReply reply{.response =
                      co_await proposer_.propose(std::move(request), std::move(payloads),
                                                 is_streaming ? Urgency::kStreaming : Urgency::kImmediate)};
+  if (chunk_index != 0 && reply.get_status())
+    garbage_collector_.record_chunk_write(chunk_inode_id, chunk_index);
   if (const pb::Outcome& outcome = reply.response.outcome(); outcome.write_lease_id() != 0) {
     pb::WriteLease lease;
     lease.set_inode_id(outcome.attributes().inode_id());

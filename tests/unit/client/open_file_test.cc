@@ -93,6 +93,19 @@ TEST_P(OpenFileTest, UnlinkedFileLivesExactlyAsLongAsItIsOpen) {
   EXPECT_EQ(run(client.get_attributes(inode_id_)).code(), ErrorCode::kNotFound);
 }
 
+// The writer reserved the chunk earlier, so it learns of the removal only after it has written the chunk.
+TEST_P(OpenFileTest, LateWriteToARemovedFileLeavesNoChunk) {
+  std::unique_ptr<OpenFile> file = test_bed_.connect_client("writer").client.open_file(inode_id_);
+  ASSERT_TRUE(run(file->write(kChunkSize, Bytes("first"))));
+  simulation_.get_network().isolate("writer");
+  ASSERT_TRUE(run(test_bed_.get_client().unlink(location_)));
+  simulation_.run_for(1min);
+  simulation_.get_network().heal();
+  EXPECT_EQ(run(file->write(kChunkSize, Bytes("late"))).code(), ErrorCode::kStaleHandle);
+  file.reset();
+  test_bed_.verify_convergence();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenFileTest, testing::Range<std::uint64_t>(1, 9));
 
 }  // namespace
