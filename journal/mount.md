@@ -69,7 +69,7 @@ replacing failed. Directory nodes now keep their last attributes.
   `open(O_PATH)` followed by `fstat` sends the same two requests, with any change of another mount between them, and no
   time bound is safe, since a commit can be acknowledged just after the lookup was served. OPEN reused the lookup's
   permissions for 10 ms at first, which let a reopen through `/proc/self/fd` pass a `chmod` that had returned. Now only
-  root's does, and other users pay one more server request unless the file is leased.
+  root's does, and other users pay one more server request unless the file is leased: 3.1 for a small read, not 2.1.
 - **Three lookups under the directory lock in a publish.** LOOKUP carries no intent, so the miss before a create cannot
   be folded into the create.
 - **FLUSH of a read-only descriptor.** `FOPEN_NOFLUSH` would save one kernel request, but FLUSH is the only notice that a

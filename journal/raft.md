@@ -79,3 +79,4 @@ replicated and synced before their entry is logged; that is not built.
 The first random test used every fault in every run, and passed 1,200 seeds with term confirmation switched off. With a
 random subset of faults for each seed and two compound faults, 40 of 1,200 seeds catch that. It still misses a leader
 that commits an earlier term's entry by counting copies, because a term's first entry travels in the same batch.
+`term_rules_test.cc` covers that rule and the second vote round.

@@ -239,6 +239,7 @@ std::optional<Duration> FaultInjector::disturb_packet(const SetPacket& packet) {
     return 0s;
   }
   const Duration delay = random_.generate_duration(0ms, random_.choose_value({5ms, 5ms, 50ms, 3000ms}));
+  if (packet.request.has_renew_write_lease()) driver_.allow_error(ErrorCode::kIo);
   const std::uint64_t choice = random_.generate_below(20);
   if (choice == 0) return std::nullopt;
   if (choice > 3) return delay;
@@ -286,10 +287,15 @@ void FaultInjector::restart_node(Node& node) {
   cluster_.start_node(node);
 }
 
+void FaultInjector::allow_fencing_of(const Machine& machine) {
+  if (cluster_.find_node(machine.get_address()) == nullptr) driver_.allow_error(ErrorCode::kIo);
+}
+
 void FaultInjector::pause_process(Machine& machine) {
   if (!machine.is_running()) return;
   simulator::SimulatedEventLoop& loop = machine.get_process().get_loop();
   logger_.info("{} is paused", machine.get_address());
+  allow_fencing_of(machine);
   loop.pause();
   schedule_recovery([&loop] { loop.resume(); });
 }
@@ -306,6 +312,7 @@ void FaultInjector::shift_wall_clock(Machine& machine) {
 
 void FaultInjector::isolate_machine(Machine& machine) {
   logger_.info("  of {}", machine.get_address());
+  allow_fencing_of(machine);
   network_.isolate(machine.get_address());
   schedule_recovery([this, &machine] { network_.reconnect(machine.get_address()); });
 }
@@ -327,6 +334,7 @@ void FaultInjector::partition_network() {
 }
 
 void FaultInjector::degrade_network() {
+  driver_.allow_error(ErrorCode::kIo);
   const auto generate_probability = [this] { return random_.choose_value({0.0, 0.01, 0.2}); };
   network_.get_conditions() = {.max_latency = random_.choose_value({300us, 5000us}),
                                .loss_probability = generate_probability(),

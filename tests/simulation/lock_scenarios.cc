@@ -78,16 +78,13 @@ void run_read_after_expired_lock(Simulation& simulation) {
   expect_value(simulation.run_task(write_and_sync(*holder.file, 0, content)), "the first write");
 
   simulation.get_network().isolate("holder");
-  std::optional<Status> late_status;
-  TaskScope scope;
-  scope.spawn(store_status(write_and_sync(*holder.file, kChunkSize, "old"), late_status));
   expect_value(
       simulation.run_task(contender.locks->wait_for_lock(make_exclusive_lock(), [] { return false; })),
       "waiting for the expiry");
   simulation.get_network().heal();
 
-  expect_true(simulation.run_until([&] { return late_status.has_value(); }, 1min), "the late write hangs");
-  expect_code(*late_status, ErrorCode::kLockExpired, "the late write");
+  expect_code(simulation.run_task(write_and_sync(*holder.file, kChunkSize, "old")), ErrorCode::kLockExpired,
+              "the late write");
   const Bytes result = expect_value(simulation.run_task(contender.file->read(0, content.size())), "read");
   expect_true(result.view() == content, "the late write changed the file under the next holder's lock");
 }

@@ -16,8 +16,6 @@ void run_random_faults(Simulation& simulation) {
   TestBed test_bed(simulation, cluster_options, workload_options);
   WorkloadDriver& driver = test_bed.get_driver();
   if (has_short_timeout) driver.allow_error(ErrorCode::kTimeout);
-  // A writer that is cut off is fenced.
-  driver.allow_error(ErrorCode::kIo);
   FaultInjector injector(test_bed, std::move(plan));
   for (std::uint64_t round_count = random.generate_between(4, 24); round_count > 0; --round_count) {
     driver.start_burst(random.generate_between(4, 20));

@@ -1,0 +1,46 @@
+# Audit of changed tests
+
+## Problem
+
+A fault test that is changed until it passes proves nothing. So each commit that changed or removed a check, limit,
+workload or seed in `tests/unit/raft`, `tests/simulation` or `tests/promises` was read by a model that had not written it,
+and judged against the fault model in `docs/guarantees.md`. Commits that only add tests are not listed. Changes made
+before a test's first commit are not in the history, and were not audited. No commit changed a seed or a seed count.
+
+## Verdicts
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `0872819` | Raft: no disk copy from before the member id is durable; a member is healthy once it publishes a mark | As strict. Such a copy is an empty disk, which the test still injects. The mark requires a finished rejoin |
+| `96fdddf` | Raft: the read-index test waits 1 s, not 2 s | As strict. The wait only lets the lease expire, which the test asserts |
+| `8fc396c` | Raft: a subset of faults for each seed; one latent bit flip at a time | As strict. Flips on two replicas are outside the fault model, and a flip may still overlap another disk's loss |
+| `aee901d` | Raft: 1 s between a member's death and its replacement | Stricter: it adds a check of the voter count. The random test still changes members without a delay |
+| `4fd93d6` | Raft: the small-disk rebuild must also finish | Stricter |
+| `1e79c75` | Simulation: convergence also asks the servers | Stricter |
+| `e70b504`, `1821e52` | The search is pruned, masks unread bytes and tries stricter models first | As strict. Exceeding the budget still fails the seed |
+| `9abfbf7` | The namespace and each file's data are searched separately | As strict for P1 to P3. The size in a `stat` is no longer tied to the same instant as its mode and link count, which is not promised |
+| `14e87fb`, `6d991df` | A striped write may repeat its chunks, or show a part | **Weaker than the first model, and than the guarantees.** They allowed it only during a concurrent change, the model after any since the file was opened. The system does what the model says, so the guarantees now state that. Returned writes are checked as before |
+| `3e65220` | Every random seed allowed `EIO` for buffered writes | **Weaker; restored.** It would have hidden the loss of a healthy client's writes. `EIO` is now allowed only after a client was paused or isolated, or the network or a lease renewal was disturbed. Seeds 1 to 3,300 pass |
+| `3e65220` | A cached read may miss a write that has not returned | Within the guarantees |
+| `eb750b6` | An erased disk counts as a fault until its member has left | **Narrower.** Losing the new disk among four voters stops the set although two servers are intact. No data is lost, and the alternative lost some (`raft.md`). The fault model now states the case |
+| `4878c5f` | Seeds with a 5 s request timeout wait two write lease terms before timeouts fail them | As strict. The guarantees allow a delay of one term, and the other seeds allow no timeout at any time |
+| `3e9bf0d` | A snapshot is restored only under the same member id | As strict. Those seeds disable the grace period, which a lost disk needs. `storage-replaced-disk` and restored copies cover the other case |
+| `36b2a55` | 2,600 reads, not 160, before a lease is tested | Stricter: it reaches the longest term again |
+| `ac666c0` | Reads of 2 bytes or more may use any replica | Stricter: small reads exercise the new path, and its fallback the old one |
+| `675d1eb` | Promises: a short read is followed by one more `pread`, whose error counts | As strict. If that succeeds, the short content is still judged; an error is still judged against the faults |
+| `cf21028` | Promises: more lanes | Stricter |
+| `bc42e4a` | Promises: `ESTALE` is allowed for an open file | Approved. It needs 20 s of overlap with that client's isolation and a concurrent rename over the file, which is the documented exception, and has a test for each condition |
+| `bc42e4a` | Promises: a sync covers all earlier versions | Stricter |
+
+## Rules that no test covered
+
+Each rule was taken out of a copy of the source, and the new test failed.
+
+| Rule taken out | Test that fails |
+|---|---|
+| Only an entry of the current term commits by counting | `TermRulesTest.EntryOfAnEarlierTermOnAMajorityIsNotCommitted` |
+| The second vote round, or only its comparison of incarnations | `TermRulesTest.VoteThatItsVoterLostDuringTheRoundElectsNobody` |
+| No lock is granted until every chunk is fenced | `read-after-expired-lock`, 10 of 10 seeds |
+
+The first versions of the last two passed without the comparison of incarnations and without the wait. A voter that loses
+power does not answer the second round at all, and a write that is repeated after a timeout arrives after the fence anyway.
