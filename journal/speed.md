@@ -1,0 +1,58 @@
+# Speed of small operations
+
+All runs: a 32-core KVM guest with one virtio disk, 12 servers, 4 mounts, defaults unless stated, 4 KiB files in one wide
+directory. Variants alternated, three rounds of 1.5 s each; cells give the range. docs/performance.md has the final
+figures and the peers.
+
+## Rooflines
+
+Measured on that machine: a synced 4 KiB overwrite takes 0.13 ms with one writer, 0.24 ms with three and 0.45 ms with
+twelve (26,600/s in all). Waking a thread on another core costs about 50 µs.
+
+| Path | Arithmetic | Bound |
+|---|---|---|
+| One commit | 0.24 ms of sync and 6 wakeups | 0.54 ms; 0.24 ms with no wakeup |
+| One thread's publish, library | 3 commits on one set, 4 across sets | 1.6 to 2.2 ms; 0.7 to 1.0 ms |
+| Create through one mount in one directory | The kernel's lock covers a lookup and a commit: 13 wakeups and 0.45 ms of contended sync | 900/s; 2,200/s |
+| Publish through one mount in one directory | And two lookups and 1.3 commits more under the lock | 370/s; 950/s |
+| Publish, library | The leader's event loop, at about 100 µs a publish | 10,000/s a set |
+
+The mount is bound by serial wakeups and syncs under the kernel's lock, not by our CPU time. MooseFS pays one unreplicated
+sync for a rename or unlink, where we pay one or two replicated commits.
+
+## Spinning and batching for the minority
+
+| Spin, minority delay | 1 thread, library, p50 ms | Publishes/s, 4 mounts | Creates/s, 4 mounts | CPU a create, ms | CPU a publish at 256 sessions, µs |
+|---|---|---|---|---|---|
+| Neither | 2.36–2.49 | 940–973 | 2,153–2,232 | 2.3–2.4 | 501–513 |
+| Minority delay 4 ms | 2.26–2.49 | 971–1,007 | 2,198–2,325 | 1.9–2.0 | 447–477 |
+| Spin 500 µs | 1.85–2.05 | 1,224–1,312 | 2,587–2,768 | 5.2–5.4 | 499–505 |
+| Both (default) | 1.67–1.87 | 1,243–1,330 | 2,733–2,868 | 3.7–3.8 | 430–463 |
+
+The minority delay was expected to relieve the shared disk; it mostly saves CPU. Spinning buys 30% for twice the CPU at
+light load. The first spinner ignored how busy the thread was, and raised the CPU of a publish at 256 sessions from
+467–496 µs to 757–794 µs (400 µs of spin) and 911–1,007 µs (1,500 µs), for at most 20% more throughput. 100 µs gained
+little: 761–917 against 745–889 publishes/s through mounts. Threads now spin only while they are under 20% busy.
+
+## Temporary names
+
+With 1,024 sessions: `NAME.tmp`, which stays on one set, gave 34,274–41,634 publishes/s at 296–346 µs of CPU. Random
+names, which cross sets three times in four as all names did before, gave 28,268–30,666 at 364–410 µs.
+
+## CPU
+
+The target was 250 µs a publish. The profile is flat and dominated by cache misses: allocation 11%, copies and
+comparisons 9%, applying entries 20% (a third of it index reads), RocksDB's background work 7%, TLS 3%, and the kernel's
+socket and scheduler paths for most of the rest. jemalloc and tcmalloc matched mimalloc within the noise (251–275 µs of
+server user time, loaded machine), as did huge pages for the heap. What we would try next: several requests in one log
+entry, and arenas for the messages of a request.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Answer a create with `ESTALE`, commit outside the directory lock, and finish on the kernel's retry | The retry can resolve to another directory, or never come, after the change has happened |
+| Give each thread its own node id for a directory, to get separate kernel locks | Each switch invalidates the dentry, which detaches mounts and breaks `getcwd` |
+| Acknowledge a create before it is synced | A failover could undo what another client has seen |
+| A write lease on a whole directory | The only safe way past the lock for a single writer, and of no use in a shared directory. Not attempted for lack of time |
+| io_uring for the log | Would save two wakeups a commit, which spinning already saves under light load. Not measured |
