@@ -19,6 +19,8 @@ using Request = pb::SetRequest;
 constexpr std::size_t kMaxRequestSize = 4 * kMiB;
 constexpr std::uint32_t kSquashedId = 65534;
 constexpr int kMaxSlotBoundCount = kSlotCount;
+// The chunks that one request reserves. A truncation writes a record for each, even if it was never written.
+constexpr std::uint64_t kMaxReservedBytes = 64 * kGiB;
 
 Status require(bool condition, std::string_view requirement) {
   if (condition) return {};
@@ -136,6 +138,12 @@ Status validate_blob_ranges(const pb::BlobRangeList& blobs) {
                  "the blob ranges exceed one chunk");
 }
 
+Status validate_reservation(const pb::ReserveChunks& reservation) {
+  SHOAL_TRY(require(reservation.end_index() <= kMaxFileSize / kChunkSize, "a chunk index is too large"));
+  return require(reservation.end_index() <= reservation.begin_index() + kMaxReservedBytes / kChunkSize,
+                 "one write reserves more than 64 GiB");
+}
+
 Status validate_fields(const Request& request, std::size_t payload_size) {
   if (request.write_inode().end() > kMaxFileSize || request.set_attributes().size() > kMaxFileSize ||
       request.append().length() > kMaxFileSize) {
@@ -168,10 +176,10 @@ Status validate_fields(const Request& request, std::size_t payload_size) {
                             std::max<std::uint64_t>(payload_size, request.write_chunk().hole_length())),
           "a write must lie within one chunk after the first");
     case Request::kAppend:
-      return require(request.append().length() != 0, "an append is empty");
+      return require(request.append().length() != 0 && request.append().length() <= kMaxReservedBytes,
+                     "an append is empty or longer than 64 GiB");
     case Request::kReserveChunks:
-      return require(request.reserve_chunks().end_index() <= kMaxFileSize / kChunkSize,
-                     "a chunk index is too large");
+      return validate_reservation(request.reserve_chunks());
     case Request::kSetExtendedAttribute:
       return require(request.set_extended_attribute().ByteSizeLong() <= 2 * kMaxExtendedAttributeBytes,
                      "an extended attribute is too large");

@@ -15,6 +15,8 @@ struct Scenario {
 
 // Random workloads under random faults.
 void run_random_faults(simulator::Simulation& simulation);
+// A client sends requests with wrong fields.
+void run_corrupt_requests(simulator::Simulation& simulation);
 
 // Machines, disks and the configuration store fail in ways that the promises name.
 std::vector<Scenario> list_outage_scenarios();
