@@ -4,14 +4,9 @@ include(GoogleTest)
 
 # The simulated event loop, disk, index and network.
 file(GLOB simulator_sources CONFIGURE_DEPENDS simulator/*.cc)
-add_library(shoal_simulator INTERFACE)
-target_include_directories(shoal_simulator INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
-if(simulator_sources)
-  add_library(shoal_simulator_objects STATIC ${simulator_sources})
-  target_include_directories(shoal_simulator_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(shoal_simulator_objects PUBLIC shoal_rpc shoal_storage PRIVATE shoal_warnings)
-  target_link_libraries(shoal_simulator INTERFACE shoal_simulator_objects)
-endif()
+add_library(shoal_simulator STATIC ${simulator_sources})
+target_include_directories(shoal_simulator PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(shoal_simulator PUBLIC shoal_rpc shoal_storage PRIVATE shoal_warnings)
 
 # unit/MODULE/*.cc becomes the executable MODULE_test.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)

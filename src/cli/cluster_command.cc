@@ -7,12 +7,12 @@
 #include "cli/local_cluster/address_allocation.h"
 #include "cli/local_cluster/cluster_startup.h"
 #include "cli/output.h"
+#include "config/configuration.h"
 
 namespace shoal {
 namespace {
 
 constexpr std::size_t kConfigServerCount = 3;
-constexpr std::uint32_t kReplicaCount = 3;
 constexpr std::uint32_t kMaxServerCount = 4096;
 constexpr Duration kStopTimeout = 30s;
 
@@ -143,7 +143,7 @@ Status stop_cluster(const ClusterOptions& options) {
 CLI::App& add_creation_options(CLI::App& command, ClusterOptions& options) {
   CLI::App& group = *command.add_option_group("New clusters only");
   group.add_option("--servers", options.server_count, "Storage servers; every three form a replica set")
-      ->check(CLI::Range(kReplicaCount, kMaxServerCount));
+      ->check(CLI::Range(std::uint32_t{kReplicaCount}, kMaxServerCount));
   group.add_option("--spares", options.spare_count, "Keep at least this many of them as spares");
   add_volume_options(group, options.settings.volume_options);
   add_duration_option(group, "--replacement-delay", options.settings.replacement_delay,

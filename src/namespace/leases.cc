@@ -40,7 +40,7 @@ InodeAccess get_inode_access(const pb::SetRequest& request) {
   }
 }
 
-bool conflicts(const pb::LeaseMark& mark, const InodeAccess& access, std::uint64_t write_lease_id) {
+bool is_conflicting(const pb::LeaseMark& mark, const InodeAccess& access, std::uint64_t write_lease_id) {
   if (is_write_mark(mark)) return access.uses_content && mark.marked_at() != write_lease_id;
   return mark.covers_permissions_only() ? access.changes_permissions : access.changes_attributes;
 }
@@ -67,7 +67,8 @@ absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
   if (access.inode_id != 0) {
     std::string key = make_inode_key(access.inode_id);
     const pb::LeaseMark* mark = state.leases.find(key);
-    if (mark != nullptr && conflicts(*mark, access, request.write_lease_id())) keys.push_back(std::move(key));
+    if (mark != nullptr && is_conflicting(*mark, access, request.write_lease_id()))
+      keys.push_back(std::move(key));
   }
   return keys;
 }

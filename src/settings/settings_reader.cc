@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kMaxFileSize = 256 * kKiB;
+constexpr std::size_t kMaxSettingsFileSize = 256 * kKiB;
 // toml++ recurses once for each part of a dotted key, without a limit, and would overflow the stack.
 constexpr std::ptrdiff_t kMaxDotCount = 8192;
 
@@ -107,7 +107,7 @@ struct SettingsReader::State {
 };
 
 Result<SettingsReader> SettingsReader::open(const fs::path& path) {
-  SHOAL_ASSIGN(const std::string content, read_whole_file(path, kMaxFileSize));
+  SHOAL_ASSIGN(const std::string content, read_whole_file(path, kMaxSettingsFileSize));
   if (std::ranges::count(content, '.') > kMaxDotCount) {
     return make_error(ErrorCode::kFileTooLarge, "{} has more than {} '.' characters",
                       escape_name(path.native()), kMaxDotCount);

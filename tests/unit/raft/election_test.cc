@@ -9,7 +9,7 @@ TEST(FailoverTest, SilentLeaderIsReplacedWithinOneSecond) {
   std::vector<Duration> outages;
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     Group group(seed, 3);
-    group.found(3);
+    group.bootstrap_members(3);
     group.simulation.run_for(group.simulation.get_random().generate_duration(0ms, 200ms));
     group.write_commands(3);
     group.wait_for_leader().machine.lose_power();

@@ -45,7 +45,7 @@ void Group::start_stopped_servers() {
   }
 }
 
-void Group::found(int founder_count) {
+void Group::bootstrap_members(int founder_count) {
   start_stopped_servers();
   std::vector<pb::RaftMember> founders;
   for (int index = 0; index < founder_count; ++index) {
@@ -83,7 +83,7 @@ Server* Group::find_leader() {
   Server* leader = nullptr;
   for (Server& server : servers) {
     if (!server.is_running() || !server.replica->has_leader_lease()) continue;
-    if (leader != nullptr) checker.report("two replicas hold a lease");
+    if (leader != nullptr) checker.report_violation("two replicas hold a lease");
     leader = &server;
   }
   return leader;

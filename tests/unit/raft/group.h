@@ -36,7 +36,7 @@ class Group {
   void start(Server& server);
   void start_stopped_servers();
   // Starts every server, founds the group from the first `founder_count`, and waits until it is healthy.
-  void found(int founder_count);
+  void bootstrap_members(int founder_count);
   static void erase_disk(Server& server);
   void set_desired_members(std::uint64_t version, const std::vector<Server*>& members);
 

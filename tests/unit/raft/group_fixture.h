@@ -12,7 +12,7 @@ namespace shoal::raft_test {
 class GroupFixture : public testing::Test {
  protected:
   void SetUp() override {
-    group.found(3);
+    group.bootstrap_members(3);
     group.write_commands(5);
     leader = &group.wait_for_leader();
     first_follower = group.list_followers()[0];

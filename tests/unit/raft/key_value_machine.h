@@ -40,7 +40,8 @@ class HistoryChecker {
       key_histories_[command.key].push_back(sequence_number);
     }
     if (!has_command(sequence_number, command.id)) {
-      report(fmt::format("replicas diverged: sequence_number={} command_id={}", sequence_number, command.id));
+      report_violation(
+          fmt::format("replicas diverged: sequence_number={} command_id={}", sequence_number, command.id));
     }
     check_counter(sequence_number, command.key, counter);
   }
@@ -48,20 +49,20 @@ class HistoryChecker {
   // `floor` is get_floor() when the operation started.
   void record_acknowledgement(std::uint64_t floor, std::uint64_t sequence_number, const Command& command) {
     if (sequence_number <= floor || !has_command(sequence_number, command.id)) {
-      report(fmt::format("wrong result: sequence_number={} floor={}", sequence_number, floor));
+      report_violation(fmt::format("wrong result: sequence_number={} floor={}", sequence_number, floor));
     }
     floor_ = std::max(floor_, sequence_number);
   }
   void record_read(std::uint64_t floor, std::uint64_t sequence_number, std::uint32_t key,
                    std::uint64_t counter) {
     if (sequence_number < floor) {
-      report(fmt::format("stale read: sequence_number={} floor={}", sequence_number, floor));
+      report_violation(fmt::format("stale read: sequence_number={} floor={}", sequence_number, floor));
     }
     check_counter(sequence_number, key, counter);
     floor_ = std::max(floor_, sequence_number);
   }
 
-  void report(std::string violation) {
+  void report_violation(std::string violation) {
     if (first_violation_.empty()) first_violation_ = std::move(violation);
   }
 
@@ -76,7 +77,8 @@ class HistoryChecker {
   void check_counter(std::uint64_t sequence_number, std::uint32_t key, std::uint64_t counter) {
     const std::vector<std::uint64_t>& history = key_histories_[key];
     if (std::cmp_equal(std::ranges::upper_bound(history, sequence_number) - history.begin(), counter)) return;
-    report(fmt::format("wrong counter: sequence_number={} key={} counter={}", sequence_number, key, counter));
+    report_violation(
+        fmt::format("wrong counter: sequence_number={} key={} counter={}", sequence_number, key, counter));
   }
 
   std::vector<std::uint64_t> command_ids_;
@@ -102,10 +104,11 @@ class KeyValueMachine final : public StateMachine {
   }
 
   void start_leading() override {
-    if (std::exchange(is_leading_, true)) checker_.report("start_leading was called twice");
+    if (std::exchange(is_leading_, true)) checker_.report_violation("start_leading was called twice");
   }
   void stop_leading() override {
-    if (!std::exchange(is_leading_, false)) checker_.report("stop_leading was called without start_leading");
+    if (!std::exchange(is_leading_, false))
+      checker_.report_violation("stop_leading was called without start_leading");
   }
 
   [[nodiscard]] bool is_leading() const { return is_leading_; }

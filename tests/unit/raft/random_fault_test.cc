@@ -45,7 +45,7 @@ class FaultRun {
   // Returns the first violation, or nothing.
   std::string run() {
     select_faults();
-    group_.found(voter_count_);
+    group_.bootstrap_members(voter_count_);
     for (int index = 0; index < kFaultCount && group_.checker.get_first_violation().empty(); ++index) {
       inject_fault();
       group_.simulation.run_for(
