@@ -218,6 +218,13 @@ Status LeaseManager::renew_write_lease(const pb::WriteLease& lease, ConnectionId
   return holders.is_write_recalled ? ErrorCode::kWouldBlock : Status();
 }
 
+// remove_unused_marks calls this every kMarkIdleTimeout, unless the process is paused.
+void LeaseManager::detect_pause() {
+  const MonotonicTime now = context_.loop.now();
+  if (now - std::exchange(last_active_time_, now) > kMarkIdleTimeout + kWriteLeaseTerm / 5)
+    resume_time_ = now;
+}
+
 Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lease_id) {
   const InodeId inode_id = parse_inode_id(key);
   MonotonicTime next_push_time;
@@ -227,7 +234,9 @@ Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lea
     Holders& holders = get_writer(key, mark);
     holders.is_write_recalled = true;
     recall_times_[key] = now;
-    if (now >= std::max(holders.last_used + add_clock_error(kWriteLeaseTerm), get_inherited_expiry(mark))) {
+    detect_pause();
+    const MonotonicTime silent_since = std::max(holders.last_used, resume_time_);
+    if (now >= std::max(silent_since + add_clock_error(kWriteLeaseTerm), get_inherited_expiry(mark))) {
       holders.is_fencing = true;
       pb::SetCommand command;
       command.mutable_fence_write_lease()->set_inode_id(inode_id);
@@ -270,6 +279,7 @@ Task<bool> LeaseManager::drain(SlotSet slots) {
 Task<> LeaseManager::remove_unused_marks() {
   while (true) {
     co_await sleep_for(context_.loop, kMarkIdleTimeout);
+    detect_pause();
     const MonotonicTime now = context_.loop.now();
     std::erase_if(holders_, [&](const auto& item) {
       return context_.state.leases.find(item.first) == nullptr && item.second.revocation.expired();

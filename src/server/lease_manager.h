@@ -68,6 +68,7 @@ class LeaseManager {
   [[nodiscard]] MonotonicTime get_inherited_expiry(const pb::LeaseMark& mark) const;
   void push_recall(const std::string& key, const Holders& holders, std::uint64_t recall_id);
   Task<std::shared_ptr<Revocation>> revoke_read_leases(std::string key);
+  void detect_pause();
   Task<Status> revoke_write_lease(std::string key, std::uint64_t lease_id);
   Task<> remove_unused_marks();
 
@@ -76,6 +77,9 @@ class LeaseManager {
   // When this leader last took over slots whose holders it does not know.
   Timestamp takeover_clock_;
   MonotonicTime takeover_time_;
+  MonotonicTime last_active_time_ = takeover_time_;
+  // A paused leader receives no renewals, so a writer's silence counts from the end of the last pause.
+  MonotonicTime resume_time_;
   SlotSet drained_slots_;
   std::map<std::string, Holders> holders_;
   GenerationCache<std::string, MonotonicTime> recall_times_;

@@ -106,6 +106,19 @@ TEST_P(OpenFileTest, LateWriteToARemovedFileLeavesNoChunk) {
   test_bed_.verify_convergence();
 }
 
+TEST_P(OpenFileTest, PauseOfAllServersLosesNoBufferedWrite) {
+  const std::unique_ptr<OpenFile> file = test_bed_.connect_client("writer").client.open_file(inode_id_);
+  for (const char* content : {"a", "b", "c"}) ASSERT_TRUE(run(file->append(Bytes(content))));
+  const NodeList nodes = test_bed_.get_cluster().list_storage_nodes();
+  for (Node* node : nodes) node->machine.get_process().get_loop().pause();
+  simulation_.schedule(20s, [&nodes] {
+    for (Node* node : nodes) node->machine.get_process().get_loop().resume();
+  });
+  // This request is queued ahead of the writer's next renewal.
+  EXPECT_EQ(run(test_bed_.get_client().set_attributes(inode_id_, {.permissions = 0600}))->size, 3);
+  EXPECT_TRUE(run(file->sync()));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenFileTest, testing::Range<std::uint64_t>(1, 9));
 
 }  // namespace
