@@ -6,7 +6,7 @@ parameters=([servers]=12 [files]=2000000 [small_files]=10000 [file_size]=256 [ro
 run_in_directory() {
   local -A file_counts=([small]=${parameters[small_files]} [large]=${parameters[files]})
   run_load "$1" "${@:2}" --seed "$seed" --clients 1000 --files "${file_counts[$1]}" \
-    --file-size "${parameters[file_size]}" --record "$1.record" --verify-later
+    --file-size "${parameters[file_size]}" --record "$1.record" --defer-verification
 }
 
 # Usage: compare_rates WORKLOAD BENCH_OPTION... Each round has a new small directory.

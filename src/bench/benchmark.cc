@@ -162,8 +162,7 @@ class Benchmark {
     for (FileSet& files : workload_.file_sets) files.count_files();
     TaskScope progress_scope;
     progress_scope.spawn(report_verification_progress());
-    if (!options_.defer_verification)
-      if (!options_.skip_verification) record_status(co_await run_pass(verify_files));
+    if (!options_.defer_verification) record_status(co_await run_pass(verify_files));
     progress_scope.cancel_all();
     report_.total.merge(workers_.take_measurements());
     // After a failure, the files are evidence.

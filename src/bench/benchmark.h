@@ -20,7 +20,6 @@ struct BenchmarkOptions {
   bool resume = false;
   bool defer_verification = false;  // Leaves the final pass to a later run with the same record_path.
   bool keep_histograms = false;     // For each interval.
-  bool skip_verification = false;   // Of all files, after the timed phase.
   bool cleanup = false;
 };
 

@@ -205,10 +205,6 @@ void add_result_options(CLI::App& command, BenchCommandOptions& options) {
           .add_flag("--defer-verification", options.benchmark.defer_verification,
                     "Leave the final check, which fills client caches, to a later --resume or verify")
           ->needs(record);
-  command
-      .add_flag("--verify-later", options.benchmark.skip_verification,
-                "Leave the final check of all files to a later run with --record FILE")
-      ->needs(record);
   command.add_flag("--histograms", options.benchmark.keep_histograms,
                    "Add each second's latency histogram to the JSON result");
   command.add_flag("--cleanup", options.benchmark.cleanup, "Delete the files at the end, if nothing failed")
