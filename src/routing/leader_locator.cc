@@ -55,7 +55,12 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   transport_.start_call(address, channel, Service::kSet, std::move(request), timeout, attempt.reply);
   Result<Message> reply = co_await attempt.reply.get_future();
 
-  if (reply.code() == ErrorCode::kUnavailable) handle_failure(state, address, {});
+  // Another server has accepted this process's credential, so a rejection is a fault of this one. It is no
+  // result of the request either, which an earlier attempt may have committed.
+  if (reply.code() == ErrorCode::kUnavailable || reply.code() == ErrorCode::kAccessDenied) {
+    handle_failure(state, address, {});
+    co_return ErrorCode::kUnavailable;
+  }
   SHOAL_CO_TRY(reply);
   SHOAL_CO_ASSIGN(response, decode_body<pb::SetResponse>(reply->body));
   payloads = std::move(reply->payloads);

@@ -147,7 +147,7 @@ Task<Result<pb::VolumeUsage>> Router::fetch_layout(Duration timeout) {
   Backoff backoff(loop_, 2ms, 200ms);
   while (true) {
     Result<pb::VolumeUsage> usage = co_await locator_.fetch_layout_once();
-    if (usage || usage.code() == ErrorCode::kAccessDenied) co_return usage;
+    if (usage || (usage.code() == ErrorCode::kAccessDenied && layout_.get_version() == 0)) co_return usage;
     if (loop_.now() >= deadline) {
       co_return make_error(ErrorCode::kTimeout, "no storage server returned the layout within {} s: {}",
                            timeout / 1s, usage.error().to_string());
