@@ -1,0 +1,86 @@
+# Streaming large files
+
+## Problem
+
+One stream through a mount to 12 servers wrote 449 MiB/s and read 766 MiB/s. Four library streams wrote 254 MiB/s.
+Only leaders served reads, and a small commit beside a stream took 6 to 14 ms instead of 0.5 ms.
+
+Figures are from 32-core AMD EPYC guests with one virtio disk. *Loaded* means a load average of 35 to 170 from other
+jobs: rates there vary by a factor of two, and only CPU times and fault counts are steady. *Quiet* is an idle guest.
+
+## Roofline
+
+| Resource | Measured, loaded | Limit for a stream |
+|---|---|---|
+| Disk, 12 direct writers with `fdatasync`, 4 KiB pages | 991, 1,165 MiB/s at 1 MiB; 1,059 at 4 MiB | 330 to 390 MiB/s at three copies |
+| The same from huge pages | 1,787, 2,580 MiB/s; 3,168 | 600 to 1,050 MiB/s |
+| Disk, 12 direct readers | 1,437, 1,613 MiB/s; from huge pages 2,924, 4,374 | Not the limit |
+| AES-128-GCM | 2.5 GB/s | 0.42 ms for each MiB at each end of a hop; a write has six ends |
+| The mount's one thread | 1.3 to 1.5 ms for each MiB written, 0.8 to 1.0 read | About 700 MiB/s written, 1,100 read |
+
+The disk takes 254 segments in a request and 256 requests in its queue. That 4 KiB pages exhaust its descriptors is
+our explanation of the first two rows; we did not trace it.
+
+## Changes, each by itself
+
+Loaded, two alternating runs of 1 GiB with `dd` after a warm-up. Each row adds to the one above.
+
+| | Servers, write: ms; faults for each MiB | Mount, read: ms; faults | Read, MiB/s |
+|---|---|---|---|
+| Before | 8.2, 8.9; 203, 301 | 0.94, 1.27; 13, 23 | 631, 521 |
+| Direct I/O from huge pages | 8.0, 9.4; 212, 394 | 0.92, 1.35; 16, 28 | 733, 553 |
+| Pooled buffers for payloads and FUSE writes | 7.8, 7.3; 9, 5 | 0.84, 0.87; 0, 0 | 784, 714 |
+| Shared inode commits | 7.8, 6.9; 5, 5 | 0.99, 0.78; 0, 0 | 555, 924 |
+
+Write rates in those runs were noise (80 to 350 MiB/s). In two earlier pairs, huge pages alone took them from 291 and
+264 to 406 and 486 MiB/s; in one, shared inode commits took them from 429 to 563.
+
+The first pool kept 32 free buffers and raised the system time of reads: the content cache releases 64 at once, and
+zeroing new huge pages was 24% of the profile. It now keeps 72.
+
+## Variants on a quiet machine
+
+Three alternating runs: 2 GiB through one mount, four library streams of 256 MiB, and 1,000 publishes a second beside a
+stream. Rates are MiB/s. The starting figures above came from another run, not from this alternation.
+
+| Variant of 4fd93d6 | Mount write | Cold read | Library write | Publish p99 alone; beside, ms |
+|---|---|---|---|---|
+| As committed | 537, 544, 246 | 797, 992, 954 | 747, 691, 608 | 7.9, 6.5, 9.8; 42, 42, 56 |
+| Without `MADV_HUGEPAGE` | 516, 518, 462 | 932, 946, 974 | 760, 757, 706 | 10.1, 6.6, 8.7; 42, 51, 57 |
+| Narrow window of 1 MiB for 32 admissions; reads from leaders only | 566, 561, 514 | 894, 1,029, 1,084 | 796, 749, 729 | 6.6, 7.2, 9.0; 40, 43, 42 |
+| ChaCha20-Poly1305 | 469, 477, 470 | 749, 746, 770 | 715, 734, 710 | |
+| 48 pending runs | 546 (one run) | | | |
+
+- Huge pages gain nothing measurable there. We suspect that a fresh guest's 4 KiB pages are physically contiguous anyway.
+  They stay for the machine that has been running for a while.
+- ChaCha20 wins `openssl speed` (3.7 against 2.5 GB/s) and loses end to end. The guest has no kernel TLS.
+- A mount's write follows the cipher and not the window, so its one thread is the limit. The next step is to encrypt
+  and send on other threads. The target of 900 MiB/s is missed.
+- The narrower window does not bring p99 near twice its value alone, so it was not kept. All twelve logs share one disk
+  queue here, and a small entry also waits for the encryption and the write of the MiB before it. Pacing would only
+  lower the share of commits that wait, and was not built; neither were payloads outside the log.
+- Reserving the rest of the chunk for an unaligned write changed nothing (mount CPU 1.74, 1.68 against 1.61, 1.69 ms).
+
+## Reads from followers
+
+A read index would make each follower ask the leader, wait until it has applied that index, and repeat the leader's
+checks of slot ownership. Blobs are immutable and their keys are never reused, so the client instead asks the leader
+for the chunk's blob ids and any member for the bytes. The number of round trips is the same, a follower never waits,
+and Raft is unchanged.
+
+Eight library readers on one set, loaded, three alternating runs: 439, 425, 336 MiB/s from the leader, and 787, 737,
+798 from all members, which served 2,967, 3,029 and 3,100 reads. One stream over four sets gains nothing and loses
+about a tenth to the second round trip (third row above).
+
+## Rebuilding a replica that is more than half full
+
+On three 1 GiB tmpfs volumes with 600 MiB of data, a follower that missed the retained log filled its disk, discarded
+its old state and was rebuilt. But it reported the full disk to the leader, and 9 of 150 writes failed with `ENOSPC`.
+A rebuilding member no longer reports it: 0 of 150.
+
+## Tombstones
+
+`storage_benchmark` removes keys faster than RocksDB compacts them, and its next scan takes up to 2 s for each million.
+A set removes them far more slowly. While one loaded set created and removed a directory of one million files, the
+longest scan took 22 ms of CPU and there was no election, so nothing was changed. That is a measurement and no bound:
+an open checkpoint keeps tombstones from being compacted. A bound needs scans that can be suspended, also while applying.
