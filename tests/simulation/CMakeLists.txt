@@ -31,7 +31,7 @@ foreach(pair
     ConfirmTermBeforeRejoin:deposed-leader-and-rollback
     FenceAttach:late-attachment
     FenceWideningInstall:late-widening-copy
-    FlushIndexBeforeSegmentDeletion:random
+    FlushIndexBeforeSegmentDeletion:power-loss-after-reclaim
     KeepCommitDecisionUntilResolved:late-resolution
     LockAncestors:crossing-moves
     MoveIdCounter:random

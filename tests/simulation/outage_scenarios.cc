@@ -55,6 +55,23 @@ void run_power_loss_two_return(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// Only the freeing of segments flushes the index, and every machine loses power soon after a pass.
+void run_power_loss_after_reclaim(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation, 1);
+  options.storage.min_segment_bytes = options.storage.max_segment_bytes = 32 * kKiB;
+  options.storage.max_retained_log_bytes = 32 * kKiB;
+  options.storage.index_flush_log_bytes = kGiB;
+  options.storage.reclaim_interval = 200ms;
+  TestBed test_bed(simulation, options);
+  for (int round_index = 0; round_index < 4; ++round_index) {
+    test_bed.run_burst(20);
+    simulation.run_for(simulation.get_random().generate_duration(0s, 5s));
+    for (Node* node : test_bed.get_cluster().list_nodes()) node->machine.lose_power();
+    test_bed.get_cluster().start_all_nodes();
+  }
+  test_bed.verify_convergence();
+}
+
 // The leader keeps its clients and loses its followers, which another client reaches.
 void run_leader_without_majority(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 1));
@@ -340,6 +357,7 @@ void run_open_unlinked_file(Simulation& simulation) {
 std::vector<Scenario> list_outage_scenarios() {
   return {{"destroyed-replicas", run_destroyed_replicas},
           {"power-loss-two-return", run_power_loss_two_return},
+          {"power-loss-after-reclaim", run_power_loss_after_reclaim},
           {"leader-without-majority", run_leader_without_majority},
           {"server-with-old-layout", run_server_with_old_layout},
           {"paused-client", run_paused_client},
