@@ -47,6 +47,21 @@ socket and scheduler paths for most of the rest. jemalloc and tcmalloc matched m
 server user time, loaded machine), as did huge pages for the heap. What we would try next: several requests in one log
 entry, and arenas for the messages of a request.
 
+## Tail latency
+
+At an offered 15,000 publishes/s from 256 sessions, p50 was 10 to 14 ms, and p99 was high in every second, not in bursts.
+We guessed that zero-filling the next log segment delayed the syncs. It does not:
+
+| Zero fill | p99 ms, three runs of 8 s |
+|---|---|
+| As it is | 75, 61, 93 |
+| Off | 58, 104, 72 |
+| Synced after each 512 KiB | 66, 129, 166 |
+
+A commit takes about 3 ms at that rate, with twelve logs on one disk and one frame in flight in each, and about 165 of
+the 256 sessions are then busy, so arrivals also queue for a session. The cause of the rest is not found. Several frames
+in flight are the next thing to try.
+
 ## Not built
 
 | Idea | Why not |
