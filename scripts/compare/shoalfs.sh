@@ -5,6 +5,8 @@
 readonly SESSION_COUNT=1000 ADDED_SERVER_COUNT=3
 # Fixed offered loads in operations a second, so that versions can be compared.
 readonly STREAM_NEIGHBOR_RATE=2000 MAIN_JOB_LIBRARY_RATE=4000 MAIN_JOB_MOUNT_RATE=400
+# Enough sessions that an arrival seldom waits for one, and enough files that their directory is already wide.
+readonly OPEN_LOOP_PUBLISH=(publish --clients 2048) WIDE_FILE_COUNT=3000
 readonly MAIN_JOB=(mixed --duration 600 --files 100 --large-file-size 4MiB)
 
 start_system() {
@@ -34,14 +36,18 @@ measure_library() {
   run_on_library publish --clients "$SESSION_COUNT"
   print_result 'library publish/s' "$STEADY_RATE"
   print_result 'library publish CPU us' .machine_cpu_us_per_operation
-  run_on_library publish --clients "$SESSION_COUNT" --rate "$(jq "($STEADY_RATE) / 2" result.json)"
+  local half_peak_rate
+  half_peak_rate=$(jq "($STEADY_RATE) / 2" result.json)
+  run_on_library "${OPEN_LOOP_PUBLISH[@]}" --rate "$half_peak_rate" --files "$WIDE_FILE_COUNT"
   print_result 'library half-peak p99 ms' .p99_ms
+  run_on_library "${OPEN_LOOP_PUBLISH[@]}" --rate "$half_peak_rate"
+  print_result 'same, new directory p99 ms' .p99_ms
 
-  run_on_library publish --rate "$STREAM_NEIGHBOR_RATE"
+  run_on_library "${OPEN_LOOP_PUBLISH[@]}" --rate "$STREAM_NEIGHBOR_RATE" --files "$WIDE_FILE_COUNT"
   print_result 'p99 without stream ms' .p99_ms
   SHOAL=$BENCH start_load stream stream-write --mount "${mount_points[0]}" --clients 1 --duration 600
   wait_until_loads_are_timing
-  run_on_library publish --rate "$STREAM_NEIGHBOR_RATE"
+  run_on_library "${OPEN_LOOP_PUBLISH[@]}" --rate "$STREAM_NEIGHBOR_RATE" --files "$WIDE_FILE_COUNT"
   stop_loads
   print_result 'p99 beside stream ms' .p99_ms
   print_result 'that stream MiB/s' '.bytes_per_second / 1048576' stream.json
