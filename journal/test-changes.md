@@ -4,7 +4,8 @@
 
 A fault test that is changed until it passes proves nothing. So each commit that changed or removed a check, limit,
 workload or seed in `tests/unit/raft`, `tests/simulation` or `tests/promises` was read by a model that had not written it,
-and judged against the fault model in `docs/guarantees.md`. Commits that only add tests are not listed. Changes made
+and judged against the fault model in `docs/guarantees.md`. The audit ends at `0ed9bdb`.
+Commits that only add tests or rename are not listed. Changes made
 before a test's first commit are not in the history, and were not audited. No commit changed a seed or a seed count.
 
 ## Verdicts
@@ -31,6 +32,7 @@ before a test's first commit are not in the history, and were not audited. No co
 | `cf21028` | Promises: more lanes | Stricter |
 | `bc42e4a` | Promises: `ESTALE` is allowed for an open file | Approved. It needs 20 s of overlap with that client's isolation and a concurrent rename over the file, which is the documented exception, and has a test for each condition |
 | `bc42e4a` | Promises: a sync covers all earlier versions | Stricter |
+| `c679eee` | The missing index flush must be caught by a directed scenario, not by random seeds | As strict: the test still fails unless the removal of the rule is detected, and the random seeds are unchanged |
 
 ## Rules that no test covered
 

@@ -89,7 +89,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
     switch (delivery ? reply.get_code() : delivery.code()) {
       case ErrorCode::kTimeout:
         attempt_timeout = std::min(attempt_timeout * 2, kMaxAttemptTimeout);
-        continue;
+        [[fallthrough]];
       case ErrorCode::kNotLeader:
         if (is_for_removed_set(request)) {
           co_return make_reply(
