@@ -1,0 +1,42 @@
+# Run `gnuplot plots.gnuplot` in this directory.
+set terminal svg size 720,380 font "sans,13" background "white"
+set grid linecolor "#dddddd" linetype 1
+set key top left Left reverse
+
+stats "throughput.tsv" using ($1 == 1 && $2 == 12 ? $3 / 1000 : NaN) name "base" nooutput
+set output "throughput.svg"
+set xlabel "Server machines"
+set ylabel "Thousand durable publishes a second"
+set xrange [0:110]
+set yrange [0:200]
+set xtics (12, 24, 48, 102)
+plot base_median * x / 12 title "Linear from series 1" linecolor "#555555", \
+     0.85 * base_median * x / 12 title "0.85 of that" linecolor "#555555" dashtype 2, \
+     "throughput.tsv" using 2:($1 == 1 ? $3 / 1000 : NaN) title "Series 1" pointtype 7 linecolor "#0072b2", \
+     "" using 2:($1 == 2 ? $3 / 1000 : NaN) title "Series 2" pointtype 4 linecolor "#d55e00"
+
+set terminal svg size 720,520 font "sans,13" background "white"
+set output "growth.svg"
+set multiplot layout 2,1
+set lmargin 9
+set xrange [-20:30]
+set xtics auto
+set arrow from 0, graph 0 to 0, graph 1 nohead dashtype 2
+set arrow from 4, graph 0 to 4, graph 1 nohead dashtype 3
+set style data lines
+select(server_count, value) = $1 == server_count ? value : NaN
+
+unset xlabel
+set ylabel "Thousand operations/s"
+set yrange [0:80]
+set key bottom left
+plot "growth.tsv" using 2:(select(400, $3 / 1000)) title "400 to 440 servers" linewidth 2 linecolor "#0072b2", \
+     "" using 2:(select(440, $3 / 1000)) title "440 to 480 servers" linewidth 2 linecolor "#d55e00"
+
+set xlabel "Seconds (0: servers added, 4: a leader killed)"
+set ylabel "p99 of each second, ms"
+set yrange [0:*]
+unset key
+plot "growth.tsv" using 2:(select(400, $5)) linewidth 2 linecolor "#0072b2", \
+     "" using 2:(select(440, $5)) linewidth 2 linecolor "#d55e00"
+unset multiplot
