@@ -1,6 +1,8 @@
 // `shoal server` and `shoal config-server`: one node in the foreground, until SIGTERM or SIGINT.
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/credential_file.h"
@@ -16,6 +18,23 @@
 
 namespace shoal {
 namespace {
+
+constexpr Duration kReleaseTimeout = 10s;
+constexpr Duration kReleasePollInterval = 20ms;
+
+// Repeats `acquire` while it fails with `busy_code`. The kernel unlocks the pid file of a killed process
+// before it frees that process's port and directory lock, which can wait for the disk.
+auto wait_for_release(ErrorCode busy_code, auto acquire) {
+  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
+  auto result = acquire();
+  if (result.code() == busy_code)
+    spdlog::warn("retrying for {} s: {}", kReleaseTimeout / 1s, result.error().to_string());
+  while (result.code() == busy_code && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kReleasePollInterval);
+    result = acquire();
+  }
+  return result;
+}
 
 // Returning to the event loop could send a reply that was built from the failed read.
 [[noreturn]] void exit_on_storage_failure(const Error& error) {
@@ -34,9 +53,10 @@ Status run_node(const NodeSettings& settings, Options options) {
   // The index and the engine's own caches share the memory setting equally.
   options.storage.memory_bytes = settings.memory / 2;
   const auto index_factory = create_rocksdb_index_factory(settings.data_directory, settings.memory / 2);
-  SHOAL_ASSIGN(const auto disk, LocalDisk::open(loop, settings.data_directory));
+  const auto open_disk = [&] { return LocalDisk::open(loop, settings.data_directory); };
+  SHOAL_ASSIGN(const auto disk, wait_for_release(ErrorCode::kWouldBlock, open_disk));
   TcpTransport transport(loop, std::move(tls_context));
-  SHOAL_TRY(transport.listen(settings.listen));
+  SHOAL_TRY(wait_for_release(ErrorCode::kUnavailable, [&] { return transport.listen(settings.listen); }));
 
   options.address = settings.advertise;
   options.config_addresses = settings.config_servers;

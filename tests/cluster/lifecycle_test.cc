@@ -5,6 +5,8 @@
 #include <future>
 
 #include "cluster/cluster_fixture.h"
+#include "rpc/socket.h"
+#include "runtime/whole_file.h"
 
 namespace shoal {
 namespace {
@@ -103,6 +105,26 @@ TEST_F(LifecycleTest, FailedStartNamesTheCauseAndLeavesNoProcess) {
   std::filesystem::remove(data_path);
   std::filesystem::rename(cluster.get_path() / "saved", data_path);
   EXPECT_THAT(cluster.start(), Prints("started 6 processes"));
+}
+
+TEST_F(LifecycleTest, StartWaitsForThePortOfAKilledServer) {
+  ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
+  const nlohmann::json server = cluster.get_status().at("servers").at(0);
+  const std::string name = server.at("name");
+  const SocketAddress address =
+      *parse_numeric_address(*parse_address(server.at("address").get<std::string>()));
+  cluster.kill_nodes({name});
+  Result<FileDescriptor> socket = open_listening_socket(address);
+  while (!socket) socket = open_listening_socket(address);
+
+  auto result = std::async(std::launch::async, [this] { return cluster.start(); });
+  const auto is_retrying = [&] {
+    return read_whole_file(cluster.get_node_path(name) / "log", kMiB)->find("retrying") != std::string::npos;
+  };
+  while (!is_retrying() && result.wait_for(10ms) == std::future_status::timeout) continue;
+  *socket = FileDescriptor();
+  EXPECT_THAT(result.get(), Prints("started 1 "));
+  EXPECT_TRUE(cluster.wait_until_healthy());
 }
 
 TEST_F(LifecycleTest, ConcurrentStartsDoNotCollide) {
