@@ -40,7 +40,7 @@ of each server's `local-state` file, for three changes.
 | Elections in sets | one a set | one a set |
 | Elections in the store | 1 | 2 |
 
-The cause of the store's second election at 1,000 servers was not established.
+[scale.md](scale.md) follows up the store's second election at 1,000 servers.
 
 ## Erasing a disk
 
@@ -67,5 +67,5 @@ has asked that source. The former store must have stopped before the restore.
   healthy sets as unavailable. It now holds administrative requests until all servers have reported, or for 2.5 s.
 - If a replacement died, or an empty disk was swapped back for the original, a set without a further spare could
   never converge, although its former member was back and still a voter. Such a member is now reinstated.
-- The first test of pausing saw the rebalance finish while paused. The rate limit applies between batches of
+- The first test of pausing saw the rebalance finish while paused. The rate limit then applied only between batches of
   1 MiB, and each of the test's moves fitted in one, so they had ended before the pause.

@@ -3,17 +3,19 @@ set terminal svg size 720,380 font "sans,13" background "white"
 set grid linecolor "#dddddd" linetype 1
 set key top left Left reverse
 
-stats "throughput.tsv" using ($1 == 1 && $2 == 12 ? $3 / 1000 : NaN) name "base" nooutput
+select_rate(series) = $1 == series ? $3 / 1000 : NaN
+stats "throughput.tsv" using ($2 == 12 ? select_rate(1) : NaN) name "first" nooutput
+stats "throughput.tsv" using ($2 == 12 ? select_rate(2) : NaN) name "second" nooutput
 set output "throughput.svg"
 set xlabel "Server machines"
-set ylabel "Thousand durable publishes a second"
+set ylabel "Thousand publishes/s"
 set xrange [0:110]
 set yrange [0:200]
 set xtics (12, 24, 48, 102)
-plot base_median * x / 12 title "Linear from series 1" linecolor "#555555", \
-     0.85 * base_median * x / 12 title "0.85 of that" linecolor "#555555" dashtype 2, \
-     "throughput.tsv" using 2:($1 == 1 ? $3 / 1000 : NaN) title "Series 1" pointtype 7 linecolor "#0072b2", \
-     "" using 2:($1 == 2 ? $3 / 1000 : NaN) title "Series 2" pointtype 4 linecolor "#d55e00"
+plot "throughput.tsv" using 2:(select_rate(1)) title "Series 1" pointtype 7 linecolor "#0072b2", \
+     first_median * x / 12 title "Linear" linecolor "#0072b2" dashtype 2, \
+     "throughput.tsv" using 2:(select_rate(2)) title "Series 2" pointtype 4 linecolor "#d55e00", \
+     second_median * x / 12 title "Linear" linecolor "#d55e00" dashtype 2
 
 set terminal svg size 720,520 font "sans,13" background "white"
 set output "growth.svg"
