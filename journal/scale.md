@@ -97,4 +97,4 @@ does more data. [directory-layouts.md](directory-layouts.md) has the other side 
   removes it is resolved, which eight of eight `rmdir` calls reproduced. The experiment now waits for that. The long
   run was not repeated.
 - The comparison of rates in a large directory verified 2 million files after each round and timed out on the idle
-  machine. That led to `--verify-later`.
+  machine. That led to `--defer-verification`.
