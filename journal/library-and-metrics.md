@@ -44,4 +44,17 @@ Units name `shoal` without a directory, the pkg-config file uses `${pcfiledir}`,
 itself. The package and `cmake --install` therefore install identical files under any prefix.
 
 Following the deployment guide on 13 containers with systemd showed one gap: a server that is removed while it runs registers
-again, and is listed as down for ever once it stops. The guide now removes it a second time.
+again, and is listed as down once it stops. Removing it a second time helps only after its last heartbeat is stale: 3 s after the
+stop it was registered again. The guide says so.
+
+The guide was followed twice under an open-loop load, through a mount (`mixed`) and the library (`publish`): growth from 12 to 52
+servers, a replacement, a disk swap, a drain, a rolling restart and a restore of the configuration store. Both ended with no error,
+no wrong answer and a clean fsck.
+
+| Hosts | Publishes offered | Verified | p99 | Longest stall of one publish |
+|---|--:|--:|--:|--:|
+| 13 systemd containers on one busy 32-core machine | 300/s | 45,465 | 47 ms | 0.12 s |
+| 13 virtual machines with 14 cores in all, up to 10 servers on a core; the units' commands ran without systemd | 400/s | 40,021 | 2.6 s | 2.9 s |
+
+On the virtual machines, latency rose to seconds during growth, replacement and drain. The cause was not isolated; their network
+goes through tunnels that use the same cores, and their speed varies between runs.
