@@ -106,14 +106,14 @@ void LeaderLocator::start_search(SetId set_id, SetState& state) {
 Task<> LeaderLocator::search_for_leader(SetId set_id, SetState& state) {
   state.is_searching = true;
   const MonotonicTime slow_search_start = loop_.now() + kFastSearchDuration;
-  const std::size_t initial_reply_count = layout_reply_count_;
   Backoff backoff(loop_, 4ms, 60ms);
   for (int round = 1; loop_.now() - state.last_demand < 2 * kLeaderWaitTimeout; ++round) {
     const MonotonicTime round_start = loop_.now();
     probe_members(set_id, state);
-    // Rounds become slow, so a fetch that went to a dead server is repeated in the next one.
-    const bool is_fetch_overdue = round > kRoundsPerLayoutFetch && layout_reply_count_ == initial_reply_count;
-    if (round % kRoundsPerLayoutFetch == 0 || is_fetch_overdue) tasks_.spawn(fetch_layout_once());
+    if (round % kRoundsPerLayoutFetch == 0 || round_start > slow_search_start)
+      tasks_.spawn(fetch_layout_once());
+    // No member of a removed set will claim to lead it, so the attempts in flight are abandoned here.
+    if (layout_.is_removed(set_id)) set_leader(state, {});
     co_await backoff.wait();
     if (round_start > slow_search_start) {
       co_await sleep_for(
@@ -196,7 +196,6 @@ Task<Result<pb::VolumeUsage>> LeaderLocator::fetch_layout_once() {
   if (layout_.get_slot_map().find_owner(0).set_id == kNoSet) {
     co_return make_error(ErrorCode::kUnavailable, "{} has no volume layout", address);
   }
-  ++layout_reply_count_;
   co_return response.usage();
 }
 

@@ -66,7 +66,6 @@ class LeaderLocator {
   VolumeLayout& layout_;
   std::vector<Address> seed_addresses_;
   std::size_t layout_fetch_count_ = 0;
-  std::size_t layout_reply_count_ = 0;
   std::size_t next_seed_index_;
   std::map<SetId, SetState> states_;
   TaskScope tasks_;
