@@ -37,7 +37,7 @@ Task<Result<std::uint64_t>> BufferedWriter::write(std::optional<std::uint64_t> o
   while (is_acquiring_ || lease_id_ != 0) {
     if (may_buffer() && pending_runs_.size() < kMaxPendingRunCount) {
       const std::uint64_t start = offset.value_or(file_size_);
-      buffer(start, std::move(content));
+      buffer(start, std::move(content), !offset);
       co_return start;
     }
     if (lease_id_ != 0 && !may_buffer()) request_release();
@@ -75,10 +75,14 @@ Task<Result<std::uint64_t>> BufferedWriter::write_through(std::optional<std::uin
   co_return offset.value_or(outcome.offset());
 }
 
-void BufferedWriter::buffer(std::uint64_t offset, Bytes content) {
+void BufferedWriter::buffer(std::uint64_t offset, Bytes content, bool is_append) {
   last_write_time_ = session_.get_loop().now();
   file_size_ = std::max(file_size_, offset + content.size());
-  if (offset != open_run_offset_ + open_run_.size()) submit_open_run();
+  // One run publishes its size and its first chunk last, so a failure cannot leave just the head of a write.
+  const bool is_indivisible =
+      offset % kChunkSize + content.size() > kChunkSize && (is_append || offset < kChunkSize);
+  if (is_indivisible || offset != open_run_offset_ + open_run_.size()) submit_open_run();
+  if (is_indivisible) return submit(offset, std::move(content));
   while (!content.empty()) {
     const std::uint64_t chunk_space = kChunkSize - offset % kChunkSize;
     const Bytes piece = content.slice(0, chunk_space);

@@ -1,7 +1,7 @@
 // The writes of one session to one file, shared by its handles.
 //
 // The first write goes straight through, so a file that is written once costs no lease. The second asks for
-// the write lease. While that is valid, writes are collected into runs of up to one chunk and saved in the
+// the write lease. While that is valid, writes are collected into runs of about one chunk and saved in the
 // background, in bounded memory. A recall saves them and releases the lease.
 //
 // Invariant: buffered writes exist only while lease_id_ != 0, and are sent with that id, so a server
@@ -49,7 +49,7 @@ class BufferedWriter : public std::enable_shared_from_this<BufferedWriter> {
 
   [[nodiscard]] bool may_buffer() const;
   Task<Result<std::uint64_t>> write_through(std::optional<std::uint64_t> offset, Bytes content);
-  void buffer(std::uint64_t offset, Bytes content);
+  void buffer(std::uint64_t offset, Bytes content, bool is_append);
   void submit_open_run();
   void submit(std::uint64_t offset, Bytes content);
   Task<> save_run(std::list<PendingRun>::iterator run, Bytes content);

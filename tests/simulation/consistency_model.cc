@@ -232,14 +232,6 @@ std::vector<Transition> list_write_transitions(const ModelState& state, const Op
   if (write.code == kNoSpace || std::ranges::all_of(parts, is_written)) {
     transitions.push_back(finish_write(state, write, parts.front()));
   }
-  // A buffered write is saved chunk by chunk, so one that was never synced may have kept only its first
-  // chunk.
-  if (write.is_indeterminate() && write.is_restartable && parts.size() > 1 &&
-      parts.front().chunk_index == 0) {
-    Operation first_chunk_write = write;
-    first_chunk_write.content.resize(parts.front().length);
-    transitions.push_back(finish_write(state, first_chunk_write, parts.front()));
-  }
   return transitions;
 }
 
