@@ -46,3 +46,12 @@ Each rule was taken out of a copy of the source, and the new test failed.
 
 The first versions of the last two passed without the comparison of incarnations and without the wait. A voter that loses
 power does not answer the second round at all, and a write that is repeated after a timeout arrives after the fence anyway.
+
+## Late changes
+
+Checked by a reader who wrote neither.
+
+| Change | Verdict |
+|---|---|
+| The missing index flush is caught by `power-loss-after-reclaim` instead of random seeds | As strict: the test still fails unless the disabled rule is caught, and the random seeds still run with the rule on |
+| The `rm -rf` experiment waits for intents before it counts entries | As strict: an entry that is left after its transaction has resolved still fails it. The long run was not repeated |
