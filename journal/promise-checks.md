@@ -33,11 +33,19 @@ that differ by up to a factor of 2. Every run ended with a clean `shoal fsck --s
 | 8 | about 007af78 | Network | 2,976,977 | 10 of finding 2 |
 | 8 | about 007af78 | Crashes | 5,468,748 | 0 |
 | 1 | ebf951c | Paused and killed mounts, no majority, leader kill and stop | 350,906 | 0 |
+| 1 | 88cd2a6 | All 25 | 3,029,801 | 0 |
+| 8 | 88cd2a6 | Network | 2,541,641 | 0 |
+| 8 | 88cd2a6 | Crashes | 3,299,604 | 0 |
+| 1 | 73ba391 | All 25 | 2,630,231 | 0 |
+| 8 | 12267ba | Mixed | 1,352,718 | 0 |
 
 - **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
   holder; growth while a server is cut off and a mount is paused for 28 s; wall clock jumps of up to 5 hours.
 - **Crashes:** power loss of single servers, of all, and of all with only two replicas of each set returning; the configuration
   store down; growth with two power losses; one replica of every set destroyed at once.
+- **Mixed:** four of those faults in 105 s: the split with a client on each side, the cut-off lease holder, the power loss with
+  two replicas returning, and growth with two power losses. The whole network and crash lists were not repeated after 88cd2a6;
+  73ba391 and 12267ba change only the client.
 
 ## Findings
 
@@ -46,8 +54,8 @@ that differ by up to a factor of 2. Every run ended with a clean `shoal fsck --s
 | 1 | `stat` of a directory that another client was removing failed with `ESTALE`, without any fault | Fixed in 458c5a4; not seen since |
 | 2 | After a paused mount lost its buffered appends, its next append succeeded and left a gap: `0,1,5` for `0,1,2,3,4,5` | Fixed in bd5adf3. That append now fails with `EIO` |
 | 3 | Changes to leased objects stalled for about 3 s after any change of leader, planned stops included | Terms were shortened, and a handoff recalls leases. The longest call is now 756 ms after a kill, 336 ms after a stop |
-| 4 | A live holder of a write lease waited for its own lease after a failover: 16 s, and 27 s across several power losses | Fixed. Rechecked on one machine only, with one outage |
-| 5 | A dead or paused writer delays readers by 10 to 12 s, and by 24 s when two restarts follow each other | Remains: each new leader restarts the wait |
+| 4 | A live holder of a write lease waited for its own lease after a failover: 16 s, and 27 s across several power losses | Fixed. The longest call across the power losses on eight machines is now 8.9 s (88cd2a6) |
+| 5 | A dead or paused writer delays readers by 10 to 12 s, and by 24 to 26 s when two restarts follow each other | Remains: each new leader restarts the wait |
 | 6 | About 23 s pass after a full disk's files are removed until half of the space is reported free | Remains |
 
 ## Stalls
@@ -61,7 +69,7 @@ one set's leader:
 | Open loop: 1,000 a second | 57 ms | 428, 434, 425 ms | 76, 81, 100 ms |
 
 A planned stop adds 19 to 43 ms at the lower load; there is no measurement with a baseline low enough to show a whole publish
-under 50 ms. The checker's longest create was 2.4 and 3.7 s after a power loss everywhere, and 6.7 and 6.9 s when only two
+under 50 ms. The checker's longest create was 2.4, 3.7 and 3.7 s after a power loss everywhere, and 6.7, 6.9, 7.6 and 7.4 s when only two
 replicas returned, which includes about 1 s until the restart.
 
 ## What the checker got wrong
@@ -72,3 +80,6 @@ replicas returned, which includes about 1 s until the restart.
 - **It took a short read for the end of the file.** A mount that is stopped during a 3 MiB read returns a short count, and
   reports the error on the next call. The recorder now makes that call.
 - **It reported a documented `ESTALE`:** a file was replaced while its reader was paused for 28 s. Exactly that case is allowed now.
+- **It passed code that had two client bugs.** On 88cd2a6, 6 of 100,000 random seeds of the [simulator](simulator.md) failed, which
+  led to 73ba391 (a client kept waiting for a removed set) and 12267ba (a buffered write across chunks was saved in part).
+  The three runs on that commit, 8.9 million calls, showed neither.
