@@ -83,3 +83,5 @@ replicas returned, which includes about 1 s until the restart.
 - **It passed code that had two client bugs.** On 88cd2a6, 6 of 100,000 random seeds of the [simulator](simulator.md) failed, which
   led to 73ba391 (a client kept waiting for a removed set) and 12267ba (a buffered write across chunks was saved in part).
   The three runs on that commit, 8.9 million calls, showed neither.
+
+The full local run on 12267ba, with all 25 faults, passed too: 2,330,079 calls, no violation, and a clean fsck.

@@ -66,3 +66,16 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
   asks the servers.
 - **A request timeout of 5 s after the faults.** A write lease that nobody releases delays a call by 12 s, as
   documented. Seeds with that timeout now wait out the term before timeouts count as failures.
+
+## 100,000 seeds
+
+| Commit | Failed seeds | Cause | Outcome |
+|---|---|---|---|
+| 88cd2a6 | 2831, 92110 | A client whose set was drained while its leader was silent stalled for 27 to 45 s, and lost its write lease | Fixed in 73ba391 |
+| 88cd2a6 | 54862, 89306 | A buffered write across chunks was saved as two runs, and only its head survived a full disk or a fence | Fixed in 12267ba. We first widened the model for 89306, and withdrew that when 54862 showed a broken append |
+| 88cd2a6 | 11632 | The search exceeded its budget | Never decided. It passes on 12267ba, perhaps only because its schedule changed |
+| 12267ba | 54944, 99908 | A write beyond the first chunk that has not returned is partly overwritten by another client's earlier, buffered write, and a read sees that before the write is repeated | **Open.** By our reading this is the documented partial visibility, but the model lacks the case. 99908 needs a larger search budget to be rejected |
+| 12267ba | 57315 | The search exceeded its budget | **Open**, not examined |
+| 12267ba | 37752 | One member was wiped while a second lagged and had a full disk. The second discarded its state to make room for a rebuild, which counts as data loss, and the leader stepped down before it had rejoined | **Open.** The third member holds everything, but the set never serves again. A member should not discard its state while that costs the majority; a command that revives a set from its survivor is missing too |
+
+The directed scenarios passed 48 seeds each on 88cd2a6.
