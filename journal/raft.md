@@ -80,3 +80,18 @@ The first random test used every fault in every run, and passed 1,200 seeds with
 random subset of faults for each seed and two compound faults, 40 of 1,200 seeds catch that. It still misses a leader
 that commits an earlier term's entry by counting copies, because a term's first entry travels in the same batch.
 `term_rules_test.cc` covers that rule and the second vote round.
+
+## Discarding a state without losing the vote
+
+A member whose disk cannot hold two states discards the old one. That used to mark it as rolled back, so one lost disk
+beside it stopped the group for good (simulator seed 37752): the third member had everything, but no counted voter.
+
+| Option | Verdict |
+|---|---|
+| Discard only while the other two are healthy | Not built. A disk can be lost a moment after the check, and a member that may never discard is never rebuilt, which stops the group as well |
+| Let the sitting leader vouch for the member | Not built. It does not survive the leader's restart |
+| **Save the log's last term and index, and vote by them** | Chosen |
+
+A vote never needed the entries, only the position of the last one, and the member has forgotten neither its term nor
+its vote. It cannot lead until its real log has passed that position. The position blocks no useful candidate: the
+discard requires a committed entry beyond the log's end, and the majority that committed it is more recent.

@@ -76,6 +76,6 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
 | 88cd2a6 | 11632 | The search exceeded its budget | Never decided. It passes on 12267ba, perhaps only because its schedule changed |
 | 12267ba | 54944, 99908 | A write beyond the first chunk that has not returned is partly overwritten by another client's earlier, buffered write, and a read sees that before the write is repeated | **Open.** By our reading this is the documented partial visibility, but the model lacks the case. 99908 needs a larger search budget to be rejected |
 | 12267ba | 57315 | The search exceeded its budget | **Open**, not examined |
-| 12267ba | 37752 | One member was wiped while a second lagged and had a full disk. The second discarded its state to make room for a rebuild, which counts as data loss, and the leader stepped down before it had rejoined | **Open.** The third member holds everything, but the set never serves again. A member should not discard its state while that costs the majority; a command that revives a set from its survivor is missing too |
+| 12267ba | 37752 | One member was wiped while a second lagged and had a full disk. The second discarded its state to make room for a rebuild, which counts as data loss, and the leader stepped down before it had rejoined | Fixed: the member keeps its vote ([raft.md](raft.md#discarding-a-state-without-losing-the-vote)) |
 
 The directed scenarios passed 48 seeds each on 88cd2a6.

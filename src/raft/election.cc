@@ -72,7 +72,7 @@ void Election::handle_timeout() {
 }
 
 void Election::campaign_for_transfer() {
-  if (!can_campaign() || !is_voter(node_.memberships.get_latest(), node_.get_id())) return;
+  if (!can_campaign() || !is_eligible()) return;
   false_alarm_term_ = node_.get_term();
   campaign_.cancel_all();
   campaign_.spawn(run_campaign(/*is_transfer=*/true));
@@ -81,6 +81,7 @@ void Election::campaign_for_transfer() {
 // A learner is the last resort: after a leader has lost its disk's recent state, a learner may have the most
 // recent log, and refuse a candidate that counts it as a voter. It hands over once it has replicated the log.
 bool Election::is_eligible() const {
+  if (get_last_position(node_.engine) < node_.rejoin.get_voting_position()) return false;
   const wire::Membership& membership = node_.memberships.get_latest();
   return is_voter(membership, node_.get_id()) ||
          (is_member(membership, node_.get_id()) && failed_campaign_count_ >= kMinLearnerFailureCount);
@@ -131,7 +132,7 @@ Task<std::optional<Ballot>> Election::win_term(ElectionRule rule, bool is_transf
 Task<Ballot> Election::run_round(wire::VoteRequest request, ElectionRule rule,
                                  const Ballot* previous_ballot) {
   request.set_last_index(node_.engine.get_last_index());
-  request.set_last_term(get_last_term(node_.engine));
+  request.set_last_term(get_last_position(node_.engine).term);
   node_.rejoin.export_marks(*request.mutable_marks());
   Round round{.timeout = request.is_pre_vote() ? timer_.get_timeout() : kVoteTimeout,
               .previous_ballot = previous_ballot,
@@ -210,8 +211,8 @@ bool Election::can_grant(const wire::Envelope& envelope) const {
   const bool is_vote_free =
       term > node_.get_term() || (term == node_.get_term() && !request.is_pre_vote() &&
                                   (voted_for == 0 || voted_for == envelope.sender_id()));
-  return is_vote_free && std::pair(request.last_term(), request.last_index()) >=
-                             std::pair(get_last_term(node_.engine), node_.engine.get_last_index());
+  return is_vote_free &&
+         LogPosition{request.last_term(), request.last_index()} >= node_.rejoin.get_voting_position();
 }
 
 Task<> Election::reply_to_candidate(ReplyPath path, bool is_granted, bool is_pre_vote) {

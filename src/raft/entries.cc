@@ -59,7 +59,9 @@ Result<std::vector<LogEntryPointer>> decode_entries(const wire::Append& append, 
   return entries;
 }
 
-Term get_last_term(const StorageEngine& engine) { return engine.get_term(engine.get_last_index()).value(); }
+LogPosition get_last_position(const StorageEngine& engine) {
+  return {engine.get_term(engine.get_last_index()).value(), engine.get_last_index()};
+}
 
 std::optional<LogIndex> find_last_index(const StorageEngine& engine, LogIndex max_index, Term max_term) {
   LogIndex low = engine.get_first_index() - 1;

@@ -37,7 +37,15 @@ void encode_entry(const LogEntry& entry, wire::Append& append, std::vector<Bytes
 Result<std::vector<LogEntryPointer>> decode_entries(const wire::Append& append, std::vector<Bytes> payloads,
                                                     Term leader_term);
 
-Term get_last_term(const StorageEngine& engine);
+// Of two logs, the one whose end has the greater position is the more recent.
+struct LogPosition {
+  Term term = 0;
+  LogIndex index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+LogPosition get_last_position(const StorageEngine& engine);
 // Returns the greatest index <= `max_index` whose term is known and <= `max_term`.
 std::optional<LogIndex> find_last_index(const StorageEngine& engine, LogIndex max_index, Term max_term);
 

@@ -105,8 +105,8 @@ void Node::dispatch(Packet packet, ReplyPath path) {
       // A candidate with a more recent log may have been added again by entries that this log lacks.
       if (is_removed(memberships.get_applied(), envelope.sender_id()) &&
           !is_member(memberships.get_latest(), envelope.sender_id()) &&
-          std::pair(envelope.vote_request().last_term(), envelope.vote_request().last_index()) <=
-              std::pair(get_last_term(engine), engine.get_last_index())) {
+          LogPosition{envelope.vote_request().last_term(), envelope.vote_request().last_index()} <=
+              get_last_position(engine)) {
         messenger.reply(std::move(path), create_removal_notice());
       } else {
         election.handle_vote_request(envelope, std::move(path));

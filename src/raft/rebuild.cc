@@ -97,12 +97,18 @@ Task<Status> Rebuild::install(CheckpointInstaller& installer, AppliedPosition po
 }
 
 // Makes room on a disk that cannot hold two states. A majority without this replica holds entry `min_index`,
-// and so every committed entry that is discarded.
+// and so every committed entry that is discarded. The replica goes on voting as if it had its log: another
+// member may be lost, and the remaining one cannot lead without this vote.
 Task<> Rebuild::discard_state(LogIndex min_index) {
   const auto installer = co_await node_.engine.create_installer();
   if (!installer || node_.applier.get_applied_index() == 0 || node_.engine.get_last_index() >= min_index)
     co_return;
-  node_.rejoin.restart("the old state was discarded to make room for a rebuild");
+  node_.loop.get_logger().warn("raft: discarding the state to make room for a rebuild: last_index={}",
+                               node_.engine.get_last_index());
+  node_.step_down();
+  is_installing_ = true;
+  co_await node_.rejoin.save_voting_position();
+  node_.rejoin.renew_incarnation();
   static_cast<void>(co_await replace_state(**installer, {}));
 }
 

@@ -10,14 +10,13 @@ constexpr Duration kMarkSaveDelay = 10s;
 
 }  // namespace
 
-Rejoin::Rejoin(Node& node)
-    : node_(node), incarnation_(node.loop.generate_random() | 1U), save_timer_(node.loop) {}
+Rejoin::Rejoin(Node& node) : node_(node), save_timer_(node.loop) { renew_incarnation(); }
 
 void Rejoin::start() {
   wire::Metadata& metadata = node_.metadata.edit();
   start_time_ = node_.loop.now();
   start_term_ = metadata.term();
-  start_last_index_ = node_.engine.get_last_index();
+  start_last_index_ = get_voting_position().index;
   const RecoveryReport& report = node_.engine.get_recovery_report();
   const bool is_copy = metadata.disk_identity() != report.disk_identity;
   metadata.set_disk_identity(report.disk_identity);
@@ -27,11 +26,19 @@ void Rejoin::start() {
   node_.metadata.save();
 }
 
-void Rejoin::restart(std::string_view reason) {
-  incarnation_ = node_.loop.generate_random() | 1U;
-  finishing_.cancel_all();
-  is_rejoining_ = true;
-  record_rollback(reason);
+void Rejoin::renew_incarnation() { incarnation_ = node_.loop.generate_random() | 1U; }
+
+LogPosition Rejoin::get_voting_position() const {
+  const wire::Metadata& metadata = node_.metadata.get();
+  return std::max(get_last_position(node_.engine), {metadata.discarded_term(), metadata.discarded_index()});
+}
+
+Task<> Rejoin::save_voting_position() {
+  const LogPosition position = get_voting_position();
+  node_.metadata.edit().set_discarded_term(position.term);
+  node_.metadata.edit().set_discarded_index(position.index);
+  node_.metadata.save();
+  co_await node_.metadata.wait_until_saved();
 }
 
 void Rejoin::finish() {

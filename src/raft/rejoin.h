@@ -20,14 +20,19 @@ class Rejoin {
 
   // Counts this start in the metadata, and checks the engine's recovery report.
   void start();
-  // Becomes a new incarnation that has lost data.
-  void restart(std::string_view reason);
+  // Saves the end of the log, which is about to be discarded. The log must not change meanwhile.
+  Task<> save_voting_position();
+  // Makes leaders forget what this replica has acknowledged. Its votes still count.
+  void renew_incarnation();
   // Requires that the log holds every committed entry, and that the term is at least any voted in.
   void finish();
 
   [[nodiscard]] std::uint64_t get_incarnation() const { return incarnation_; }
   [[nodiscard]] bool is_rejoining() const { return is_rejoining_; }
   [[nodiscard]] wire::RejoinState get_state() const;
+  // The end of the log, or of a discarded log that was more recent. No candidate below it gets this
+  // replica's vote, not even the replica itself.
+  [[nodiscard]] LogPosition get_voting_position() const;
 
   // All zero while rejoining.
   [[nodiscard]] pb::HighWaterMark get_own_mark() const;
@@ -43,7 +48,7 @@ class Rejoin {
   void save_marks();
 
   Node& node_;
-  std::uint64_t incarnation_;
+  std::uint64_t incarnation_ = 0;
   bool is_rejoining_ = true;
   MonotonicTime start_time_;
   Term start_term_ = 0;

@@ -111,7 +111,6 @@ Task<Status> GenerationManager::commit_generation(std::shared_ptr<GenerationBuil
   // A frame that became durable in the old log after the switch would be acknowledged and then lost.
   current_->stop();
   switch_generation(superblock_.content, loaded.files.segments->get_generation_id());
-  if (position.index == 0) superblock_.content.set_has_data_loss(true);
   SHOAL_CO_TRY(co_await save_superblock());
   current_ = std::make_shared<Generation>(context_, salt, std::move(loaded));
   co_return {};

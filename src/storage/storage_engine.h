@@ -81,7 +81,7 @@ class CheckpointInstaller {
   // Append, truncate and apply nothing while it runs. Call StateMachine::load_state afterwards.
   // Earlier checkpoints, log reads and blob reads complete on the old state or fail with kUnavailable.
   // Cancel it only to destroy the engine. Committing position 0 without batches discards the state, which
-  // makes room for a rebuild that failed with kNoSpace; it is recorded as data loss.
+  // makes room for a rebuild that failed with kNoSpace. The caller records what the log held.
   virtual Task<Status> commit(AppliedPosition position) = 0;
 };
 

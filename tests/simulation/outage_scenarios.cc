@@ -252,11 +252,9 @@ void run_flipped_bits(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-// A rebuild of several batches, from a source that keeps changing.
-void run_rebuild_under_load(Simulation& simulation) {
-  ClusterOptions options = generate_options(simulation, 1);
-  options.replica.rebuild_bytes_per_second = 8 * kMiB;
-  TestBed test_bed(simulation, options);
+// Writes more than the log retains, and waits until the log is cut.
+void create_large_files(TestBed& test_bed) {
+  Simulation& simulation = test_bed.get_simulation();
   const InodeId directory_id = test_bed.create_unrecorded_directory();
   for (int index = 0; index < 6; ++index) {
     const Location location{directory_id, fmt::to_string(index)};
@@ -264,6 +262,14 @@ void run_rebuild_under_load(Simulation& simulation) {
     expect_value(simulation.run_task(test_bed.get_client().create(location, file)), "creating a large file");
   }
   simulation.run_for(5s);
+}
+
+// A rebuild of several batches, from a source that keeps changing.
+void run_rebuild_under_load(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation, 1);
+  options.replica.rebuild_bytes_per_second = 8 * kMiB;
+  TestBed test_bed(simulation, options);
+  create_large_files(test_bed);
   Node& node = choose_member(test_bed, 1);
   Cluster::erase_disk(node);
   test_bed.get_cluster().start_node(node);
@@ -271,6 +277,39 @@ void run_rebuild_under_load(Simulation& simulation) {
     test_bed.run_burst(3);
     simulation.run_for(50ms);
   }
+  test_bed.verify_convergence();
+}
+
+// One member lags and has no room for a second state. Before, during or after its discard another member is
+// erased, and then the two that are left may lose power.
+void run_discard_beside_lost_disk(Simulation& simulation) {
+  simulator::Random& random = simulation.get_random();
+  ClusterOptions options = generate_options(simulation, 1);
+  options.storage.max_retained_log_bytes = 32 * kKiB;
+  TestBed test_bed(simulation, options);
+  Cluster& cluster = test_bed.get_cluster();
+  test_bed.get_driver().allow_error(ErrorCode::kNoSpace);
+  test_bed.run_burst(10);
+  NodeList members = cluster.list_members(1);
+  std::ranges::rotate(members, members.begin() + random.generate_below(members.size()));
+  Node& lagging_node = *members[0];
+  simulation.get_network().isolate(lagging_node.get_address());
+  create_large_files(test_bed);
+  simulator::DiskConditions& disk = lagging_node.machine.get_disk_conditions();
+  disk.capacity_bytes = lagging_node.machine.get_disk_image().get_used_bytes() + 2 * kChunkSize;
+  simulation.get_network().heal();
+  const auto has_discarded_state = [&] { return lagging_node.get_replica_status().last_index() == 0; };
+  const bool is_erased_first = random.generate_bool();
+  if (is_erased_first) Cluster::erase_disk(*members[1]);
+  expect_true(simulation.run_until(has_discarded_state, 1min), "{} kept its state", lagging_node.name);
+  simulation.run_for(random.generate_duration(0ms, 500ms));
+  if (!is_erased_first) Cluster::erase_disk(*members[1]);
+  for (Node* node : {members[0], members[2]}) {
+    if (random.generate_bool()) node->machine.lose_power();
+  }
+  cluster.start_all_nodes();
+  simulation.run_for(random.generate_duration(0s, 10s));
+  disk.capacity_bytes = options.disk_capacity_bytes;
   test_bed.verify_convergence();
 }
 
@@ -372,6 +411,7 @@ std::vector<Scenario> list_outage_scenarios() {
           {"config-replaced-disk", run_copy_of_replaced_disk<true>},
           {"flipped-bits", run_flipped_bits},
           {"rebuild-under-load", run_rebuild_under_load},
+          {"discard-beside-lost-disk", run_discard_beside_lost_disk},
           {"full-disk", run_full_disk},
           {"failover", run_failover},
           {"planned-stop", run_planned_stop},

@@ -1,4 +1,6 @@
 #include "group_fixture.h"
+#include "proto/raft_protocol.pb.h"
+#include "rpc/message_codec.h"
 
 namespace shoal::raft_test {
 namespace {
@@ -72,24 +74,89 @@ TEST_F(RebuildTest, LogIsRetainedBeyondItsLimitDuringARebuild) {
   EXPECT_EQ(leader->engine->get_first_index(), first_index);
 }
 
-TEST_F(RebuildTest, DiskTooSmallForTwoStatesDiscardsTheOldOne) {
-  constexpr std::size_t kLargePayloadSize = 256 * kKiB;
-  group.write_commands(16, kLargePayloadSize);
-  simulation.run_for(5s);
-  first_follower->machine.crash();
-  group.write_commands(16, kLargePayloadSize);
-  simulation.run_for(5s);
-  first_follower->machine.get_disk_conditions().capacity_bytes =
-      first_follower->machine.get_disk_image().get_used_bytes() + 8 * kLargePayloadSize;
-  group.start(*first_follower);
-  bool was_rolled_back = false;
+// The first follower lags, and its disk cannot hold two states.
+class DiscardTest : public RebuildTest {
+ protected:
+  static constexpr std::size_t kLargePayloadSize = 256 * kKiB;
+
+  void SetUp() override {
+    RebuildTest::SetUp();
+    group.write_commands(16, kLargePayloadSize);
+    simulation.run_for(5s);
+  }
+
+  void start_with_full_disk() {
+    first_follower->machine.crash();
+    group.write_commands(16, kLargePayloadSize);
+    simulation.run_for(5s);
+    first_follower->machine.get_disk_conditions().capacity_bytes =
+        first_follower->machine.get_disk_image().get_used_bytes() + 8 * kLargePayloadSize;
+    group.start(*first_follower);
+  }
+  [[nodiscard]] bool has_discarded_state() const { return first_follower->get_status().last_index() == 0; }
+  void wait_for_discard() {
+    ASSERT_TRUE(group.wait_until([this] { return has_discarded_state(); }));
+  }
+
+  // The leader and the first follower must commit without the second.
+  void expect_commit_without_second_follower() {
+    ASSERT_TRUE(has_leader_within(2min));
+    group.write_commands(1);
+    EXPECT_FALSE(second_follower->is_running());
+  }
+};
+
+TEST_F(DiscardTest, DiskTooSmallForTwoStatesDiscardsTheOldOne) {
+  start_with_full_disk();
+  bool was_discarded = false;
   bool was_out_of_space = false;
   EXPECT_TRUE(group.wait_until([&] {
-    was_rolled_back |= first_follower->get_status().is_rolled_back();
+    was_discarded |= has_discarded_state();
     was_out_of_space |= leader->replica->is_out_of_space();
-    return was_rolled_back && group.is_healthy();
+    return was_discarded && group.is_healthy();
   }));
   EXPECT_FALSE(was_out_of_space);
+}
+
+TEST_F(DiscardTest, MemberStillVotesAfterTheDiscard) {
+  start_with_full_disk();
+  wait_for_discard();
+  second_follower->machine.lose_power();
+  leader->machine.lose_power();
+  group.start(*leader);
+  expect_commit_without_second_follower();
+}
+
+TEST_F(DiscardTest, MemberStillVotesAfterTheDiscardAndAPowerLoss) {
+  start_with_full_disk();
+  wait_for_discard();
+  for (Server* server : {leader, first_follower, second_follower}) server->machine.lose_power();
+  for (Server* server : {leader, first_follower}) group.start(*server);
+  expect_commit_without_second_follower();
+}
+
+TEST_F(DiscardTest, CandidateBehindTheDiscardedLogGetsNoVote) {
+  const pb::ReplicaStatus status = first_follower->get_status();
+  start_with_full_disk();
+  wait_for_discard();
+  for (Server* server : {leader, first_follower, second_follower}) server->machine.lose_power();
+  group.start(*first_follower);
+  simulation.run_for(1s);
+  const auto is_pre_vote_granted = [&](LogIndex last_index) {
+    pb::raft::Envelope request;
+    request.set_group_id(kGroupId);
+    request.set_sender_id(second_follower->member_id);
+    request.set_recipient_id(first_follower->member_id);
+    request.set_term(status.term());
+    request.mutable_vote_request()->set_is_pre_vote(true);
+    request.mutable_vote_request()->set_last_term(status.term());
+    request.mutable_vote_request()->set_last_index(last_index);
+    const Result<Message> reply = simulation.run_task(spare.machine.get_process().get_transport().call(
+        first_follower->get_address(), Channel::kHeartbeat, Service::kRaft, encode_message(request), 1s));
+    return decode_body<pb::raft::Envelope>(reply->body)->vote_reply().is_granted();
+  };
+  EXPECT_FALSE(is_pre_vote_granted(status.last_index() - 1));
+  EXPECT_TRUE(is_pre_vote_granted(status.last_index()));
 }
 
 TEST_F(RebuildTest, DamagedBlobIsRepairedFromAPeer) {

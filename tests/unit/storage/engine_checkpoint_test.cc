@@ -110,11 +110,11 @@ TEST_F(EngineCheckpointTest, ReleasesACheckpointThatKeepsTheDiskFull) {
   EXPECT_EQ(simulation_.run_task(checkpoint->read_batch("", kMiB)).code(), ErrorCode::kUnavailable);
 }
 
-TEST_F(EngineCheckpointTest, DiscardingTheStateCountsAsDataLoss) {
+TEST_F(EngineCheckpointTest, DiscardedStateStaysEmptyAndIsNoDataLoss) {
   ASSERT_TRUE(simulation_.run_task((*simulation_.run_task(engine_->create_installer()))->commit({})));
   engine_.restart();
   EXPECT_TRUE(engine_.read_state().empty());
-  EXPECT_TRUE(engine_->get_recovery_report().has_data_loss);
+  EXPECT_FALSE(engine_->get_recovery_report().has_data_loss);
 }
 
 }  // namespace
