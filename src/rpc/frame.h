@@ -8,7 +8,7 @@
 
 namespace shoal {
 
-constexpr std::uint8_t kWireVersion = 1;
+constexpr std::uint8_t kWireVersion = 2;
 constexpr std::size_t kFrameHeaderSize = 20;
 constexpr std::size_t kPayloadSizeWidth = sizeof(std::uint32_t);
 

@@ -55,7 +55,7 @@ TEST(FrameTest, MatchesTheDocumentedEncoding) {
   const Frame frame{
       FrameKind::kRequest, Service::kConfig, 0x0102030405060708, {Bytes("body"), {Bytes("ab"), {}}}};
   EXPECT_EQ(encode_frames({frame}),
-            "\1\1\3\0"
+            "\2\1\3\0"
             "\1\2\3\4\5\6\7\x08"
             "\0\0\0\4"
             "\0\0\0\2"
@@ -89,7 +89,7 @@ TEST(FrameTest, RejectsUnknownVersionsKindsAndFlags) {
     bytes[index] = value;
     return parse_frames(bytes);
   };
-  EXPECT_THAT(parse_with_byte(0, 2), IsError(ErrorCode::kUnsupported, "wire version 2"));
+  EXPECT_THAT(parse_with_byte(0, 1), IsError(ErrorCode::kUnsupported, "wire version 1"));
   EXPECT_THAT(parse_with_byte(1, 0), IsError(ErrorCode::kInvalidArgument, "kind=0"));
   EXPECT_THAT(parse_with_byte(1, 6), IsError(ErrorCode::kInvalidArgument, "kind=6"));
   EXPECT_THAT(parse_with_byte(3, 1), IsError(ErrorCode::kInvalidArgument, "flags=1"));
