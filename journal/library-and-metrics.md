@@ -45,7 +45,7 @@ itself. The package and `cmake --install` therefore install identical files unde
 
 Following the deployment guide on 13 containers with systemd showed one gap: a server that is removed while it runs registers
 again, and is listed as down once it stops. Removing it a second time helps only after its last heartbeat is stale: 3 s after the
-stop it was registered again. The guide says so.
+stop it was registered again. [Stop checks](stop-checks.md) has the fix.
 
 The guide was followed twice under an open-loop load, through a mount (`mixed`) and the library (`publish`): growth from 12 to 52
 servers, a replacement, a disk swap, a drain, a rolling restart and a restore of the configuration store. Both ended with no error,

@@ -29,6 +29,7 @@ endforeach()
 # The control plane and the client are tested on whole simulated clusters.
 target_link_libraries(config_test PRIVATE shoal_simulation)
 target_link_libraries(client_test PRIVATE shoal_simulation)
+target_link_libraries(admin_test PRIVATE shoal_node)
 
 foreach(module migration namespace server)
   target_link_libraries(${module}_test PRIVATE shoal_test_set)

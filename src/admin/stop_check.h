@@ -1,8 +1,13 @@
-// Decides whether servers can be stopped without costing a Raft group its majority.
+// Decides whether servers can be stopped without costing a Raft group its majority, and reserves the stop.
+//
+// A reservation is a mark in the memory of the server to be stopped, which then counts as unavailable in
+// every other check. Each caller sets its marks before it asks the other members, so of two concurrent
+// callers at least one sees the other's. Both may be refused.
 #pragma once
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "admin/admin_client.h"
 
@@ -11,5 +16,13 @@ namespace shoal {
 // Fails with kNotPermitted if they cannot. The store's answer rests on heartbeats, which do not yet show a
 // server that stopped a moment ago, so the remaining members of each affected group are asked as well.
 Task<Status> check_stop(AdminClient& client, std::set<std::string> server_names);
+
+// As check_stop, and reserves each server until it restarts or `duration` has passed. Returns the names of
+// those that hold no reservation, because they do not answer or run version 0.1.0.
+Task<Result<std::vector<std::string>>> reserve_stop(AdminClient& client, std::set<std::string> server_names,
+                                                    Duration duration);
+
+// Ends every reservation of these servers.
+Task<Status> cancel_stop(AdminClient& client, std::set<std::string> server_names);
 
 }  // namespace shoal

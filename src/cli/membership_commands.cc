@@ -1,8 +1,6 @@
 // The commands that create the volume and change which servers hold it.
-#include "admin/stop_check.h"
 #include "cli/admin_command.h"
 #include "cli/commands.h"
-#include "cli/output.h"
 
 namespace shoal {
 namespace {
@@ -12,7 +10,7 @@ void add_server_selection_options(CLI::App& command, pb::AddServers& servers) {
     servers.mutable_server_names()->Assign(names.begin(), names.end());
   };
   command.add_option_function<std::vector<std::string>>(
-      "SERVER", set_names, "Server names; default: every running server that has not been added");
+      "SERVER", set_names, "Server names; default: every running server that was never added");
   command.add_option_function<std::uint32_t>(
       "--spares", [&servers](std::uint32_t count) { servers.set_min_spare_count(count); },
       "Keep at least this many of them as spares");
@@ -90,28 +88,6 @@ void add_drain_set_command(CLI::App& parent) {
       "--cancel", [&drain] { drain.set_cancel(true); }, "Stop draining the set and give it back its share");
 }
 
-Task<Status> show_stop_check(const AdminContext& context, std::vector<std::string> names) {
-  const Status status = co_await check_stop(context.client, {names.begin(), names.end()});
-  if (status.code() != ErrorCode::kNotPermitted) SHOAL_CO_TRY(status);
-  if (context.prints_json) {
-    print_json({{"safe", static_cast<bool>(status)}, {"reason", status ? "" : status.error().message}});
-  } else if (status) {
-    fmt::print("Safe to stop: every replica set keeps its majority.\n");
-  }
-  co_return status;
-}
-
-void add_safe_to_stop_command(CLI::App& parent) {
-  const auto names = std::make_shared<std::vector<std::string>>();
-  CLI::App& command = add_admin_command(
-      parent, "safe-to-stop", "Exit with 0 if every replica set keeps its majority without these servers",
-      {"shoal safe-to-stop --config admin.toml host7 host8 && echo proceed"},
-      [names](const AdminContext& context) { return show_stop_check(context, *names); });
-  command.add_option("SERVER", *names, "Names of storage servers, or addresses of configuration servers")
-      ->required()
-      ->default_str("");
-}
-
 }  // namespace
 
 void add_membership_commands(CLI::App& parent) {
@@ -120,7 +96,6 @@ void add_membership_commands(CLI::App& parent) {
   add_replace_server_command(parent);
   add_remove_server_command(parent);
   add_drain_set_command(parent);
-  add_safe_to_stop_command(parent);
 }
 
 }  // namespace shoal

@@ -160,7 +160,8 @@ Json to_json(const pb::ClusterStatus& status) {
 void print_status_summary(const pb::ClusterStatus& status) {
   std::vector<std::string> down_names;
   for (const pb::ServerStatus& server : status.servers()) {
-    if (!server.is_alive()) down_names.push_back(server.server().name());
+    if (!server.is_alive() && server.state() != pb::ServerStatus::REMOVED)
+      down_names.push_back(server.server().name());
   }
   const auto shared_count = std::ranges::count_if(status.sets(), &pb::SetStatus::shares_failure_domain);
   std::vector<TableRow> rows{

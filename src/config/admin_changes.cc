@@ -86,7 +86,9 @@ class AdminPlanner {
     if (monitor_.find_heartbeat(server->name()) == nullptr) {
       change_.add_removed_server_names(server->name());
     } else {
-      (*change_.add_servers() = *server).set_is_added(false);
+      pb::ServerRecord& removed = *change_.add_servers() = *server;
+      removed.set_is_added(false);
+      removed.set_was_removed(true);
     }
     return {};
   }
@@ -160,7 +162,8 @@ class AdminPlanner {
     }
     if (!servers.empty()) return servers;
     for (const auto& [name, server] : configuration_.get_servers()) {
-      if (!server.is_added() && monitor_.is_unassigned(server)) servers.push_back(server);
+      if (!server.is_added() && !server.was_removed() && monitor_.is_unassigned(server))
+        servers.push_back(server);
     }
     if (servers.empty())
       return Error{ErrorCode::kNotFound, "no live registered server is waiting to be added"};

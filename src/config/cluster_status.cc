@@ -25,8 +25,10 @@ pb::ServerStatus build_server_status(const ServerMonitor& monitor, const pb::Ser
                                                           : pb::ServerStatus::DEPARTING);
   } else if (status.set_id() != kNoSet && monitor.get_configuration().has_volume()) {
     status.set_state(pb::ServerStatus::DEPARTING);
+  } else if (server.is_added()) {
+    status.set_state(pb::ServerStatus::SPARE);
   } else {
-    status.set_state(server.is_added() ? pb::ServerStatus::SPARE : pb::ServerStatus::REGISTERED);
+    status.set_state(server.was_removed() ? pb::ServerStatus::REMOVED : pb::ServerStatus::REGISTERED);
   }
   return status;
 }

@@ -132,9 +132,12 @@ void plan_registrations(const ServerMonitor& monitor, Duration expiry, pb::Confi
     if (monitor.find_heartbeat(name) == nullptr) continue;
     pb::ServerRecord& server = *change.add_servers() = report.heartbeat.server();
     server.set_is_added(record != nullptr && record->is_added());
+    server.set_was_removed(record != nullptr && record->was_removed());
   }
   for (const auto& [name, server] : configuration.get_servers()) {
-    if (!server.is_added() && monitor.get_silence(name) >= expiry &&
+    const bool has_expired =
+        server.was_removed() ? !monitor.is_possibly_alive(name) : monitor.get_silence(name) >= expiry;
+    if (!server.is_added() && has_expired &&
         configuration.find_set_of_member(server.member_id()) == nullptr) {
       change.add_removed_server_names(name);
     }

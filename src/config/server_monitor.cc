@@ -55,8 +55,7 @@ Status ServerMonitor::check_heartbeat(const pb::Heartbeat& heartbeat) const {
   if (holder == nullptr && reports_.size() >= kMaxServerCount) {
     return make_error(ErrorCode::kNoSpace, "too many servers: max_server_count={}", kMaxServerCount);
   }
-  if (holder != nullptr && holder->address() != server.address() &&
-      get_silence(server.name()) < liveness_timeout_) {
+  if (holder != nullptr && holder->address() != server.address() && is_possibly_alive(server.name())) {
     return make_error(ErrorCode::kExists, "the server name is in use: name={} address={}", server.name(),
                       holder->address());
   }

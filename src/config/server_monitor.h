@@ -35,6 +35,10 @@ class ServerMonitor {
   // False for a new leader until every server has reported, for at most half of the liveness timeout.
   [[nodiscard]] bool has_complete_view() const;
   [[nodiscard]] Duration get_silence(const std::string& name) const;
+  // Unlike find_heartbeat, also true for a server that a new leader has not heard yet.
+  [[nodiscard]] bool is_possibly_alive(const std::string& name) const {
+    return get_silence(name) < liveness_timeout_;
+  }
   // Returns the last heartbeat of a live server, or null.
   [[nodiscard]] const pb::Heartbeat* find_heartbeat(const std::string& name) const;
   // As above, but null if the server now has another disk.

@@ -6,7 +6,10 @@
 namespace shoal {
 
 NodeService::NodeService(Transport& transport, Replica& replica, NodeCallbacks callbacks)
-    : transport_(transport), replica_(replica), callbacks_(std::move(callbacks)) {
+    : transport_(transport),
+      replica_(replica),
+      callbacks_(std::move(callbacks)),
+      stop_reservations_(transport.get_loop()) {
   transport_.set_handler(Service::kNode, [this](const Peer& peer, Message message, Responder responder) {
     tasks_.spawn(serve_request(peer.role, std::move(message.body), std::move(responder)));
   });
@@ -30,6 +33,9 @@ Task<Status> NodeService::execute_request(Role role, Bytes body, pb::NodeRespons
   SHOAL_CO_ASSIGN(const pb::NodeRequest request, decode_body<pb::NodeRequest>(body));
   if (request.has_get_status()) {
     *response.mutable_status() = callbacks_.get_status();
+    stop_reservations_.add_to_status(*response.mutable_status());
+  } else if (request.has_reserve_stop()) {
+    co_return stop_reservations_.update_reservation(request.reserve_stop());
   } else if (request.has_compare_replicas()) {
     SHOAL_CO_ASSIGN(*response.mutable_comparison(),
                     co_await replica_.compare_replicas(request.compare_replicas().scrub()));

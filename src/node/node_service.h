@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "node/stop_reservations.h"
 #include "proto/config.pb.h"
 #include "raft/replica.h"
 #include "rpc/transport.h"
@@ -22,6 +23,9 @@ class NodeService {
   NodeService& operator=(const NodeService&) = delete;
   ~NodeService();
 
+  // From now on, stop checks count this server as unavailable.
+  void mark_stopping() { stop_reservations_.mark_stopping(); }
+
  private:
   Task<> serve_request(Role role, Bytes body, Responder responder);
   Task<Status> execute_request(Role role, Bytes body, pb::NodeResponse& response);
@@ -29,6 +33,7 @@ class NodeService {
   Transport& transport_;
   Replica& replica_;
   NodeCallbacks callbacks_;
+  StopReservations stop_reservations_;
   TaskScope tasks_;
 };
 

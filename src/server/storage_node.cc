@@ -56,6 +56,7 @@ void StorageNode::request_heartbeat() {
 }
 
 Task<> StorageNode::prepare_to_stop() {
+  node_service_.mark_stopping();
   co_await set_host_.prepare_to_stop();
   co_await replica_.prepare_to_stop();
   // After a failure, the next start replays the log instead.

@@ -1,4 +1,6 @@
 // Planned changes of a cluster, and the commands that inspect it.
+#include <future>
+
 #include "cluster/cluster_fixture.h"
 
 namespace shoal {
@@ -119,6 +121,53 @@ TEST_F(AdministrationTest, SafeToStopSeesAServerThatHasJustStopped) {
   cluster.kill_nodes({followers[0]});
   EXPECT_THAT(cluster.run_admin({"safe-to-stop", followers[1]}), FailsWith(1, "majority"));
   EXPECT_EQ(cluster.query_admin({"safe-to-stop", followers[0]}).at("safe"), true);
+}
+
+TEST_F(AdministrationTest, SafeToStopReservesAServerUntilItRestarts) {
+  ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
+  const auto wait_until_safe = [this](const std::string& name) {
+    return cluster.wait_for_status([&](const nlohmann::json& /*status*/) {
+      return cluster.run_admin({"safe-to-stop", name}).exit_code == 0;
+    });
+  };
+  ASSERT_TRUE(wait_until_safe("server-1"));
+  EXPECT_THAT(cluster.run_admin({"safe-to-stop", "server-2"}), FailsWith(1, "server-1 is reserved"));
+  cluster.kill_nodes({"server-1"});
+  ASSERT_THAT(cluster.start(), Succeeds());
+  ASSERT_TRUE(wait_until_safe("server-2"));
+  ASSERT_THAT(cluster.run_admin({"safe-to-stop", "server-2", "--cancel"}), Succeeds());
+  EXPECT_THAT(cluster.run_admin({"safe-to-stop", "server-3", "--dry-run"}), Succeeds());
+  EXPECT_THAT(cluster.run_admin({"safe-to-stop", "server-1"}), Succeeds());
+  EXPECT_THAT(cluster.run_admin({"safe-to-stop", "absent", "--cancel"}), FailsWith(1, "absent"));
+
+  const nlohmann::json store_members = cluster.get_status().at("config_store").at("members");
+  ASSERT_TRUE(wait_until_safe(store_members[0].at("address")));
+  EXPECT_THAT(cluster.run_admin({"safe-to-stop", store_members[1].at("address")}),
+              FailsWith(1, "is reserved"));
+}
+
+TEST_F(AdministrationTest, AtMostOneOfConcurrentStopChecksSucceeds) {
+  ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  int total_success_count = 0;
+  for (int round_index = 0; round_index < 10 || total_success_count == 0; ++round_index) {
+    std::map<std::string, std::future<int>> exit_codes;
+    for (const std::string& name : get_members(0)) {
+      exit_codes[name] = std::async(
+          std::launch::async, [this, name] { return cluster.run_admin({"safe-to-stop", name}).exit_code; });
+    }
+    std::vector<std::string> arguments{"safe-to-stop", "--cancel"};
+    int success_count = 0;
+    for (auto& [name, exit_code] : exit_codes) {
+      if (exit_code.get() != 0) continue;
+      ++success_count;
+      arguments.push_back(name);
+    }
+    ASSERT_LE(success_count, 1);
+    if (success_count > 0) ASSERT_THAT(cluster.run_admin(arguments), Succeeds());
+    total_success_count += success_count;
+    ASSERT_LT(round_index, 100) << "every check was refused";
+  }
 }
 
 TEST_F(AdministrationTest, LocatesTheServersOfAFile) {

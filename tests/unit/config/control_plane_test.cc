@@ -174,7 +174,7 @@ TEST_P(ControlPlaneTest, RemovedLeaderIsReplacedAndErased) {
   expect_balanced_and_intact(3);
   simulation_.run_for(5s);
   EXPECT_EQ(node.get_replica_status().role(), pb::ReplicaStatus::UNASSIGNED);
-  EXPECT_EQ(count_servers(pb::ServerStatus::REGISTERED), 1);
+  EXPECT_EQ(count_servers(pb::ServerStatus::REMOVED), 1);
 }
 
 TEST_P(ControlPlaneTest, OneOfConcurrentChangesWins) {

@@ -253,6 +253,24 @@ TEST_F(PlanningTest, StopAndRemovalThatCostAMajorityAreRefused) {
   EXPECT_EQ(configuration_.find_server("c1"), nullptr);
 }
 
+TEST_F(PlanningTest, RemovedServerIsAddedOnlyByNameAndForgottenOnceItStops) {
+  start_server("spare", "d");
+  create_one_set();
+  ASSERT_TRUE(remove_server("b1"));
+  converge_set(1);
+  start_server("b1", "b");  // It has erased its data.
+  run_controller(2 * kReplacementDelay);
+  EXPECT_EQ(build_cluster_status(monitor_, {}).servers(1).state(), pb::ServerStatus::REMOVED);
+  EXPECT_EQ(add_servers().code(), ErrorCode::kNotFound);
+  ASSERT_TRUE(execute([](auto& request) { request.mutable_add_servers()->add_server_names("b1"); }));
+  EXPECT_EQ(build_cluster_status(monitor_, {}).servers(1).state(), pb::ServerStatus::SPARE);
+
+  ASSERT_TRUE(remove_server("b1"));
+  kill_server("b1");
+  run_controller(kLivenessTimeout);
+  EXPECT_EQ(configuration_.find_server("b1"), nullptr);
+}
+
 TEST_F(PlanningTest, RemovalWithoutSpareIsRefused) {
   create_one_set();
   EXPECT_THAT(remove_server("b1").error().message, HasSubstr("no live spare"));

@@ -1,0 +1,47 @@
+#include "admin/group_tolerance.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace shoal {
+namespace {
+
+// Returns an empty string if the member is available.
+std::string describe_unavailability(const ProbedMember& probed, const std::set<std::string>& stopped_names) {
+  if (stopped_names.contains(probed.member.name())) return "would be stopped";
+  if (!probed.node) return "does not answer";
+  const pb::ReplicaStatus& replica = probed.node->replica();
+  if (replica.member_id() != probed.member.id()) return "has lost its data";
+  if (probed.node->is_stopping()) return "is stopping";
+  if (const std::uint64_t remaining_ms = probed.node->stop_reservation_ms(); remaining_ms > 0) {
+    return fmt::format("is reserved by safe-to-stop until it restarts, or for {} s",
+                       std::chrono::ceil<std::chrono::seconds>(remaining_ms * 1ms).count());
+  }
+  if (!probed.is_voter) return "";
+  if (replica.is_rebuilding()) return "is being rebuilt";
+  if (replica.is_rejoining()) return "has not rejoined";
+  const bool is_working =
+      replica.role() == pb::ReplicaStatus::LEADER || replica.role() == pb::ReplicaStatus::FOLLOWER;
+  return is_working ? "" : "follows no leader";
+}
+
+}  // namespace
+
+Status check_group_tolerance(std::string_view group_name, const std::vector<ProbedMember>& members,
+                             const std::set<std::string>& stopped_names) {
+  std::vector<std::string> reasons;
+  for (const ProbedMember& probed : members) {
+    const std::string reason = describe_unavailability(probed, stopped_names);
+    if (!reason.empty()) reasons.push_back(fmt::format("{} {}", probed.member.name(), reason));
+  }
+  const auto smallest_count = std::min(std::ranges::count_if(members, &ProbedMember::is_desired),
+                                       std::ranges::count_if(members, &ProbedMember::is_voter));
+  if (2 * std::ssize(reasons) < smallest_count) return {};
+  return make_error(ErrorCode::kNotPermitted, "{} would lose its majority: {}", group_name,
+                    fmt::join(reasons, "; "));
+}
+
+}  // namespace shoal
