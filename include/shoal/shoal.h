@@ -1,21 +1,25 @@
 /* libshoal: access to a ShoalFS volume without a mount. The manual is library.md.
  *
- * Results: a call returns 0 or a byte count on success, and a negative errno on failure. errno is
- * unspecified. Paths: relative to the root of the volume, with or without a leading '/'. Symbolic links are
- * followed where the POSIX call of the same name follows them. An absolute link target starts at the root of
- * the volume. Durability: every change is durable and visible to all clients when its call returns, except
- * that shoal_pwrite and shoal_append are durable only after shoal_fsync or shoal_close. Failures: calls block
- * during a failover. After request_timeout they return -ETIMEDOUT, and a change may or may not have taken
- * effect. Threads: any number may use one client or file at once. A directory stream is for one thread at a
- * time. No call may overlap or follow the one that frees its handle. A child of fork gets -EBADF from
- * inherited handles, and must call exec before it connects.
+ * - Results: a call returns 0, a count or an offset on success, and a negative errno on failure. errno is
+ *   unspecified.
+ * - Paths are relative to the root of the volume, with or without a leading '/'. Symbolic links are followed
+ *   where the POSIX call of the same name follows them. An absolute link target starts at that root.
+ * - Durability: every change is durable and visible to all clients when its call returns, except that
+ *   shoal_pwrite and shoal_append are durable only after shoal_fsync or shoal_close.
+ * - Failures: calls block during a failover. After request_timeout they return -ETIMEDOUT, and a change may
+ *   or may not have taken effect.
+ * - Threads: any number may use one client or file at once. A directory stream is for one thread at a time.
+ *   No call may overlap or follow the one that frees its handle.
+ * - A child of fork gets -EBADF from inherited handles, and must call exec before it connects.
  */
 #pragma once
 
 #include <fcntl.h>
 #include <stddef.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/types.h>
+#include <time.h>
 
 #ifdef __cplusplus
 extern "C" {
@@ -44,6 +48,8 @@ const char* shoal_get_last_error(void);
 /* Reads the client.toml at config_path, and waits at most timeout_ms for the first server's answer. The
  * client keeps the effective uid and gid, the supplementary groups and the umask that the process has now. */
 int shoal_connect(const char* config_path, unsigned timeout_ms, shoal_client** client);
+/* Space for files, counting one replica. */
+int shoal_statvfs(shoal_client* client, struct statvfs* status);
 /* Frees the client. Returns -EBUSY, and frees nothing, while it has an open file or directory stream. */
 int shoal_disconnect(shoal_client* client);
 
@@ -65,10 +71,55 @@ ssize_t shoal_pwrite(shoal_file* file, const void* content, size_t length, off_t
  * position of the first byte in *offset unless offset is NULL. length is from 1 byte to 64 MiB. */
 ssize_t shoal_append(shoal_file* file, const void* content, size_t length, off_t* offset);
 int shoal_ftruncate(shoal_file* file, off_t length);
+/* Frees a range, which then reads as zeros. The size does not change. */
+int shoal_punch_hole(shoal_file* file, off_t offset, off_t length);
+/* Returns what lseek returns for whence SEEK_DATA or SEEK_HOLE. A file has no current position. */
+off_t shoal_seek(shoal_file* file, off_t offset, int whence);
 int shoal_fstat(shoal_file* file, struct stat* status);
 int shoal_fsync(shoal_file* file);
-/* Syncs a writable file and returns the result. Frees the file even if the sync fails. */
+/* Syncs a writable file and releases its locks. Frees the file even if that fails. */
 int shoal_close(shoal_file* file);
+
+/* Advisory locks. They belong to the shoal_file, and also exclude the locks of mounts. type is F_RDLCK,
+ * F_WRLCK or F_UNLCK. A conflict is -EAGAIN after timeout_ms; a negative timeout_ms waits without limit.
+ * Every change of a lock first syncs the file. Once locks have expired, I/O on the file is -EIO until they
+ * are unlocked. */
+
+/* As flock(2). */
+int shoal_lock_file(shoal_file* file, int type, int timeout_ms);
+/* As fcntl(2) with F_OFD_SETLK. A length of 0 extends to the end of the file, however far that moves. */
+int shoal_lock_range(shoal_file* file, int type, off_t offset, off_t length, int timeout_ms);
+/* Returns 1 after storing another owner's conflicting range lock in *conflict, and 0 if there is none. */
+int shoal_find_range_lock(shoal_file* file, int type, off_t offset, off_t length, struct flock* conflict);
+
+/* Mode, owner, size and times. */
+
+/* As access(2), but for the identity that the client keeps. */
+int shoal_access(shoal_client* client, const char* path, int access_mask);
+int shoal_chmod(shoal_client* client, const char* path, mode_t mode);
+int shoal_fchmod(shoal_file* file, mode_t mode);
+/* An id of -1 is left unchanged. */
+int shoal_chown(shoal_client* client, const char* path, uid_t uid, gid_t gid);
+int shoal_lchown(shoal_client* client, const char* path, uid_t uid, gid_t gid);
+int shoal_fchown(shoal_file* file, uid_t uid, gid_t gid);
+int shoal_truncate(shoal_client* client, const char* path, off_t length);
+/* As for utimensat(2), times is NULL or has the access and the modification time. */
+int shoal_utimens(shoal_client* client, const char* path, const struct timespec* times);
+int shoal_lutimens(shoal_client* client, const char* path, const struct timespec* times);
+int shoal_futimens(shoal_file* file, const struct timespec* times);
+
+/* Extended attributes in the "user." namespace, as in xattr(7). A size of 0 asks for the result's length. */
+
+ssize_t shoal_getxattr(shoal_client* client, const char* path, const char* name, void* buffer, size_t size);
+ssize_t shoal_fgetxattr(shoal_file* file, const char* name, void* buffer, size_t size);
+ssize_t shoal_listxattr(shoal_client* client, const char* path, char* buffer, size_t size);
+ssize_t shoal_flistxattr(shoal_file* file, char* buffer, size_t size);
+/* flags is 0, or XATTR_CREATE or XATTR_REPLACE from <sys/xattr.h>. */
+int shoal_setxattr(shoal_client* client, const char* path, const char* name, const void* value, size_t length,
+                   int flags);
+int shoal_fsetxattr(shoal_file* file, const char* name, const void* value, size_t length, int flags);
+int shoal_removexattr(shoal_client* client, const char* path, const char* name);
+int shoal_fremovexattr(shoal_file* file, const char* name);
 
 /* Names. */
 

@@ -9,9 +9,10 @@ thread_local std::string last_error_message;
 
 }  // namespace
 
-int report_error(const Error& error) {
-  const int error_number = to_errno(error.code);
-  last_error_message = error.message.empty() ? std::generic_category().message(error_number) : error.message;
+int report_error(const Error& error) { return report_error(to_errno(error.code), error.message); }
+
+int report_error(int error_number, std::string message) {
+  last_error_message = message.empty() ? std::generic_category().message(error_number) : std::move(message);
   return -error_number;
 }
 
@@ -27,6 +28,17 @@ Status check_buffer(PointerArgument buffer, std::size_t length) {
     return make_error(ErrorCode::kInvalidArgument, "length={} exceeds SSIZE_MAX", length);
   }
   return length == 0 ? Status() : check_not_null({buffer});
+}
+
+Status check_not_negative(std::string_view name, off_t value) {
+  return value >= 0 ? Status() : make_error(ErrorCode::kInvalidArgument, "{}={} is negative", name, value);
+}
+
+Status check_file_range(off_t offset, off_t length) {
+  SHOAL_TRY(check_not_negative("offset", offset));
+  SHOAL_TRY(check_not_negative("length", length));
+  if (length <= INT64_MAX - offset) return {};
+  return make_error(ErrorCode::kInvalidArgument, "offset={} plus length={} overflows", offset, length);
 }
 
 Result<RenameMode> parse_rename_flags(unsigned flags) {

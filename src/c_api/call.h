@@ -26,6 +26,7 @@ struct Connection {
 
 // Saves the message for shoal_get_last_error, and returns the negative errno.
 int report_error(const Error& error);
+int report_error(int error_number, std::string message);
 
 // Runs the body of an exported function, and converts its Status, or its Result with a count, for C.
 template <typename Body>
@@ -46,6 +47,9 @@ struct PointerArgument {
 Status check_not_null(std::initializer_list<PointerArgument> arguments);
 // A buffer of 0 bytes may be NULL.
 Status check_buffer(PointerArgument buffer, std::size_t length);
+Status check_not_negative(std::string_view name, off_t value);
+// Checks that the range lies within what an off_t can address.
+Status check_file_range(off_t offset, off_t length);
 Result<RenameMode> parse_rename_flags(unsigned flags);
 
 }  // namespace shoal::c_api

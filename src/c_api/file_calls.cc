@@ -1,15 +1,8 @@
 // The exported functions on regular files.
 #include "c_api/buffer_transfer.h"
-#include "c_api/call.h"
+#include "c_api/file_handle.h"
 #include "client/file_status.h"
-
-// All members but `client` and `flags` belong to the loop's thread.
-struct shoal_file {  // NOLINT(readability-identifier-naming): declared in the C header.
-  shoal_client& client;
-  const int flags;
-  shoal::Attributes inode;
-  std::unique_ptr<shoal::OpenFile> file;
-};
+#include "client/lock_conversion.h"
 
 namespace shoal::c_api {
 namespace {
@@ -17,15 +10,19 @@ namespace {
 constexpr int kSupportedOpenFlags = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_SYNC | O_CLOEXEC;
 constexpr std::size_t kMaxAppendSize = 64 * kMiB;
 
-bool is_writable(const shoal_file& handle) { return (handle.flags & O_ACCMODE) != O_RDONLY; }
-
-Status check_writable(const shoal_file* file) {
-  SHOAL_TRY(check_not_null({{"file", file}}));
-  return is_writable(*file) ? Status() : Error{ErrorCode::kBadHandle, "the file was opened with O_RDONLY"};
+Task<Status> prepare_write(Volume& volume, shoal_file& handle) {
+  SHOAL_CO_TRY(co_await volume.get_lock_table().check_locks(handle.inode.inode_id));
+  co_return co_await volume.clear_privilege_bits(handle.inode);
 }
 
-Status check_not_negative(std::string_view name, off_t value) {
-  return value >= 0 ? Status() : make_error(ErrorCode::kInvalidArgument, "{}={} is negative", name, value);
+// Releases both kinds, and returns the first failure.
+Task<Status> release_locks(shoal_file& handle) {
+  if (!handle.locks) co_return {};
+  const std::uint64_t owner_id = handle.get_lock_owner_id();
+  const Status status = co_await handle.locks->unlock(make_whole_file_lock(owner_id, /*is_flock=*/true));
+  const Status range_status =
+      co_await handle.locks->unlock(make_whole_file_lock(owner_id, /*is_flock=*/false));
+  co_return status ? range_status : status;
 }
 
 Task<Status> sync_if_requested(shoal_file& handle) {
@@ -43,7 +40,7 @@ extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mod
     }
     return client->run_task([&](Volume& volume) -> Task<Status> {
       SHOAL_CO_ASSIGN(const Attributes inode, co_await volume.prepare_open(path, flags, mode));
-      *file = new shoal_file{*client, flags, inode, volume.get_client().open_file(inode.inode_id)};
+      *file = new shoal_file{*client, flags, inode, volume.get_client().open_file(inode.inode_id), {}};
       ++client->open_handle_count;
       co_return {};
     });
@@ -52,14 +49,15 @@ extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mod
 
 extern "C" ssize_t shoal_pread(shoal_file* file, void* buffer, size_t length, off_t offset) {
   return run_call([&]() -> Result<std::size_t> {
-    SHOAL_TRY(check_not_null({{"file", file}}));
-    if ((file->flags & O_ACCMODE) == O_WRONLY) {
-      return Error{ErrorCode::kBadHandle, "the file was opened with O_WRONLY"};
-    }
+    SHOAL_TRY(check_readable(file));
     SHOAL_TRY(check_buffer({"buffer", buffer}, length));
     SHOAL_TRY(check_not_negative("offset", offset));
-    return file->client.thread.run_task(
-        [&] { return read_into_buffer(*file->file, offset, {static_cast<char*>(buffer), length}); });
+    return file->client.run_task([&](Volume& volume) -> Task<Result<std::size_t>> {
+      SHOAL_CO_ASSIGN(const std::size_t size,
+                      co_await read_into_buffer(*file->file, offset, {static_cast<char*>(buffer), length}));
+      SHOAL_CO_TRY(co_await volume.get_lock_table().check_locks(file->inode.inode_id));
+      co_return size;
+    });
   });
 }
 
@@ -69,7 +67,7 @@ extern "C" ssize_t shoal_pwrite(shoal_file* file, const void* content, size_t le
     SHOAL_TRY(check_buffer({"content", content}, length));
     SHOAL_TRY(check_not_negative("offset", offset));
     return file->client.run_task([&](Volume& volume) -> Task<Result<std::size_t>> {
-      SHOAL_CO_TRY(co_await volume.clear_privilege_bits(file->inode));
+      SHOAL_CO_TRY(co_await prepare_write(volume, *file));
       SHOAL_CO_TRY(
           co_await write_from_buffer(*file->file, offset, {static_cast<const char*>(content), length}));
       SHOAL_CO_TRY(co_await sync_if_requested(*file));
@@ -87,7 +85,7 @@ extern "C" ssize_t shoal_append(shoal_file* file, const void* content, size_t le
     }
     const Bytes bytes(std::string(static_cast<const char*>(content), length));
     return file->client.run_task([&](Volume& volume) -> Task<Result<std::size_t>> {
-      SHOAL_CO_TRY(co_await volume.clear_privilege_bits(file->inode));
+      SHOAL_CO_TRY(co_await prepare_write(volume, *file));
       SHOAL_CO_ASSIGN(const std::uint64_t start, co_await file->file->append(bytes));
       SHOAL_CO_TRY(co_await sync_if_requested(*file));
       if (offset != nullptr) *offset = static_cast<off_t>(start);
@@ -101,6 +99,33 @@ extern "C" int shoal_ftruncate(shoal_file* file, off_t length) {
     SHOAL_TRY(check_writable(file));
     SHOAL_TRY(check_not_negative("length", length));
     return file->client.run_task([&](Volume& volume) { return volume.truncate_file(file->inode, length); });
+  });
+}
+
+extern "C" int shoal_punch_hole(shoal_file* file, off_t offset, off_t length) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_writable(file));
+    SHOAL_TRY(check_file_range(offset, length));
+    if (length == 0) return Error{ErrorCode::kInvalidArgument, "length must be greater than 0"};
+    return file->client.run_task([&](Volume& volume) -> Task<Status> {
+      SHOAL_CO_TRY(co_await prepare_write(volume, *file));
+      co_return co_await file->file->punch_hole(offset, length);
+    });
+  });
+}
+
+extern "C" off_t shoal_seek(shoal_file* file, off_t offset, int whence) {
+  return run_call([&]() -> Result<std::uint64_t> {
+    SHOAL_TRY(check_not_null({{"file", file}}));
+    SHOAL_TRY(check_not_negative("offset", offset));
+    if (whence != SEEK_DATA && whence != SEEK_HOLE) {
+      return make_error(ErrorCode::kInvalidArgument, "whence={} is neither SEEK_DATA nor SEEK_HOLE", whence);
+    }
+    const SeekTarget target = whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
+    return file->client.run_task([&](Volume& volume) -> Task<Result<std::uint64_t>> {
+      SHOAL_CO_TRY(co_await file->file->sync());
+      co_return co_await volume.get_client().seek_file(file->inode.inode_id, offset, target);
+    });
   });
 }
 
@@ -118,7 +143,10 @@ extern "C" int shoal_fstat(shoal_file* file, struct stat* status) {
 extern "C" int shoal_fsync(shoal_file* file) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"file", file}}));
-    return file->client.thread.run_task([&] { return file->file->sync(); });
+    return file->client.run_task([&](Volume& volume) -> Task<Status> {
+      SHOAL_CO_TRY(co_await file->file->sync());
+      co_return co_await volume.get_lock_table().check_locks(file->inode.inode_id);
+    });
   });
 }
 
@@ -128,9 +156,10 @@ extern "C" int shoal_close(shoal_file* file) {
     return file->client.thread.run_task([&]() -> Task<Status> {
       const std::unique_ptr<shoal_file> handle(file);
       Status status;
-      if (is_writable(*handle)) status = co_await handle->file->sync();
+      if (handle->is_writable()) status = co_await handle->file->sync();
+      const Status released = co_await release_locks(*handle);
       --handle->client.open_handle_count;
-      co_return status;
+      co_return status ? released : status;
     });
   });
 }

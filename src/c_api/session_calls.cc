@@ -1,5 +1,6 @@
-// shoal_connect and shoal_disconnect.
+// The exported functions on a client as a whole.
 #include "c_api/call.h"
+#include "client/file_status.h"
 
 namespace shoal::c_api {
 namespace {
@@ -34,6 +35,16 @@ extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal
     SHOAL_TRY(handle->thread.run_task(
         [&] { return open_connection(*handle, tls_context, settings, identity, timeout_ms * 1ms); }));
     *client = handle.release();
+    return {};
+  });
+}
+
+extern "C" int shoal_statvfs(shoal_client* client, struct statvfs* status) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_not_null({{"client", client}, {"status", status}}));
+    SHOAL_ASSIGN(const pb::VolumeUsage usage,
+                 client->run_task([](Volume& volume) { return volume.get_client().get_usage(); }));
+    *status = to_statvfs(usage);
     return {};
   });
 }

@@ -99,6 +99,28 @@ Task<Status> Volume::clear_privilege_bits(Attributes& inode) {
   co_return {};
 }
 
+Task<Status> Volume::change_attributes(Attributes& inode, AttributeChanges changes) {
+  if (is_empty(changes)) co_return {};
+  if (identity_.is_read_only) co_return ErrorCode::kReadOnly;
+  if (changes.size && !S_ISREG(inode.mode)) {
+    co_return S_ISDIR(inode.mode) ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument;
+  }
+  SHOAL_CO_ASSIGN(changes,
+                  authorize_changes(identity_.caller, inode, changes, /*is_open_for_writing=*/false));
+  SHOAL_CO_ASSIGN(inode, co_await client_.set_attributes(inode.inode_id, changes));
+  co_return {};
+}
+
+Task<Status> Volume::set_extended_attribute(Attributes inode, std::string name,
+                                            std::optional<std::string> value, ExtendedAttributeMode mode) {
+  if (identity_.is_read_only) co_return ErrorCode::kReadOnly;
+  if (!S_ISREG(inode.mode) && !S_ISDIR(inode.mode)) {
+    co_return Error{ErrorCode::kNotPermitted, "only regular files and directories have extended attributes"};
+  }
+  SHOAL_CO_TRY(check_extended_attribute_change(identity_.caller, inode));
+  co_return co_await client_.set_extended_attribute(inode.inode_id, std::move(name), std::move(value), mode);
+}
+
 Task<Result<Attributes>> Volume::create_inode(std::string_view path, NewFile file) {
   SHOAL_CO_ASSIGN(const PathWalker walker, co_await walk_to_parent(path));
   SHOAL_CO_TRY(check_new_name(walker, file.mode));

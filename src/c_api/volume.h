@@ -3,13 +3,15 @@
 #pragma once
 
 #include "c_api/identity.h"
+#include "c_api/lock_table.h"
 #include "c_api/path_walker.h"
 
 namespace shoal::c_api {
 
 class Volume {
  public:
-  Volume(Client& client, Identity identity) : client_(client), identity_(std::move(identity)) {}
+  Volume(Client& client, Identity identity)
+      : client_(client), identity_(std::move(identity)), lock_table_(client) {}
 
   Task<Result<PathWalker>> walk_to_parent(std::string_view path);
   Task<Result<Attributes>> get_attributes(std::string_view path, LastSymlink last_symlink);
@@ -22,6 +24,13 @@ class Volume {
   Task<Status> truncate_file(Attributes& inode, std::uint64_t size);
   Task<Status> clear_privilege_bits(Attributes& inode);
 
+  // These use the id, mode, uid and gid of `inode`. change_attributes updates it.
+  [[nodiscard]] Status check_access(const Attributes& inode, int access_mask) const;
+  Task<Status> change_attributes(Attributes& inode, AttributeChanges changes);
+  // Removes the attribute if `value` is absent.
+  Task<Status> set_extended_attribute(Attributes inode, std::string name, std::optional<std::string> value,
+                                      ExtendedAttributeMode mode);
+
   // Sets the owner of `file` and applies the umask.
   Task<Result<Attributes>> create_inode(std::string_view path, NewFile file);
   Task<Result<Attributes>> create_inode(const Attributes& directory, std::string name, NewFile file);
@@ -33,15 +42,16 @@ class Volume {
   Task<Status> check_removal(const PathWalker& walker);
 
   [[nodiscard]] Client& get_client() const { return client_; }
+  [[nodiscard]] LockTable& get_lock_table() { return lock_table_; }
 
  private:
-  [[nodiscard]] Status check_access(const Attributes& inode, int access_mask) const;
   Task<Status> check_creation(const Attributes& directory, const std::string& name);
   Task<Status> check_moved_inode(const PathWalker& source, const PathWalker& destination);
   Task<Result<Attributes>> open_existing_file(Attributes inode, int flags);
 
   Client& client_;
   Identity identity_;
+  LockTable lock_table_;
 };
 
 }  // namespace shoal::c_api

@@ -1,11 +1,13 @@
 #include "client/file_status.h"
 
+#include <algorithm>
 #include <chrono>
 
 namespace shoal {
 namespace {
 
 constexpr std::uint64_t kStatBlockSize = 512;
+constexpr std::uint64_t kFragmentSize = 4 * kKiB;
 // The C library sizes the buffer of a directory stream by st_blksize.
 constexpr std::uint64_t kDirectoryBlockSize = 64 * kKiB;
 
@@ -33,6 +35,23 @@ struct stat to_stat(const Attributes& attributes) {
   status.st_mtim = to_timespec(attributes.modification_time);
   status.st_ctim = to_timespec(attributes.change_time);
   return status;
+}
+
+// There is no inode limit, which statvfs expresses by an inode count of 0.
+struct statvfs to_statvfs(const pb::VolumeUsage& usage) {
+  struct statvfs status = {};
+  status.f_bsize = kFragmentSize;
+  status.f_frsize = kFragmentSize;
+  status.f_blocks = usage.total_bytes() / kFragmentSize;
+  status.f_bfree = usage.available_bytes() / kFragmentSize;
+  status.f_bavail = status.f_bfree;
+  status.f_namemax = kMaxNameLength;
+  return status;
+}
+
+std::int64_t to_nanoseconds(const timespec& time) {
+  constexpr std::int64_t kMaxSeconds = INT64_MAX / std::nano::den - 1;
+  return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * std::nano::den + time.tv_nsec;
 }
 
 }  // namespace shoal

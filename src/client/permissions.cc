@@ -86,6 +86,11 @@ std::uint32_t get_bits_cleared_by_write(const Caller& caller, const Attributes& 
   return caller.is_root() ? 0 : get_privilege_bits(caller, inode);
 }
 
+bool is_empty(const AttributeChanges& changes) {
+  return !changes.permissions && !changes.uid && !changes.gid && !changes.size && !changes.access_time &&
+         !changes.modification_time;
+}
+
 Result<AttributeChanges> authorize_changes(const Caller& caller, const Attributes& inode,
                                            AttributeChanges changes, bool is_open_for_writing) {
   if (changes.size && !is_open_for_writing) SHOAL_TRY(check_access(caller, inode, W_OK));

@@ -41,6 +41,9 @@ Status check_link_source(const Caller& caller, const Attributes& inode);
 // Returns the setuid and setgid bits of `inode` that a write or truncation by `caller` clears.
 std::uint32_t get_bits_cleared_by_write(const Caller& caller, const Attributes& inode);
 
+// True if `changes` sets no field, and so needs no permission.
+bool is_empty(const AttributeChanges& changes);
+
 // Checks chmod, chown, truncate and utimensat, and adds the clearing of setuid and setgid that they imply.
 // `is_open_for_writing` tells that the change is made through a writable descriptor.
 Result<AttributeChanges> authorize_changes(const Caller& caller, const Attributes& inode,

@@ -1,19 +1,12 @@
 // Only the "user" namespace is stored. The probes for ACLs, security labels and capabilities get EOPNOTSUPP
 // without a request to a server, after which ls and cp stop asking.
-#include <sys/xattr.h>
-
 #include <cerrno>
 
+#include "client/extended_attributes.h"
 #include "fuse/file_system.h"
 
 namespace shoal {
 namespace {
-
-Status check_namespace(std::string_view name) {
-  constexpr std::string_view kPrefix = "user.";
-  if (!name.starts_with(kPrefix)) return ErrorCode::kUnsupported;
-  return name == kPrefix ? Status(ErrorCode::kInvalidArgument) : Status();
-}
 
 void reply_value(Request& request, std::string_view value, std::size_t max_size) {
   if (max_size == 0) {
@@ -25,43 +18,31 @@ void reply_value(Request& request, std::string_view value, std::size_t max_size)
   }
 }
 
-ExtendedAttributeMode to_attribute_mode(int flags) {
-  if ((flags & XATTR_CREATE) != 0) return ExtendedAttributeMode::kCreate;
-  return (flags & XATTR_REPLACE) != 0 ? ExtendedAttributeMode::kReplace
-                                      : ExtendedAttributeMode::kCreateOrReplace;
-}
-
 }  // namespace
 
 Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id, std::string name,
                                                 std::size_t max_size) {
-  SHOAL_CO_TRY(check_namespace(name));
+  SHOAL_CO_TRY(check_attribute_namespace(name));
   request.enable_abandonment();
   const InodeId inode_id = nodes_.get_inode_id(node_id);
   SHOAL_CO_TRY(map_missing_inode(co_await check_node_access(request.get_caller(), node_id, R_OK)));
-  SHOAL_CO_ASSIGN(const auto attributes,
-                  map_missing_inode(co_await client_.get_extended_attributes(inode_id)));
-  const auto attribute = std::ranges::find(attributes, name, &std::pair<std::string, std::string>::first);
-  if (attribute == attributes.end()) co_return ErrorCode::kNoAttribute;
-  reply_value(request, attribute->second, max_size);
+  SHOAL_CO_ASSIGN(const std::string value,
+                  map_missing_inode(co_await fetch_attribute_value(client_, inode_id, std::move(name))));
+  reply_value(request, value, max_size);
   co_return {};
 }
 
 Task<Status> FileSystem::list_extended_attributes(Request& request, NodeId node_id, std::size_t max_size) {
   request.enable_abandonment();
-  SHOAL_CO_ASSIGN(const auto attributes,
-                  map_missing_inode(co_await client_.get_extended_attributes(nodes_.get_inode_id(node_id))));
-  std::string names;
-  for (const auto& [name, value] : attributes) {
-    if (check_namespace(name)) names.append(name).push_back('\0');
-  }
+  SHOAL_CO_ASSIGN(const std::string names,
+                  map_missing_inode(co_await fetch_attribute_names(client_, nodes_.get_inode_id(node_id))));
   reply_value(request, names, max_size);
   co_return {};
 }
 
 Task<Status> FileSystem::set_extended_attribute(Request& request, NodeId node_id, std::string name,
                                                 std::optional<std::string> value, int flags) {
-  SHOAL_CO_TRY(check_namespace(name));
+  SHOAL_CO_TRY(check_attribute_namespace(name));
   if (const Caller& caller = request.get_caller(); !caller.is_root()) {
     SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_inode(co_await get_permissions(node_id)));
     SHOAL_CO_TRY(check_extended_attribute_change(caller, permissions));

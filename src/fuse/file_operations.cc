@@ -1,7 +1,7 @@
 #include <fcntl.h>
 
+#include "client/lock_conversion.h"
 #include "fuse/file_system.h"
-#include "fuse/lock_conversion.h"
 
 namespace shoal {
 namespace {

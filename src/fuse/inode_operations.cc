@@ -1,21 +1,12 @@
-#include <sys/statvfs.h>
-
 #include "client/file_status.h"
 #include "fuse/file_system.h"
 
 namespace shoal {
 namespace {
 
-constexpr std::uint64_t kFragmentSize = 4 * kKiB;
-
 void reply_attributes(Request& request, const Attributes& attributes) {
   const struct stat status = to_stat(attributes);
   request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
-}
-
-bool is_empty(const AttributeChanges& changes) {
-  return !changes.permissions && !changes.uid && !changes.gid && !changes.size && !changes.access_time &&
-         !changes.modification_time;
 }
 
 }  // namespace
@@ -85,17 +76,10 @@ Task<Status> FileSystem::read_symlink(Request& request, NodeId node_id) {
   co_return {};
 }
 
-// There is no inode limit, which statfs expresses by an inode count of 0.
 Task<Status> FileSystem::get_usage(Request& request) {
   request.enable_abandonment();
   SHOAL_CO_ASSIGN(const pb::VolumeUsage usage, co_await client_.get_usage());
-  struct statvfs status = {};
-  status.f_bsize = kFragmentSize;
-  status.f_frsize = kFragmentSize;
-  status.f_blocks = usage.total_bytes() / kFragmentSize;
-  status.f_bfree = usage.available_bytes() / kFragmentSize;
-  status.f_bavail = status.f_bfree;
-  status.f_namemax = kMaxNameLength;
+  const struct statvfs status = to_statvfs(usage);
   request.send_reply(fuse_reply_statfs, &status);
   co_return {};
 }

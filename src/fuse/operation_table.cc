@@ -5,9 +5,9 @@
 
 #include <span>
 
+#include "client/lock_conversion.h"
 #include "common/bulk_memory.h"
 #include "fuse/kernel_session.h"
-#include "fuse/lock_conversion.h"
 #include "fuse/stat_conversion.h"
 
 namespace shoal {

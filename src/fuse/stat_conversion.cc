@@ -1,21 +1,9 @@
 #include "fuse/stat_conversion.h"
 
-#include <algorithm>
-#include <chrono>
-
+#include "client/file_status.h"
 #include "fuse/libfuse.h"
 
 namespace shoal {
-namespace {
-
-constexpr std::int64_t kNanosecondsPerSecond = std::nano::den;
-constexpr std::int64_t kMaxSeconds = INT64_MAX / kNanosecondsPerSecond - 1;
-
-std::int64_t to_nanoseconds(const timespec& time) {
-  return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond + time.tv_nsec;
-}
-
-}  // namespace
 
 AttributeChanges to_attribute_changes(const struct stat& values, int field_mask) {
   const auto has_field = [field_mask](int field) { return (field_mask & field) != 0; };

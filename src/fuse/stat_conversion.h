@@ -7,7 +7,7 @@
 
 namespace shoal {
 
-// `field_mask` is a combination of FUSE_SET_ATTR_* flags. Times are clamped to the years 1677 to 2262.
+// `field_mask` is a combination of FUSE_SET_ATTR_* flags.
 AttributeChanges to_attribute_changes(const struct stat& values, int field_mask);
 
 }  // namespace shoal

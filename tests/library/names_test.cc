@@ -90,6 +90,8 @@ TEST_F(LibraryPermissionsTest, AReadOnlyCredentialChangesNothing) {
   EXPECT_EQ(try_open(reader, "file", O_RDONLY), 0);
   EXPECT_EQ(try_open(reader, "file", O_WRONLY), -EROFS);
   EXPECT_EQ(shoal_unlink(reader, "file"), -EROFS);
+  EXPECT_EQ(shoal_chmod(reader, "file", 0600), -EROFS);
+  EXPECT_EQ(shoal_setxattr(reader, "file", "user.name", "", 0, 0), -EROFS);
   EXPECT_EQ(shoal_publish(reader, "file", "x", 1, 0666, 0), -EROFS);
 }
 
@@ -109,6 +111,13 @@ TEST_F(LibraryPermissionsTest, AnotherUserIsSubjectToModeBits) {
   EXPECT_EQ(try_open(other, "private/file", O_RDONLY), -EACCES);
   EXPECT_EQ(try_open(other, "sticky/file", O_RDONLY), 0);
   EXPECT_EQ(try_open(other, "sticky/file", O_RDONLY | O_TRUNC), -EACCES);
+  EXPECT_EQ(shoal_access(other, "sticky/file", W_OK), -EACCES);
+  EXPECT_EQ(shoal_truncate(other, "sticky/file", 0), -EACCES);
+  EXPECT_EQ(shoal_utimens(other, "sticky/file", nullptr), -EACCES);
+  EXPECT_EQ(shoal_setxattr(other, "sticky/file", "user.name", "", 0, 0), -EACCES);
+  EXPECT_EQ(shoal_getxattr(other, "private", "user.name", nullptr, 0), -EACCES);
+  EXPECT_EQ(shoal_chmod(other, "sticky/file", 0666), -EPERM);
+  EXPECT_EQ(shoal_chown(other, "sticky/file", 65534, -1), -EPERM);
   EXPECT_EQ(shoal_mkdir(other, "new", 0777), -EACCES);
   EXPECT_EQ(shoal_mkdir(other, "sticky", 0777), -EEXIST);
   EXPECT_EQ(shoal_unlink(other, "sticky/file"), -EPERM);

@@ -20,7 +20,7 @@ inline pb::FileLock make_whole_file_lock(std::uint64_t owner_id, bool is_flock) 
   return lock;
 }
 
-// libfuse passes an absolute start and a length that is not negative.
+// Requires an absolute start and a length that is not negative.
 inline pb::FileLock to_file_lock(std::uint64_t owner_id, const struct flock& range) {
   pb::FileLock lock = make_whole_file_lock(owner_id, /*is_flock=*/false);
   lock.set_is_exclusive(range.l_type == F_WRLCK);

@@ -1,0 +1,80 @@
+// The exported functions on advisory locks.
+#include "c_api/file_handle.h"
+#include "client/handle_locks.h"
+#include "client/lock_conversion.h"
+
+namespace shoal::c_api {
+namespace {
+
+FileLocks& get_locks(Volume& volume, shoal_file& handle) {
+  if (!handle.locks) handle.locks = volume.get_lock_table().open_locks(handle.inode.inode_id);
+  return *handle.locks;
+}
+
+Status check_lock_type(int type) {
+  if (type == F_RDLCK || type == F_WRLCK || type == F_UNLCK) return {};
+  return make_error(ErrorCode::kInvalidArgument, "type={} is not F_RDLCK, F_WRLCK or F_UNLCK", type);
+}
+
+Result<pb::FileLock> make_range_lock(const shoal_file* file, int type, off_t offset, off_t length) {
+  SHOAL_TRY(check_not_null({{"file", file}}));
+  SHOAL_TRY(check_lock_type(type));
+  SHOAL_TRY(check_file_range(offset, length));
+  return to_file_lock(file->get_lock_owner_id(),
+                      {.l_type = static_cast<short>(type), .l_start = offset, .l_len = length});
+}
+
+Status change_lock(shoal_file& handle, int type, const pb::FileLock& lock, int timeout_ms) {
+  const Status status = handle.client.run_task([&](Volume& volume) {
+    FileLocks& locks = get_locks(volume, handle);
+    if (type == F_UNLCK) return release_handle_lock(*handle.file, locks, lock);
+    const EventLoop& loop = handle.client.thread.get_loop();
+    std::function<bool()> has_timed_out;
+    if (timeout_ms != 0) {
+      has_timed_out = [&loop, timeout_ms, deadline = loop.now() + timeout_ms * 1ms] {
+        return timeout_ms > 0 && loop.now() >= deadline;
+      };
+    }
+    return acquire_handle_lock(*handle.file, locks, lock, std::move(has_timed_out));
+  });
+  if (status.code() != ErrorCode::kWouldBlock && status.code() != ErrorCode::kInterrupted) return status;
+  return make_error(ErrorCode::kWouldBlock, "another owner holds a conflicting lock: timeout_ms={}",
+                    timeout_ms);
+}
+
+}  // namespace
+
+extern "C" int shoal_lock_file(shoal_file* file, int type, int timeout_ms) {
+  return run_call([&]() -> Status {
+    SHOAL_TRY(check_not_null({{"file", file}}));
+    SHOAL_TRY(check_lock_type(type));
+    pb::FileLock lock = make_whole_file_lock(file->get_lock_owner_id(), /*is_flock=*/true);
+    lock.set_is_exclusive(type == F_WRLCK);
+    return change_lock(*file, type, lock, timeout_ms);
+  });
+}
+
+extern "C" int shoal_lock_range(shoal_file* file, int type, off_t offset, off_t length, int timeout_ms) {
+  return run_call([&]() -> Status {
+    SHOAL_ASSIGN(const pb::FileLock lock, make_range_lock(file, type, offset, length));
+    if (type == F_RDLCK) SHOAL_TRY(check_readable(file));
+    if (type == F_WRLCK) SHOAL_TRY(check_writable(file));
+    return change_lock(*file, type, lock, timeout_ms);
+  });
+}
+
+extern "C" int shoal_find_range_lock(shoal_file* file, int type, off_t offset, off_t length,
+                                     struct flock* conflict) {
+  return run_call([&]() -> Result<int> {
+    SHOAL_ASSIGN(const pb::FileLock lock, make_range_lock(file, type, offset, length));
+    SHOAL_TRY(check_not_null({{"conflict", conflict}}));
+    if (type == F_UNLCK) return Error{ErrorCode::kInvalidArgument, "type must be F_RDLCK or F_WRLCK"};
+    SHOAL_ASSIGN(const std::optional<pb::FileLock> found, file->client.run_task([&](Volume& volume) {
+      return get_locks(volume, *file).find_conflict(lock);
+    }));
+    if (found) *conflict = to_flock(*found);
+    return found ? 1 : 0;
+  });
+}
+
+}  // namespace shoal::c_api

@@ -1,0 +1,23 @@
+#include "client/handle_locks.h"
+
+namespace shoal {
+
+Task<Status> acquire_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock lock,
+                                 std::function<bool()> is_interrupted) {
+  // A conversion gives up an exclusive lock.
+  SHOAL_CO_TRY(co_await file.sync());
+  const Status status = co_await locks.try_lock(lock);
+  if (status.code() != ErrorCode::kWouldBlock) co_return status;
+  // As on a local file system, a conversion drops the old flock, so two readers that upgrade do not deadlock.
+  if (lock.is_flock()) SHOAL_CO_TRY(co_await locks.unlock(lock));
+  if (!is_interrupted) co_return status;
+  co_return co_await locks.wait_for_lock(std::move(lock), std::move(is_interrupted));
+}
+
+Task<Status> release_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock range) {
+  const Status synced = co_await file.sync();
+  SHOAL_CO_TRY(co_await locks.unlock(std::move(range)));
+  co_return synced;
+}
+
+}  // namespace shoal
