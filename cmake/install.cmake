@@ -12,3 +12,6 @@ install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME shoal.co
 # Not under share/doc, which minimal systems exclude.
 install(DIRECTORY examples/ packaging/configuration/ DESTINATION share/shoal/examples)
 install(DIRECTORY docs/ DESTINATION share/doc/shoalfs)
+install(FILES packaging/copyright DESTINATION share/doc/shoalfs)
+configure_file(cmake/install_documents.cmake.in install_documents.cmake @ONLY)
+install(SCRIPT ${PROJECT_BINARY_DIR}/install_documents.cmake)

@@ -1,6 +1,5 @@
 # The Debian package. scripts/package.sh builds it.
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "The ShoalFS developers <shoalfs@example.org>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "scale-out replicated file system")
 set(CPACK_PACKAGE_DESCRIPTION "The storage and configuration servers, the FUSE mount, the administration
 commands, and the client library with its C header.")

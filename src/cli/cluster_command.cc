@@ -158,7 +158,8 @@ CLI::App& add_creation_options(CLI::App& command, ClusterOptions& options) {
 }  // namespace
 
 void add_cluster_command(CLI::App& parent) {
-  CLI::App& group = add_command_group(parent, "cluster", "Run a whole cluster on this machine");
+  CLI::App& group = add_command_group(parent, "cluster", "Run a whole cluster on this machine",
+                                      {"shoal cluster up /tmp/shoal", "shoal cluster down /tmp/shoal"});
   const auto options = std::make_shared<ClusterOptions>();
   const auto has_creation_options = std::make_shared<bool>();
   CLI::App& up = add_command(

@@ -1,5 +1,6 @@
 #include "cli/command_line.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include "settings/quantity.h"
@@ -7,10 +8,7 @@
 namespace shoal {
 namespace {
 
-std::string get_command_path(const CLI::App& command) {
-  const CLI::App* parent = command.get_parent();
-  return parent == nullptr ? command.get_name() : get_command_path(*parent) + " " + command.get_name();
-}
+constexpr std::string_view kExamplesHeading = "Examples:";
 
 template <typename T>
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, T& value,
@@ -27,10 +25,24 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, T& va
 
 }  // namespace
 
+std::string get_command_path(const CLI::App& command) {
+  const CLI::App* parent = command.get_parent();
+  return parent == nullptr ? command.get_name() : get_command_path(*parent) + " " + command.get_name();
+}
+
+void set_examples(CLI::App& command, const std::vector<std::string>& examples) {
+  command.footer(fmt::format("{}\n  {}", kExamplesHeading, fmt::join(examples, "\n  ")));
+}
+
+std::string get_examples(const CLI::App& command) {
+  return absl::StrReplaceAll(command.get_footer().substr(kExamplesHeading.size()), {{"\n  ", "\n"}})
+      .substr(1);
+}
+
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       const std::vector<std::string>& examples, std::function<Status()> action) {
   CLI::App& command = *parent.add_subcommand(name, summary);
-  command.footer(fmt::format("Examples:\n  {}", fmt::join(examples, "\n  ")));
+  set_examples(command, examples);
   command.callback([&command, action = std::move(action)] {
     const Status status = action();
     if (status) return;
@@ -41,8 +53,11 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   return command;
 }
 
-CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& summary) {
-  return *parent.add_subcommand(name, summary)->require_subcommand(1);
+CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& summary,
+                            const std::vector<std::string>& examples) {
+  CLI::App& group = *parent.add_subcommand(name, summary)->require_subcommand(1);
+  set_examples(group, examples);
+  return group;
 }
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,

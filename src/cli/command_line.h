@@ -25,7 +25,14 @@ constexpr int kUsageExitCode = 2;
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       const std::vector<std::string>& examples, std::function<Status()> action);
 // Adds a command that only groups subcommands.
-CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& summary);
+CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& summary,
+                            const std::vector<std::string>& examples);
+
+// Returns "shoal cluster up".
+std::string get_command_path(const CLI::App& command);
+// The examples are the footer of the help. get_examples returns one per line.
+void set_examples(CLI::App& command, const std::vector<std::string>& examples);
+std::string get_examples(const CLI::App& command);
 
 // Values are written as in settings files: "64MiB", "30s". The help shows a nonzero `value` as the default.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,

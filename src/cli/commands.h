@@ -24,4 +24,7 @@ void add_safe_to_stop_command(CLI::App& parent);
 void add_backup_commands(CLI::App& parent);
 void add_credentials_command(CLI::App& parent);
 
+// Installation.
+void add_manual_command(CLI::App& application);
+
 }  // namespace shoal

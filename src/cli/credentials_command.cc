@@ -42,7 +42,9 @@ Status issue_role_credential(const CredentialOptions& options) {
 
 void add_credentials_command(CLI::App& parent) {
   CLI::App& group =
-      add_command_group(parent, "credentials", "Create a cluster's certificate authority and credentials");
+      add_command_group(parent, "credentials", "Create a cluster's certificate authority and credentials",
+                        {"shoal credentials create-authority authority.pem",
+                         "shoal credentials issue --authority authority.pem --role client client.pem"});
   const auto options = std::make_shared<CredentialOptions>();
   CLI::App& create =
       add_command(group, "create-authority", "Create the authority of a new cluster; keep it offline",

@@ -9,6 +9,8 @@ namespace {
 
 void add_commands(CLI::App& application) {
   application.set_version_flag("--version", "shoal " SHOAL_VERSION);
+  set_examples(application, {"shoal cluster up /tmp/shoal", "shoal status --config /tmp/shoal/admin.toml",
+                             "shoal mount --help"});
   // Nodes and local clusters.
   add_cluster_command(application);
   add_server_command(application);
@@ -27,6 +29,9 @@ void add_commands(CLI::App& application) {
   add_safe_to_stop_command(application);
   add_backup_commands(application);
   add_credentials_command(application);
+
+  // Installation.
+  add_manual_command(application);
 }
 
 int run_application(int argument_count, char** arguments) {

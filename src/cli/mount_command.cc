@@ -40,7 +40,9 @@ void add_mount_command(CLI::App& parent) {
                    "Let all users of this host use the mount, subject to file permissions");
   add_duration_option(command, "--connect-timeout", options.connect_timeout,
                       "How long to wait for the first server's answer");
-  command.add_option("-o,--options", arguments->option_lists, "Comma-separated options, as in fstab")
+  command
+      .add_option("-o,--options", arguments->option_lists,
+                  "Comma-separated options, as in fstab; see mount.shoal(8)")
       ->allow_extra_args(false)
       ->default_str("");
 }

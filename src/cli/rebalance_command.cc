@@ -97,8 +97,9 @@ void add_limit_command(CLI::App& group) {
 }  // namespace
 
 void add_rebalance_command(CLI::App& parent) {
-  CLI::App& group =
-      add_command_group(parent, "rebalance", "Watch and control the movement of data between replica sets");
+  CLI::App& group = add_command_group(
+      parent, "rebalance", "Watch and control the movement of data between replica sets",
+      {"shoal rebalance limit --config admin.toml 500MiB", "shoal rebalance wait --config admin.toml"});
   const auto timeout = std::make_shared<Duration>();
   CLI::App& wait = add_admin_command(
       group, "wait", "Show progress until the volume is balanced",

@@ -29,6 +29,9 @@ struct MountOptions {
 // Applies a comma-separated list. A later option overrides an earlier one; an unknown one is an error.
 Status apply_option_list(std::string_view option_list, MountOptions& options);
 
+// Returns each option of such a list, as (syntax, description).
+std::vector<std::pair<std::string, std::string>> describe_mount_options();
+
 // Returns the options for libfuse.
 Result<std::vector<std::string>> make_fuse_options(const MountOptions& options);
 

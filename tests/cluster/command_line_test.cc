@@ -3,6 +3,8 @@
 #include <regex>
 
 #include "cluster/command_runner.h"
+#include "common/units.h"
+#include "runtime/whole_file.h"
 #include "support/temporary_directory.h"
 
 namespace shoal {
@@ -39,29 +41,47 @@ class CommandLineTest : public testing::Test {
   TemporaryDirectory directory_;
 };
 
-void expect_examples_in_help(const std::vector<std::string>& command, int& command_count) {
-  std::vector<std::string> arguments = command;
-  arguments.emplace_back("--help");
-  const CommandResult result = run_shoal(arguments);
-  const std::size_t position = result.output.find("Subcommands:");
-  if (position == std::string::npos || result.output.find("Examples:") != std::string::npos) {
-    EXPECT_THAT(result, Prints("Examples:\n  shoal " + command.front()));
-    ++command_count;
-    return;
-  }
-  const std::string list = result.output.substr(position);
+// Returns the help of `command` and of all commands below it, by their names joined with `separator`.
+std::map<std::string, std::string> collect_help(std::vector<std::string> command,
+                                                std::string_view separator) {
+  std::string name = "shoal";
+  for (const std::string& word : command) name.append(separator).append(word);
+  command.emplace_back("--help");
+  const std::string help = run_shoal(command).output;
+  std::map<std::string, std::string> help_by_name{{name, help}};
+  const std::size_t position = help.find("Subcommands:");
+  if (position == std::string::npos) return help_by_name;
+  const std::string list = help.substr(position, help.find("Examples:") - position);
   const std::regex name_pattern("\n  ([a-z-]+) ");
   for (auto match = std::sregex_iterator(list.begin(), list.end(), name_pattern);
        match != std::sregex_iterator(); ++match) {
-    arguments.back() = (*match)[1];
-    expect_examples_in_help(arguments, command_count);
+    command.back() = (*match)[1];
+    help_by_name.merge(collect_help(command, separator));
   }
+  return help_by_name;
 }
 
 TEST_F(CommandLineTest, EveryCommandHasExamples) {
-  int command_count = 0;
-  expect_examples_in_help({}, command_count);
-  EXPECT_GE(command_count, 24);
+  const auto help_by_name = collect_help({}, " ");
+  EXPECT_GE(help_by_name.size(), 28);
+  for (const auto& [name, help] : help_by_name) EXPECT_THAT(help, testing::HasSubstr("Examples:\n  " + name));
+}
+
+TEST_F(CommandLineTest, ManPagesListEveryCommandAndOption) {
+  ASSERT_THAT(run_shoal({"write-manual", "--date", "2000-01-01", get_path("man")}), Succeeds());
+  const auto read_page = [this](const std::string& relative_path) {
+    const Result<std::string> source = read_whole_file(get_path("man/" + relative_path), kMiB);
+    return source ? std::regex_replace(*source, std::regex(R"(\\-)"), "-") : source.error().to_string();
+  };
+  const std::regex option_pattern("--[a-z-]+");
+  for (const auto& [name, help] : collect_help({}, "-")) {
+    const std::string page = read_page("man1/" + name + ".1");
+    for (auto match = std::sregex_iterator(help.begin(), help.end(), option_pattern);
+         match != std::sregex_iterator(); ++match) {
+      EXPECT_THAT(page, testing::HasSubstr(match->str())) << name;
+    }
+  }
+  EXPECT_THAT(read_page("man8/mount.shoal.8"), testing::HasSubstr("connect_timeout=DURATION"));
 }
 
 TEST_F(CommandLineTest, RejectsBadUsage) {
