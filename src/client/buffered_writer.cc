@@ -116,6 +116,7 @@ Task<> BufferedWriter::save_run(std::list<PendingRun>::iterator run, Bytes conte
   while (std::any_of(pending_runs_.begin(), run, must_precede)) co_await changed_.wait();
   if (const Result<pb::Outcome> outcome = co_await file_.write(run->offset, std::move(content)); !outcome) {
     ++error_count_;
+    has_failed_run_ = true;
     last_error_ = outcome.error();
     request_release();
   }
@@ -184,6 +185,7 @@ Task<> BufferedWriter::release_lease() {
   pb::SetRequest request;
   request.mutable_release_write_lease()->set_inode_id(inode_id_);
   request.mutable_release_write_lease()->set_lease_id(lease_id_);
+  request.mutable_release_write_lease()->set_fences_chunks(std::exchange(has_failed_run_, false));
   static_cast<void>(co_await session_.router.call_slot(get_slot(inode_id_), std::move(request)));
   lease_id_ = 0;
   file_.set_lease_id(0);

@@ -72,6 +72,7 @@ class BufferedWriter : public std::enable_shared_from_this<BufferedWriter> {
   MonotonicTime lease_expiry_time_;
   MonotonicTime last_write_time_;
   bool is_releasing_ = false;
+  bool has_failed_run_ = false;  // Under the current lease.
   std::uint64_t file_size_ = 0;  // Including buffered writes.
 
   std::uint64_t open_run_offset_ = 0;

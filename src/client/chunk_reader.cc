@@ -1,11 +1,13 @@
 #include "client/chunk_reader.h"
 
+#include "common/safety_rule.h"
 #include "routing/chunk_content.h"
 
 namespace shoal {
 namespace {
 
-Task<SetReply> call_read(Session& session, InodeId inode_id, ChunkRange range) {
+Task<SetReply> call_read(Session& session, InodeId inode_id, ChunkRange range,
+                         std::uint64_t fence_epoch = 0) {
   pb::SetRequest request;
   request.set_write_lease_id(session.get_write_lease_id(inode_id));
   pb::ReadChunk& read = *request.mutable_read_chunk();
@@ -13,6 +15,7 @@ Task<SetReply> call_read(Session& session, InodeId inode_id, ChunkRange range) {
   read.set_chunk_index(range.index);
   read.set_offset(range.bytes.begin);
   read.set_length(range.get_length());
+  read.set_fence_epoch(fence_epoch);
   const Slot slot = get_chunk_slot(inode_id, range.index);
   // A first chunk is often the whole file, whose read is not worth a second round trip.
   return range.index == 0 ? session.router.call_slot(slot, std::move(request))
@@ -50,7 +53,10 @@ Task<Result<Bytes>> read_chunk_range(Session& session, pb::Attributes attributes
   const pb::StripeState& stripes = attributes.stripes();
   if (!IntervalSet(stripes.reserved_bounds()).contains(range.index))
     co_return assemble_chunk_content({}, range.bytes);
-  const SetReply reply = co_await call_read(session, attributes.inode_id(), range);
+  const bool needs_fence =
+      get_fenced_chunks(stripes).contains(range.index) && is_enforced(SafetyRule::kFenceChunkBeforeRead);
+  const SetReply reply =
+      co_await call_read(session, attributes.inode_id(), range, needs_fence ? stripes.fence_epoch() : 0);
   SHOAL_CO_TRY(reply.get_status());
   Bytes content = assemble_chunk_content(
       reply, range.bytes, get_visible_length(stripes, range.index, reply.response.chunk_epoch()));

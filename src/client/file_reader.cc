@@ -57,6 +57,8 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
   if (std::exchange(change_time_, attributes.change_time()) != attributes.change_time()) {
     sequential_length_ = std::min(sequential_length_, end - std::min(offset, end));
   }
+  // An open write changes chunks without changing the change time that validates cached content.
+  if (attributes.stripes().has_open_writes()) strategy = Strategy::kDirect;
   end = std::min(end, attributes.size());
   if (offset >= end) co_return concatenate(pieces);
 

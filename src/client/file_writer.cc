@@ -1,6 +1,6 @@
 #include "client/file_writer.h"
 
-#include "client/chunk_range.h"
+#include <algorithm>
 
 namespace shoal {
 namespace {
@@ -15,6 +15,47 @@ constexpr Duration kMaxAppendGracePeriod = 32s;
 std::vector<Bytes> slice_payload(const Bytes& content, std::uint64_t offset, const ChunkRange& range) {
   if (content.empty()) return {};
   return {content.slice(range.get_file_offset() - offset, range.get_length())};
+}
+
+// Requires that `end` lies beyond the first chunk.
+Interval get_later_chunks(std::uint64_t begin, std::uint64_t end) {
+  return get_chunk_indexes(std::max(begin, kChunkSize), end);
+}
+
+// Returns the parts of [begin, end) in reserved chunks.
+std::vector<ChunkRange> list_later_ranges(std::uint64_t begin, std::uint64_t end,
+                                          const pb::StripeState& stripes) {
+  const IntervalSet indexes =
+      IntervalSet(get_chunk_indexes(begin, end)).intersect(IntervalSet(stripes.reserved_bounds()));
+  std::vector<ChunkRange> ranges;
+  for (const Interval& interval : indexes.get_intervals()) {
+    for (ChunkIndex index = interval.begin; index < interval.end; ++index)
+      ranges.push_back(get_chunk_range(index, begin, end));
+  }
+  return ranges;
+}
+
+// Returns the ranges that were refused, and the parts of the others from `discarded_offset` on.
+std::vector<ChunkRange> list_unapplied_ranges(std::span<const ChunkRange> ranges,
+                                              std::span<const Status> statuses,
+                                              std::uint64_t discarded_offset) {
+  std::vector<ChunkRange> unapplied;
+  for (std::size_t position = 0; position < ranges.size(); ++position) {
+    const ChunkRange& range = ranges[position];
+    const std::uint64_t begin = std::max(range.get_file_offset(), statuses[position] ? discarded_offset : 0);
+    const std::uint64_t end = range.get_file_offset() + range.get_length();
+    if (begin < end) unapplied.push_back(get_chunk_range(range.index, begin, end));
+  }
+  return unapplied;
+}
+
+// Returns kStaleDataEpoch only if no request failed otherwise.
+Status combine_statuses(std::span<const Status> statuses) {
+  Status result;
+  for (const Status& status : statuses) {
+    if (!status && (result || result.code() == ErrorCode::kStaleDataEpoch)) result = status;
+  }
+  return result;
 }
 
 }  // namespace
@@ -46,60 +87,102 @@ Task<Result<pb::Outcome>> FileWriter::write(std::uint64_t offset, Bytes content,
 Task<Status> FileWriter::punch_hole(std::uint64_t offset, std::uint64_t length) {
   SHOAL_CO_TRY(check_file_range(offset, length));
   if (length == 0) co_return {};
-  stripes_.reset();
   co_return to_status(co_await modify({.offset = offset, .end = offset + length}));
 }
 
 Task<Result<pb::Outcome>> FileWriter::modify(Modification modification) {
   if (modification.end <= kChunkSize) co_return co_await modify_inode(modification, nullptr);
-  // A hole concerns only the chunks that are already reserved.
-  const Interval indexes =
-      modification.content.empty()
-          ? Interval()
-          : get_chunk_indexes(std::max(modification.offset, kChunkSize), modification.end);
+  co_return co_await (lease_id_ != 0 ? write_under_lease(modification) : modify_without_lease(modification));
+}
+
+// No other client can see the file, so an attempt may be repeated.
+Task<Result<pb::Outcome>> FileWriter::write_under_lease(const Modification& modification) {
   while (true) {
-    SHOAL_CO_ASSIGN(const pb::StripeState stripes, co_await reserve(indexes));
-    Result<pb::Outcome> outcome = co_await modify_chunks(modification, stripes);
+    SHOAL_CO_ASSIGN(const pb::StripeState stripes,
+                    co_await reserve_under_lease(get_later_chunks(modification.offset, modification.end)));
+    Result<pb::Outcome> outcome = co_await write_exclusively(modification, stripes);
     if (outcome.code() != ErrorCode::kStaleDataEpoch) co_return outcome;
     if (stripes_ && stripes_->data_epoch() == stripes.data_epoch()) stripes_.reset();
   }
 }
 
-Task<Result<pb::StripeState>> FileWriter::reserve(Interval chunk_indexes) {
+Task<Result<pb::StripeState>> FileWriter::reserve_under_lease(Interval chunk_indexes) {
   const IntervalSet reserved = stripes_ ? IntervalSet(stripes_->reserved_bounds()) : IntervalSet();
   if (reserved.contains(chunk_indexes)) co_return *stripes_;
-  const bool is_sequential = chunk_indexes.begin > 1 && reserved.contains(chunk_indexes.begin - 1);
-  const ChunkIndex ahead_count = is_sequential ? std::min(chunk_indexes.end, kMaxReservedAheadCount) : 0;
+  if (chunk_indexes.begin > 1 && reserved.contains(chunk_indexes.begin - 1)) {
+    chunk_indexes.end = std::min(chunk_indexes.end + std::min(chunk_indexes.end, kMaxReservedAheadCount),
+                                 get_chunk_index(kMaxFileSize));
+  }
+  SHOAL_CO_ASSIGN(const pb::Outcome outcome,
+                  co_await reserve(chunk_indexes, pb::ReserveChunks::PURPOSE_LEASED_WRITES));
+  stripes_ = outcome.attributes().stripes();
+  co_return *stripes_;
+}
+
+Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modification,
+                                                        const pb::StripeState& stripes) {
+  const std::vector<ChunkRange> ranges = list_later_ranges(modification.offset, modification.end, stripes);
+  for (const Status& status : co_await modify_later_chunks(modification, stripes, ranges))
+    SHOAL_CO_TRY(status);
+  const bool can_share_request = modification.offset >= kChunkSize && !modification.finishes_append;
+  co_return co_await (can_share_request ? publish_write(modification, stripes)
+                                        : modify_inode(modification, &stripes));
+}
+
+// Other clients see the bytes below the file size as soon as they reach their chunk. So after a fence, only
+// the ranges that were refused or discarded are written again.
+Task<Result<pb::Outcome>> FileWriter::modify_without_lease(Modification modification) {
+  const Interval indexes = get_later_chunks(modification.offset, modification.end);
+  const bool is_hole = modification.content.empty();
+  const Purpose purpose = is_hole ? pb::ReserveChunks::PURPOSE_HOLE : pb::ReserveChunks::PURPOSE_WRITE;
+  modification.closes_write = true;
+  SHOAL_CO_ASSIGN(pb::Outcome reservation, co_await reserve(indexes, purpose));
+  std::vector<ChunkRange> ranges =
+      list_later_ranges(modification.offset, modification.end, reservation.attributes().stripes());
+  while (true) {
+    const pb::StripeState stripes = reservation.attributes().stripes();
+    const std::vector<Status> statuses = co_await modify_later_chunks(modification, stripes, ranges);
+    const Status status = combine_statuses(statuses);
+    Result<pb::Outcome> outcome = status ? co_await modify_inode(modification, &stripes) : status.error();
+    if (outcome || outcome.code() == ErrorCode::kTimeout) co_return outcome;
+    if (outcome.code() != ErrorCode::kStaleDataEpoch) {
+      // If this fails too, the inode's leader fences the write after a timeout.
+      static_cast<void>(co_await reserve({}, pb::ReserveChunks::PURPOSE_ABANDON, stripes.data_epoch()));
+      co_return outcome;
+    }
+    SHOAL_CO_ASSIGN(reservation, co_await reserve(indexes, purpose, stripes.data_epoch()));
+    ranges = list_unapplied_ranges(ranges, statuses, is_hole ? kMaxFileSize : reservation.offset());
+    // The applied ranges precede the fence, so they must not undo a truncation by raising the size.
+    modification.end =
+        ranges.empty() ? kChunkSize : ranges.back().get_file_offset() + ranges.back().get_length();
+  }
+}
+
+Task<Result<pb::Outcome>> FileWriter::reserve(Interval chunk_indexes, Purpose purpose,
+                                              std::optional<std::uint64_t> previous_epoch) {
   pb::SetRequest request = make_request();
   pb::ReserveChunks& reservation = *request.mutable_reserve_chunks();
   reservation.set_inode_id(inode_id_);
   reservation.set_begin_index(chunk_indexes.begin);
-  reservation.set_end_index(std::min(chunk_indexes.end + ahead_count, get_chunk_index(kMaxFileSize)));
-  const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
-  SHOAL_CO_TRY(reply.get_status());
-  stripes_ = reply.response.outcome().attributes().stripes();
-  co_return *stripes_;
+  reservation.set_end_index(chunk_indexes.end);
+  reservation.set_purpose(purpose);
+  if (previous_epoch) reservation.set_previous_epoch(*previous_epoch);
+  co_return co_await call_inode(std::move(request));
 }
 
-Task<Result<pb::Outcome>> FileWriter::modify_chunks(const Modification& modification,
-                                                    const pb::StripeState& stripes) {
-  const IntervalSet indexes = IntervalSet(get_chunk_indexes(modification.offset, modification.end))
-                                  .intersect(IntervalSet(stripes.reserved_bounds()));
+Task<Result<pb::Outcome>> FileWriter::call_inode(pb::SetRequest request, std::vector<Bytes> payloads) {
+  SetReply reply =
+      co_await session_.call_mutation(get_slot(inode_id_), std::move(request), std::move(payloads));
+  SHOAL_CO_TRY(reply.get_status());
+  co_return std::move(*reply.response.mutable_outcome());
+}
+
+Task<std::vector<Status>> FileWriter::modify_later_chunks(const Modification& modification,
+                                                          const pb::StripeState& stripes,
+                                                          std::span<const ChunkRange> ranges) {
   std::vector<Task<Status>> writes;
-  for (const Interval& interval : indexes.get_intervals()) {
-    for (ChunkIndex index = interval.begin; index < interval.end; ++index) {
-      writes.push_back(modify_later_chunk(modification, stripes, index));
-    }
-  }
-  for (const Status& status :
-       co_await await_all(session_.get_loop(), std::move(writes), kMaxConcurrentChunkCount)) {
-    SHOAL_CO_TRY(status);
-  }
-  const bool can_share_request = lease_id_ != 0 && modification.offset >= kChunkSize &&
-                                 !modification.content.empty() && !modification.finishes_append &&
-                                 modification.lease_interest == pb::LEASE_INTEREST_NONE;
-  co_return co_await (can_share_request ? publish_write(modification, stripes)
-                                        : modify_inode(modification, &stripes));
+  for (const ChunkRange& range : ranges) writes.push_back(modify_later_chunk(modification, stripes, range));
+  co_return co_await await_all(session_.get_loop(), std::move(writes), kMaxConcurrentChunkCount);
 }
 
 Task<Result<pb::Outcome>> FileWriter::publish_write(const Modification& modification,
@@ -125,18 +208,17 @@ Task<> FileWriter::send_publications() {
 }
 
 Task<Status> FileWriter::modify_later_chunk(const Modification& modification, const pb::StripeState& stripes,
-                                            ChunkIndex index) {
-  const ChunkRange range = get_chunk_range(index, modification.offset, modification.end);
+                                            ChunkRange range) {
   pb::SetRequest request;
   pb::WriteChunk& write = *request.mutable_write_chunk();
   write.set_inode_id(inode_id_);
-  write.set_chunk_index(index);
+  write.set_chunk_index(range.index);
   write.set_offset(range.bytes.begin);
   if (modification.content.empty()) write.set_hole_length(range.get_length());
   write.mutable_stripes()->set_data_epoch(stripes.data_epoch());
   *write.mutable_stripes()->mutable_truncations() = stripes.truncations();
   const SetReply reply =
-      co_await session_.call_mutation(get_chunk_slot(inode_id_, index), std::move(request),
+      co_await session_.call_mutation(get_chunk_slot(inode_id_, range.index), std::move(request),
                                       slice_payload(modification.content, modification.offset, range));
   co_return reply.get_status();
 }
@@ -148,18 +230,17 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   write.set_inode_id(inode_id_);
   write.set_offset(modification.offset);
   write.set_finishes_append(modification.finishes_append);
+  write.set_closes_write(modification.closes_write);
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
-  if (!modification.content.empty()) write.set_end(modification.end);
+  if (!modification.content.empty() && modification.end > modification.offset)
+    write.set_end(modification.end);
   std::vector<Bytes> payloads;
   if (modification.offset < kChunkSize) {
     const ChunkRange range = get_chunk_range(0, modification.offset, modification.end);
     payloads = slice_payload(modification.content, modification.offset, range);
     if (payloads.empty()) write.set_hole_length(range.get_length());
   }
-  SetReply reply =
-      co_await session_.call_mutation(get_slot(inode_id_), std::move(request), std::move(payloads));
-  SHOAL_CO_TRY(reply.get_status());
-  co_return std::move(*reply.response.mutable_outcome());
+  co_return co_await call_inode(std::move(request), std::move(payloads));
 }
 
 Task<Result<pb::Outcome>> FileWriter::append(Bytes content, pb::LeaseInterest interest) {
@@ -189,7 +270,7 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, pb::LeaseInterest in
       co_return reply.response.outcome();
     }
     const Modification modification{offset, offset + content.size(), content, true, interest};
-    Result<pb::Outcome> outcome = co_await modify_chunks(modification, stripes);
+    Result<pb::Outcome> outcome = co_await write_exclusively(modification, stripes);
     if (outcome) outcome->set_offset(offset);
     if (outcome.code() != ErrorCode::kStaleDataEpoch) co_return outcome;
     // This attempt may still be pending; the next one cancels it at once.

@@ -5,7 +5,9 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 
+#include "client/chunk_range.h"
 #include "client/session.h"
 
 namespace shoal {
@@ -26,9 +28,12 @@ class FileWriter {
   Task<Result<pb::Outcome>> write(std::uint64_t offset, Bytes content,
                                   pb::LeaseInterest interest = pb::LEASE_INTEREST_NONE);
   Task<Result<pb::Outcome>> append(Bytes content, pb::LeaseInterest interest);
+  // Requires that no lease is held.
   Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);
 
  private:
+  using Purpose = pb::ReserveChunks::Purpose;
+
   // Writes `content` to [offset, end) of the file, or makes that range a hole if `content` is empty.
   struct Modification {
     std::uint64_t offset = 0;
@@ -36,6 +41,7 @@ class FileWriter {
     Bytes content;
     bool finishes_append = false;
     pb::LeaseInterest lease_interest = pb::LEASE_INTEREST_NONE;
+    bool closes_write = false;
   };
 
   // One WriteInode request that publishes several finished writes to later chunks, all of one data epoch.
@@ -47,10 +53,20 @@ class FileWriter {
 
   pb::SetRequest make_request(pb::LeaseInterest interest = pb::LEASE_INTEREST_NONE) const;
   Task<Result<pb::Outcome>> modify(Modification modification);
-  Task<Result<pb::StripeState>> reserve(Interval chunk_indexes);
-  Task<Result<pb::Outcome>> modify_chunks(const Modification& modification, const pb::StripeState& stripes);
+  Task<Result<pb::Outcome>> write_under_lease(const Modification& modification);
+  Task<Result<pb::StripeState>> reserve_under_lease(Interval chunk_indexes);
+  // For the holder of the write lease or of an append's epoch.
+  Task<Result<pb::Outcome>> write_exclusively(const Modification& modification,
+                                              const pb::StripeState& stripes);
+  Task<Result<pb::Outcome>> modify_without_lease(Modification modification);
+  Task<Result<pb::Outcome>> reserve(Interval chunk_indexes, Purpose purpose,
+                                    std::optional<std::uint64_t> previous_epoch = {});
+  Task<Result<pb::Outcome>> call_inode(pb::SetRequest request, std::vector<Bytes> payloads = {});
+  Task<std::vector<Status>> modify_later_chunks(const Modification& modification,
+                                                const pb::StripeState& stripes,
+                                                std::span<const ChunkRange> ranges);
   Task<Status> modify_later_chunk(const Modification& modification, const pb::StripeState& stripes,
-                                  ChunkIndex index);
+                                  ChunkRange range);
   // Has the effect of modify_inode, in a request shared with other buffered writes.
   Task<Result<pb::Outcome>> publish_write(const Modification& modification, const pb::StripeState& stripes);
   Task<> send_publications();
@@ -60,7 +76,7 @@ class FileWriter {
   Session& session_;
   InodeId inode_id_;
   std::uint64_t lease_id_ = 0;
-  // From the latest reservation. Servers refuse it once it is outdated.
+  // From the latest reservation under the lease. Servers refuse it once it is outdated.
   std::optional<pb::StripeState> stripes_;
   std::deque<std::shared_ptr<Publication>> queued_publications_;  // Not sent yet.
   Notifier publication_finished_;

@@ -25,6 +25,7 @@ enum class SafetyRule : std::uint8_t {
   kCheckDirectoryLayout,
   kMoveIdCounter,
   kLockAncestors,
+  kFenceChunkBeforeRead,
 };
 
 inline SafetyRule disabled_safety_rule = SafetyRule::kNone;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "layout/interval_set.h"
 #include "layout/placement.h"
 
 namespace shoal {
@@ -11,6 +12,12 @@ namespace shoal {
 constexpr std::uint64_t get_chunk_start(ChunkIndex chunk_index) { return chunk_index * kChunkSize; }
 constexpr ChunkIndex get_chunk_index(std::uint64_t offset) {
   return static_cast<ChunkIndex>(offset / kChunkSize);
+}
+
+// Returns the chunks that may still accept a write of an epoch before the fence epoch.
+inline IntervalSet get_fenced_chunks(const pb::StripeState& stripes) {
+  if (stripes.fence_epoch() == 0) return {};
+  return stripes.fence_bounds().empty() ? IntervalSet({0, UINT32_MAX}) : IntervalSet(stripes.fence_bounds());
 }
 
 // Returns how many leading bytes of a chunk with `chunk_epoch` survive the truncations that it has not seen.

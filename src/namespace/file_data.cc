@@ -7,12 +7,13 @@
 #include "namespace/extents.h"
 #include "namespace/inodes.h"
 #include "namespace/records.h"
+#include "namespace/stripe_state.h"
 
 namespace shoal {
 namespace {
 
-// Beyond this many reserved intervals, the two nearest are joined.
-constexpr std::size_t kMaxReservedIntervalCount = 256;
+// One command that trims slots changes at most this many chunks.
+constexpr std::size_t kMaxTrimmedChunkCount = 1024;
 
 // Writes the payload at `offset`, or else clears `hole_length` bytes there.
 Status modify_chunk(SetState& state, Slot slot, pb::Chunk& chunk, std::uint32_t offset,
@@ -24,39 +25,49 @@ Status modify_chunk(SetState& state, Slot slot, pb::Chunk& chunk, std::uint32_t 
   return {};
 }
 
-// Hides the bytes from `size` on in every later chunk, and refuses the writes that are in progress.
-void truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t size) {
-  pb::StripeState& stripes = *attributes.mutable_stripes();
-  stripes.set_data_epoch(stripes.data_epoch() + 1);
-  stripes.set_last_truncation_epoch(stripes.data_epoch());
-  stripes.set_append_pending(false);
-  auto& truncations = *stripes.mutable_truncations();
-  while (!truncations.empty() && truncations.rbegin()->size() >= size) truncations.RemoveLast();
-  pb::Truncation& truncation = *truncations.Add();
-  truncation.set_epoch(stripes.data_epoch());
-  truncation.set_size(size);
-  state.store.put(make_key(Table::kTruncated, attributes.inode_id()), {});
-}
-
-void add_reservation(pb::StripeState& stripes, Interval chunk_indexes) {
-  IntervalSet reserved(stripes.reserved_bounds());
-  reserved.add({std::max(chunk_indexes.begin, 1U), chunk_indexes.end});
-  const std::span<const Interval> intervals = reserved.get_intervals();
-  if (intervals.size() > kMaxReservedIntervalCount) {
-    Interval smallest_gap{0, UINT32_MAX};
-    for (std::size_t index = 1; index < intervals.size(); ++index) {
-      const Interval gap{intervals[index - 1].end, intervals[index].begin};
-      if (gap.end - gap.begin < smallest_gap.end - smallest_gap.begin) smallest_gap = gap;
-    }
-    reserved.add(smallest_gap);
-  }
-  *stripes.mutable_reserved_bounds() = reserved.to_bounds();
-}
-
 void apply_truncations(SetState& state, Slot slot, pb::Chunk& chunk, ChunkIndex chunk_index,
                        const pb::StripeState& stripes) {
   clear_range(state, slot, chunk, {get_visible_length(stripes, chunk_index, chunk.data_epoch()), kChunkSize});
   chunk.set_data_epoch(std::max(chunk.data_epoch(), stripes.data_epoch()));
+}
+
+// The record whose epoch holds for every chunk of the file in `slot`. No later chunk has index 0.
+std::string make_slot_epoch_key(Slot slot, InodeId inode_id) {
+  return make_key(Table::kChunk, to_key_field(slot), inode_id, ChunkIndex{0});
+}
+
+std::uint64_t get_slot_epoch(SetState& state, Slot slot, InodeId inode_id) {
+  return get_record<pb::Chunk>(state.store, make_slot_epoch_key(slot, inode_id))
+      .value_or(pb::Chunk())
+      .data_epoch();
+}
+
+void trim_chunk(SetState& state, const pb::TrimChunks& request, const std::string& key) {
+  const ChunkKeyParts parts = parse_chunk_key(key);
+  pb::Chunk chunk = get_record<pb::Chunk>(state.store, key).value_or(pb::Chunk());
+  if (request.has_stripes()) {
+    // The record stays even if it is empty, to refuse delayed writes.
+    apply_truncations(state, parts.slot, chunk, parts.index, request.stripes());
+    put_record(state.store, key, chunk);
+  } else {
+    clear_range(state, parts.slot, chunk, {0, kChunkSize});
+    state.store.remove(key);
+  }
+}
+
+// Appends the keys of the records in `slot` that `request` changes, up to kMaxTrimmedChunkCount in all.
+void list_outdated_records(SetState& state, const pb::TrimChunks& request, Slot slot,
+                           std::vector<std::string>& keys) {
+  const std::uint64_t epoch = request.stripes().data_epoch();
+  if (get_slot_epoch(state, slot, request.inode_id()) < epoch)
+    keys.push_back(make_slot_epoch_key(slot, request.inode_id()));
+  const std::string prefix = make_key(Table::kChunk, to_key_field(slot), request.inode_id());
+  std::string begin = prefix;
+  if (request.has_stripes()) append_big_endian(begin, std::max(request.first_index(), 1U));
+  state.store.scan(begin, get_prefix_end(prefix), [&](std::string_view key, std::string_view value) {
+    if (!request.has_stripes() || parse_record<pb::Chunk>(value).data_epoch() < epoch) keys.emplace_back(key);
+    return keys.size() < kMaxTrimmedChunkCount;
+  });
 }
 
 void save_inode(SetState& state, pb::Inode& inode, pb::Outcome& outcome) {
@@ -78,6 +89,7 @@ Status write_inode(SetState& state, const pb::WriteInode& request, std::uint32_t
   SHOAL_TRY(modify_chunk(state, get_slot(request.inode_id()), *inode.mutable_first_chunk(), request.offset(),
                          payload_size, request.hole_length()));
   if (request.finishes_append()) attributes.mutable_stripes()->set_append_pending(false);
+  if (request.closes_write()) close_write(state, attributes);
   const std::uint64_t payload_end = payload_size == 0 ? 0 : request.offset() + payload_size;
   attributes.set_size(std::max({attributes.size(), payload_end, request.end()}));
   update_modification_time(attributes, state.get_clock());
@@ -99,7 +111,9 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
     return write_inode(state, write, payload_size, outcome);
   }
   pb::StripeState& stripes = *attributes.mutable_stripes();
-  if (!stripes.append_pending()) {
+  if (stripes.has_open_writes()) {
+    truncate_stripes(state, attributes, attributes.size());
+  } else if (!stripes.append_pending()) {
     stripes.set_data_epoch(stripes.data_epoch() + 1);
   } else if (stripes.data_epoch() == request.cancelled_epoch()) {
     truncate_stripes(state, attributes, attributes.size());
@@ -108,25 +122,16 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
     return ErrorCode::kConflict;
   }
   stripes.set_append_pending(true);
-  add_reservation(stripes, {get_chunk_index(attributes.size()), get_chunk_index(end - 1) + 1});
+  add_reservation(attributes, {get_chunk_index(attributes.size()), get_chunk_index(end - 1) + 1});
   save_inode(state, inode, outcome);
   return ErrorCode::kNeedsTransaction;
-}
-
-Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Outcome& outcome) {
-  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
-  pb::Attributes& attributes = *inode.mutable_attributes();
-  // An appender must be the only writer in its epoch.
-  if (attributes.stripes().append_pending()) truncate_stripes(state, attributes, attributes.size());
-  add_reservation(*attributes.mutable_stripes(), {request.begin_index(), request.end_index()});
-  save_inode(state, inode, outcome);
-  return {};
 }
 
 Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t payload_size) {
   const Slot slot = get_chunk_slot(request.inode_id(), request.chunk_index());
   pb::Chunk chunk = find_chunk(state, request.inode_id(), request.chunk_index()).value_or(pb::Chunk());
-  if (request.stripes().data_epoch() < chunk.data_epoch() && is_enforced(SafetyRule::kCheckDataEpoch)) {
+  const std::uint64_t epoch = std::max(chunk.data_epoch(), get_slot_epoch(state, slot, request.inode_id()));
+  if (request.stripes().data_epoch() < epoch && is_enforced(SafetyRule::kCheckDataEpoch)) {
     return ErrorCode::kStaleDataEpoch;
   }
   if (chunk.extents_size() >= kMaxExtentCount) return ErrorCode::kFragmented;
@@ -137,32 +142,17 @@ Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t
   return status;
 }
 
-void trim_chunks(SetState& state, const pb::TrimChunks& request) {
-  for (const ChunkIndex chunk_index : request.chunk_indexes()) {
-    const Slot slot = get_chunk_slot(request.inode_id(), chunk_index);
-    const std::string key = make_chunk_key(request.inode_id(), chunk_index);
-    pb::Chunk chunk = get_record<pb::Chunk>(state.store, key).value_or(pb::Chunk());
-    if (request.has_stripes()) {
-      // The record stays even if it is empty, to refuse delayed writes.
-      apply_truncations(state, slot, chunk, chunk_index, request.stripes());
-      put_record(state.store, key, chunk);
-    } else {
-      clear_range(state, slot, chunk, {0, kChunkSize});
-      state.store.remove(key);
-    }
+Status trim_chunks(SetState& state, const pb::TrimChunks& request, const SlotSet& slots) {
+  for (const ChunkIndex index : request.chunk_indexes())
+    trim_chunk(state, request, make_chunk_key(request.inode_id(), index));
+  if (!request.chunk_indexes().empty()) return {};
+  std::vector<std::string> keys;
+  for (const Interval& interval : slots.get_intervals()) {
+    for (Slot slot = interval.begin; slot < interval.end && keys.size() < kMaxTrimmedChunkCount; ++slot)
+      list_outdated_records(state, request, slot, keys);
   }
-}
-
-void finish_truncation(SetState& state, const pb::FinishTruncation& request) {
-  Result<pb::Inode> inode = get_inode(state, request.inode_id());
-  if (!inode) return;
-  pb::StripeState& stripes = *inode->mutable_attributes()->mutable_stripes();
-  if (stripes.fence_epoch() <= request.data_epoch()) stripes.clear_fence_epoch();
-  auto& truncations = *stripes.mutable_truncations();
-  truncations.erase(truncations.begin(),
-                    std::ranges::upper_bound(truncations, request.data_epoch(), {}, &pb::Truncation::epoch));
-  if (truncations.empty()) state.store.remove(make_key(Table::kTruncated, request.inode_id()));
-  put_inode(state, *inode);
+  for (const std::string& key : keys) trim_chunk(state, request, key);
+  return keys.size() < kMaxTrimmedChunkCount ? Status() : ErrorCode::kWouldBlock;
 }
 
 void defragment_chunk(SetState& state, const pb::DefragmentChunk& request) {
@@ -177,22 +167,12 @@ void defragment_chunk(SetState& state, const pb::DefragmentChunk& request) {
                [&](pb::Inode& inode) { *inode.mutable_first_chunk() = *std::move(chunk); });
 }
 
-void fence_chunk_writes(SetState& state, InodeId inode_id) {
-  Result<pb::Inode> inode = get_inode(state, inode_id);
-  if (!inode || !inode->attributes().has_stripes()) return;
-  pb::Attributes& attributes = *inode->mutable_attributes();
-  truncate_stripes(state, attributes, attributes.size());
-  attributes.mutable_stripes()->set_fence_epoch(attributes.stripes().data_epoch());
-  put_inode(state, *inode);
-}
-
-bool is_being_fenced(SetState& state, InodeId inode_id) {
-  const Result<pb::Inode> inode = get_inode(state, inode_id);
-  return inode && inode->attributes().stripes().fence_epoch() != 0;
-}
-
 void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
   pb::Attributes& attributes = *inode.mutable_attributes();
+  // An open write may have changed bytes on both sides of the old size. Those in the same chunk stay
+  // together: if they reach it before the fence, all of them precede the truncation.
+  if (attributes.stripes().has_open_writes() && attributes.size() > kChunkSize)
+    attributes.set_size(get_chunk_start(get_chunk_index(attributes.size() - 1) + 1));
   const std::uint64_t kept_size = std::min(size, attributes.size());
   clear_range(state, get_slot(attributes.inode_id()), *inode.mutable_first_chunk(),
               {static_cast<std::uint32_t>(std::min(kept_size, kChunkSize)), kChunkSize});

@@ -2,7 +2,8 @@
 //
 // A writer reserves later chunks in the inode, writes them under the inode's data epoch, and then raises the
 // size, which fails if the epoch has changed. Resizing raises the epoch and records a truncation. That hides
-// old bytes at once; the leader removes them from the chunks afterwards.
+// old bytes at once; the leader removes them from the chunks afterwards. Bytes below the file size take
+// effect when they reach their chunk, and are never written again; stripe_state.h says how they are ordered.
 #pragma once
 
 #include <cstdint>
@@ -19,16 +20,9 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
                       pb::Outcome& outcome);
 Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t payload_size);
 
-Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Outcome& outcome);
-void trim_chunks(SetState& state, const pb::TrimChunks& request);
-void finish_truncation(SetState& state, const pb::FinishTruncation& request);
+Status trim_chunks(SetState& state, const pb::TrimChunks& request, const SlotSet& slots);
 void defragment_chunk(SetState& state, const pb::DefragmentChunk& request);
 
-// Raises the data epoch, so that no write to a later chunk that is in progress can be published. Such a write
-// can still change a chunk in place until the leader has raised the epoch of every chunk too.
-void fence_chunk_writes(SetState& state, InodeId inode_id);
-// True from fence_chunk_writes until every chunk refuses the fenced writes.
-bool is_being_fenced(SetState& state, InodeId inode_id);
 // Changes `inode`, which the caller saves.
 void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size);
 // Removes the inode and its first chunk, and leaves a kTruncated record if it has later chunks.

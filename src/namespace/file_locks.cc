@@ -1,8 +1,9 @@
 #include "namespace/file_locks.h"
 
 #include "layout/file_lock_rules.h"
-#include "namespace/file_data.h"
+
 #include "namespace/records.h"
+#include "namespace/stripe_state.h"
 
 namespace shoal {
 namespace {

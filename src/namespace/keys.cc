@@ -75,6 +75,11 @@ TransactionId parse_transaction_id(std::string_view key) {
           read_big_endian<std::uint64_t>(key, kTransactionIdOffset + sizeof(std::uint64_t))};
 }
 
+ChunkKeyParts parse_chunk_key(std::string_view key) {
+  return {read_big_endian<std::uint16_t>(key, 1), read_big_endian<InodeId>(key, 3),
+          read_big_endian<ChunkIndex>(key, 3 + sizeof(InodeId))};
+}
+
 InodeId parse_inode_id(std::string_view key) {
   return read_big_endian<InodeId>(key, key.size() - sizeof(InodeId));
 }

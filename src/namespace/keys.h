@@ -19,7 +19,7 @@ constexpr std::uint32_t kSetFormatVersion = 1;
 enum class Table : char {
   // Records that belong to a slot and move with it.
   kBlob = kBlobKeyPrefix,  // slot, blob id -> blob
-  kChunk = 'c',            // slot, inode id, chunk index -> Chunk
+  kChunk = 'c',            // slot, inode id, chunk index -> Chunk; index 0 has the epoch of the whole slot
   kDecision = 'd',         // slot, transaction id -> Decision
   kWidening = 'g',         // directory id -> empty
   kRemovedEntry = 'h',     // directory id, name hash, name, NUL, removal timestamp -> Entry
@@ -31,7 +31,7 @@ enum class Table : char {
   kRetry = 'r',            // session id, lane -> RetryRecord
   kIntent = 't',           // slot, transaction id, step index -> Intent
   kWideEntry = 'w',        // directory id, name hash, name -> Entry
-  kTruncated = 'x',        // inode id -> empty, or the StripeState of a removed inode
+  kTruncated = 'x',        // inode id -> empty while its chunks need work, or a removed inode's StripeState
 
   // Records that belong to the set.
   kAttachment = 'A',    // directory id -> timestamp of attaching
@@ -54,6 +54,12 @@ struct EntryKeyParts {
   InodeId directory_id = 0;
   std::uint64_t hash = 0;
   std::string_view name;
+};
+
+struct ChunkKeyParts {
+  Slot slot = 0;
+  InodeId inode_id = 0;
+  ChunkIndex index = 0;
 };
 
 // Returns the table's byte followed by `fields`.
@@ -82,6 +88,7 @@ std::string make_intent_prefix(Slot slot, TransactionId transaction_id);
 
 // For the three entry tables. The result refers to `key`.
 EntryKeyParts parse_entry_key(std::string_view key);
+ChunkKeyParts parse_chunk_key(std::string_view key);
 Timestamp parse_removal_time(std::string_view removed_entry_key);
 // For kDecision and kIntent.
 TransactionId parse_transaction_id(std::string_view key);

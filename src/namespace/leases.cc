@@ -3,6 +3,7 @@
 #include "namespace/blockers.h"
 #include "namespace/file_data.h"
 #include "namespace/inodes.h"
+#include "namespace/stripe_state.h"
 
 namespace shoal {
 namespace {
@@ -90,11 +91,12 @@ void remove_read_mark(SetState& state, const std::string& key) {
 void grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& outcome) {
   const InodeId inode_id = outcome.attributes().inode_id();
   const std::string key = make_inode_key(inode_id);
-  if (session_id == 0 || state.leases.find(key) != nullptr || outcome.attributes().stripes().append_pending())
+  const pb::StripeState& current = outcome.attributes().stripes();
+  if (session_id == 0 || state.leases.find(key) != nullptr || current.append_pending() ||
+      current.has_open_writes())
     return;
   if (outcome.attributes().has_stripes()) {
-    // Another writer reaches later chunks before it reaches the inode. The new epoch makes it write them
-    // again after this lease has been recalled.
+    // The new epoch tells a read that is in progress that a chunk holds buffered writes.
     update_inode(state, inode_id, [](pb::Inode& inode) {
       pb::StripeState& stripes = *inode.mutable_attributes()->mutable_stripes();
       stripes.set_data_epoch(stripes.data_epoch() + 1);
@@ -122,16 +124,18 @@ Status check_write_lease(const SetState& state, const pb::SetRequest& request) {
 }
 
 void release_write_lease(SetState& state, const pb::WriteLease& lease) {
+  if (lease.fences_chunks()) return fence_write_lease(state, lease);
   if (holds_write_lease(state, lease.inode_id(), lease.lease_id()))
     state.leases.remove(make_inode_key(lease.inode_id()));
 }
 
 void fence_write_lease(SetState& state, const pb::WriteLease& lease) {
   if (!holds_write_lease(state, lease.inode_id(), lease.lease_id())) return;
-  release_write_lease(state, lease);
+  state.leases.remove(make_inode_key(lease.inode_id()));
   Result<pb::Inode> inode = get_inode(state, lease.inode_id());
   if (!inode || !inode->attributes().has_stripes()) return;
   resize_file(state, *inode, inode->attributes().size());
+  if (lease.fences_chunks()) fence_leased_writes(*inode->mutable_attributes());
   put_inode(state, *inode);
 }
 

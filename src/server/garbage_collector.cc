@@ -5,9 +5,7 @@
 #include "common/safety_rule.h"
 #include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
-#include "layout/stripes.h"
 #include "namespace/garbage.h"
-#include "namespace/inodes.h"
 #include "namespace/records.h"
 
 namespace shoal {
@@ -15,7 +13,6 @@ namespace {
 
 // One batch occupies the event loop of each replica for about a millisecond.
 constexpr std::size_t kBatchKeyCount = 256;
-constexpr std::size_t kMaxConcurrentFileCount = 8;
 
 }  // namespace
 
@@ -23,9 +20,7 @@ GarbageCollector::GarbageCollector(LeaderContext& context) : context_(context) {
   tasks_.spawn(repeat(&GarbageCollector::sample_clock, 2s));
   tasks_.spawn(repeat(&GarbageCollector::collect_decisions, 1s));
   tasks_.spawn(repeat(&GarbageCollector::collect_orphans, 2s));
-  tasks_.spawn(repeat(&GarbageCollector::collect_chunks, 2s));
   tasks_.spawn(repeat(&GarbageCollector::collect_file_locks, 2s));
-  tasks_.spawn(repeat(&GarbageCollector::collect_late_chunks, 10s));
   tasks_.spawn(repeat(&GarbageCollector::collect_listings, 10s));
   tasks_.spawn(repeat(&GarbageCollector::collect_retry_records, 5min));
 }
@@ -153,82 +148,6 @@ Task<Status> GarbageCollector::collect_orphans() {
   orphan_cursor_ = first_kept_key;
   orphan_cursor_set_at_ = deadline;
   co_return {};
-}
-
-Task<Status> GarbageCollector::collect_chunks() {
-  for (std::string cursor;;) {
-    std::vector<Task<Status>> files;
-    const auto add_file = [&](std::string_view key, std::string_view value) {
-      files.push_back(collect_file_chunks(parse_inode_id(key), std::string(value)));
-      cursor = std::string(key) + '\0';
-      return files.size() < kBatchKeyCount;
-    };
-    scan_owned_records(context_.state.store, Table::kTruncated, context_.state.get_owned_slots(), add_file,
-                       std::string(cursor));
-    if (files.empty()) co_return {};
-    co_await await_all(context_.loop, std::move(files), kMaxConcurrentFileCount);
-  }
-}
-
-Task<Status> GarbageCollector::collect_file_chunks(InodeId inode_id, std::string record) {
-  const Result<pb::Inode> inode = get_inode(context_.state, inode_id);
-  const pb::StripeState stripes =
-      inode ? inode->attributes().stripes() : parse_record<pb::StripeState>(record);
-  if (inode ? stripes.truncations().empty() : record.empty()) co_return ErrorCode::kConflict;
-  pb::SetRequest request;
-  request.mutable_trim_chunks()->set_inode_id(inode_id);
-  if (inode) *request.mutable_trim_chunks()->mutable_stripes() = stripes;
-  const bool concerns_all_chunks = !inode || stripes.fence_epoch() != 0;
-  const ChunkIndex first_index = concerns_all_chunks ? 0 : get_chunk_index(stripes.truncations(0).size());
-  const IntervalSet chunk_indexes =
-      IntervalSet(stripes.reserved_bounds()).intersect(IntervalSet({first_index, UINT32_MAX}));
-  SHOAL_CO_TRY(co_await send_trim_requests(request, chunk_indexes));
-  if (!inode) co_return co_await remove_keys({make_key(Table::kTruncated, inode_id)});
-  pb::SetCommand command;
-  command.mutable_finish_truncation()->set_inode_id(inode_id);
-  command.mutable_finish_truncation()->set_data_epoch(stripes.data_epoch());
-  co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
-}
-
-Task<Status> GarbageCollector::send_trim_requests(const pb::SetRequest& request,
-                                                  const IntervalSet& chunk_indexes) {
-  const auto add_chunk = [](pb::SetRequest& owner_request, ChunkIndex index) {
-    owner_request.mutable_trim_chunks()->add_chunk_indexes(index);
-  };
-  std::multimap<Slot, ChunkIndex> chunks;
-  std::uint64_t remaining_count = chunk_indexes.count_values();
-  for (const Interval& interval : chunk_indexes.get_intervals()) {
-    for (ChunkIndex index = interval.begin; index < interval.end; ++index) {
-      chunks.emplace(get_chunk_slot(request.trim_chunks().inode_id(), index), index);
-      if (--remaining_count != 0 && chunks.size() < 4 * kBatchKeyCount) continue;
-      SHOAL_CO_TRY(co_await context_.router.call_item_owners(chunks, request, add_chunk));
-      chunks.clear();
-    }
-  }
-  co_return {};
-}
-
-// If an inode still exists after the write, the removal of its chunks is still to come.
-Task<Status> GarbageCollector::collect_late_chunks() {
-  std::vector<Task<Status>> files;
-  for (auto& [inode_id, chunk_indexes] : std::exchange(written_chunks_, {})) {
-    files.push_back(remove_chunks_if_inode_is_missing(inode_id, std::move(chunk_indexes)));
-  }
-  co_await await_all(context_.loop, std::move(files), kMaxConcurrentFileCount);
-  co_return {};
-}
-
-Task<Status> GarbageCollector::remove_chunks_if_inode_is_missing(InodeId inode_id,
-                                                                 IntervalSet chunk_indexes) {
-  pb::SetRequest request;
-  request.set_get_permissions(inode_id);
-  Status status = (co_await context_.router.call_slot(get_slot(inode_id), request)).get_status();
-  if (status.code() == ErrorCode::kNotFound) {
-    request.mutable_trim_chunks()->set_inode_id(inode_id);
-    status = co_await send_trim_requests(request, chunk_indexes);
-  }
-  if (!status) written_chunks_[inode_id].add(chunk_indexes);
-  co_return status;
 }
 
 Task<Status> GarbageCollector::collect_retry_records() {

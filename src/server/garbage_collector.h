@@ -1,5 +1,5 @@
-// The leader's removal of what is no longer needed: commit records, unlinked files, truncated chunks, old
-// retry records, expired listing pins and the entries that they kept.
+// The leader's removal of what is no longer needed: commit records, unlinked files, old retry records,
+// expired listing pins and the entries that they kept.
 // Ages are measured on this leader's monotonic clock, so they start again with each term.
 #pragma once
 
@@ -17,8 +17,6 @@ class GarbageCollector {
 
   void renew_handles(const pb::InodeList& inodes);
   void renew_pin(const pb::ListingId& listing);
-  // A client that was cut off may write a chunk after its file was removed, so the file is checked later.
-  void record_chunk_write(InodeId inode_id, ChunkIndex index) { written_chunks_[inode_id].add(index); }
 
  private:
   using Collection = Task<Status> (GarbageCollector::*)();
@@ -31,11 +29,6 @@ class GarbageCollector {
 
   Task<Status> collect_decisions();
   Task<Status> collect_orphans();
-  Task<Status> collect_chunks();
-  Task<Status> collect_file_chunks(InodeId inode_id, std::string record);
-  Task<Status> send_trim_requests(const pb::SetRequest& request, const IntervalSet& chunk_indexes);
-  Task<Status> collect_late_chunks();
-  Task<Status> remove_chunks_if_inode_is_missing(InodeId inode_id, IntervalSet chunk_indexes);
   Task<Status> collect_retry_records();
   Task<Status> collect_listings();
   Task<Status> collect_file_locks();
@@ -48,7 +41,6 @@ class GarbageCollector {
   std::deque<std::pair<MonotonicTime, Timestamp>> clock_samples_;
   absl::btree_map<InodeId, MonotonicTime> handle_renewals_;
   absl::btree_map<ListingPins::PinId, MonotonicTime> pin_renewals_;
-  absl::btree_map<InodeId, IntervalSet> written_chunks_;  // Since the last collect_late_chunks.
   // No orphan record below this key remains, unless slots were acquired after it was set.
   std::string orphan_cursor_;
   Timestamp orphan_cursor_set_at_ = 0;

@@ -241,6 +241,7 @@ Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lea
       pb::SetCommand command;
       command.mutable_fence_write_lease()->set_inode_id(inode_id);
       command.mutable_fence_write_lease()->set_lease_id(lease_id);
+      command.mutable_fence_write_lease()->set_fences_chunks(true);
       co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
     }
     if (now >= next_push_time) {

@@ -19,7 +19,7 @@ using Request = pb::SetRequest;
 constexpr std::size_t kMaxRequestSize = 4 * kMiB;
 constexpr std::uint32_t kSquashedId = 65534;
 constexpr int kMaxSlotBoundCount = kSlotCount;
-// The chunks that one request reserves. A truncation writes a record for each, even if it was never written.
+// The chunks that one request reserves.
 constexpr std::uint64_t kMaxReservedBytes = 64 * kGiB;
 
 Status require(bool condition, std::string_view requirement) {
@@ -140,8 +140,13 @@ Status validate_blob_ranges(const pb::BlobRangeList& blobs) {
 
 Status validate_reservation(const pb::ReserveChunks& reservation) {
   SHOAL_TRY(require(reservation.end_index() <= kMaxFileSize / kChunkSize, "a chunk index is too large"));
-  return require(reservation.end_index() <= reservation.begin_index() + kMaxReservedBytes / kChunkSize,
-                 "one write reserves more than 64 GiB");
+  const bool is_hole = reservation.purpose() == pb::ReserveChunks::PURPOSE_HOLE;
+  SHOAL_TRY(require((!is_hole && reservation.purpose() != pb::ReserveChunks::PURPOSE_WRITE) ||
+                        std::max(reservation.begin_index(), 1U) < reservation.end_index(),
+                    "an open write needs a chunk after the first"));
+  return require(
+      is_hole || reservation.end_index() <= reservation.begin_index() + kMaxReservedBytes / kChunkSize,
+      "one write reserves more than 64 GiB");
 }
 
 Status validate_fields(const Request& request, std::size_t payload_size) {

@@ -13,6 +13,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       proposer_(context_, gate_, leases_),
       directories_(context_, leases_),
       garbage_collector_(context_),
+      chunk_collector_(context_),
       move_sender_(context_, leases_) {
   directories_.start_pending_work();
 }
@@ -26,6 +27,8 @@ void SetLeader::handle_applied_command() {
 Task<SetReply> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest request,
                                          std::vector<Bytes> payloads) {
   if (request.has_slot()) move_sender_.count_request();
+  if (request.has_write_chunk() || request.has_trim_chunks())
+    co_return co_await handle_chunk_change(std::move(request), std::move(payloads));
   if (request.has_retry_id())
     co_return co_await handle_mutation(connection_id, std::move(request), std::move(payloads));
   switch (request.operation_case()) {
@@ -44,7 +47,6 @@ Task<SetReply> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequ
       co_return SetReply{.response = co_await proposer_.propose(std::move(request), {}, Urgency::kDeferred)};
     case pb::SetRequest::kRecoverTransaction:
     case pb::SetRequest::kDetachDirectory:
-    case pb::SetRequest::kTrimChunks:
     case pb::SetRequest::kReleaseWriteLease:
     case pb::SetRequest::kInitializeSet:
     case pb::SetRequest::kImportBatch:
@@ -66,20 +68,22 @@ Task<SetReply> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequ
 
 Task<SetReply> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest request,
                                           std::vector<Bytes> payloads) {
-  const InodeId chunk_inode_id = request.write_chunk().inode_id();
-  const ChunkIndex chunk_index = request.write_chunk().chunk_index();
   const bool is_streaming = request.write_inode().has_data_epoch() || request.has_reserve_chunks();
   SetReply reply{.response =
                      co_await proposer_.propose(std::move(request), std::move(payloads),
                                                 is_streaming ? Urgency::kStreaming : Urgency::kImmediate)};
-  if (chunk_index != 0 && reply.get_status())
-    garbage_collector_.record_chunk_write(chunk_inode_id, chunk_index);
   if (const pb::Outcome& outcome = reply.response.outcome(); outcome.write_lease_id() != 0) {
     pb::WriteLease lease;
     lease.set_inode_id(outcome.attributes().inode_id());
     lease.set_lease_id(outcome.write_lease_id());
     static_cast<void>(leases_.renew_write_lease(lease, connection_id));
   }
+  co_return reply;
+}
+
+Task<SetReply> SetLeader::handle_chunk_change(pb::SetRequest request, std::vector<Bytes> payloads) {
+  SetReply reply{.response = co_await proposer_.propose(request, std::move(payloads))};
+  chunk_collector_.record_chunk_changes(request);
   co_return reply;
 }
 
@@ -98,6 +102,8 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
     garbage_collector_.renew_pin(request.list_wide_directory().listing());
     SHOAL_CO_TRY(co_await raise_clock(request.list_wide_directory().timestamp()));
   }
+  if (request.read_chunk().fence_epoch() != 0)
+    SHOAL_CO_TRY(co_await chunk_collector_.apply_fence(request.read_chunk()));
   SHOAL_CO_TRY(co_await admit_read(request));
   if (request.has_renew_write_lease())
     co_return leases_.renew_write_lease(request.renew_write_lease(), connection_id);

@@ -1,6 +1,7 @@
 // Serves a replica set's requests for one term of leadership. Destroying it fails the requests in progress.
 #pragma once
 
+#include "server/chunk_collector.h"
 #include "server/directory_maintainer.h"
 #include "server/garbage_collector.h"
 #include "server/leader_context.h"
@@ -26,6 +27,7 @@ class SetLeader {
  private:
   Task<SetReply> handle_mutation(ConnectionId connection_id, pb::SetRequest request,
                                  std::vector<Bytes> payloads);
+  Task<SetReply> handle_chunk_change(pb::SetRequest request, std::vector<Bytes> payloads);
   Task<Status> admit_read(const pb::SetRequest& request);
   Task<Status> handle_read(ConnectionId connection_id, const pb::SetRequest& request, SetReply& reply);
   Task<Status> handle_resolve(pb::SetRequest request);
@@ -38,6 +40,7 @@ class SetLeader {
   MutationProposer proposer_;
   DirectoryMaintainer directories_;
   GarbageCollector garbage_collector_;
+  ChunkCollector chunk_collector_;
   MoveSender move_sender_;
 };
 

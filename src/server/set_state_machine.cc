@@ -8,6 +8,7 @@
 #include "namespace/inodes.h"
 #include "namespace/leases.h"
 #include "namespace/retry_records.h"
+#include "namespace/stripe_state.h"
 #include "namespace/transactions.h"
 #include "namespace/wide_directories.h"
 
@@ -100,8 +101,7 @@ Status SetStateMachine::apply_idempotent_request(const pb::SetRequest& request, 
       touch_directories(state_, request.touch_directories());
       return {};
     case pb::SetRequest::kTrimChunks:
-      trim_chunks(state_, request.trim_chunks());
-      return {};
+      return trim_chunks(state_, request.trim_chunks(), get_request_slots(request));
     case pb::SetRequest::kReleaseWriteLease:
       release_write_lease(state_, request.release_write_lease());
       return {};
@@ -136,6 +136,9 @@ Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
       break;
     case pb::SetCommand::kFinishTruncation:
       finish_truncation(state_, command.finish_truncation());
+      break;
+    case pb::SetCommand::kExpireOpenWrites:
+      expire_open_writes(state_, command.expire_open_writes());
       break;
     case pb::SetCommand::kExpireFileLocks:
       expire_file_locks(state_, command.expire_file_locks());

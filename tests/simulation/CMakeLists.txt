@@ -30,6 +30,7 @@ foreach(pair
     CheckRetryRecord:random
     ConfirmTermBeforeRejoin:deposed-leader-and-rollback
     FenceAttach:late-attachment
+    FenceChunkBeforeRead:late-buffered-write
     FenceWideningInstall:late-widening-copy
     FlushIndexBeforeSegmentDeletion:power-loss-after-reclaim
     KeepCommitDecisionUntilResolved:late-resolution

@@ -1,6 +1,7 @@
 #include "simulation/consistency_model.h"
 
 #include <algorithm>
+#include <span>
 
 namespace shoal::simulation {
 namespace {
@@ -11,14 +12,15 @@ using enum OperationType;
 bool is_namespace_mutation(const Operation& operation) { return operation.type <= kRename; }
 bool is_missing(ErrorCode code) { return code == kNotFound || code == kStaleHandle; }
 
-// True for a striped write that ran out of space, and may have written any of its later chunks.
-bool is_partial_write(const Operation& operation) {
-  return operation.code == kNoSpace && operation.type == kWrite &&
-         operation.offset + operation.content.size() > kChunkSize;
+// True for a write that may end after any of its later chunks: it ran out of space, or was not synced.
+bool may_stop_early(const Operation& operation) {
+  return operation.type == kWrite && (operation.code == kNoSpace || operation.may_be_lost);
 }
 
 // The part of a byte range that lies in one chunk.
 struct ChunkPart {
+  [[nodiscard]] std::uint64_t get_end() const { return offset + length; }
+
   ChunkIndex chunk_index;
   std::uint64_t offset;  // In the file.
   std::uint64_t length;
@@ -83,13 +85,8 @@ bool observe_read(ModelState& state, const Operation& read, const ReferenceInode
   bool is_finished = read.content.size() <= read.length;
   for (const ChunkPart& part : parts) {
     const std::uint64_t length = std::min(part.length, inode.size - std::min(inode.size, part.offset));
-    const auto matches_part = [&](const ReferenceContent& content) {
-      return content.read(part.offset, length) == get_part_content(read, part);
-    };
-    if (matches_part(inode.content) ||
-        (read.may_read_cache && std::ranges::any_of(inode.cacheable_contents, matches_part))) {
+    if (inode.content.read(part.offset, length) == get_part_content(read, part))
       state.read_steps.emplace(read.id, part.chunk_index);
-    }
     is_finished = is_finished && state.read_steps.contains({read.id, part.chunk_index});
   }
   if (is_finished)
@@ -159,97 +156,85 @@ std::vector<Transition> list_namespace_transitions(const ModelState& state, cons
   return transitions;
 }
 
-void erase_written_chunks(ModelState& state, const Operation& write) {
-  std::erase_if(state.written_chunks, [&write](const auto& step) { return std::get<1>(step) == write.id; });
-}
-
-// Makes the unfinished writes to the file write their chunks again.
-void restart_writes(ModelState& state, InodeId inode_id) {
-  std::erase_if(state.written_chunks, [=](const auto& step) { return std::get<0>(step) == inode_id; });
-}
-
-// Returns the state after `write` has stored `content` in a chunk after the first.
-ModelState write_later_chunk(ModelState state, const Operation& write, std::uint64_t offset,
-                             std::string_view content) {
-  ReferenceInode& inode = state.file_system.get_inode(write.inode_id);
-  if (write.may_read_cache && std::ranges::count(inode.cacheable_contents, inode.content) == 0)
-    inode.cacheable_contents.push_back(inode.content);
-  inode.content.write(offset, content);
-  return state;
-}
-
-void discard_data(ModelState& state, InodeId inode_id, std::uint64_t kept_size) {
+// Discards the bytes beyond the file size. Unfinished writes must write theirs again, and only those.
+void fence_writes(ModelState& state, InodeId inode_id) {
   ReferenceInode& inode = state.file_system.get_inode(inode_id);
-  inode.content.erase_from(kept_size);
-  inode.kept_sizes.erase(inode.kept_sizes.upper_bound(kept_size), inode.kept_sizes.end());
-  inode.kept_sizes.insert(kept_size);
-  restart_writes(state, inode_id);
-}
-
-// An attempt that reaches a chunk after a truncation, but under the data epoch before it.
-void add_truncated_attempts(std::vector<Transition>& transitions, const ModelState& state,
-                            const Operation& write, const ChunkPart& part) {
-  for (const std::uint64_t kept_size : state.file_system.find_inode(write.inode_id)->kept_sizes) {
-    if (kept_size <= part.offset || kept_size >= part.offset + part.length) continue;
-    const std::string_view prefix = get_part_content(write, part).substr(0, kept_size - part.offset);
-    transitions.push_back({write_later_chunk(state, write, part.offset, prefix), false, true});
-    erase_written_chunks(transitions.back().state, write);
+  inode.content.erase_from(inode.size);
+  for (auto& [step, chunk] : state.written_chunks) {
+    if (!std::exchange(chunk.is_fenced, true)) chunk.end = std::min(chunk.end, inode.size);
   }
 }
 
-// The cancellation of an append discards the bytes beyond the file size.
-void add_cancellation(std::vector<Transition>& transitions, const ModelState& state, InodeId inode_id) {
+// The leader fences writes after a failure or a timeout, which no operation of the history shows.
+void add_fence(std::vector<Transition>& transitions, const ModelState& state, InodeId inode_id) {
   const ReferenceInode& inode = *state.file_system.find_inode(inode_id);
-  if (!inode.content.has_data_from(inode.size)) return;
-  discard_data(transitions.emplace_back(Transition{state, false, true}).state, inode_id, inode.size);
+  if (inode.content.has_data_from(inode.size))
+    fence_writes(transitions.emplace_back(Transition{state, false, true}).state, inode_id);
 }
 
-Transition finish_write(ModelState state, const Operation& write, const ChunkPart& first_part) {
-  erase_written_chunks(state, write);
-  if (is_partial_write(write)) return {std::move(state)};
-  ReferenceInode& inode = state.file_system.get_inode(write.inode_id);
-  if (first_part.chunk_index == 0) inode.content.write(write.offset, get_part_content(write, first_part));
-  inode.cacheable_contents.clear();
-  inode.size = std::max(inode.size, write.offset + write.content.size());
+// Returns the offset up to which `write` has been applied to the chunk.
+std::uint64_t get_applied_end(const ModelState& state, const Operation& write, const ChunkPart& part) {
+  const auto chunk = state.written_chunks.find({write.id, part.chunk_index});
+  return chunk == state.written_chunks.end() ? part.offset : std::max(part.offset, chunk->second.end);
+}
+
+Transition write_later_chunk(ModelState state, const Operation& write, const ChunkPart& part) {
+  const std::uint64_t begin = get_applied_end(state, write, part);
+  state.file_system.get_inode(write.inode_id)
+      .content.write(begin, get_part_content(write, part).substr(begin - part.offset));
+  state.written_chunks[{write.id, part.chunk_index}] = {.end = part.get_end()};
+  return {std::move(state), false};
+}
+
+Transition stop_write(ModelState state, const Operation& write) {
+  std::erase_if(state.written_chunks, [&write](const auto& chunk) { return chunk.first.first == write.id; });
   return {std::move(state)};
+}
+
+// Writes the first chunk, and raises the size to cover the chunks that were written since the last fence.
+Transition publish_write(ModelState state, const Operation& write, std::span<const ChunkPart> parts) {
+  ReferenceInode& inode = state.file_system.get_inode(write.inode_id);
+  for (const ChunkPart& part : parts) {
+    if (part.chunk_index == 0) inode.content.write(part.offset, get_part_content(write, part));
+    if (part.chunk_index == 0 || !state.written_chunks.at({write.id, part.chunk_index}).is_fenced)
+      inode.size = std::max(inode.size, part.get_end());
+  }
+  return stop_write(std::move(state), write);
 }
 
 std::vector<Transition> list_write_transitions(const ModelState& state, const Operation& write) {
   const std::vector<ChunkPart> parts = split_into_chunks(write.offset, write.content.size());
-  const auto is_written = [&](const ChunkPart& part) {
-    return part.chunk_index == 0 ||
-           state.written_chunks.contains({write.inode_id, write.id, part.chunk_index});
-  };
   std::vector<Transition> transitions;
-  if (write.is_restartable) add_cancellation(transitions, state, write.inode_id);
+  add_fence(transitions, state, write.inode_id);
+  if (may_stop_early(write)) transitions.push_back(stop_write(state, write));
+  bool is_complete = true;
   for (const ChunkPart& part : parts) {
-    if (part.chunk_index == 0 || (is_written(part) && !write.is_restartable)) continue;
-    if (write.is_restartable) add_truncated_attempts(transitions, state, write, part);
-    transitions.push_back({write_later_chunk(state, write, part.offset, get_part_content(write, part)), false,
-                           is_written(part)});
-    transitions.back().state.written_chunks.emplace(write.inode_id, write.id, part.chunk_index);
+    if (part.chunk_index == 0 || get_applied_end(state, write, part) == part.get_end()) continue;
+    transitions.push_back(write_later_chunk(state, write, part));
+    is_complete = false;
   }
-  if (write.code == kNoSpace || std::ranges::all_of(parts, is_written)) {
-    transitions.push_back(finish_write(state, write, parts.front()));
-  }
+  if (is_complete && write.code != kNoSpace) transitions.push_back(publish_write(state, write, parts));
   return transitions;
 }
 
-// For kAppend and kTruncate.
-std::vector<Transition> list_resize_transitions(ModelState state, const Operation& operation) {
+std::vector<Transition> list_append_transitions(ModelState state, const Operation& append) {
+  ReferenceInode& inode = state.file_system.get_inode(append.inode_id);
+  if (!append.is_indeterminate() && append.offset != inode.size) return {};
+  if (inode.size + append.content.size() > kChunkSize) fence_writes(state, append.inode_id);
+  inode.content.write(inode.size, append.content);
+  inode.size += append.content.size();
+  return {{std::move(state)}};
+}
+
+// The unfinished writes to the last chunk precede a truncation with all of their bytes in that chunk.
+std::vector<Transition> list_truncation_transitions(ModelState state, const Operation& truncation) {
   std::vector<Transition> transitions;
-  ReferenceInode& inode = state.file_system.get_inode(operation.inode_id);
-  if (operation.type == kTruncate) {
-    discard_data(state, operation.inode_id, std::min(inode.size, operation.offset));
-    inode.size = operation.offset;
-  } else {
-    add_cancellation(transitions, state, operation.inode_id);
-    if (!operation.is_indeterminate() && operation.offset != inode.size) return transitions;
-    inode.content.write(inode.size, operation.content);
-    inode.size += operation.content.size();
-    if (inode.size > kChunkSize) restart_writes(state, operation.inode_id);
-  }
-  inode.cacheable_contents.clear();
+  add_fence(transitions, state, truncation.inode_id);
+  ReferenceInode& inode = state.file_system.get_inode(truncation.inode_id);
+  if (inode.size > kChunkSize) inode.size = (inode.size + kChunkSize - 1) / kChunkSize * kChunkSize;
+  fence_writes(state, truncation.inode_id);
+  inode.size = truncation.offset;
+  inode.content.erase_from(inode.size);
   transitions.push_back({std::move(state)});
   return transitions;
 }
@@ -258,7 +243,7 @@ std::vector<Transition> list_resize_transitions(ModelState state, const Operatio
 
 bool take_observing_steps(ModelState& state, const Operation& operation, const ModelOptions& options) {
   if (operation.is_indeterminate()) return !operation.is_mutation();
-  if (is_partial_write(operation)) return false;
+  if (may_stop_early(operation)) return false;
   if (operation.code != kOk) return observe_failure(state.file_system, operation);
   if (operation.type == kLookup) return observe_lookup(state, operation, options);
   const ReferenceInode* inode = state.file_system.find_inode(operation.inode_id);
@@ -272,11 +257,12 @@ bool take_observing_steps(ModelState& state, const Operation& operation, const M
 
 std::vector<Transition> list_transitions(const ModelState& state, const Operation& operation,
                                          const ModelOptions& options) {
-  if (operation.code != kOk && !operation.is_indeterminate() && !is_partial_write(operation)) return {};
+  if (operation.code != kOk && !operation.is_indeterminate() && !may_stop_early(operation)) return {};
   if (is_namespace_mutation(operation)) return list_namespace_transitions(state, operation);
   if (state.file_system.find_inode(operation.inode_id) == nullptr) return {};
   if (operation.type == kWrite) return list_write_transitions(state, operation);
-  if (operation.is_mutation()) return list_resize_transitions(state, operation);
+  if (operation.type == kAppend) return list_append_transitions(state, operation);
+  if (operation.type == kTruncate) return list_truncation_transitions(state, operation);
   if (operation.type != kList || !options.has_wide_directories ||
       state.partial_listings.contains(operation.id)) {
     return {};

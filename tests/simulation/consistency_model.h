@@ -1,10 +1,10 @@
 // The atomic steps that each operation may take on the reference file system, given its recorded result.
 // Every operation is one step, except:
 // - A lookup resolves the name, and then reads the attributes.
-// - A read takes one step for each chunk, in any order. From a cache, it may miss an unfinished write.
+// - A read takes one step for each chunk, in any order.
 // - A write takes one step for each chunk after the first, and then one for the first chunk and the size.
-//   If the data epoch changes meanwhile, it may repeat the steps for the later chunks, and
-//   until its last repetition its bytes beyond the file size or a truncation may be discarded.
+//   Until then, its bytes beyond the file size are invisible, and may be discarded and written again.
+//   If it was never synced or ran out of space, it may end after any step.
 // - A listing of a wide directory may omit a mutation that was not acknowledged when the listing began. It
 //   then omits all later mutations of that client and of those names.
 // An operation on a removed inode may fail, and a mutation other than a removal may fail with kNoSpace.
@@ -34,11 +34,22 @@ struct PartialListing {
   }
 };
 
+// The progress of an unfinished write in one chunk after the first.
+struct WrittenChunk {
+  std::uint64_t end = 0;  // In the file.
+  bool is_fenced = false;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const WrittenChunk& chunk) {
+    return Hash::combine(std::move(hash), chunk.end, chunk.is_fenced);
+  }
+};
+
 struct ModelState {
   ReferenceFileSystem file_system;
   // The rest is the progress of unfinished operations, by operation id.
   std::set<std::pair<std::uint32_t, ChunkIndex>> read_steps;
-  std::set<std::tuple<InodeId, std::uint32_t, ChunkIndex>> written_chunks;
+  std::map<std::pair<std::uint32_t, ChunkIndex>, WrittenChunk> written_chunks;  // Of a history of one file.
   std::map<std::uint32_t, PartialListing> partial_listings;
 
   template <typename Hash>

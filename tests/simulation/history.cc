@@ -73,7 +73,7 @@ std::string describe_result(const Operation& operation) {
   if (operation.is_indeterminate()) return "unknown";
   if (operation.code != ErrorCode::kOk) return Error{operation.code, {}}.to_string();
   const Attributes& attributes = operation.attributes;
-  std::string text = "ok";
+  std::string text = operation.may_be_lost ? "ok, never synced" : "ok";
   if (attributes.inode_id != 0) {
     text += fmt::format(" {:x} mode={:o} links={} size={} parent={:x}", attributes.inode_id, attributes.mode,
                         attributes.link_count, describe_offset(attributes.size), attributes.parent_id);
@@ -99,7 +99,6 @@ std::string Operation::describe() const {
 Operation& History::record_call(Operation operation, Duration now) {
   operation.id = operations_.size() + 1;
   operation.call_order = ++last_order_;
-  if (operation.open_order == 0) operation.open_order = operation.call_order;
   operation.call_time = now;
   return operations_.emplace_back(std::move(operation));
 }
@@ -115,25 +114,11 @@ void History::record_return(Operation& operation, ErrorCode code, Duration now) 
   operation.return_time = now;
 }
 
-void History::record_possible_loss(Operation& write) {
+void History::record_possible_loss(Operation& write, bool may_be_delayed) {
   write.type = kWrite;
-  write.return_order = kNeverReturned;
+  write.may_be_lost = true;
+  if (may_be_delayed) write.return_order = kNeverReturned;
   ++indeterminate_count_;
-}
-
-void History::mark_restartable_writes() {
-  for (const Operation& resize : operations_) {
-    const bool may_hold_lease = resize.is_mutation() && resize.keeps_file_open;
-    if (resize.type != kTruncate && resize.type != kAppend && !may_hold_lease) continue;
-    // A failed append and a write lease stay until another writer cancels them.
-    const bool may_stay = may_hold_lease || (resize.type == kAppend && resize.code != ErrorCode::kOk);
-    const std::uint64_t end_order = may_stay ? kNeverReturned : resize.return_order;
-    for (Operation& write : operations_) {
-      write.is_restartable |= write.type == kWrite && &write != &resize &&
-                              write.inode_id == resize.inode_id && write.open_order < end_order &&
-                              resize.call_order < write.return_order;
-    }
-  }
 }
 
 Status History::assign_created_inode_ids() {

@@ -52,9 +52,7 @@ struct Operation {
   std::uint32_t permissions = 0;  // kChangeMode.
   bool is_path_step = false;     // Uses resolve or get_permissions, which do not report a directory's parent.
   bool keeps_file_open = false;  // Otherwise a write or append includes a sync.
-  bool may_read_cache = false;   // Clients of this history read chunks ahead.
 
-  std::uint64_t open_order = 0;  // The call order of the operation with which its client opened the file.
   std::uint64_t call_order = 0;
   std::uint64_t return_order = kNeverReturned;
   Duration call_time{0};
@@ -62,7 +60,7 @@ struct Operation {
   ErrorCode code = ErrorCode::kTimeout;
   Attributes attributes;                   // kCreate, kLookup and kGetAttributes.
   std::map<std::string, InodeId> entries;  // kList.
-  bool is_restartable = false;             // Set by mark_restartable_writes.
+  bool may_be_lost = false;                // A write that returned, but was never synced.
 };
 
 // Stands for every inode id that no client has seen together with its attributes.
@@ -77,17 +75,15 @@ class History {
   // It stays indeterminate after a timeout, and if it is a write that failed because its lease was fenced.
   void record_return(Operation& operation, ErrorCode code, Duration now);
 
-  // Makes a write or append that has returned, but was not synced, an indeterminate write.
-  void record_possible_loss(Operation& write);
+  // Marks a write or append that has returned, but was not synced. If `may_be_delayed`, its client may have
+  // stopped waiting for its requests, and may see it take effect later.
+  void record_possible_loss(Operation& write, bool may_be_delayed);
   // The number of mutations that have ended without a known outcome.
   [[nodiscard]] std::size_t get_indeterminate_count() const { return indeterminate_count_; }
 
   // Finds the inode that each kCreate made, from the uids that clients saw, and replaces unobserved ids
   // in listings. Fails if one creation made two inodes or two creations made one.
   Status assign_created_inode_ids();
-  // Marks the writes whose file may have changed its data epoch between its opening and their return:
-  // by a truncation, an append or a write lease.
-  void mark_restartable_writes();
 
   [[nodiscard]] const std::deque<Operation>& get_operations() const { return operations_; }
 

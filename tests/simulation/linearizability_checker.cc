@@ -5,10 +5,13 @@
 
 #include <algorithm>
 
+#include "simulation/lookahead.h"
+
 namespace shoal::simulation {
 namespace {
 
 constexpr std::size_t kMaxConfigurationCount = 1'000'000;
+constexpr std::size_t kMaxPlainConfigurationCount = 20'000;  // Before a search starts again with lookahead.
 constexpr std::size_t kMaxExplainingOperationCount = 16;
 
 // A configuration that took an unlikely step ranks as if it had explained this many fewer operations.
@@ -23,14 +26,14 @@ struct Configuration {
 
 class Search {
  public:
-  Search(const std::deque<Operation>& operations, const ModelOptions& options)
-      : operations_(operations), options_(options) {}
+  Search(const std::deque<Operation>& operations, const ModelOptions& options, const Lookahead* lookahead)
+      : operations_(operations), options_(options), lookahead_(lookahead) {}
 
   // Returns kIo if there is no linearization.
-  ErrorCode find_linearization() {
+  ErrorCode find_linearization(std::size_t max_configuration_count) {
     push_configuration({});
     while (!queue_.empty() && !is_linearized_) {
-      if (visited_.size() > kMaxConfigurationCount) return ErrorCode::kTimeout;
+      if (visited_.size() > max_configuration_count) return ErrorCode::kTimeout;
       push_successors(queue_.extract(std::prev(queue_.end())).mapped());
     }
     return is_linearized_ ? ErrorCode::kOk : ErrorCode::kIo;
@@ -66,6 +69,7 @@ class Search {
         unfinished.front()->return_order > blocking_operation_->return_order) {
       blocking_operation_ = unfinished.front();
     }
+    if (lookahead_ != nullptr && lookahead_->is_dead_end(state.file_system, called_count, unfinished)) return;
     const std::int64_t rank = static_cast<std::int64_t>(called_count) - std::ssize(unfinished) - penalty;
     queue_.emplace(rank, std::move(configuration));
   }
@@ -88,6 +92,7 @@ class Search {
 
   const std::deque<Operation>& operations_;
   const ModelOptions& options_;
+  const Lookahead* lookahead_;
   std::multimap<std::int64_t, Configuration> queue_;  // The last is explored next.
   absl::flat_hash_set<std::size_t> visited_;
   const Operation* blocking_operation_ = nullptr;
@@ -123,9 +128,11 @@ std::string explain_failure(const std::deque<Operation>& operations, const Opera
                      fmt::join(lines, "\n  "));
 }
 
-Status search_history(const std::deque<Operation>& operations, const ModelOptions& options) {
-  Search search(operations, options);
-  const ErrorCode code = search.find_linearization();
+Status search_history(const std::deque<Operation>& operations, const ModelOptions& options,
+                      std::size_t max_configuration_count = kMaxConfigurationCount,
+                      const Lookahead* lookahead = nullptr) {
+  Search search(operations, options, lookahead);
+  const ErrorCode code = search.find_linearization(max_configuration_count);
   if (code == ErrorCode::kOk) return {};
   return make_error(code, "{}: {}",
                     code == ErrorCode::kTimeout ? "the search budget ended at" : "no linearization explains",
@@ -138,11 +145,11 @@ bool accesses_file_data(const Operation& operation) {
          operation.code != ErrorCode::kStaleHandle;
 }
 
-// The chunks of a buffered write are saved, or lost, separately.
+// The chunks of a buffered write that begins beyond the first chunk are saved, or lost, separately.
 void split_buffered_write(std::deque<Operation>& history) {
   Operation& write = history.back();
   const std::uint64_t first_length = kChunkSize - write.offset % kChunkSize;
-  if (write.type != OperationType::kWrite || !write.keeps_file_open || !write.is_indeterminate() ||
+  if (write.type != OperationType::kWrite || !write.may_be_lost || write.offset < kChunkSize ||
       write.content.size() <= first_length)
     return;
   Operation& remainder = history.emplace_back(write);
@@ -193,26 +200,20 @@ void mask_unread_bytes(std::deque<Operation>& operations) {
   }
 }
 
-// A stricter model has far fewer states, and explains most histories.
+// Most histories need no lookahead, and without it a failure names the observation that is wrong.
 Status search_file_history(std::deque<Operation> operations) {
   const ModelOptions options{.compares_file_sizes = true};
   mask_unread_bytes(operations);
-  for (const bool allows_restarts : {false, true}) {
-    std::deque<Operation> stricter = operations;
-    for (Operation& operation : stricter) {
-      operation.may_read_cache = false;
-      operation.is_restartable &= allows_restarts;
-    }
-    if (search_history(stricter, options)) return {};
-  }
-  return search_history(operations, options);
+  const Status status = search_history(operations, options, kMaxPlainConfigurationCount);
+  if (status.code() != ErrorCode::kTimeout) return status;
+  const Lookahead lookahead(operations);
+  return search_history(operations, options, kMaxConfigurationCount, &lookahead);
 }
 
 }  // namespace
 
 Status check_linearizability(History history, bool has_wide_directories) {
   SHOAL_TRY(history.assign_created_inode_ids());
-  history.mark_restartable_writes();
   std::deque<Operation> namespace_operations = history.get_operations();
   std::erase_if(namespace_operations, accesses_file_data);
   SHOAL_TRY(search_history(namespace_operations, {.has_wide_directories = has_wide_directories}));

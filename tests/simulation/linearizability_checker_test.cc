@@ -133,15 +133,41 @@ TEST_F(LinearizabilityTest, StripedWriteIsAtomicPerChunk) {
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(LinearizabilityTest, StripedWriteRepeatsOnlyDuringResize) {
+TEST_F(LinearizabilityTest, RejectsStripedWriteThatIsAppliedTwice) {
   run({.type = kTruncate, .inode_id = kFileId, .offset = 2 * kChunkSize});
   call({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize, .content = "a"});
   read(kChunkSize, 1, "a");
   run({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize, .content = "b"});
-  read(kChunkSize, 1, "a");
-  EXPECT_FALSE(is_linearizable());
   run({.type = kTruncate, .inode_id = kFileId, .offset = 2 * kChunkSize});
   EXPECT_TRUE(is_linearizable());
+  read(kChunkSize, 1, "a");
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, UnsyncedWriteTakesEffectAtOnceOrNever) {
+  run({.type = kTruncate, .inode_id = kFileId, .offset = 2 * kChunkSize});
+  Operation& write = call({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize, .content = "a"});
+  finish(write);
+  history_.record_possible_loss(write, /*may_be_delayed=*/false);
+  read(kChunkSize, 1, std::string(1, '\0'));
+  EXPECT_TRUE(is_linearizable());
+  read(kChunkSize, 1, "a");
+  EXPECT_FALSE(is_linearizable());
+}
+
+// Each pair of concurrent writes doubles the orders, and only the last read shows which one was taken.
+TEST_F(LinearizabilityTest, DecidesHistoryWithManyOrdersThatOnlyTheLastReadTellsApart) {
+  std::string content;
+  for (std::uint64_t offset = 0; offset < 40; ++offset) {
+    Operation& first = call({.type = kWrite, .inode_id = kFileId, .offset = offset, .content = "a"});
+    run({.type = kWrite, .inode_id = kFileId, .offset = offset, .content = "b"});
+    finish(first);
+    content += offset % 2 == 0 ? 'a' : 'b';
+  }
+  read(0, content.size(), content);
+  EXPECT_TRUE(is_linearizable());
+  read(39, 1, "a");
+  EXPECT_THAT(check_linearizability(history_, true).code(), kIo);
 }
 
 TEST_F(LinearizabilityTest, RejectsOldBytesAfterTruncateAndExtend) {

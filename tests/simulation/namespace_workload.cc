@@ -69,7 +69,7 @@ Operation NamespaceWorkload::generate_operation(InodeId open_inode_id) {
 
 Operation NamespaceWorkload::generate_arguments(OperationType type) {
   const bool prefers_directory = random_.generate_bool(directory_probability_);
-  Operation operation{.type = type, .may_read_cache = open_file_probability_ > 0};
+  Operation operation{.type = type};
   switch (operation.type) {
     case kCreate:
       if (prefers_directory && list_known_entries(S_IFDIR).size() < kMaxDirectoryCount)

@@ -95,10 +95,7 @@ Task<Status> OperationExecutor::call_file(Operation& operation) {
     SHOAL_CO_TRY(co_await access_file(*file, operation));
     co_return operation.is_mutation() ? co_await file->sync() : Status();
   }
-  if (!file_) {
-    file_ = client_.open_file(open_inode_id_ = operation.inode_id);
-    open_order_ = operation.open_order;
-  }
+  if (!file_) file_ = client_.open_file(open_inode_id_ = operation.inode_id);
   SHOAL_CHECK(open_inode_id_ == operation.inode_id);
   const Status status = co_await access_file(*file_, operation);
   if (!status) {
@@ -111,8 +108,6 @@ Task<Status> OperationExecutor::call_file(Operation& operation) {
 
 Task<const Operation*> OperationExecutor::execute(Operation operation) {
   operation.client_index = client_index_;
-  // A session's handles of one file share their knowledge of it.
-  if (operation.inode_id == open_inode_id_) operation.open_order = open_order_;
   Operation& record = history_.record_call(std::move(operation), scheduler_.now());
   const ErrorCode code = (co_await call_client(record)).code();
   history_.record_return(record, code, scheduler_.now());
@@ -130,7 +125,9 @@ Task<Status> OperationExecutor::close_file() {
 }
 
 void OperationExecutor::discard_file() {
-  for (Operation* write : std::exchange(unsynced_writes_, {})) history_.record_possible_loss(*write);
+  const bool has_short_timeout = client_.get_router().get_request_timeout() < 1min;
+  for (Operation* write : std::exchange(unsynced_writes_, {}))
+    history_.record_possible_loss(*write, has_short_timeout);
   file_ = nullptr;
 }
 

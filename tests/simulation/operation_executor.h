@@ -13,7 +13,7 @@ Task<Result<std::map<std::string, InodeId>>> list_directory(Client& client, Inod
 Task<Status> write_and_sync(Client& client, InodeId inode_id, std::uint64_t offset, std::string content);
 
 // One client's sequence of operations. It belongs to the client's process.
-// If it is destroyed or a sync fails, the writes that were not synced become indeterminate.
+// If it is destroyed or a sync fails, the writes that were not synced may be lost.
 class OperationExecutor {
  public:
   OperationExecutor(Client& client, int client_index, History& history, const simulator::Scheduler& scheduler)
@@ -41,7 +41,6 @@ class OperationExecutor {
   History& history_;
   const simulator::Scheduler& scheduler_;
   InodeId open_inode_id_ = 0;
-  std::uint64_t open_order_ = 0;
   std::unique_ptr<OpenFile> file_;
   std::vector<Operation*> unsynced_writes_;
 };

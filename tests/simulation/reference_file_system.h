@@ -46,13 +46,11 @@ struct ReferenceInode {
   std::uint64_t size = 0;
   InodeId parent_id = 0;
   ReferenceContent content;
-  std::vector<ReferenceContent> cacheable_contents;  // The earlier versions since the last finished mutation.
-  std::set<std::uint64_t> kept_sizes;  // Of the truncations that kept less than every later one.
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const ReferenceInode& inode) {
-    return Hash::combine(std::move(hash), inode.permissions, inode.link_count, inode.cacheable_contents,
-                         inode.size, inode.parent_id, inode.content, inode.kept_sizes);
+    return Hash::combine(std::move(hash), inode.permissions, inode.link_count, inode.size, inode.parent_id,
+                         inode.content);
   }
 };
 

@@ -30,5 +30,6 @@ std::vector<Scenario> list_race_scenarios();
 std::vector<Scenario> list_replica_read_scenarios();
 // Advisory locks survive faults, and exclude a holder that lost them.
 std::vector<Scenario> list_lock_scenarios();
+std::vector<Scenario> list_striped_write_scenarios();
 
 }  // namespace shoal::simulation

@@ -78,6 +78,8 @@ std::optional<Fault> decode_chunk(const pb::Record& record, RecordVisitor& visit
   }
   const ChunkName name{read_big_endian<InodeId>(record.key(), kSlotPrefixSize),
                        read_big_endian<ChunkIndex>(record.key(), kSlotPrefixSize + kIdSize)};
+  // The epoch of all of the file's chunks in one slot.
+  if (name.index == 0 && chunk.extents().empty() && chunk.data_epoch() != 0) return std::nullopt;
   if (name.index == 0 || record.key() != make_chunk_key(name.inode_id, name.index)) {
     return make_fault(
         FaultKind::kMisplacedRecord, record,

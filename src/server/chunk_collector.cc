@@ -1,0 +1,238 @@
+#include "server/chunk_collector.h"
+
+#include <algorithm>
+
+#include "layout/protocol_limits.h"
+#include "layout/stripes.h"
+#include "namespace/file_data.h"
+#include "namespace/inodes.h"
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kProcessingPeriod = 2s;
+constexpr Duration kCheckPeriod = 10s;
+constexpr std::size_t kFileBatchSize = 256;
+constexpr std::size_t kMaxConcurrentFileCount = 8;
+constexpr std::size_t kChunkBatchSize = 1024;
+constexpr std::uint64_t kSlotBatchSize = 256;
+// Open writes are fenced after kWriteLeaseTerm and this long for each chunk. A live writer then continues.
+constexpr Duration kWriteTimeoutPerChunk = 250ms;
+// A sweep reads at most 10,240 records and asks for at most 320 inodes a second.
+constexpr Duration kSweepStepPeriod = 100ms;
+constexpr std::size_t kSweepStepRecordCount = 1024;
+constexpr std::size_t kSweepStepInodeCount = 32;
+constexpr std::size_t kMaxRememberedInodeCount = 262144;
+
+// Returns the chunks that have yet to apply a truncation or a fence.
+IntervalSet get_outdated_chunks(const pb::StripeState& stripes) {
+  IntervalSet indexes = get_fenced_chunks(stripes);
+  indexes.add({get_chunk_index(stripes.truncations(0).size()), UINT32_MAX});
+  return indexes.intersect(IntervalSet(stripes.reserved_bounds()));
+}
+
+}  // namespace
+
+ChunkCollector::ChunkCollector(LeaderContext& context) : context_(context) {
+  tasks_.spawn(process_files());
+  tasks_.spawn(check_changed_chunks());
+  tasks_.spawn(sweep_chunks());
+}
+
+void ChunkCollector::record_chunk_changes(const pb::SetRequest& request) {
+  if (request.has_write_chunk()) unchecked_slots_[request.write_chunk().inode_id()].add(request.slot());
+  if (request.trim_chunks().has_stripes())
+    unchecked_slots_[request.trim_chunks().inode_id()].add(get_request_slots(request));
+}
+
+Task<Result<pb::StripeState>> ChunkCollector::fetch_stripes(InodeId inode_id) {
+  pb::SetRequest request;
+  request.set_get_permissions(inode_id);
+  const SetReply reply = co_await context_.router.call_slot(get_slot(inode_id), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  co_return reply.response.outcome().attributes().stripes();
+}
+
+// The state comes from the inode's set, since a reader's credential does not allow it to change a chunk.
+Task<Status> ChunkCollector::apply_fence(const pb::ReadChunk& read) {
+  const std::optional<pb::Chunk> chunk = find_chunk(context_.state, read.inode_id(), read.chunk_index());
+  if (read.chunk_index() == 0 || (chunk && chunk->data_epoch() >= read.fence_epoch())) co_return {};
+  const Result<pb::StripeState> stripes = co_await fetch_stripes(read.inode_id());
+  if (!stripes) co_return stripes.code() == ErrorCode::kNotFound ? Status() : ErrorCode::kUnavailable;
+  if (!IntervalSet(stripes->reserved_bounds()).contains(read.chunk_index())) co_return {};
+  const Slot slot = get_chunk_slot(read.inode_id(), read.chunk_index());
+  pb::SetCommand command;
+  pb::TrimChunks& trim = *command.mutable_request()->mutable_trim_chunks();
+  trim.set_inode_id(read.inode_id());
+  trim.add_chunk_indexes(read.chunk_index());
+  *trim.mutable_stripes() = *stripes;
+  const Status status = co_await context_.propose_for_slot(slot, std::move(command));
+  unchecked_slots_[read.inode_id()].add(slot);
+  co_return status;
+}
+
+Task<> ChunkCollector::process_files() {
+  for (std::string cursor;;) {
+    if (cursor.empty()) co_await sleep_for(context_.loop, kProcessingPeriod);
+    std::vector<Task<Status>> files;
+    const auto add_file = [&](std::string_view key, std::string_view value) {
+      files.push_back(process_file(parse_inode_id(key), std::string(value)));
+      cursor = std::string(key) + '\0';
+      return files.size() < kFileBatchSize;
+    };
+    scan_owned_records(context_.state.store, Table::kTruncated, context_.state.get_owned_slots(), add_file,
+                       std::exchange(cursor, {}));
+    // A file that fails keeps its record for the next round.
+    co_await await_all(context_.loop, std::move(files), kMaxConcurrentFileCount);
+  }
+}
+
+Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) {
+  const Result<pb::Inode> inode = get_inode(context_.state, inode_id);
+  pb::TrimChunks trim;
+  trim.set_inode_id(inode_id);
+  pb::SetCommand command;
+  if (!inode) {
+    // The inode was removed after its record had been read.
+    if (record.empty()) co_return {};
+    SHOAL_CO_TRY(
+        co_await trim_chunks(trim, IntervalSet(parse_record<pb::StripeState>(record).reserved_bounds())));
+    command.mutable_collect_garbage()->add_keys(make_key(Table::kTruncated, inode_id));
+    co_return to_status((co_await context_.propose(command, {}, Urgency::kDeferred)).outcome());
+  }
+  const pb::StripeState& stripes = inode->attributes().stripes();
+  if (stripes.has_open_writes()) SHOAL_CO_TRY(co_await expire_open_writes(inode_id, stripes.open_writes()));
+  if (stripes.truncations().empty()) co_return {};
+  trim.mutable_stripes()->set_data_epoch(stripes.data_epoch());
+  *trim.mutable_stripes()->mutable_truncations() = stripes.truncations();
+  SHOAL_CO_TRY(co_await trim_chunks(trim, get_outdated_chunks(stripes)));
+  command.mutable_finish_truncation()->set_inode_id(inode_id);
+  command.mutable_finish_truncation()->set_data_epoch(stripes.data_epoch());
+  co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
+}
+
+// A fence is safe at any time, so the wall clock may decide.
+Task<Status> ChunkCollector::expire_open_writes(InodeId inode_id, pb::OpenWrites writes) {
+  const Timestamp now = std::max(context_.state.get_clock(), context_.loop.get_wall_time_ns());
+  if (Duration(now - writes.started_at()) <
+      kWriteLeaseTerm + writes.max_chunk_count() * kWriteTimeoutPerChunk)
+    co_return {};
+  pb::SetCommand command;
+  command.mutable_expire_open_writes()->set_inode_id(inode_id);
+  command.mutable_expire_open_writes()->set_started_at(writes.started_at());
+  co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
+}
+
+Task<Status> ChunkCollector::trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes) {
+  std::uint64_t remaining_count = chunk_indexes.count_values();
+  // Most of that many chunks may not exist, and every slot can be searched for those that do.
+  if (remaining_count > kSlotCount) {
+    trim.set_first_index(chunk_indexes.get_intervals().front().begin);
+    co_return co_await trim_slots(std::move(trim), SlotSet(kAllSlots));
+  }
+  pb::SetRequest request;
+  *request.mutable_trim_chunks() = trim;
+  const auto add_chunk = [](pb::SetRequest& owner_request, ChunkIndex index) {
+    owner_request.mutable_trim_chunks()->add_chunk_indexes(index);
+  };
+  std::multimap<Slot, ChunkIndex> chunks;
+  for (const Interval& interval : chunk_indexes.get_intervals()) {
+    for (ChunkIndex index = interval.begin; index < interval.end; ++index) {
+      chunks.emplace(get_chunk_slot(trim.inode_id(), index), index);
+      if (--remaining_count != 0 && chunks.size() < kChunkBatchSize) continue;
+      SHOAL_CO_TRY(co_await context_.router.call_item_owners(chunks, request, add_chunk));
+      chunks.clear();
+    }
+  }
+  co_return {};
+}
+
+Task<Status> ChunkCollector::trim_slots(pb::TrimChunks trim, SlotSet slots) {
+  pb::SetRequest request;
+  *request.mutable_trim_chunks() = std::move(trim);
+  std::uint64_t remaining_count = slots.count_values();
+  SlotSet batch;
+  for (const Interval& interval : slots.get_intervals()) {
+    for (Slot slot = interval.begin; slot < interval.end; ++slot) {
+      batch.add(slot);
+      if (--remaining_count % kSlotBatchSize != 0) continue;
+      Status status;
+      do {
+        status = to_status(co_await context_.router.call_owners(batch, request));
+      } while (status.code() == ErrorCode::kWouldBlock);
+      SHOAL_CO_TRY(status);
+      batch = {};
+    }
+  }
+  co_return {};
+}
+
+// If an inode still exists after the change, the removal of its chunks is still to come.
+Task<> ChunkCollector::check_changed_chunks() {
+  while (true) {
+    co_await sleep_for(context_.loop, kCheckPeriod);
+    co_await remove_chunks_of_missing_inodes(std::exchange(unchecked_slots_, {}));
+  }
+}
+
+Task<> ChunkCollector::sweep_chunks() {
+  for (std::optional<Timestamp> swept_acquisition_time;;) {
+    co_await sleep_for(context_.loop, kCheckPeriod);
+    const Timestamp acquisition_time = context_.state.get_identity().last_acquired_at();
+    if (std::exchange(swept_acquisition_time, acquisition_time) == acquisition_time) continue;
+    // With a random start, terms that are shorter than a sweep still cover every slot in time.
+    const std::string start =
+        make_key(Table::kChunk, to_key_field(context_.loop.generate_random() % kSlotCount));
+    co_await sweep_range(start, get_prefix_end(make_key(Table::kChunk)));
+    co_await sweep_range(make_key(Table::kChunk), start);
+  }
+}
+
+Task<> ChunkCollector::sweep_range(std::string begin, std::string end) {
+  absl::flat_hash_set<InodeId> existing_ids;
+  while (begin < end) {
+    SlotsByInode chunk_slots;
+    std::size_t record_count = 0;
+    context_.state.store.scan(std::exchange(begin, end), end, [&](std::string_view key, std::string_view) {
+      if (record_count++ == kSweepStepRecordCount || chunk_slots.size() == kSweepStepInodeCount) {
+        begin = key;
+        return false;
+      }
+      const ChunkKeyParts chunk = parse_chunk_key(key);
+      if (context_.state.owns(chunk.slot) && !existing_ids.contains(chunk.inode_id))
+        chunk_slots[chunk.inode_id].add(chunk.slot);
+      return true;
+    });
+    if (existing_ids.size() >= kMaxRememberedInodeCount) existing_ids.clear();
+    for (const InodeId inode_id : co_await remove_chunks_of_missing_inodes(std::move(chunk_slots)))
+      existing_ids.insert(inode_id);
+    co_await sleep_for(context_.loop, kSweepStepPeriod);
+  }
+}
+
+Task<std::vector<InodeId>> ChunkCollector::remove_chunks_of_missing_inodes(SlotsByInode chunk_slots) {
+  std::vector<Task<bool>> checks;
+  for (auto& [inode_id, slots] : chunk_slots)
+    checks.push_back(remove_chunks_if_inode_is_missing(inode_id, std::move(slots)));
+  const auto results = co_await await_all(context_.loop, std::move(checks), kMaxConcurrentFileCount);
+  std::vector<InodeId> existing_ids;
+  for (auto exists = results.begin(); const auto& [inode_id, slots] : chunk_slots) {
+    if (*exists++) existing_ids.push_back(inode_id);
+  }
+  co_return existing_ids;
+}
+
+Task<bool> ChunkCollector::remove_chunks_if_inode_is_missing(InodeId inode_id, SlotSet slots) {
+  Status status = to_status(co_await fetch_stripes(inode_id));
+  if (status) co_return true;
+  if (status.code() == ErrorCode::kNotFound) {
+    pb::TrimChunks trim;
+    trim.set_inode_id(inode_id);
+    status = co_await trim_slots(std::move(trim), slots);
+  }
+  if (!status) unchecked_slots_[inode_id].add(slots);
+  co_return false;
+}
+
+}  // namespace shoal

@@ -1,0 +1,45 @@
+// The leader's work on later chunks: it carries truncations, fences and removals from an inode to its
+// chunks, fences the writes of dead clients, and removes the chunks that outlived their inode.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "server/leader_context.h"
+
+namespace shoal {
+
+class ChunkCollector {
+ public:
+  explicit ChunkCollector(LeaderContext& context);
+
+  // A delayed request may create a chunk's record after its file was removed, so the file is checked later.
+  void record_chunk_changes(const pb::SetRequest& request);
+  // Makes the chunk refuse the writes that its file had fenced when the reader fetched its attributes.
+  Task<Status> apply_fence(const pb::ReadChunk& read);
+
+ private:
+  using SlotsByInode = absl::btree_map<InodeId, SlotSet>;
+
+  Task<> process_files();
+  Task<Status> process_file(InodeId inode_id, std::string record);
+  Task<Status> expire_open_writes(InodeId inode_id, pb::OpenWrites writes);
+  Task<Status> trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes);
+  Task<Status> trim_slots(pb::TrimChunks trim, SlotSet slots);
+
+  Task<> check_changed_chunks();
+  // Finds the chunks that an earlier leader or owner had not checked yet.
+  Task<> sweep_chunks();
+  Task<> sweep_range(std::string begin, std::string end);
+  // Returns the inodes that exist.
+  Task<std::vector<InodeId>> remove_chunks_of_missing_inodes(SlotsByInode chunk_slots);
+  // Returns true if the inode exists. After a failure, the chunks are checked again later.
+  Task<bool> remove_chunks_if_inode_is_missing(InodeId inode_id, SlotSet slots);
+  Task<Result<pb::StripeState>> fetch_stripes(InodeId inode_id);
+
+  LeaderContext& context_;
+  SlotsByInode unchecked_slots_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

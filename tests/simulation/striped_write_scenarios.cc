@@ -1,0 +1,146 @@
+// Writes beyond the first chunk that stall between their requests, and the space of their chunks.
+#include "layout/protocol_limits.h"
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+using enum OperationType;
+using Request = pb::SetRequest;
+
+// A file with eight bytes in its second chunk, and a second client.
+struct StripedFile {
+  explicit StripedFile(Simulation& simulation)
+      : test_bed(simulation, ClusterOptions::generate(simulation.get_random()), {0, 0}),
+        inode_id(test_bed.create_file({kRootInodeId, "file"})),
+        writer(test_bed.connect_client("writer")) {
+    test_bed.expect_success(make_write("00000000"));
+  }
+
+  [[nodiscard]] Operation make_write(std::string content, bool keeps_file_open = false) const {
+    return {.type = kWrite,
+            .inode_id = inode_id,
+            .offset = kChunkSize,
+            .content = std::move(content),
+            .keeps_file_open = keeps_file_open};
+  }
+  void truncate(std::uint64_t length) {
+    test_bed.expect_success({.type = kTruncate, .inode_id = inode_id, .offset = kChunkSize + length});
+  }
+  void expect_content(std::string_view expected) {
+    const Operation& read =
+        test_bed.expect_success({.type = kRead, .inode_id = inode_id, .offset = kChunkSize, .length = 64});
+    expect_true(read.content == expected, "expected \"{}\": {}", expected, read.describe());
+  }
+
+  TestBed test_bed;
+  InodeId inode_id;
+  ClientConnection writer;
+};
+
+// A write is visible and overwritten before its publication is refused.
+void run_overwritten_open_write(Simulation& simulation) {
+  StripedFile file(simulation);
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(Request::kWriteInode) && packet.request.write_inode().end() == kChunkSize + 4;
+  });
+  const Operation& write = file.test_bed.start_operation(file.writer, file.make_write("aaaa"));
+  gate.expect_packet();
+  file.expect_content("aaaa0000");
+  file.test_bed.expect_success(file.make_write("bb"));
+  if (simulation.get_seed() % 2 == 0) {
+    file.truncate(8);
+  } else {
+    simulation.run_for(2 * kWriteLeaseTerm);
+  }
+  gate.release();
+  file.test_bed.wait_for_return(write);
+  file.expect_content("bbaa0000");
+  file.test_bed.verify_convergence();
+}
+
+// A write that extends the file is cut by a truncation as a whole.
+void run_truncated_open_write(Simulation& simulation) {
+  StripedFile file(simulation);
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(Request::kWriteInode); });
+  const Operation& write = file.test_bed.start_operation(file.writer, file.make_write("aaaaaaaaaaaa"));
+  gate.expect_packet();
+  const std::uint64_t length = simulation.get_random().choose_value({2, 10});
+  file.truncate(length);
+  gate.release();
+  file.test_bed.wait_for_return(write);
+  file.expect_content(std::string(length, 'a'));
+  file.test_bed.verify_convergence();
+}
+
+// The chunk write of a fenced lease holder arrives after another client has read the chunk.
+void run_late_buffered_write(Simulation& simulation) {
+  StripedFile file(simulation);
+  for (const char* content : {"1", "2"})
+    file.test_bed.wait_for_return(file.test_bed.start_operation(file.writer, file.make_write(content, true)));
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(Request::kWriteChunk) || packet.is_request(Request::kRenewWriteLease);
+  });
+  file.test_bed.wait_for_return(file.test_bed.start_operation(file.writer, file.make_write("late", true)));
+  file.expect_content("20000000");
+  gate.release();
+  expect_code(simulation.run_task(file.writer.executor.close_file()), ErrorCode::kIo, "sync");
+  file.expect_content("20000000");
+  file.test_bed.verify_convergence();
+}
+
+// A chunk is written after its file was removed, and every leader forgets that before it has checked.
+void run_chunk_after_removal(Simulation& simulation) {
+  StripedFile file(simulation);
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(Request::kWriteChunk) || packet.is_request(Request::kRenewHandles);
+  });
+  const Operation& write = file.test_bed.start_operation(file.writer, file.make_write("late"));
+  gate.expect_packet();
+  file.test_bed.expect_success({.type = kUnlink, .location = {kRootInodeId, "file"}});
+  simulation.run_for(2 * kOrphanGracePeriod);
+  gate.release();
+  expect_true(file.test_bed.wait_for_return(write).code == ErrorCode::kStaleHandle, "expected ESTALE: {}",
+              write.describe());
+  Cluster& cluster = file.test_bed.get_cluster();
+  for (Node* node : cluster.list_storage_nodes()) node->machine.crash();
+  cluster.start_all_nodes();
+  file.test_bed.verify_convergence();
+}
+
+// The reservations are joined across gaps of 3 million chunks, which no later step may visit one by one.
+void run_huge_sparse_file(Simulation& simulation) {
+  constexpr std::uint64_t kWriteCount = 300;
+  constexpr std::uint64_t kStride = kMaxFileSize / kWriteCount;
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), {0, 0});
+  Client& client = test_bed.get_client();
+  const Location location{test_bed.create_unrecorded_directory(), "sparse"};
+  const InodeId inode_id = expect_value(simulation.run_task(client.create(location, {})), "create").inode_id;
+  for (std::uint64_t index = 0; index < kWriteCount; ++index)
+    expect_value(simulation.run_task(write_and_sync(client, inode_id, index * kStride, "x")), "write");
+  for (const std::uint64_t size : {2 * kStride, kMaxFileSize})
+    expect_value(simulation.run_task(client.set_attributes(inode_id, {.size = size})), "truncate");
+  simulation.run_for(30s);
+  for (std::uint64_t index = 0; index < kWriteCount; ++index) {
+    const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
+    const Bytes content = expect_value(simulation.run_task(file->read(index * kStride, 1)), "read");
+    expect_true(content.view().front() == (index < 2 ? 'x' : '\0'), "write {} reads wrongly", index);
+  }
+  test_bed.verify_convergence();
+}
+
+}  // namespace
+
+std::vector<Scenario> list_striped_write_scenarios() {
+  return {{"overwritten-open-write", run_overwritten_open_write},
+          {"truncated-open-write", run_truncated_open_write},
+          {"late-buffered-write", run_late_buffered_write},
+          {"chunk-after-removal", run_chunk_after_removal},
+          {"huge-sparse-file", run_huge_sparse_file}};
+}
+
+}  // namespace shoal::simulation
