@@ -18,7 +18,7 @@ namespace shoal {
 Task<Status> check_stop(AdminClient& client, std::set<std::string> server_names);
 
 // As check_stop, and reserves each server until it restarts or `duration` has passed. Returns the names of
-// those that hold no reservation, because they do not answer or run version 0.1.0.
+// those that hold no reservation, because they do not answer.
 Task<Result<std::vector<std::string>>> reserve_stop(AdminClient& client, std::set<std::string> server_names,
                                                     Duration duration);
 

@@ -62,8 +62,15 @@ Task<Status> show_location(const AdminContext& context, std::string path) {
   }
   Router router(context.client.get_transport(), layout, {context.settings.servers, context.request_timeout});
   SHOAL_CO_TRY(co_await router.fetch_layout(context.request_timeout));
-  SHOAL_CO_ASSIGN(const FileLocation location, co_await locate_file(router, path));
-  (context.prints_json ? print_json : print_location_text)(describe_location(path, location, layout));
+  const Result<FileLocation> location = co_await locate_file(router, path);
+  if (std::error_code ignored;
+      location.code() == ErrorCode::kNotFound && std::filesystem::exists(path, ignored)) {
+    co_return make_error(location.code(),
+                         "{}; PATH starts at the root of the volume, so omit the mount point",
+                         location.error().to_string());
+  }
+  SHOAL_CO_TRY(location);
+  (context.prints_json ? print_json : print_location_text)(describe_location(path, *location, layout));
   co_return {};
 }
 

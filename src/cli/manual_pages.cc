@@ -50,13 +50,27 @@ std::vector<const CLI::App*> list_subcommands(const CLI::App& command) {
   });
 }
 
+// Returns "-o, --options TEXT".
+std::string format_option(const CLI::Option& option) {
+  if (option.get_positional()) return option.get_name();
+  const std::string names = absl::StrReplaceAll(option.get_name(false, /*all_options=*/true), {{",", ", "}});
+  return option.get_items_expected_max() == 0 ? names : names + " " + option.get_type_name();
+}
+
+std::string describe_option(const CLI::Option& option) {
+  std::string text = option.get_description() + ".";
+  if (option.get_required()) text += " Required.";
+  if (!option.get_envname().empty()) text += fmt::format(" Environment variable: {}.", option.get_envname());
+  if (option.get_items_expected_max() > 0 && !option.get_required() && !option.get_default_str().empty()) {
+    text += fmt::format(" Default: {}.", option.get_default_str());
+  }
+  return text;
+}
+
 void add_options(const CLI::App& command, ManualPage& page) {
-  const CLI::Formatter formatter;
   for (const CLI::Option* option : command.get_options()) {
-    if (option->get_group().empty()) continue;
-    page.add_item(
-        formatter.make_option_name(option, option->get_positional()) + formatter.make_option_opts(option),
-        option->get_description());
+    const bool is_repeated_help = command.get_name().empty() && option == command.get_help_ptr();
+    if (!is_repeated_help) page.add_item(format_option(*option), describe_option(*option));
   }
   // An option group is a subcommand without a name.
   for (const CLI::App* group :

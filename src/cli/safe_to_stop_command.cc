@@ -50,8 +50,7 @@ void print_approval(const StopOptions& options, const std::vector<std::string>& 
                format_duration(options.reservation_duration));
   }
   if (unreserved_names.empty()) return;
-  fmt::print("Not reserved, because they do not answer or run version 0.1.0: {}\n",
-             format_short_list(unreserved_names));
+  fmt::print("Not reserved, because they do not answer: {}\n", format_short_list(unreserved_names));
 }
 
 Task<Status> run_stop_check(const AdminContext& context, StopOptions options) {

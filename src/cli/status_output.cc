@@ -10,6 +10,7 @@ namespace shoal {
 namespace {
 
 constexpr std::size_t kMaxSummarySetCount = 12;
+constexpr std::uint64_t kNearFullAvailablePercent = 10;
 
 std::string get_name(pb::SetStatus::Health health) {
   return boost::to_lower_copy(pb::SetStatus::Health_Name(health));
@@ -23,6 +24,11 @@ bool is_store_available(const pb::ClusterStatus& status) { return status.has_con
 bool is_store_healthy(const pb::ClusterStatus& status) {
   return is_store_available(status) &&
          std::ranges::all_of(status.config_replica().members(), &pb::MemberStatus::is_alive);
+}
+
+bool is_near_full(const pb::ServerStatus& server) {
+  return server.is_alive() && server.state() == pb::ServerStatus::MEMBER &&
+         server.available_bytes() < server.server().capacity_bytes() / 100 * kNearFullAvailablePercent;
 }
 
 Json to_json(const pb::SetStatus& set) {
@@ -47,6 +53,7 @@ Json to_json(const pb::ServerStatus& server) {
           {"state", get_name(server.state())},
           {"set_id", server.set_id()},
           {"alive", server.is_alive()},
+          {"near_full", is_near_full(server)},
           {"layout_version", server.layout_version()},
           {"stored_bytes", server.stored_bytes()},
           {"available_bytes", server.available_bytes()},
@@ -116,6 +123,19 @@ std::vector<const pb::SetStatus*> list_sets(const pb::ClusterStatus& status) {
   return {status.sets().pointer_begin(), status.sets().pointer_end()};
 }
 
+std::vector<std::string> list_server_names(const pb::ClusterStatus& status,
+                                           bool (*is_listed)(const pb::ServerStatus&)) {
+  std::vector<std::string> names;
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (is_listed(server)) names.push_back(server.server().name());
+  }
+  return names;
+}
+
+bool is_down(const pb::ServerStatus& server) {
+  return !server.is_alive() && server.state() != pb::ServerStatus::REMOVED;
+}
+
 void print_least_healthy_sets(const pb::ClusterStatus& status) {
   std::vector<const pb::SetStatus*> sets = list_sets(status);
   const bool is_truncated = sets.size() > kMaxSummarySetCount;
@@ -158,11 +178,8 @@ Json to_json(const pb::ClusterStatus& status) {
 }
 
 void print_status_summary(const pb::ClusterStatus& status) {
-  std::vector<std::string> down_names;
-  for (const pb::ServerStatus& server : status.servers()) {
-    if (!server.is_alive() && server.state() != pb::ServerStatus::REMOVED)
-      down_names.push_back(server.server().name());
-  }
+  const std::vector<std::string> down_names = list_server_names(status, is_down);
+  const std::vector<std::string> near_full_names = list_server_names(status, is_near_full);
   const auto shared_count = std::ranges::count_if(status.sets(), &pb::SetStatus::shares_failure_domain);
   std::vector<TableRow> rows{
       {"Health:", get_health_name(status)},
@@ -174,6 +191,7 @@ void print_status_summary(const pb::ClusterStatus& status) {
                              format_rounded_size(status.usage().total_bytes()))}};
   if (status.has_volume()) rows.push_back({"Rebalance:", format_rebalance(status)});
   if (!down_names.empty()) rows.push_back({"Down:", format_short_list(down_names)});
+  if (!near_full_names.empty()) rows.push_back({"Near full:", format_short_list(near_full_names)});
   if (shared_count > 0)
     rows.push_back({"Warning:", fmt::format("{} sets have two members in one failure domain", shared_count)});
   print_table(rows);

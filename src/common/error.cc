@@ -48,7 +48,10 @@ std::string Error::to_string() const {
   if (!message.empty()) return message;
   if (code == ErrorCode::kNotLeader) return "the server is not the leader";
   if (code == ErrorCode::kUnavailable) return "the server is unavailable";
-  return fmt::format("{} (code {})", std::generic_category().message(to_errno(code)), static_cast<int>(code));
+  const std::string description = std::generic_category().message(to_errno(code));
+  // Many codes map to EIO.
+  return to_errno(code) == EIO ? fmt::format("{} (code {})", description, static_cast<int>(code))
+                               : description;
 }
 
 Error make_system_error(int error_number, std::string_view context) {

@@ -34,7 +34,8 @@ Status check_stop(const ServerMonitor& monitor, const pb::ReplicaStatus& config_
     const auto has_name = [&](const pb::MemberStatus& member) { return member.member().name() == name; };
     if (configuration.find_server(name) == nullptr &&
         std::ranges::none_of(config_leader.members(), has_name)) {
-      return make_error(ErrorCode::kNotFound, "no server has registered under the name {}",
+      return make_error(ErrorCode::kNotFound,
+                        "{} is neither a storage server's name nor a configuration server's address",
                         escape_name(name.substr(0, kMaxNameLength)));
     }
   }

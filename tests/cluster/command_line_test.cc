@@ -128,6 +128,7 @@ TEST_F(CommandLineTest, ServerNamesABadSetting) {
   EXPECT_THAT(run_node("server", {}, "memroy = \"1GiB\"\n"), FailsWith(2, "memroy"));
   EXPECT_THAT(run_node("server", {}, "replacement_delay = \"1s\"\n"), FailsWith(2, "replacement_delay"));
   EXPECT_THAT(run_node("server", {}, "memory = 1000\n"), FailsWith(1, "minimum"));
+  EXPECT_THAT(run_node("server", {}, "capacity = 500\n"), FailsWith(1, "capacity=500"));
   EXPECT_THAT(run_node("server", {"--listen", "0.0.0.0:20001"}), FailsWith(1, "advertise"));
   EXPECT_THAT(run_node("server", {"--config-servers", "no-port"}), FailsWith(1, "no-port"));
   EXPECT_THAT(run_node("server", {"--log-level", "loud"}), FailsWith(1, "loud"));

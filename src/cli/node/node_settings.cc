@@ -13,6 +13,9 @@
 namespace shoal {
 namespace {
 
+// Rejects a number that lacks its unit.
+constexpr std::uint64_t kMinCapacity = kMiB;
+
 Status load_node_settings(const std::filesystem::path& path, NodeKind kind, NodeSettings& settings) {
   SHOAL_ASSIGN(SettingsReader reader, SettingsReader::open(path));
   reader.read_address("listen", settings.listen);
@@ -128,6 +131,10 @@ Result<NodeSettings> complete_node_settings(NodeKind kind, NodeSettings settings
   SHOAL_TRY(check_peer_address("advertise (by default, listen)", settings.advertise));
   SHOAL_TRY(check_config_servers(kind, settings));
   SHOAL_TRY(check_node_memory(settings.memory));
+  if (settings.capacity != 0 && settings.capacity < kMinCapacity) {
+    return make_error(ErrorCode::kInvalidArgument, "capacity={} is below the minimum of {}",
+                      format_size(settings.capacity), format_size(kMinCapacity));
+  }
   if (!std::set<std::string>{"debug", "info", "warning", "error"}.contains(settings.log_level)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "log_level must be debug, info, warning or error, not \"{}\"", settings.log_level);
