@@ -1,6 +1,6 @@
 #!/bin/bash
-# Builds the Debian package, extracts it into a temporary directory, and checks its units, library, example and
-# mount helper against a local cluster. It does not install the package.
+# Builds the Debian package, extracts it into a temporary directory, and checks its units, documents, library,
+# example and mount helper against a local cluster. It does not install the package.
 set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
@@ -35,6 +35,15 @@ check_units() {
   [[ -z $warnings ]] || exit_with_error "systemd-analyze verify: $warnings"
 }
 
+check_documents() {
+  local path
+  for path in man/man1/shoal.1.gz man/man8/mount.shoal.8.gz doc/shoalfs/{changelog.gz,copyright}; do
+    [[ -s $prefix/share/$path ]] || exit_with_error "the package lacks /usr/share/$path"
+  done
+  zgrep -qxF "## $(dpkg-deb --field "$package_path" Version)" "$prefix/share/doc/shoalfs/NEWS.gz" ||
+    exit_with_error "CHANGELOG.md has no section for the package's version"
+}
+
 check_example() {
   local flags
   read -ra flags < <(PKG_CONFIG_PATH=$prefix/lib/pkgconfig pkg-config --cflags --libs shoal)
@@ -56,6 +65,7 @@ check_mount_helper() {
 dpkg-deb --extract "$package_path" "$work_directory/root"
 check_exported_symbols
 check_units
+check_documents
 "$prefix/bin/shoal" cluster up "$cluster_directory" --servers 3
 check_example
 check_mount_helper

@@ -25,7 +25,7 @@ Result<pb::FileLock> make_range_lock(const shoal_file* file, int type, off_t off
 }
 
 Status change_lock(shoal_file& handle, int type, const pb::FileLock& lock, int timeout_ms) {
-  const Status status = handle.client.run_task([&](Volume& volume) {
+  Status status = handle.client.run_task([&](Volume& volume) {
     FileLocks& locks = get_locks(volume, handle);
     if (type == F_UNLCK) return release_handle_lock(*handle.file, locks, lock);
     const EventLoop& loop = handle.client.thread.get_loop();

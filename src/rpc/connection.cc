@@ -10,6 +10,15 @@ namespace {
 // peer has paused reading.
 constexpr Duration kEstablishedSilenceTimeout = 2min;
 
+// A peer refuses another wire version by closing the connection.
+Error make_closure_error(bool is_before_first_frame) {
+  if (!is_before_first_frame) return {ErrorCode::kUnavailable, "connection closed by the peer"};
+  return make_error(ErrorCode::kUnavailable,
+                    "connection closed by the peer before its first message: it has stopped, or its release "
+                    "does not use wire version {}",
+                    kWireVersion);
+}
+
 }  // namespace
 
 struct Connection::HandshakeStep {
@@ -127,7 +136,7 @@ void Connection::read_socket() {
   const ssize_t size = ::recv(socket_.get(), context_.receive_buffer.get(), capacity, 0);
   if (size < 0 && errno == EAGAIN) return;
   if (size < 0) return fail(make_socket_error(errno, "receive"));
-  if (size == 0) return fail({ErrorCode::kUnavailable, "connection closed by the peer"});
+  if (size == 0) return fail(make_closure_error(is_established() && !has_received_frame_));
   const std::string_view ciphertext(context_.receive_buffer.get(), size);
   if (!is_established()) return start_handshake_step(ciphertext);
   if (const Status status = receive_ciphertext(ciphertext); !status) return fail(status.error());
@@ -146,7 +155,9 @@ Status Connection::receive_ciphertext(std::string_view ciphertext) {
 Status Connection::receive_plaintext(std::string_view plaintext) {
   while (!plaintext.empty() && !is_closed()) {
     SHOAL_ASSIGN(std::optional<Frame> frame, parser_.parse_frame(plaintext));
-    if (frame) observer_->handle_frame(*std::move(frame));
+    if (!frame) continue;
+    has_received_frame_ = true;
+    observer_->handle_frame(*std::move(frame));
   }
   return {};
 }

@@ -80,6 +80,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionObserver* observer_;
   State state_ = State::kConnecting;
   bool is_flush_scheduled_ = false;  // Deferred, or waiting until the socket is writable.
+  bool has_received_frame_ = false;
   FileDescriptor socket_;
   std::unique_ptr<DescriptorWatch> watch_;
   Timer setup_timer_;

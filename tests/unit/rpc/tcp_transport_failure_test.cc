@@ -62,6 +62,19 @@ TEST_F(TcpTransportTest, CallsFailWhileTheServerIsDownAndSucceedAfterItsRestart)
   EXPECT_THAT(call_echo(), IsOk());
 }
 
+TEST_F(TcpTransportTest, OnlyAClosureBeforeTheFirstFrameSuggestsAnotherWireVersion) {
+  const auto close_during_call = [this] {
+    const Reply reply = start_call(Service::kNode);
+    const std::size_t expected_count = received_.size() + 1;
+    EXPECT_TRUE(wait_until_received(expected_count));
+    start_server();
+    return wait_for_reply(reply).error().message;
+  };
+  EXPECT_THAT(close_during_call(), testing::HasSubstr("wire version"));
+  ASSERT_THAT(call_echo(), IsOk());
+  EXPECT_THAT(close_during_call(), testing::EndsWith("closed by the peer"));
+}
+
 TEST_F(TcpTransportTest, DestructionAtAnyStageFailsOutstandingCalls) {
   for (Duration delay = 0ms; delay < 5ms; delay += 250us) {
     const Reply reply = start_call(Service::kNode);
