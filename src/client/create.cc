@@ -11,7 +11,7 @@ pb::NewInode make_new_inode(const NewFile& file) {
   inode.set_uid(file.uid);
   inode.set_gid(file.gid);
   inode.set_device(file.device);
-  inode.set_symlink_target(file.symlink_target);
+  if (!file.symlink_target.empty()) inode.set_symlink_target(file.symlink_target);
   return inode;
 }
 

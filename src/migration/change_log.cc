@@ -13,13 +13,13 @@ void ChangeLoggingStore::log_change(std::string_view key, std::optional<std::str
   if (logged_slots_.empty()) return;
   const std::optional<Slot> slot = find_record_slot(key, value);
   if (!slot || !logged_slots_.contains(*slot)) return;
-  store_.put(make_key(Table::kChangeLog, ++last_change_id_), std::string(key));
+  store_.put(make_key(Table::kChangeLog, ++last_change_id_), key);
   store_.put(make_key(Table::kChangeLog), encode_integer(last_change_id_));
 }
 
-void ChangeLoggingStore::put(std::string_view key, std::string value) {
+void ChangeLoggingStore::put(std::string_view key, std::string_view value) {
   log_change(key, value);
-  store_.put(key, std::move(value));
+  store_.put(key, value);
 }
 
 void ChangeLoggingStore::put_blob(std::string_view key, std::size_t payload_index) {

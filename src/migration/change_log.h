@@ -20,11 +20,11 @@ class ChangeLoggingStore final : public Store {
   // For writes that are not changes: imports and purges.
   Store& get_unlogged_store() { return store_; }
 
-  std::optional<std::string> get(std::string_view key) override { return store_.get(key); }
+  std::optional<std::string_view> find(std::string_view key) override { return store_.find(key); }
   void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     store_.scan(begin, end, visitor);
   }
-  void put(std::string_view key, std::string value) override;
+  void put(std::string_view key, std::string_view value) override;
   void put_blob(std::string_view key, std::size_t payload_index) override;
   void remove(std::string_view key) override;
   [[nodiscard]] bool has_failed() const override { return store_.has_failed(); }

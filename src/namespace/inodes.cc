@@ -59,7 +59,7 @@ void update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::
 pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
                      const pb::NewInode& new_inode, Timestamp timestamp) {
   pb::Inode inode;
-  inode.set_symlink_target(new_inode.symlink_target());
+  if (!new_inode.symlink_target().empty()) inode.set_symlink_target(new_inode.symlink_target());
   pb::Attributes& attributes = *inode.mutable_attributes();
   attributes.set_inode_id(inode_id);
   attributes.set_mode(new_inode.mode());

@@ -1,6 +1,8 @@
 // Typed access to the Protocol Buffers records of a Store.
 #pragma once
 
+#include <absl/container/fixed_array.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,23 +15,29 @@
 namespace shoal {
 
 // `value` has passed the storage checksums, so a parse failure is a bug.
+inline void parse_record(std::string_view value, google::protobuf::MessageLite& record) {
+  SHOAL_CHECK(record.ParseFromArray(value.data(), static_cast<int>(value.size())), "{}",
+              record.GetTypeName());
+}
+
 template <typename Record>
 Record parse_record(std::string_view value) {
   Record record;
-  SHOAL_CHECK(record.ParseFromArray(value.data(), static_cast<int>(value.size())), "{}",
-              record.GetTypeName());
+  parse_record(value, record);
   return record;
 }
 
 template <typename Record>
 std::optional<Record> get_record(Store& store, std::string_view key) {
-  const std::optional<std::string> value = store.get(key);
-  if (!value) return std::nullopt;
-  return parse_record<Record>(*value);
+  std::optional<Record> record;
+  if (const std::optional<std::string_view> value = store.find(key)) parse_record(*value, record.emplace());
+  return record;
 }
 
 inline void put_record(Store& store, std::string_view key, const google::protobuf::MessageLite& record) {
-  store.put(key, record.SerializeAsString());
+  absl::FixedArray<char, 512> value(record.ByteSizeLong());
+  record.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(value.data()));
+  store.put(key, {value.data(), value.size()});
 }
 
 inline void scan_prefix(Store& store, const std::string& prefix, ScanVisitor visitor) {
@@ -54,7 +62,7 @@ inline std::string encode_integer(std::uint64_t integer) {
 
 // Returns 0 if there is no record.
 inline std::uint64_t get_integer_record(Store& store, std::string_view key) {
-  const std::optional<std::string> value = store.get(key);
+  const std::optional<std::string_view> value = store.find(key);
   return value ? read_big_endian<std::uint64_t>(*value, 0) : 0;
 }
 

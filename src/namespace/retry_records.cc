@@ -1,5 +1,7 @@
 #include "namespace/retry_records.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
 
 #include "common/safety_rule.h"
@@ -13,34 +15,51 @@ std::string make_retry_key(const pb::RetryId& retry_id) {
   return make_key(Table::kRetry, retry_id.session_id(), retry_id.lane());
 }
 
+// Returns 0 if the lane has no record. Parses only the varints that precede the outcome, which only a
+// repeated request needs.
+std::uint64_t find_last_sequence(SetState& state, std::string_view key) {
+  const std::optional<std::string_view> value = state.store.find(key);
+  if (!value) return 0;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(value->data()),
+                                               static_cast<int>(value->size()));
+  constexpr std::uint32_t kSequenceTag = pb::RetryRecord::kSequenceFieldNumber << 3U;
+  std::uint64_t integer = 0;
+  for (std::uint32_t tag = 0; tag != kSequenceTag;) {
+    tag = input.ReadTag();
+    SHOAL_CHECK(tag <= kSequenceTag && input.ReadVarint64(&integer),
+                "retry record without a sequence: tag={}", tag);
+  }
+  return integer;
+}
+
 }  // namespace
 
 bool has_run(SetState& state, const pb::SetRequest& request) {
-  const auto record = get_record<pb::RetryRecord>(state.store, make_retry_key(request.retry_id()));
-  return record && record->sequence() >= request.retry_id().sequence();
+  return find_last_sequence(state, make_retry_key(request.retry_id())) >= request.retry_id().sequence();
 }
 
 void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
               absl::FunctionRef<Status()> mutate) {
   const pb::RetryId& retry_id = request.retry_id();
   const std::string key = make_retry_key(retry_id);
-  pb::RetryRecord record = get_record<pb::RetryRecord>(state.store, key).value_or(pb::RetryRecord());
-  if (record.sequence() == retry_id.sequence() && is_enforced(SafetyRule::kCheckRetryRecord)) {
-    outcome = std::move(*record.mutable_outcome());
+  const std::uint64_t last_sequence = find_last_sequence(state, key);
+  if (last_sequence == retry_id.sequence() && is_enforced(SafetyRule::kCheckRetryRecord)) {
+    outcome = get_record<pb::RetryRecord>(state.store, key).value_or(pb::RetryRecord()).outcome();
     return;
   }
-  if (record.sequence() > retry_id.sequence() || retry_id.started_at() < state.get_counters().retry_floor()) {
+  if (last_sequence > retry_id.sequence() || retry_id.started_at() < state.get_counters().retry_floor()) {
     return set_status(outcome, ErrorCode::kRetryExpired);
   }
   const Status status = mutate();
   set_status(outcome, status);
   if (status.code() == ErrorCode::kBlocked || status.code() == ErrorCode::kFragmented) return;
+  pb::RetryRecord record;
   record.set_slot(request.slot());
   record.set_sequence(retry_id.sequence());
   record.set_recorded_at(std::max(state.get_clock(), retry_id.started_at()));
-  record.mutable_outcome()->Swap(&outcome);
+  record.unsafe_arena_set_allocated_outcome(&outcome);
   put_record(state.store, key, record);
-  record.mutable_outcome()->Swap(&outcome);
+  record.unsafe_arena_release_outcome();
 }
 
 void import_retry_record(SetState& state, std::string_view key, std::string_view value) {

@@ -66,7 +66,7 @@ Status install_entries(SetState& state, const pb::InstallEntries& request) {
   const InodeId directory_id = request.attachment().directory_id();
   if (is_enforced(SafetyRule::kFenceWideningInstall)) {
     // Any attachment shows that widening has finished, and that the entries may have changed since.
-    if (state.store.get(make_key(Table::kAttachment, directory_id))) return {};
+    if (state.store.find(make_key(Table::kAttachment, directory_id))) return {};
     if (!is_current(state, request.attachment())) return ErrorCode::kUnavailable;
   }
   for (const pb::NamedEntry& named_entry : request.entries()) {

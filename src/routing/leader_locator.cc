@@ -62,7 +62,7 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
     co_return ErrorCode::kUnavailable;
   }
   SHOAL_CO_TRY(reply);
-  SHOAL_CO_ASSIGN(response, decode_body<pb::SetResponse>(reply->body));
+  SHOAL_CO_TRY(decode_body(reply->body, response));
   payloads = std::move(reply->payloads);
   if (response.has_layout_delta()) layout_.merge(response.layout_delta());
   if (get_error_code(response.outcome()) == ErrorCode::kNotLeader) {

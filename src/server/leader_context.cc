@@ -1,5 +1,7 @@
 #include "server/leader_context.h"
 
+#include "rpc/message_codec.h"
+
 namespace shoal {
 namespace {
 
@@ -20,11 +22,23 @@ LeaderContext::LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated
 
 Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vector<Bytes> payloads,
                                              Urgency urgency) {
+  pb::SetResponse response;
+  take_response(co_await start_proposal(command, std::move(payloads), urgency), response);
+  co_return response;
+}
+
+Future<Result<std::any>> LeaderContext::start_proposal(pb::SetCommand& command, std::vector<Bytes> payloads,
+                                                       Urgency urgency) {
   command.set_wall_time(loop.get_wall_time_ns());
-  Result<std::any> result =
-      co_await log.propose(Bytes(command.SerializeAsString()), std::move(payloads), urgency);
-  if (!result) co_return make_reply(result.error()).response;
-  co_return std::any_cast<pb::SetResponse>(*std::move(result));
+  return log.propose(encode_body(command), std::move(payloads), urgency);
+}
+
+void LeaderContext::take_response(Result<std::any> result, pb::SetResponse& response) {
+  if (result) {
+    response = std::move(std::any_cast<pb::SetResponse&>(*result));
+  } else {
+    response = make_reply(result.error()).response;
+  }
 }
 
 Task<Status> LeaderContext::propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads,

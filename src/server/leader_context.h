@@ -17,6 +17,10 @@ struct LeaderContext {
   // Returns the state machine's response, or the log's error as its outcome.
   Task<pb::SetResponse> propose(pb::SetCommand& command, std::vector<Bytes> payloads = {},
                                 Urgency urgency = Urgency::kImmediate);
+  // The two halves of propose, for a caller that saves its coroutine frame.
+  Future<Result<std::any>> start_proposal(pb::SetCommand& command, std::vector<Bytes> payloads,
+                                          Urgency urgency);
+  static void take_response(Result<std::any> result, pb::SetResponse& response);
   // Proposes the leader's own work, which applies only if the set then owns `slot`.
   Task<Status> propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads = {},
                                 Urgency urgency = Urgency::kImmediate);

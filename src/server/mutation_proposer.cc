@@ -1,5 +1,7 @@
 #include "server/mutation_proposer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "namespace/extents.h"
 #include "namespace/file_data.h"
 #include "namespace/leases.h"
@@ -23,6 +25,11 @@ std::pair<InodeId, ChunkIndex> get_written_chunk(const pb::SetRequest& request) 
   return {request.write_chunk().inode_id(), request.write_chunk().chunk_index()};
 }
 
+void set_refusal(pb::SetResponse& response, const Status& status) {
+  response.Clear();
+  set_status(*response.mutable_outcome(), status);
+}
+
 bool is_final_refusal(ErrorCode code) {
   return code == ErrorCode::kConflict || code == ErrorCode::kNotFound || code == ErrorCode::kNotDirectory ||
          code == ErrorCode::kInvalidArgument || code == ErrorCode::kNoSpace;
@@ -30,31 +37,32 @@ bool is_final_refusal(ErrorCode code) {
 
 }  // namespace
 
-Task<pb::SetResponse> MutationProposer::propose(pb::SetRequest request, std::vector<Bytes> payloads,
-                                                Urgency urgency) {
+Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> payloads,
+                                 pb::SetResponse& response, Urgency urgency) {
   pb::SetCommand command;
-  *command.mutable_request() = std::move(request);
+  command.unsafe_arena_set_allocated_request(&request);
+  const absl::Cleanup release_request = [&] { command.unsafe_arena_release_request(); };
   while (true) {
     LeaseManager::RevocationList revocations;
     command.clear_revoked_keys();
     Status status = ErrorCode::kNoSpace;
-    if (!context_.log.is_out_of_space() || !consumes_space(command.request(), payloads)) {
+    if (!context_.log.is_out_of_space() || !consumes_space(request, payloads)) {
       status = co_await prepare_command(command, revocations);
     }
     if (!status) {
-      if (!command.request().has_retry_id() || !is_final_refusal(status.code()))
-        co_return make_reply(status).response;
+      if (!request.has_retry_id() || !is_final_refusal(status.code()))
+        co_return set_refusal(response, status);
       command.set_refusal_code(static_cast<std::uint32_t>(status.code()));
       payloads.clear();
     }
-    pb::SetResponse response = co_await context_.propose(command, payloads, urgency);
+    LeaderContext::take_response(co_await context_.start_proposal(command, payloads, urgency), response);
     const ErrorCode code = get_error_code(response.outcome());
     if (code == ErrorCode::kFragmented) {
-      const Status defragmented = co_await defragment(command.request());
-      if (defragmented.code() == ErrorCode::kCorruption) co_return make_reply(defragmented).response;
-      if (!defragmented) co_return make_reply(ErrorCode::kUnavailable).response;
+      const Status defragmented = co_await defragment(request);
+      if (defragmented.code() == ErrorCode::kCorruption) co_return set_refusal(response, defragmented);
+      if (!defragmented) co_return set_refusal(response, ErrorCode::kUnavailable);
     } else if (code != ErrorCode::kBlocked) {
-      co_return response;
+      co_return;
     }
   }
 }

@@ -18,8 +18,9 @@ class MutationProposer {
   MutationProposer(LeaderContext& context, RequestGate& gate, LeaseManager& leases)
       : context_(context), gate_(gate), leases_(leases) {}
 
-  Task<pb::SetResponse> propose(pb::SetRequest request, std::vector<Bytes> payloads,
-                                Urgency urgency = Urgency::kImmediate);
+  // Replaces `response`. Does not change `request`, which the command borrows.
+  Task<> propose(pb::SetRequest& request, std::vector<Bytes> payloads, pb::SetResponse& response,
+                 Urgency urgency = Urgency::kImmediate);
 
  private:
   Task<Status> prepare_command(pb::SetCommand& command, LeaseManager::RevocationList& revocations);

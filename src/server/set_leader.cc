@@ -5,6 +5,14 @@
 #include "server/read_operations.h"
 
 namespace shoal {
+namespace {
+
+Task<> reply_with_status(Task<Status> operation, SetReply& reply) {
+  const Status status = co_await operation;
+  set_status(*reply.response.mutable_outcome(), status);
+}
+
+}  // namespace
 
 SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout)
     : context_(machine, log, transport, layout),
@@ -24,67 +32,55 @@ void SetLeader::handle_applied_command() {
   directories_.start_pending_work();
 }
 
-Task<SetReply> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest request,
-                                         std::vector<Bytes> payloads) {
+Task<> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest& request,
+                                 std::vector<Bytes> payloads, SetReply& reply) {
   if (request.has_slot()) move_sender_.count_request();
   if (request.has_write_chunk() || request.has_trim_chunks())
-    co_return co_await handle_chunk_change(std::move(request), std::move(payloads));
-  if (request.has_retry_id())
-    co_return co_await handle_mutation(connection_id, std::move(request), std::move(payloads));
+    return handle_chunk_change(request, std::move(payloads), reply);
+  if (request.has_retry_id()) return handle_mutation(connection_id, request, std::move(payloads), reply);
   switch (request.operation_case()) {
     case pb::SetRequest::kResolve:
-      co_return make_reply(co_await handle_resolve(std::move(request)));
+      return reply_with_status(handle_resolve(request), reply);
     case pb::SetRequest::kAcknowledgeRecall:
       leases_.acknowledge_recall(request);
-      co_return SetReply();
+      return reply_with_status(make_ready_task(Status()), reply);
     case pb::SetRequest::kPinListing:
-      co_return make_reply(co_await handle_pin(std::move(request)));
+      garbage_collector_.renew_pin(request.pin_listing());
+      return proposer_.propose(request, {}, reply.response);
     case pb::SetRequest::kPullEntries:
-      if (const Status status = co_await gate_.admit(request, false); !status) co_return make_reply(status);
-      co_return make_reply(co_await directories_.pull_entries(request));
+      return reply_with_status(handle_pull_entries(request), reply);
     case pb::SetRequest::kUnpinListing:
     case pb::SetRequest::kTouchDirectories:
-      co_return SetReply{.response = co_await proposer_.propose(std::move(request), {}, Urgency::kDeferred)};
+      return proposer_.propose(request, {}, reply.response, Urgency::kDeferred);
     case pb::SetRequest::kRecoverTransaction:
     case pb::SetRequest::kDetachDirectory:
     case pb::SetRequest::kReleaseWriteLease:
     case pb::SetRequest::kInitializeSet:
     case pb::SetRequest::kImportBatch:
-      co_return SetReply{.response = co_await proposer_.propose(std::move(request), std::move(payloads))};
-    case pb::SetRequest::kRunMove: {
-      Result<pb::MoveStatus> status = co_await move_sender_.run_move(request);
-      SetReply reply = make_reply(to_status(status));
-      if (status) *reply.response.mutable_move_status() = *std::move(status);
-      co_return reply;
-    }
-    default: {
-      SetReply reply;
-      const Status status = co_await handle_read(connection_id, request, reply);
-      set_status(*reply.response.mutable_outcome(), status);
-      co_return reply;
-    }
+      return proposer_.propose(request, std::move(payloads), reply.response);
+    case pb::SetRequest::kRunMove:
+      return reply_with_status(handle_run_move(request, reply), reply);
+    default:
+      return reply_with_status(handle_read(connection_id, request, reply), reply);
   }
 }
 
-Task<SetReply> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest request,
-                                          std::vector<Bytes> payloads) {
+Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& request,
+                                  std::vector<Bytes> payloads, SetReply& reply) {
   const bool is_streaming = request.write_inode().has_data_epoch() || request.has_reserve_chunks();
-  SetReply reply{.response =
-                     co_await proposer_.propose(std::move(request), std::move(payloads),
-                                                is_streaming ? Urgency::kStreaming : Urgency::kImmediate)};
+  co_await proposer_.propose(request, std::move(payloads), reply.response,
+                             is_streaming ? Urgency::kStreaming : Urgency::kImmediate);
   if (const pb::Outcome& outcome = reply.response.outcome(); outcome.write_lease_id() != 0) {
     pb::WriteLease lease;
     lease.set_inode_id(outcome.attributes().inode_id());
     lease.set_lease_id(outcome.write_lease_id());
     static_cast<void>(leases_.renew_write_lease(lease, connection_id));
   }
-  co_return reply;
 }
 
-Task<SetReply> SetLeader::handle_chunk_change(pb::SetRequest request, std::vector<Bytes> payloads) {
-  SetReply reply{.response = co_await proposer_.propose(request, std::move(payloads))};
+Task<> SetLeader::handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply) {
+  co_await proposer_.propose(request, std::move(payloads), reply.response);
   chunk_collector_.record_chunk_changes(request);
-  co_return reply;
 }
 
 Task<Status> SetLeader::admit_read(const pb::SetRequest& request) {
@@ -127,7 +123,7 @@ Task<Status> SetLeader::raise_clock(Timestamp timestamp) {
   co_return to_status((co_await context_.propose(command)).outcome());
 }
 
-Task<Status> SetLeader::handle_resolve(pb::SetRequest request) {
+Task<Status> SetLeader::handle_resolve(pb::SetRequest& request) {
   SHOAL_CO_TRY(co_await gate_.admit(request, true));
   // The state is current and holds only committed entries, so a missing intent is durably resolved.
   auto& resolutions = *request.mutable_resolve()->mutable_resolutions();
@@ -137,14 +133,20 @@ Task<Status> SetLeader::handle_resolve(pb::SetRequest request) {
   resolutions.erase(resolved.begin(), resolved.end());
   if (resolutions.empty()) co_return {};
   pb::SetCommand command;
-  *command.mutable_request() = std::move(request);
+  *command.mutable_request() = request;
   const Urgency urgency = gate_.has_waiters() ? Urgency::kImmediate : Urgency::kDeferred;
   co_return to_status((co_await context_.propose(command, {}, urgency)).outcome());
 }
 
-Task<Status> SetLeader::handle_pin(pb::SetRequest request) {
-  garbage_collector_.renew_pin(request.pin_listing());
-  co_return to_status((co_await proposer_.propose(std::move(request), {})).outcome());
+Task<Status> SetLeader::handle_pull_entries(const pb::SetRequest& request) {
+  SHOAL_CO_TRY(co_await gate_.admit(request, false));
+  co_return co_await directories_.pull_entries(request);
+}
+
+Task<Status> SetLeader::handle_run_move(const pb::SetRequest& request, SetReply& reply) {
+  SHOAL_CO_ASSIGN(pb::MoveStatus status, co_await move_sender_.run_move(request));
+  *reply.response.mutable_move_status() = std::move(status);
+  co_return {};
 }
 
 }  // namespace shoal

@@ -16,22 +16,23 @@ class SetLeader {
  public:
   SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout);
 
-  // Requires a validated request.
-  Task<SetReply> handle_request(ConnectionId connection_id, pb::SetRequest request,
-                                std::vector<Bytes> payloads);
+  // Requires a validated `request` and an empty `reply`, which outlive the task.
+  Task<> handle_request(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
+                        SetReply& reply);
   void handle_applied_command();
   Task<bool> drain_leases() { return leases_.drain(kAllSlots); }
 
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return move_sender_.get_exported_bytes(); }
 
  private:
-  Task<SetReply> handle_mutation(ConnectionId connection_id, pb::SetRequest request,
-                                 std::vector<Bytes> payloads);
-  Task<SetReply> handle_chunk_change(pb::SetRequest request, std::vector<Bytes> payloads);
+  Task<> handle_mutation(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
+                         SetReply& reply);
+  Task<> handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply);
+  Task<Status> handle_run_move(const pb::SetRequest& request, SetReply& reply);
+  Task<Status> handle_pull_entries(const pb::SetRequest& request);
   Task<Status> admit_read(const pb::SetRequest& request);
   Task<Status> handle_read(ConnectionId connection_id, const pb::SetRequest& request, SetReply& reply);
-  Task<Status> handle_resolve(pb::SetRequest request);
-  Task<Status> handle_pin(pb::SetRequest request);
+  Task<Status> handle_resolve(pb::SetRequest& request);
   Task<Status> raise_clock(Timestamp timestamp);
 
   LeaderContext context_;

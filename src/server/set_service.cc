@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "rpc/message_codec.h"
+#include "server/arena_message.h"
 #include "server/read_operations.h"
 #include "server/request_validation.h"
 #include "server/set_leader.h"
@@ -19,7 +20,7 @@ class ReplicaSetService final : public SetService {
                     ReplicatedLog& log)
       : transport_(transport), layout_(layout), log_(log), machine_(set_id, store) {
     transport_.set_handler(Service::kSet, [this](const Peer& peer, Message message, Responder responder) {
-      if (responder) handle_message(peer, std::move(message), std::move(responder));
+      if (responder) request_tasks_.spawn(serve(peer, std::move(message), std::move(responder)));
     });
   }
   ~ReplicaSetService() override { transport_.set_handler(Service::kSet, nullptr); }
@@ -30,12 +31,15 @@ class ReplicaSetService final : public SetService {
   }
 
   std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) override {
-    const pb::SetCommand parsed = *decode_body<pb::SetCommand>(command);
-    pb::SetResponse response = machine_.apply(parsed, payload_sizes);
-    if (parsed.request().has_run_move()) learn_destination();
-    if (!leader_) return {};
-    leader_->handle_applied_command();
-    return response;
+    std::any result;
+    if (leader_) {
+      apply_to_machine(command, payload_sizes, result.emplace<pb::SetResponse>());
+      leader_->handle_applied_command();
+    } else {
+      ArenaMessage<pb::SetResponse> unused_response;
+      apply_to_machine(command, payload_sizes, *unused_response);
+    }
+    return result;
   }
 
   void start_leading() override { leader_.emplace(machine_, log_, transport_, layout_); }
@@ -76,8 +80,16 @@ class ReplicaSetService final : public SetService {
   struct ReplyContext {
     Responder responder;
     std::uint64_t layout_version = 0;
-    ConnectionId connection_id = 0;
   };
+
+  void apply_to_machine(const Bytes& bytes, std::span<const std::uint32_t> payload_sizes,
+                        pb::SetResponse& response) {
+    ArenaMessage<pb::SetCommand> command;
+    const Status status = decode_body(bytes, *command);
+    SHOAL_CHECK(status, "{}", status.error().to_string());
+    machine_.apply(*command, payload_sizes, response);
+    if (command->request().has_run_move()) learn_destination();
+  }
 
   Task<> drain_leases(Promise<bool> finished) {
     while (co_await leader_->drain_leases()) co_await sleep_for(transport_.get_loop(), 1ms);
@@ -89,48 +101,52 @@ class ReplicaSetService final : public SetService {
     if (outgoing) layout_.merge_set(outgoing->move().destination());
   }
 
-  void handle_message(const Peer& peer, Message message, Responder responder) {
-    Result<pb::SetRequest> request = decode_body<pb::SetRequest>(message.body);
-    ReplyContext context{std::move(responder), request ? request->layout_version() : layout_.get_version(),
-                         peer.connection_id};
-    const Status status = request ? validate_request(*request, message.payloads, peer.role,
-                                                     transport_.get_loop().get_wall_time_ns())
-                                  : request.error();
-    if (!status) return send_reply(context, make_reply(status));
-    if (request->has_read_blobs() && request->set_id() == machine_.get_state().get_set_id()) {
-      ++request_counts_[request->operation_case()];
-      return blob_read_tasks_.spawn(
-          serve_blobs(std::move(context), std::move(*request->mutable_read_blobs())));
-    }
-    if (!leader_ || request->set_id() != machine_.get_state().get_set_id()) {
-      SetReply reply = make_reply(ErrorCode::kNotLeader);
-      if (request->set_id() == machine_.get_state().get_set_id()) {
-        reply.response.set_leader_address(log_.get_leader_address());
-      }
-      return send_reply(context, std::move(reply));
-    }
-    if (!machine_.get_state().is_initialized() && request->has_import_batch()) {
-      return send_reply(context, make_reply(ErrorCode::kUnavailable));
-    }
-    ++request_counts_[request->operation_case()];
-    request_tasks_.spawn(serve(std::move(context), *std::move(request), std::move(message.payloads)));
+  Task<> serve(Peer peer, Message message, Responder responder) {
+    ArenaMessage<pb::SetRequest> request;
+    Status status = decode_body(message.body, *request);
+    ReplyContext context{std::move(responder), status ? request->layout_version() : layout_.get_version()};
+    const MonotonicTime start_time = transport_.get_loop().now();
+    if (status)
+      status =
+          validate_request(*request, message.payloads, peer.role, transport_.get_loop().get_wall_time_ns());
+    if (status) status = check_recipient(*request);
+    if (!status) co_return send_refusal(context, *request, status);
+
+    const int operation = request->operation_case();
+    ++request_counts_[operation];
+    if (request->has_read_blobs())
+      co_return blob_read_tasks_.spawn(serve_blobs(std::move(context), request->read_blobs()));
+    SetReply reply;
+    co_await leader_->handle_request(peer.connection_id, *request, std::move(message.payloads), reply);
+    send_reply(context, reply);
+    request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
   }
 
-  Task<> serve(ReplyContext context, pb::SetRequest request, std::vector<Bytes> payloads) {
-    const int operation = request.operation_case();
-    const MonotonicTime start_time = transport_.get_loop().now();
-    send_reply(context, co_await leader_->handle_request(context.connection_id, std::move(request),
-                                                         std::move(payloads)));
-    request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
+  // Fails unless this replica can serve `request` now.
+  Status check_recipient(const pb::SetRequest& request) {
+    if (request.set_id() != machine_.get_state().get_set_id()) return ErrorCode::kNotLeader;
+    if (request.has_read_blobs()) return {};
+    if (!leader_) return ErrorCode::kNotLeader;
+    if (!machine_.get_state().is_initialized() && request.has_import_batch()) return ErrorCode::kUnavailable;
+    return {};
+  }
+
+  void send_refusal(ReplyContext& context, const pb::SetRequest& request, const Status& status) {
+    SetReply reply = make_reply(status);
+    if (status.code() == ErrorCode::kNotLeader && request.set_id() == machine_.get_state().get_set_id()) {
+      reply.response.set_leader_address(log_.get_leader_address());
+    }
+    send_reply(context, reply);
   }
 
   Task<> serve_blobs(ReplyContext context, pb::BlobRangeList blobs) {
     SetReply reply;
     const Status status = co_await read_blobs(machine_.get_state().store, blobs, reply.payloads);
-    send_reply(context, status ? std::move(reply) : make_reply(status));
+    if (!status) reply = make_reply(status);
+    send_reply(context, reply);
   }
 
-  void send_reply(ReplyContext& context, SetReply reply) {
+  void send_reply(ReplyContext& context, SetReply& reply) {
     pb::SetResponse& response = reply.response;
     response.set_clock(machine_.get_state().get_clock());
     if (reply.get_code() == ErrorCode::kStaleLayout) {

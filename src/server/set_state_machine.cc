@@ -19,10 +19,9 @@ void SetStateMachine::load() {
   moves_.load();
 }
 
-pb::SetResponse SetStateMachine::apply(const pb::SetCommand& command,
-                                       std::span<const std::uint32_t> payload_sizes) {
+void SetStateMachine::apply(const pb::SetCommand& command, std::span<const std::uint32_t> payload_sizes,
+                            pb::SetResponse& response) {
   const pb::SetRequest& request = command.request();
-  pb::SetResponse response;
   pb::Outcome& outcome = *response.mutable_outcome();
   state_.start_command(command.wall_time(), request.clock());
   for (const std::string& key : command.revoked_keys()) remove_read_mark(state_, key);
@@ -41,7 +40,6 @@ pb::SetResponse SetStateMachine::apply(const pb::SetCommand& command,
     set_status(outcome, apply_idempotent_request(request, response));
   }
   state_.finish_command();
-  return response;
 }
 
 Status SetStateMachine::apply_mutation(const pb::SetCommand& command, std::uint32_t payload_size,

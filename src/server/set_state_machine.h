@@ -17,7 +17,9 @@ class SetStateMachine {
       : store_(store), state_(set_id, store_), moves_(state_, store_) {}
 
   void load();
-  pb::SetResponse apply(const pb::SetCommand& command, std::span<const std::uint32_t> payload_sizes);
+  // Requires an empty `response`.
+  void apply(const pb::SetCommand& command, std::span<const std::uint32_t> payload_sizes,
+             pb::SetResponse& response);
 
   SetState& get_state() { return state_; }
   [[nodiscard]] const MoveState& get_moves() const { return moves_; }

@@ -37,7 +37,7 @@ BlobCatalog::BlobCatalog(BufferedIndex& index, UsageTable usage_table)
 }
 
 std::optional<BlobLocation> BlobCatalog::find_blob(std::string_view key) {
-  const std::optional<std::string> value = index_.get(key);
+  const std::optional<std::string_view> value = index_.find(key);
   if (!value) return std::nullopt;
   std::optional<BlobLocation> location = decode_location(*value);
   if (!location) {

@@ -1,12 +1,7 @@
 #include "storage/buffered_index.h"
 
-#include "common/hash.h"
-
 namespace shoal::storage {
 namespace {
-
-constexpr std::size_t kReadCacheSlotCount = 2048;
-constexpr std::size_t kMaxCachedReadBytes = 512;
 
 // A scan that takes this long to find its first key has probably passed many tombstones.
 constexpr Duration kSlowSeekDuration = 200us;
@@ -21,38 +16,27 @@ BufferedIndex::BufferedIndex(EngineContext& context, std::shared_ptr<Index> inde
     : context_(context),
       index_(std::move(index)),
       files_(std::move(files)),
-      read_cache_(kReadCacheSlotCount),
+
       layer_frozen_(context.loop),
       layer_written_(context.loop) {
   start_layer();
   tasks_.spawn(write_frozen_layers());
 }
 
-BufferedIndex::CachedRead& BufferedIndex::get_cache_slot(std::string_view key) {
-  return read_cache_[hash_bytes(key) % kReadCacheSlotCount];
-}
-
-LowerState BufferedIndex::invalidate_cached_read(std::string_view key, LowerState default_state) {
-  CachedRead& slot = get_cache_slot(key);
-  if (!slot.is_valid || slot.key != key) return default_state;
-  slot.is_valid = false;
-  return slot.value ? LowerState::kProbablyPresent : LowerState::kAbsent;
-}
-
-std::optional<std::string> BufferedIndex::get(std::string_view key) {
-  CachedRead& slot = get_cache_slot(key);
-  if (slot.is_valid && slot.key == key) return slot.value;
-  Result<std::optional<std::string>> value = get_from_layers(layers_, *index_, key);
+std::optional<std::string_view> BufferedIndex::find(std::string_view key) {
+  const HashedKey hashed_key(key);
+  if (const BufferedWrite* const write = active_layer_->find_write(hashed_key)) return write->value;
+  if (const ReadCache::Read* const read = read_cache_.find_read(hashed_key)) return read->get_value();
+  if (const BufferedWrite* const write = find_newest_write({layers_.begin(), layers_.end() - 1}, hashed_key))
+    return write->value;
+  Result<std::optional<std::string>> value = index_->get(key);
   if (!value) {
     report_error(value.error());
     return std::nullopt;
   }
-  if (key.size() + (*value ? (*value)->size() : 0) <= kMaxCachedReadBytes) {
-    slot.is_valid = true;
-    slot.key = key;
-    slot.value = *value;
-  }
-  return *std::move(value);
+  last_index_value_ = *std::move(value);
+  read_cache_.add_read(hashed_key, last_index_value_);
+  return last_index_value_;
 }
 
 void BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
@@ -79,12 +63,14 @@ void BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVisit
 
 void BufferedIndex::put(std::string_view key, std::string_view value) {
   empty_ranges_.exclude_key(key);
-  active_layer_->put(key, value, invalidate_cached_read(key, LowerState::kUnknown));
+  const HashedKey hashed_key(key);
+  active_layer_->put(hashed_key, value, read_cache_.remove_read(hashed_key).value_or(LowerState::kUnknown));
 }
 
 void BufferedIndex::remove(std::string_view key) {
-  const LowerState lower_state = invalidate_cached_read(key, LowerState::kProbablyPresent);
-  if (lower_state != LowerState::kAbsent) active_layer_->remove(key, lower_state);
+  const HashedKey hashed_key(key);
+  const LowerState lower_state = read_cache_.remove_read(hashed_key).value_or(LowerState::kProbablyPresent);
+  if (lower_state != LowerState::kAbsent) active_layer_->remove(hashed_key, lower_state);
 }
 
 bool BufferedIndex::should_freeze() const {

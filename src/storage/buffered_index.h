@@ -9,6 +9,7 @@
 #include "storage/empty_ranges.h"
 #include "storage/engine_context.h"
 #include "storage/layer_stack.h"
+#include "storage/read_cache.h"
 #include "storage/segment_files.h"
 
 namespace shoal::storage {
@@ -17,7 +18,8 @@ class BufferedIndex {
  public:
   BufferedIndex(EngineContext& context, std::shared_ptr<Index> index, std::shared_ptr<SegmentFiles> files);
 
-  std::optional<std::string> get(std::string_view key);
+  // The result is valid until the next call of any method.
+  std::optional<std::string_view> find(std::string_view key);
   void scan(std::string_view begin, std::string_view end, ScanVisitor visitor);
   void put(std::string_view key, std::string_view value);
   void remove(std::string_view key);
@@ -35,23 +37,14 @@ class BufferedIndex {
   void report_error(const Error& error);
 
  private:
-  // The result of a recent get. Valid only while the key is not written.
-  struct CachedRead {
-    bool is_valid = false;
-    std::string key;
-    std::optional<std::string> value;
-  };
-
-  CachedRead& get_cache_slot(std::string_view key);
-  // Returns what the read cache knew about `key`.
-  LowerState invalidate_cached_read(std::string_view key, LowerState default_state);
   void start_layer();
   Task<> write_frozen_layers();
 
   EngineContext& context_;
   std::shared_ptr<Index> index_;
   std::shared_ptr<SegmentFiles> files_;
-  std::vector<CachedRead> read_cache_;
+  ReadCache read_cache_;  // Of the index, for keys that are in no layer.
+  std::optional<std::string> last_index_value_;
   EmptyRanges empty_ranges_;
   std::shared_ptr<WriteLayer> active_layer_;
   LayerStack layers_;  // The frozen layers, then the active one.

@@ -68,7 +68,7 @@ Task<Result<std::uint64_t>> scrub_batch(std::shared_ptr<Generation> generation,
     ++blob_count;
     report.blob_bytes += record.location->size;
     // Peers no longer have a blob that was removed or replaced during the repair, and nobody needs it.
-    if (record.is_damaged && state.get_index().get(record.key) == encode_location(*record.location))
+    if (record.is_damaged && state.get_index().find(record.key) == encode_location(*record.location))
       ++report.unrepairable_count;
   }
   report.blob_count += blob_count;

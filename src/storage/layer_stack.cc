@@ -56,12 +56,17 @@ class LayeredReader final : public IndexReader {
 
 }  // namespace
 
+const BufferedWrite* find_newest_write(std::span<const LayerStack::value_type> layers, HashedKey key) {
+  for (std::size_t count = layers.size(); count > 0; --count) {
+    if (const BufferedWrite* const write = layers[count - 1]->find_write(key)) return write;
+  }
+  return nullptr;
+}
+
 Result<std::optional<std::string>> get_from_layers(const LayerStack& layers, IndexReader& index,
                                                    std::string_view key) {
-  for (std::size_t count = layers.size(); count > 0; --count) {
-    if (const BufferedWrite* const write = layers[count - 1]->find_write(key))
-      return std::optional<std::string>(write->value);
-  }
+  if (const BufferedWrite* const write = find_newest_write(layers, HashedKey(key)))
+    return std::optional<std::string>(write->value);
   return index.get(key);
 }
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 
 #include <string>
 #include <vector>
@@ -15,6 +16,8 @@ namespace shoal::storage {
 // Oldest first.
 using LayerStack = std::vector<std::shared_ptr<const WriteLayer>>;
 
+// Returns the newest write of `key`, or null.
+const BufferedWrite* find_newest_write(std::span<const LayerStack::value_type> layers, HashedKey key);
 Result<std::optional<std::string>> get_from_layers(const LayerStack& layers, IndexReader& index,
                                                    std::string_view key);
 Status scan_layers(const LayerStack& layers, IndexReader& index, std::string_view begin, std::string_view end,

@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <spdlog/spdlog.h>
@@ -74,7 +75,7 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    options.memtable_insert_hint_per_batch = true;
+
     return run_resuming("write", [&] { return database_->Write(options, &batch); });
   }
 
@@ -161,6 +162,9 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
       rocksdb::NewCompactOnDeletionCollectorFactory(kTombstoneWindowSize, kTombstoneTriggerCount));
   options.write_buffer_size = memory_bytes / kWriteBufferDivisor;
   options.max_write_buffer_number = 2;
+  // Batches are sorted, so each insertion starts from the previous one in its table.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(1));
+  options.allow_concurrent_memtable_write = false;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.compression = rocksdb::kNoCompression;

@@ -27,7 +27,9 @@ class Engine final : public StorageEngine {
     return {};
   }
 
-  std::optional<std::string> get(std::string_view key) override { return get_state().get_index().get(key); }
+  std::optional<std::string_view> find(std::string_view key) override {
+    return get_state().get_index().find(key);
+  }
 
   void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     get_state().get_index().scan(begin, std::min(end, kFirstLocalKey), visitor);
@@ -35,7 +37,7 @@ class Engine final : public StorageEngine {
 
   [[nodiscard]] bool has_failed() const override { return context_.has_failed; }
 
-  void put(std::string_view key, std::string value) override {
+  void put(std::string_view key, std::string_view value) override {
     check_writable(key);
     SHOAL_CHECK(!is_blob_key(key), "key={}", escape_name(key));
     get_state().get_index().put(key, value);

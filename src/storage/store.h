@@ -29,15 +29,17 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  virtual std::optional<std::string> get(std::string_view key) = 0;
-  // Visits [begin, end) in order. `visitor` may call get, but must not write.
+  // The result is valid until the next call of any method.
+  virtual std::optional<std::string_view> find(std::string_view key) = 0;
+  std::optional<std::string> get(std::string_view key) { return std::optional<std::string>(find(key)); }
+  // Visits [begin, end) in order. `visitor` may call find, but must not write.
   virtual void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
 
   // True once the store is damaged. Reads may then omit keys, and no write takes effect.
   [[nodiscard]] virtual bool has_failed() const = 0;
 
   // Requires !is_blob_key(key).
-  virtual void put(std::string_view key, std::string value) = 0;
+  virtual void put(std::string_view key, std::string_view value) = 0;
   // Makes `key` name payload `payload_index` of the entry being applied. At most one key per payload.
   virtual void put_blob(std::string_view key, std::size_t payload_index) = 0;
   // Removes a key of either kind, if present. The space of a blob is freed in the background.

@@ -26,20 +26,20 @@ char* WriteLayer::allocate(std::size_t size) {
   return static_cast<char*>(arena_.allocate(std::max<std::size_t>(size, 1), 1));
 }
 
-BufferedWrite& WriteLayer::find_or_add_write(std::string_view key, LowerState lower_state) {
+BufferedWrite& WriteLayer::find_or_add_write(HashedKey key, LowerState lower_state) {
   const auto add_write = [&](const auto& construct) {
     auto* const write = std::pmr::polymorphic_allocator<>(&arena_).new_object<BufferedWrite>();
-    char* const key_memory = allocate(key.size());
-    write->key = {key_memory, key.copy(key_memory, key.size())};
+    char* const key_memory = allocate(key.bytes.size());
+    write->key = {key_memory, key.bytes.copy(key_memory, key.bytes.size())};
     write->lower_state = lower_state;
     byte_count_ += kWriteOverheadBytes;
     unordered_writes_.push_back(write);
-    construct(write->key, write);
+    construct(TableSlot{key.hash, write});
   };
-  return *writes_.lazy_emplace(key, add_write)->second;
+  return *writes_.lazy_emplace(key, add_write)->write;
 }
 
-void WriteLayer::put(std::string_view key, std::string_view value, LowerState lower_state) {
+void WriteLayer::put(HashedKey key, std::string_view value, LowerState lower_state) {
   BufferedWrite& write = find_or_add_write(key, lower_state);
   if (value.size() > write.value_capacity) {
     write.value_memory = allocate(value.size());
@@ -48,7 +48,7 @@ void WriteLayer::put(std::string_view key, std::string_view value, LowerState lo
   write.value.emplace(write.value_memory, value.copy(write.value_memory, value.size()));
 }
 
-void WriteLayer::remove(std::string_view key, LowerState lower_state) {
+void WriteLayer::remove(HashedKey key, LowerState lower_state) {
   BufferedWrite& write = find_or_add_write(key, lower_state);
   write.value.reset();
   if (has_effect(write)) return;
@@ -56,9 +56,9 @@ void WriteLayer::remove(std::string_view key, LowerState lower_state) {
   if (write.is_ordered) ordered_keys_.erase(OrderedKey(write));
 }
 
-const BufferedWrite* WriteLayer::find_write(std::string_view key) const {
-  const auto write = writes_.find(key);
-  return write == writes_.end() ? nullptr : write->second;
+const BufferedWrite* WriteLayer::find_write(HashedKey key) const {
+  const auto slot = writes_.find(key);
+  return slot == writes_.end() ? nullptr : slot->write;
 }
 
 WriteLayer::Range WriteLayer::get_range(std::string_view first_key) const {

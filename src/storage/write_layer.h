@@ -3,7 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <memory_resource>
@@ -12,7 +12,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/hash.h"
+#include "storage/hashed_key.h"
 
 namespace shoal::storage {
 
@@ -50,11 +50,11 @@ class WriteLayer {
   explicit WriteLayer(std::size_t expected_key_count) { writes_.reserve(expected_key_count); }
 
   // `lower_state` matters only for the first write of a key.
-  void put(std::string_view key, std::string_view value, LowerState lower_state);
-  void remove(std::string_view key, LowerState lower_state);
+  void put(HashedKey key, std::string_view value, LowerState lower_state);
+  void remove(HashedKey key, LowerState lower_state);
 
   // Null if the layer does not affect `key`.
-  [[nodiscard]] const BufferedWrite* find_write(std::string_view key) const;
+  [[nodiscard]] const BufferedWrite* find_write(HashedKey key) const;
   // Returns the writes from `first_key` on. Valid until the next write.
   [[nodiscard]] Range get_range(std::string_view first_key) const;
   [[nodiscard]] std::size_t get_key_count() const { return writes_.size(); }
@@ -62,16 +62,29 @@ class WriteLayer {
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
 
  private:
-  struct KeyHash {
-    std::size_t operator()(std::string_view key) const { return hash_bytes(key); }
+  // With the hash, so that growing the table does not read the keys.
+  struct TableSlot {
+    std::uint64_t hash;
+    BufferedWrite* write;
+  };
+  struct SlotHash {
+    using is_transparent = void;
+    std::size_t operator()(const auto& slot_or_key) const { return slot_or_key.hash; }
+  };
+  struct SlotEqual {
+    using is_transparent = void;
+    bool operator()(TableSlot left, TableSlot right) const { return left.write == right.write; }
+    bool operator()(TableSlot slot, HashedKey key) const {
+      return slot.hash == key.hash && slot.write->key == key.bytes;
+    }
   };
 
   char* allocate(std::size_t size);
-  BufferedWrite& find_or_add_write(std::string_view key, LowerState lower_state);
+  BufferedWrite& find_or_add_write(HashedKey key, LowerState lower_state);
 
   std::pmr::monotonic_buffer_resource arena_;
   std::uint64_t byte_count_ = 0;
-  absl::flat_hash_map<std::string_view, BufferedWrite*, KeyHash> writes_;
+  absl::flat_hash_set<TableSlot, SlotHash, SlotEqual> writes_;
   mutable std::mutex order_mutex_;
   mutable std::vector<BufferedWrite*> unordered_writes_;
   mutable OrderedKeys ordered_keys_;

@@ -9,9 +9,9 @@ void MemoryStore::set_payloads(std::vector<Bytes> payloads) {
   used_payload_indexes_.clear();
 }
 
-std::optional<std::string> MemoryStore::get(std::string_view key) {
+std::optional<std::string_view> MemoryStore::find(std::string_view key) {
   const auto record = records_.find(key);
-  return record == records_.end() ? std::nullopt : std::optional(record->second);
+  return record == records_.end() ? std::nullopt : std::optional<std::string_view>(record->second);
 }
 
 void MemoryStore::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
@@ -19,9 +19,9 @@ void MemoryStore::scan(std::string_view begin, std::string_view end, ScanVisitor
   while (record != records_.end() && record->first < end && visitor(record->first, record->second)) ++record;
 }
 
-void MemoryStore::put(std::string_view key, std::string value) {
+void MemoryStore::put(std::string_view key, std::string_view value) {
   SHOAL_CHECK(!key.empty() && !is_blob_key(key));
-  records_.insert_or_assign(std::string(key), std::move(value));
+  records_.insert_or_assign(std::string(key), value);
 }
 
 void MemoryStore::put_blob(std::string_view key, std::size_t payload_index) {

@@ -18,10 +18,10 @@ class MemoryStore final : public Store {
   // The value of a blob is its content.
   [[nodiscard]] const RecordMap& get_records() const { return records_; }
 
-  std::optional<std::string> get(std::string_view key) override;
+  std::optional<std::string_view> find(std::string_view key) override;
   void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
   [[nodiscard]] bool has_failed() const override { return false; }
-  void put(std::string_view key, std::string value) override;
+  void put(std::string_view key, std::string_view value) override;
   void put_blob(std::string_view key, std::size_t payload_index) override;
   void remove(std::string_view key) override;
   [[nodiscard]] std::uint64_t get_blob_size(std::string_view location) const override {

@@ -69,7 +69,9 @@ pb::SetResponse TestSet::apply(pb::SetCommand command, std::vector<Bytes> payloa
   std::vector<std::uint32_t> payload_sizes(payloads.size());
   std::ranges::transform(payloads, payload_sizes.begin(), &Bytes::size);
   store_.set_payloads(std::move(payloads));
-  return machine_.apply(command, payload_sizes);
+  pb::SetResponse response;
+  machine_.apply(command, payload_sizes, response);
+  return response;
 }
 
 InodeId TestSet::create_file(const std::string& name, const std::string& content) {

@@ -26,10 +26,10 @@ void write_random_key(simulator::Random& random, WriteLayer& layer, Model& model
       model.contains(key) || random.generate_bool() ? LowerState::kUnknown : LowerState::kAbsent;
   if (random.generate_bool()) {
     model[key] = std::string(random.generate_below(20), static_cast<char>(random.generate()));
-    layer.put(key, model[key], lower_state);
+    layer.put(HashedKey(key), model[key], lower_state);
   } else {
     model.erase(key);
-    layer.remove(key, lower_state);
+    layer.remove(HashedKey(key), lower_state);
   }
 }
 
