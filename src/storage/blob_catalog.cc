@@ -61,7 +61,7 @@ void BlobCatalog::remove_blob(std::string_view key) {
 
 void BlobCatalog::move_blob(std::string_view key, SegmentPosition source, SegmentPosition destination) {
   std::optional<BlobLocation> location = find_blob(key);
-  if (!location || location->position != source || location->size == 0) return;
+  if (!location || location->position != source || location->is_inline()) return;
   remove_extent(*location);
   location->position = destination;
   add_extent(key, *location);
@@ -69,13 +69,13 @@ void BlobCatalog::move_blob(std::string_view key, SegmentPosition source, Segmen
 
 void BlobCatalog::add_extent(std::string_view key, const BlobLocation& location) {
   index_.put(key, encode_location(location));
-  if (location.size == 0) return;
+  if (location.is_inline()) return;
   index_.put(make_extent_key(location.position), make_extent_value(location.size, key));
   modify_usage(location.position.segment_id).add_blob(location.size);
 }
 
 void BlobCatalog::remove_extent(const BlobLocation& location) {
-  if (location.size == 0) return;
+  if (location.is_inline()) return;
   index_.remove(make_extent_key(location.position));
   modify_usage(location.position.segment_id).remove_blob(location.size);
 }

@@ -41,20 +41,25 @@ bool verify_blocks(const BlobLocation& location, std::uint64_t offset, std::stri
 
 std::string encode_location(const BlobLocation& location) {
   std::string value;
-  value.reserve(kFixedLocationBytes + location.checksums.size());
+  value.reserve(kFixedLocationBytes + location.checksums.size() + location.inline_content.size());
   append_big_endian(value, location.position.segment_id);
   append_big_endian(value, location.position.offset);
   append_big_endian(value, location.size);
   value += location.checksums;
+  value += location.inline_content;
   return value;
 }
 
 std::optional<BlobLocation> decode_location(std::string_view value) {
   if (value.size() < kFixedLocationBytes) return std::nullopt;
-  BlobLocation location{{read_big_endian<SegmentId>(value, 0), read_big_endian<std::uint64_t>(value, 8)},
-                        read_big_endian<std::uint32_t>(value, 16),
-                        std::string(value.substr(kFixedLocationBytes))};
-  if (location.checksums.size() != get_checksums_size(location.size)) return std::nullopt;
+  BlobLocation location{
+      .position = {read_big_endian<SegmentId>(value, 0), read_big_endian<std::uint64_t>(value, 8)},
+      .size = read_big_endian<std::uint32_t>(value, 16)};
+  value.remove_prefix(kFixedLocationBytes);
+  const std::size_t checksums_size = get_checksums_size(location.size);
+  if (value.size() != checksums_size && value.size() != checksums_size + location.size) return std::nullopt;
+  location.checksums = value.substr(0, checksums_size);
+  location.inline_content = value.substr(checksums_size);
   return location;
 }
 

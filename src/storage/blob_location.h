@@ -33,6 +33,10 @@ struct BlobLocation {
   SegmentPosition position;
   std::uint32_t size = 0;
   std::string checksums;  // Depends only on the content.
+  std::string inline_content{};
+
+  // True if the index value holds the content, so the blob takes no space in a segment. Includes empty blobs.
+  [[nodiscard]] bool is_inline() const { return inline_content.size() == size; }
 };
 
 struct BlobContent {

@@ -24,7 +24,7 @@ void BlobReader::add_to_cache(SegmentPosition position, Bytes content) {
 }
 
 std::optional<Bytes> BlobReader::find_cached_blob(const BlobLocation& location) const {
-  if (location.size == 0) return Bytes();
+  if (location.is_inline()) return Bytes(location.inline_content);
   const auto cached = cache_.find(CacheKey{location.position.segment_id, location.position.offset});
   return cached == cache_.end() ? std::nullopt : std::optional(cached->second);
 }

@@ -37,11 +37,17 @@ void Generation::put_blob(std::string_view key, std::size_t payload_index) {
   SHOAL_CHECK(
       payload_index < payload_locations_.size() && payload_locations_[payload_index].position.segment_id != 0,
       "payload is missing or already has a key: payload_index={}", payload_index);
-  const BlobLocation location = std::exchange(payload_locations_[payload_index], {});
-  state_.get_catalog().put_blob(key, location);
+  BlobLocation location = std::exchange(payload_locations_[payload_index], {});
+  // The payloads of an entry that is not cached, as in a replay, stay in the log whatever their size.
   if (const LogEntryPointer entry = log_.find_cached_entry(state_.get_position().index + 1)) {
-    blob_reader_.add_to_cache(location.position, entry->payloads[payload_index]);
+    const Bytes& content = entry->payloads[payload_index];
+    if (content.size() <= context_.options.max_inline_blob_bytes) {
+      location.inline_content = content.view();
+    } else {
+      blob_reader_.add_to_cache(location.position, content);
+    }
   }
+  state_.get_catalog().put_blob(key, location);
 }
 
 void Generation::finish_entry() {

@@ -9,7 +9,7 @@ namespace {
 
 // The cost of moving a blob apart from its content, and of moving any at all, in bytes of garbage.
 // They also keep a freshly written pack, with its padding, from qualifying again.
-constexpr std::uint64_t kMoveCostPerBlob = 64;
+constexpr std::uint64_t kMoveCostPerBlob = 512;
 constexpr std::uint64_t kMoveCostPerSegment = 2 * kDiskBlockSize;
 constexpr std::uint64_t kMaxReadBytes = kMiB;
 

@@ -4,7 +4,7 @@
 // - The writes of one entry are atomic, and are visible to reads at once. After a crash the store holds
 //   the state as of some applied entry, and the log holds the entries after it.
 // - A key that starts with kBlobKeyPrefix names a blob: an immutable payload of a log entry, which stays
-//   where the log wrote it. Its value is a replica-local location.
+//   where the log wrote it unless it is tiny. Its value is a replica-local location.
 // - Keys that start with kFirstReservedKeyPrefix or a greater byte belong to the storage and Raft layers.
 // - A read never returns damaged data. A damaged index stops the replica before it replies again.
 #pragma once

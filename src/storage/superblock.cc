@@ -14,7 +14,8 @@ namespace {
 
 constexpr const char* kPath = "superblock";
 constexpr const char* kTemporaryPath = "superblock.tmp";
-constexpr std::uint32_t kFormatVersion = 1;
+// Version 2 only adds inline blobs, so opening an older directory raises its version and converts nothing.
+constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::size_t kCopyBytes = kMaxMetadataBytes + kDiskBlockSize;
 constexpr std::size_t kPrefixBytes = 8 + 4;  // Checksum and size of the message.
 
@@ -60,14 +61,17 @@ Result<OpenedSuperblock> load_superblock(std::shared_ptr<File> file) {
   const std::array copies{read_copy(*file, 0), read_copy(*file, 1)};
   const std::size_t newest =
       !copies[0] || (copies[1] && copies[1]->sequence() > copies[0]->sequence()) ? 1 : 0;
-  const std::optional<pb::Superblock>& content = copies[newest];
+  std::optional<pb::Superblock> content = copies[newest];
   if (!content) return make_error(ErrorCode::kCorruption, "both copies in the file '{}' are damaged", kPath);
-  if (content->format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupported, "data directory has format_version={}, expected {}",
+  if (content->format_version() == 0 || content->format_version() > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported, "data directory has format_version={}, expected 1 to {}",
                       content->format_version(), kFormatVersion);
   }
   SHOAL_TRY(file->sync());
+  const bool is_upgraded = content->format_version() != kFormatVersion;
+  content->set_format_version(kFormatVersion);
   SHOAL_TRY(write_copy(*file, 1 - newest, *content));
+  if (is_upgraded) SHOAL_TRY(write_copy(*file, newest, *content));
   return OpenedSuperblock{std::move(file), *content};
 }
 

@@ -45,6 +45,7 @@ ClusterOptions ClusterOptions::generate(simulator::Random& random) {
   options.storage.memory_bytes = random.choose_value({256 * kKiB, 8 * kMiB});
   options.storage.min_segment_bytes = random.choose_value({32 * kKiB, 256 * kKiB});
   options.storage.max_segment_bytes = options.storage.min_segment_bytes * random.choose_value({1, 4});
+  options.storage.max_inline_blob_bytes = random.choose_value({0, 16, 512});
   options.storage.index_flush_log_bytes = random.choose_value({16 * kKiB, 256 * kKiB, 4 * kMiB});
   options.storage.max_retained_log_bytes = random.choose_value({32 * kKiB, 512 * kKiB, 64 * kMiB});
   options.storage.reclaim_interval = random.choose_value({200ms, 1000ms});

@@ -21,6 +21,7 @@ StorageOptions make_small_options() {
           .reserve_bytes = 2 * kMiB,
           .min_segment_bytes = 64 * kKiB,
           .max_segment_bytes = kMiB,
+          .max_inline_blob_bytes = 16,
           .index_flush_log_bytes = 512 * kKiB,
           .max_retained_log_bytes = 2 * kMiB,
           .reclaim_interval = 50ms,

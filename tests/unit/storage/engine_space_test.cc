@@ -30,6 +30,16 @@ TEST_F(EngineSpaceTest, CompactsSparseSmallBlobsAndThenStops) {
   EXPECT_TRUE(engine_.read_state() == model_);
 }
 
+TEST_F(EngineSpaceTest, FreesTheSegmentsOfInlineBlobsWithoutCopying) {
+  commit_blobs("B", 1000, make_small_options().max_inline_blob_bytes);
+  simulation_.run_for(2s);
+  EXPECT_LT(get_image().get_used_bytes(), kIdleOverheadBytes);
+  EXPECT_EQ(engine_->get_statistics().compacted_bytes, 0U);
+  engine_.restart();
+  EXPECT_TRUE(engine_.read_state() == model_);
+  EXPECT_EQ(engine_.read_blob("B7", 3, 5)->view(), model_["B7"].substr(3, 5));
+}
+
 TEST_F(EngineSpaceTest, FreesPayloadsThatNeverGotAKey) {
   for (int index = 0; index < 20; ++index)
     commit({{"", generate(200 * kKiB)}, {fmt::format("B{}", index), generate(64 * kKiB)}});
