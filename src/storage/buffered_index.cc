@@ -8,6 +8,8 @@ constexpr Duration kSlowSeekDuration = 200us;
 // Fractions of StorageOptions::memory_bytes.
 constexpr std::uint64_t kActiveLayerDivisor = 16;
 constexpr std::uint64_t kBacklogDivisor = 4;
+// Bounds the time for which growing or ordering a layer stalls the event loop.
+constexpr std::uint64_t kMaxLayerBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -74,7 +76,8 @@ void BufferedIndex::remove(std::string_view key) {
 }
 
 bool BufferedIndex::should_freeze() const {
-  return active_layer_->get_byte_count() >= context_.options.memory_bytes / kActiveLayerDivisor;
+  return active_layer_->get_byte_count() >=
+         std::min(context_.options.memory_bytes / kActiveLayerDivisor, kMaxLayerBytes);
 }
 
 bool BufferedIndex::is_backlogged() const {
@@ -84,7 +87,7 @@ bool BufferedIndex::is_backlogged() const {
 }
 
 void BufferedIndex::start_layer() {
-  active_layer_ = std::make_shared<WriteLayer>(active_layer_ ? active_layer_->get_key_count() : 0);
+  active_layer_ = std::make_shared<WriteLayer>();
   layers_.push_back(active_layer_);
 }
 

@@ -13,10 +13,12 @@ namespace {
 
 // Keys for each 64-bit word of a filter: when it is new, when it is due for a rebuild, and when it is
 // useless.
-constexpr std::uint64_t kInitialKeysPerWord = 2;
+constexpr std::uint64_t kInitialKeysPerWord = 1;
 constexpr std::uint64_t kFullKeysPerWord = 8;
 constexpr std::uint64_t kMaxKeysPerWord = 16;
 constexpr std::uint64_t kMinWordCount = 1024;
+// The first filter has this fraction of the maximum size, so that two rebuilds reach that size.
+constexpr std::uint64_t kFirstFilterDivisor = 64;
 constexpr std::size_t kScannedKeysPerWrittenKey = 8;
 constexpr std::size_t kMaxScannedKeyCount = 65536;  // For each batch.
 
@@ -66,7 +68,7 @@ class FilteredIndex final : public Index {
   FilteredIndex(std::shared_ptr<Index> index, std::uint64_t max_filter_bytes)
       : index_(std::move(index)),
         max_word_count_(std::max(kMinWordCount, max_filter_bytes / sizeof(std::uint64_t))) {
-    start_rebuild(0);
+    start_rebuild(max_word_count_ / kFirstFilterDivisor * kInitialKeysPerWord);
   }
 
   Result<std::optional<std::string>> get(std::string_view key) override {

@@ -1,7 +1,5 @@
 #include "storage/layer_stack.h"
 
-#include <absl/container/inlined_vector.h>
-
 namespace shoal::storage {
 namespace {
 
@@ -9,7 +7,7 @@ namespace {
 class LayerCursor {
  public:
   LayerCursor(const LayerStack& layers, std::string_view begin, std::string_view end) : end_key_(end) {
-    for (const auto& layer : layers) ranges_.push_back(layer->get_range(begin));
+    for (const auto& layer : layers) layer->append_ranges(begin, end, ranges_);
     find_current();
   }
 
@@ -33,7 +31,7 @@ class LayerCursor {
   }
 
   std::string_view end_key_;
-  absl::InlinedVector<WriteLayer::Range, 4> ranges_;
+  WriteLayer::RangeList ranges_;
   const BufferedWrite* current_ = nullptr;
 };
 
@@ -94,10 +92,11 @@ Status scan_layers(const LayerStack& layers, IndexReader& index, std::string_vie
 }
 
 Status write_layer(const WriteLayer& layer, Index& index) {
+  const std::vector<OrderedKey> keys = layer.sort_writes();
   std::vector<IndexWrite> batch;
-  batch.reserve(layer.get_key_count());
-  for (auto [next, end] = layer.get_range(""); next != end; ++next) {
-    const BufferedWrite& write = *next->write;
+  batch.reserve(keys.size());
+  for (const OrderedKey& key : keys) {
+    const BufferedWrite& write = *key.write;
     if (!write.value && write.lower_state == LowerState::kUnknown) {
       // A filter probe is cheaper than a tombstone, which later scans would have to skip.
       SHOAL_ASSIGN(const std::optional<std::string> stored_value, index.get(write.key));

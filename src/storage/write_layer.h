@@ -1,11 +1,15 @@
-// A set of buffered index writes: a hash table over an arena, put in key order only when that is needed.
-// Thread safety: once no more writes are added, every const method may be called from any thread.
+// A set of buffered index writes: hash tables over arenas, put in key order only when that is needed.
+// Each first byte of a key has its own partition. Small tables of hot keys thus stay dense, and neither a
+// scan of such a table nor the growth of a hash table stalls the event loop for the whole layer. Thread
+// safety: once no more writes are added, every const method may be called from any thread.
 #pragma once
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <memory>
 #include <memory_resource>
 #include <mutex>
 #include <optional>
@@ -46,8 +50,7 @@ class WriteLayer {
  public:
   using OrderedKeys = absl::btree_set<OrderedKey>;
   using Range = std::pair<OrderedKeys::const_iterator, OrderedKeys::const_iterator>;
-
-  explicit WriteLayer(std::size_t expected_key_count) { writes_.reserve(expected_key_count); }
+  using RangeList = absl::InlinedVector<Range, 4>;
 
   // `lower_state` matters only for the first write of a key.
   void put(HashedKey key, std::string_view value, LowerState lower_state);
@@ -55,9 +58,11 @@ class WriteLayer {
 
   // Null if the layer does not affect `key`.
   [[nodiscard]] const BufferedWrite* find_write(HashedKey key) const;
-  // Returns the writes from `first_key` on. Valid until the next write.
-  [[nodiscard]] Range get_range(std::string_view first_key) const;
-  [[nodiscard]] std::size_t get_key_count() const { return writes_.size(); }
+  // Appends disjoint ranges that start at `begin` or later and include every write in [begin, end). They are
+  // valid until the next write.
+  void append_ranges(std::string_view begin, std::string_view end, RangeList& ranges) const;
+  // Returns every write in key order.
+  [[nodiscard]] std::vector<OrderedKey> sort_writes() const;
   // Approximate memory use.
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
 
@@ -79,15 +84,20 @@ class WriteLayer {
     }
   };
 
-  char* allocate(std::size_t size);
-  BufferedWrite& find_or_add_write(HashedKey key, LowerState lower_state);
+  struct Partition {
+    std::pmr::monotonic_buffer_resource arena;
+    absl::flat_hash_set<TableSlot, SlotHash, SlotEqual> writes;
+    std::vector<BufferedWrite*> unordered_writes;  // Guarded by order_mutex_, as is ordered_keys.
+    OrderedKeys ordered_keys;
+  };
 
-  std::pmr::monotonic_buffer_resource arena_;
+  Partition& find_or_add_partition(std::string_view key);
+  char* allocate(Partition& partition, std::size_t size);
+  BufferedWrite& find_or_add_write(Partition& partition, HashedKey key, LowerState lower_state);
+
+  std::array<std::unique_ptr<Partition>, 256> partitions_;
   std::uint64_t byte_count_ = 0;
-  absl::flat_hash_set<TableSlot, SlotHash, SlotEqual> writes_;
   mutable std::mutex order_mutex_;
-  mutable std::vector<BufferedWrite*> unordered_writes_;
-  mutable OrderedKeys ordered_keys_;
 };
 
 }  // namespace shoal::storage

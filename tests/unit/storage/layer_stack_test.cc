@@ -37,12 +37,12 @@ TEST(LayerStackTest, MatchesAMap) {
   simulator::Random random(1);
   simulator::SimulatedIndex index;
   Model model;
-  auto active_layer = std::make_shared<WriteLayer>(0);
+  auto active_layer = std::make_shared<WriteLayer>();
   LayerStack layers{active_layer};
   for (int step_index = 0; step_index < 30'000; ++step_index) {
     for (std::uint64_t count = random.generate_below(5); count > 0; --count)
       write_random_key(random, *active_layer, model);
-    if (random.generate_bool(0.03)) layers.push_back(active_layer = std::make_shared<WriteLayer>(0));
+    if (random.generate_bool(0.03)) layers.push_back(active_layer = std::make_shared<WriteLayer>());
     if (layers.size() > 1 && random.generate_bool(0.04)) {
       ASSERT_TRUE(write_layer(*layers.front(), index));
       layers.erase(layers.begin());
