@@ -3,12 +3,11 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <array>
 #include <cstdio>
 #include <filesystem>
@@ -27,11 +26,6 @@ constexpr double kFilterBitsPerKey = 10;
 // A table is compacted early if any window of its keys holds this many tombstones.
 constexpr std::size_t kTombstoneWindowSize = 8192;
 constexpr std::size_t kTombstoneTriggerCount = 4096;
-
-// A smaller batch goes through the memtable, which merges several into one table.
-constexpr std::size_t kMinIngestedWriteCount = 16384;
-constexpr std::ptrdiff_t kMinIngestedWritesPerRemoval = 8;
-constexpr const char* kIngestedFileName = "ingested.tmp";
 
 Status convert_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return {};
@@ -61,27 +55,6 @@ Status scan_range(rocksdb::DB& database, rocksdb::ReadOptions options, std::stri
   return convert_status(iterator->status(), "scan");
 }
 
-// A batch with many removals needs the memtable, because only a flushed table triggers its own compaction.
-bool is_ingestible(std::span<const IndexWrite> writes) {
-  return writes.size() >= kMinIngestedWriteCount &&
-         std::ranges::count(writes, false, [](const IndexWrite& write) { return write.value.has_value(); }) <
-             std::ssize(writes) / kMinIngestedWritesPerRemoval &&
-         std::ranges::adjacent_find(writes, std::greater_equal(), &IndexWrite::key) == writes.end();
-}
-
-// Creates the synced table file `path`.
-rocksdb::Status write_table(const rocksdb::Options& options, const std::string& path,
-                            std::span<const IndexWrite> writes) {
-  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, /*column_family=*/nullptr,
-                                /*invalidate_page_cache=*/false);
-  rocksdb::Status status = writer.Open(path);
-  for (const IndexWrite& write : writes) {
-    if (!status.ok()) return status;
-    status = write.value ? writer.Put(write.key, *write.value) : writer.Delete(write.key);
-  }
-  return status.ok() ? writer.Finish() : status;
-}
-
 class RocksDbIndex final : public Index, public std::enable_shared_from_this<RocksDbIndex> {
  public:
   explicit RocksDbIndex(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
@@ -95,7 +68,6 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   }
 
   Status write(std::span<const IndexWrite> writes) override {
-    if (is_ingestible(writes) && !is_compaction_behind()) return ingest(writes);
     rocksdb::WriteBatch batch;
     for (const IndexWrite& write : writes) {
       SHOAL_TRY(convert_status(write.value ? batch.Put(write.key, *write.value) : batch.Delete(write.key),
@@ -140,33 +112,6 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     rocksdb::ReadOptions options_;
   };
 
-  // Ingestion bypasses the write stalls that bound the number of level-0 tables.
-  [[nodiscard]] bool is_compaction_behind() const {
-    rocksdb::ColumnFamilyMetaData metadata;
-    database_->GetColumnFamilyMetaData(&metadata);
-    return std::ssize(metadata.levels.front().files) >=
-           database_->GetOptions().level0_slowdown_writes_trigger;
-  }
-
-  // Writes the batch as a table, at less than half the CPU time of inserting it into the memtable and
-  // flushing that.
-  Status ingest(std::span<const IndexWrite> writes) {
-    // The batch is durable at once, so the earlier ones must be too.
-    SHOAL_TRY(flush());
-    const std::string path = database_->GetName() + "/" + kIngestedFileName;
-    rocksdb::IngestExternalFileOptions options;
-    options.move_files = true;
-    options.write_global_seqno = false;
-    return run_resuming("ingestion", [&] {
-      // A crash can leave `path` as a second link to an ingested table, which must not be truncated.
-      rocksdb::Env& environment = *database_->GetEnv();
-      rocksdb::Status status = environment.FileExists(path);
-      if (status.ok()) status = environment.DeleteFile(path);
-      if (status.ok() || status.IsNotFound()) status = write_table(database_->GetOptions(), path, writes);
-      return status.ok() ? database_->IngestExternalFile({path}, options) : status;
-    });
-  }
-
   // RocksDB refuses writes after a full disk until it is resumed.
   Status run_resuming(std::string_view operation, absl::FunctionRef<rocksdb::Status()> run) {
     rocksdb::Status status = run();
@@ -185,8 +130,6 @@ class WarningLogger final : public rocksdb::Logger {
 
   using Logger::Logv;
   void Logv(const char* format, va_list arguments) override {
-    // Ingestion reads a table before the manifest lists it, and warns that it cannot compare their ids.
-    if (std::string_view(format).find("without unique ID") != std::string_view::npos) return;
     std::array<char, 1024> message{};
     if (std::vsnprintf(message.data(), message.size(), format, arguments) > 0)
       logger_->warn("index: {}", message.data());
@@ -219,7 +162,9 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
       rocksdb::NewCompactOnDeletionCollectorFactory(kTombstoneWindowSize, kTombstoneTriggerCount));
   options.write_buffer_size = memory_bytes / kWriteBufferDivisor;
   options.max_write_buffer_number = 2;
-
+  // Batches are sorted, so each insertion starts from the previous one in its table.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(1));
+  options.allow_concurrent_memtable_write = false;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.compression = rocksdb::kNoCompression;
