@@ -33,6 +33,11 @@ Task<Status> try_unlink(Transaction& transaction, const Location& location, Expe
       (expectation.is_inode_remote ||
        !session.is_same_set(get_entry_slot(name), get_slot(entry->inode_id())))) {
     dropped_id = entry->inode_id();
+    if (transaction.may_commit_in_parallel(get_entry_slot(name), get_slot(dropped_id))) {
+      co_return co_await transaction.commit_in_parallel(
+          make_remove_entry(std::move(name), RemoveEntry::PURPOSE_UNLINK, dropped_id),
+          make_drop_link(dropped_id));
+    }
     transaction.set_decision_slot(get_entry_slot(name));
     SHOAL_CO_TRY(co_await prepare_drop_link(transaction, dropped_id));
   }
@@ -47,16 +52,21 @@ Task<Status> try_remove_directory(Transaction& transaction, const Location& loca
   Session& session = transaction.get_session();
   if (!expectation.entry) SHOAL_CO_TRY(co_await fetch_expectation(session, location, expectation));
   const InodeId directory_id = expectation.entry->inode_id();
+  pb::Step remove = make_remove_entry(session.make_entry_name(location),
+                                      RemoveEntry::PURPOSE_REMOVE_DIRECTORY, directory_id);
+  if (S_ISDIR(expectation.entry->file_type()) && !session.is_wide(directory_id) &&
+      transaction.may_commit_in_parallel(get_step_slot(remove), get_slot(directory_id))) {
+    co_return co_await transaction.commit_in_parallel(std::move(remove), make_remove_directory(directory_id));
+  }
   transaction.set_decision_slot(get_slot(directory_id));
-  const Status status = co_await transaction.prepare(make_remove_entry(
-      session.make_entry_name(location), RemoveEntry::PURPOSE_REMOVE_DIRECTORY, directory_id));
+  const Status status = co_await transaction.prepare(std::move(remove));
   if (status.code() == ErrorCode::kNeedsTransaction) expectation.entry = get_examined_entry(transaction);
   SHOAL_CO_TRY(status);
   std::vector<pb::Step> steps;
   if (session.is_wide(directory_id)) {
     SHOAL_CO_TRY(co_await prepare_remove_directory(transaction, directory_id));
   } else {
-    steps.emplace_back().set_remove_directory(directory_id);
+    steps.push_back(make_remove_directory(directory_id));
   }
   co_return co_await transaction.commit(std::move(steps));
 }

@@ -1,5 +1,6 @@
-// Client::rename. On one set it is one log entry. Across sets the source entry is prepared and the
-// destination commits: two serial commits.
+// Client::rename. On one set it is one log entry. Across sets, both entries are prepared in parallel if the
+// source's inode is known and nothing is replaced. Otherwise the source is prepared and the destination
+// commits.
 #include "client/client.h"
 #include "client/lookup.h"
 #include "client/steps.h"
@@ -16,7 +17,8 @@ class Rename {
         source_(std::move(source)),
         destination_(std::move(destination)),
         may_replace_(mode == RenameMode::kReplace),
-        target_(may_replace_ ? session.find_hint(destination_) : std::nullopt) {}
+        source_hint_(session.find_hint(source_)),
+        target_(session.find_hint(destination_)) {}
 
   Task<Status> try_once(Transaction& transaction) {
     pb::Step remove =
@@ -25,9 +27,13 @@ class Rename {
     *insert.mutable_insert_entry()->mutable_name() = session_.make_entry_name(destination_);
     insert.mutable_insert_entry()->set_replace(may_replace_);
     const Slot destination_slot = get_step_slot(insert);
-    const bool is_target_local =
-        !target_ || (!S_ISDIR(target_->file_type()) && !was_refused_ &&
-                     session_.is_same_set(destination_slot, get_slot(target_->inode_id())));
+    if (source_hint_ && !target_ && !changes_parent_of_directory(*source_hint_) &&
+        transaction.may_commit_in_parallel(get_step_slot(remove), destination_slot)) {
+      co_return co_await rename_in_parallel(transaction, std::move(remove), std::move(insert));
+    }
+    const bool is_target_local = !target_ || !may_replace_ ||
+                                 (!S_ISDIR(target_->file_type()) && !was_refused_ &&
+                                  session_.is_same_set(destination_slot, get_slot(target_->inode_id())));
     if (!was_refused_ && is_target_local && session_.is_same_set(get_step_slot(remove), destination_slot)) {
       std::vector<pb::Step> steps;
       steps.push_back(std::move(remove));
@@ -46,8 +52,7 @@ class Rename {
                                  S_ISDIR(target_->file_type()) == S_ISDIR(entry.file_type());
     const InodeId replaced_id = replaces_target ? target_->inode_id() : 0;
     insert.mutable_insert_entry()->set_replaced_inode_id(replaced_id);
-    if (S_ISDIR(entry.file_type()) &&
-        (replaces_target || source_.directory_id != destination_.directory_id)) {
+    if (changes_parent_of_directory(entry) || (replaces_target && S_ISDIR(entry.file_type()))) {
       co_return co_await move_directory(transaction, std::move(insert), entry.inode_id(), replaced_id);
     }
     if (replaces_target) {
@@ -68,6 +73,27 @@ class Rename {
   }
 
  private:
+  [[nodiscard]] bool changes_parent_of_directory(const pb::Entry& entry) const {
+    return S_ISDIR(entry.file_type()) && source_.directory_id != destination_.directory_id;
+  }
+
+  Task<Status> rename_in_parallel(Transaction& transaction, pb::Step remove, pb::Step insert) {
+    const InodeId inode_id = source_hint_->inode_id();
+    const bool is_inode_remote = !session_.is_same_set(get_step_slot(remove), get_slot(inode_id));
+    remove.mutable_remove_entry()->set_removed_inode_id(inode_id);
+    *insert.mutable_insert_entry()->mutable_entry() = *source_hint_;
+    std::vector<Task<Status>> requests;
+    requests.push_back(transaction.commit_in_parallel(std::move(remove), std::move(insert)));
+    if (is_inode_remote) {
+      untouched_inode_id_ = inode_id;
+      requests.push_back(touch_inode());
+    }
+    const std::vector<Status> statuses = co_await await_all(session_.get_loop(), std::move(requests));
+    SHOAL_CO_TRY(statuses.front());
+    if (!is_inode_remote) untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
+    co_return {};
+  }
+
   Status record_refusal(const Transaction& transaction, Status status) {
     if (status.code() == ErrorCode::kNeedsTransaction) target_ = get_examined_entry(transaction);
     was_refused_ |= status.code() == ErrorCode::kNeedsTransaction || status.code() == ErrorCode::kConflict;
@@ -111,6 +137,7 @@ class Rename {
   Location source_;
   Location destination_;
   bool may_replace_;
+  std::optional<pb::Entry> source_hint_;
   std::optional<pb::Entry> target_;  // What the destination name is expected to refer to.
   bool was_refused_ = false;         // Then nothing is assumed to be on the same set.
   InodeId untouched_inode_id_ = 0;

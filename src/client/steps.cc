@@ -20,22 +20,30 @@ pb::Step make_insert_entry(pb::EntryName name, InodeId inode_id, std::uint32_t f
   return step;
 }
 
+pb::Step make_drop_link(InodeId inode_id) {
+  pb::Step step;
+  step.set_drop_link(inode_id);
+  return step;
+}
+
+pb::Step make_remove_directory(InodeId directory_id) {
+  pb::Step step;
+  step.set_remove_directory(directory_id);
+  return step;
+}
+
 std::optional<pb::Entry> get_examined_entry(const Transaction& transaction) {
   const pb::Outcome& outcome = transaction.get_outcome();
   return outcome.has_entry() ? std::optional(outcome.entry()) : std::nullopt;
 }
 
 Task<Status> prepare_drop_link(Transaction& transaction, InodeId inode_id) {
-  pb::Step step;
-  step.set_drop_link(inode_id);
-  const Status status = co_await transaction.prepare(std::move(step));
+  const Status status = co_await transaction.prepare(make_drop_link(inode_id));
   co_return status.code() == ErrorCode::kNotFound ? ErrorCode::kNeedsTransaction : status;
 }
 
 Task<Status> prepare_remove_directory(Transaction& transaction, InodeId directory_id) {
-  pb::Step step;
-  step.set_remove_directory(directory_id);
-  SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
+  SHOAL_CO_TRY(co_await transaction.prepare(make_remove_directory(directory_id)));
   if (transaction.get_outcome().attributes().directory().spread() != pb::SPREAD_WIDE) co_return {};
   pb::SetRequest request;
   request.set_detach_directory(directory_id);

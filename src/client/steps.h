@@ -9,6 +9,8 @@ using RemovalPurpose = pb::Step::RemoveEntry::Purpose;
 
 pb::Step make_remove_entry(pb::EntryName name, RemovalPurpose purpose, InodeId removed_inode_id = 0);
 pb::Step make_insert_entry(pb::EntryName name, InodeId inode_id, std::uint32_t file_type);
+pb::Step make_drop_link(InodeId inode_id);
+pb::Step make_remove_directory(InodeId directory_id);
 
 // Returns the entry that the transaction's latest step found, if any.
 std::optional<pb::Entry> get_examined_entry(const Transaction& transaction);

@@ -14,8 +14,9 @@ bool needs_new_plan(ErrorCode code) {
 
 }  // namespace
 
-Transaction::Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index)
-    : session_(session) {
+Transaction::Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index,
+                         bool is_first_attempt)
+    : session_(session), is_first_attempt_(is_first_attempt) {
   identity_.set_session_id(session.id);
   identity_.set_sequence(session.allocate_sequence());
   identity_.set_started_at(session.router.get_clock());
@@ -27,8 +28,9 @@ Task<Status> Transaction::run(Session& session, Plan plan) {
   const MonotonicTime deadline = session.get_loop().now() + session.router.get_request_timeout();
   const Timestamp priority = session.router.get_clock();
   Backoff backoff(session.get_loop(), 1ms, 200ms);
+  bool is_first_attempt = true;
   for (std::uint32_t conflict_count = 0; session.get_loop().now() < deadline;) {
-    Transaction transaction(session, priority, conflict_count);
+    Transaction transaction(session, priority, conflict_count, std::exchange(is_first_attempt, false));
     Status status = co_await plan(transaction);
     if (!transaction.participant_slots_.empty()) status = co_await transaction.finish(std::move(status));
     if (!needs_new_plan(status.code())) co_return status;
@@ -38,13 +40,12 @@ Task<Status> Transaction::run(Session& session, Plan plan) {
                   "the operation kept conflicting with others until the request timeout"};
 }
 
-Task<Status> Transaction::send(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+Task<pb::Outcome> Transaction::send(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
   SetReply reply = co_await session_.call_mutation(slot, std::move(request), std::move(payloads));
-  outcome_ = std::move(*reply.response.mutable_outcome());
-  if (get_error_code(outcome_) == ErrorCode::kDirectoryIsWide) {
-    session_.record_wide_directory(outcome_.attributes().inode_id());
+  if (reply.get_code() == ErrorCode::kDirectoryIsWide) {
+    session_.record_wide_directory(reply.response.outcome().attributes().inode_id());
   }
-  co_return to_status(outcome_);
+  co_return std::move(*reply.response.mutable_outcome());
 }
 
 void Transaction::record_steps(std::span<const pb::Step> steps) {
@@ -54,17 +55,57 @@ void Transaction::record_steps(std::span<const pb::Step> steps) {
   }
 }
 
-Task<Status> Transaction::prepare(pb::Step step) {
+void Transaction::record_commit() {
+  phase_ = Phase::kCommitted;
+  for (const InodeId directory_id : changed_wide_directories_) {
+    session_.record_wide_directory(directory_id, outcome_.decision().timestamp());
+  }
+}
+
+Task<pb::Outcome> Transaction::send_prepare(pb::Transaction identity, pb::Step step) {
   const Slot slot = get_step_slot(step);
   record_steps({&step, 1});
   pb::SetRequest request;
   pb::Prepare& prepare = *request.mutable_prepare();
-  *prepare.mutable_transaction() = identity_;
+  *prepare.mutable_transaction() = std::move(identity);
   *prepare.mutable_step() = std::move(step);
   prepare.set_step_index(participant_slots_.size());
-  const Status status = co_await send(slot, std::move(request), {});
-  if (status) participant_slots_.push_back(slot);
-  co_return status;
+  pb::Outcome outcome = co_await send(slot, std::move(request), {});
+  if (to_status(outcome)) participant_slots_.push_back(slot);
+  co_return outcome;
+}
+
+Task<Status> Transaction::prepare(pb::Step step) {
+  outcome_ = co_await send_prepare(identity_, std::move(step));
+  co_return to_status(outcome_);
+}
+
+bool Transaction::may_commit_in_parallel(Slot left, Slot right) const {
+  return is_first_attempt_ && !session_.is_same_set(left, right);
+}
+
+Task<Status> Transaction::commit_in_parallel(pb::Step first, pb::Step second) {
+  identity_.set_decision_slot(get_step_slot(first));
+  identity_.set_peer_slot(get_step_slot(second));
+  std::vector<Task<pb::Outcome>> requests;
+  requests.push_back(send_prepare(identity_, std::move(first)));
+  requests.push_back(send_prepare(make_peer_transaction(identity_), std::move(second)));
+  std::vector<pb::Outcome> outcomes = co_await await_all(session_.get_loop(), std::move(requests));
+  for (const pb::Outcome& outcome : outcomes) {
+    if (get_error_code(outcome) != ErrorCode::kTimeout) continue;
+    phase_ = Phase::kUnknown;
+    co_return to_status(outcome);
+  }
+  if (participant_slots_.size() < outcomes.size()) {
+    phase_ = Phase::kRefused;
+    co_return ErrorCode::kNeedsTransaction;
+  }
+  const Timestamp timestamp =
+      std::max(outcomes[0].decision().timestamp(), outcomes[1].decision().timestamp());
+  outcome_ = std::move(outcomes[0]);
+  outcome_.mutable_decision()->set_timestamp(timestamp);
+  record_commit();
+  co_return {};
 }
 
 Task<Status> Transaction::commit(std::vector<pb::Step> steps, std::vector<Bytes> payloads) {
@@ -77,15 +118,13 @@ Task<Status> Transaction::commit(std::vector<pb::Step> steps, std::vector<Bytes>
     *execute.mutable_transaction() = identity_;
     execute.mutable_participant_slots()->Add(participant_slots_.begin(), participant_slots_.end());
   }
-  const Status status = co_await send(slot, std::move(request), std::move(payloads));
+  outcome_ = co_await send(slot, std::move(request), std::move(payloads));
+  const Status status = to_status(outcome_);
   if (!status) {
     phase_ = status.code() == ErrorCode::kTimeout ? Phase::kUnknown : Phase::kRefused;
     co_return status;
   }
-  phase_ = Phase::kCommitted;
-  for (const InodeId directory_id : changed_wide_directories_) {
-    session_.record_wide_directory(directory_id, outcome_.decision().timestamp());
-  }
+  record_commit();
   co_return {};
 }
 

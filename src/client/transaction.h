@@ -26,6 +26,12 @@ class Transaction {
   // Runs `steps`, which are on one set, and with them every prepared step.
   Task<Status> commit(std::vector<pb::Step> steps, std::vector<Bytes> payloads = {});
 
+  // True in the first attempt, if the slots are on different sets.
+  [[nodiscard]] bool may_commit_in_parallel(Slot left, Slot right) const;
+  // Runs two steps with the latency of one commit, instead of prepare and commit. If either is refused, the
+  // result is kNeedsTransaction, since the two checks did not see one state. The outcome is that of `first`.
+  Task<Status> commit_in_parallel(pb::Step first, pb::Step second);
+
   // That of the latest prepare or commit, successful or not.
   [[nodiscard]] const pb::Outcome& get_outcome() const { return outcome_; }
   [[nodiscard]] Session& get_session() const { return session_; }
@@ -33,15 +39,18 @@ class Transaction {
  private:
   enum class Phase : std::uint8_t { kPreparing, kCommitted, kRefused, kUnknown };
 
-  Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index);
+  Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index, bool is_first_attempt);
 
-  Task<Status> send(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads);
+  Task<pb::Outcome> send(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads);
+  Task<pb::Outcome> send_prepare(pb::Transaction identity, pb::Step step);
   void record_steps(std::span<const pb::Step> steps);
+  void record_commit();
   // Tells the participants the decision. Returns the operation's result.
   Task<Status> finish(Status status);
 
   Session& session_;
   pb::Transaction identity_;
+  bool is_first_attempt_;
   Phase phase_ = Phase::kPreparing;
   std::vector<Slot> participant_slots_;
   std::vector<InodeId> changed_wide_directories_;

@@ -19,6 +19,14 @@ struct TransactionId {
 // Works for pb::Transaction and pb::Resolution.
 TransactionId get_transaction_id(const auto& message) { return {message.session_id(), message.sequence()}; }
 
+// Returns a parallel transaction as its other step has it.
+inline pb::Transaction make_peer_transaction(const pb::Transaction& transaction) {
+  pb::Transaction peer = transaction;
+  peer.set_decision_slot(transaction.peer_slot());
+  peer.set_peer_slot(transaction.decision_slot());
+  return peer;
+}
+
 inline pb::Resolution make_resolution(TransactionId transaction_id, Slot slot, bool committed,
                                       Timestamp timestamp) {
   pb::Resolution resolution;

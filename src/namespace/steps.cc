@@ -66,6 +66,8 @@ Status check_remove_entry(SetState& state, const RemoveEntry& step, StepContext&
   SHOAL_ASSIGN(const std::optional<pb::Entry> entry, examine_entry(state, step.name(), context));
   if (!entry) return ErrorCode::kNotFound;
   if (step.purpose() == RemoveEntry::PURPOSE_RENAME) {
+    if (step.removed_inode_id() != 0 && step.removed_inode_id() != entry->inode_id())
+      return ErrorCode::kNeedsTransaction;
     context.renamed_entry = entry;
     context.renamed_from = step.name().directory_id();
     return {};

@@ -74,10 +74,10 @@ void TransactionTable::release_locks(const pb::Intent& intent) {
   }
 }
 
-bool TransactionTable::has_intents(Slot slot, TransactionId transaction_id) const {
+const pb::Intent* TransactionTable::find_intent(Slot slot, TransactionId transaction_id) const {
   const std::string prefix = make_intent_prefix(slot, transaction_id);
   const auto position = intents_.lower_bound(prefix);
-  return position != intents_.end() && position->first.starts_with(prefix);
+  return position != intents_.end() && position->first.starts_with(prefix) ? &position->second : nullptr;
 }
 
 std::vector<pb::Intent> TransactionTable::take_intents(Slot slot, TransactionId transaction_id) {
@@ -109,7 +109,7 @@ const pb::Transaction* TransactionTable::find_entry_lock(InodeId directory_id, c
   const std::string prefix = make_key(Table::kWideEntry, directory_id);
   for (auto position = locks_.lower_bound(prefix);
        position != locks_.end() && position->first.starts_with(prefix); ++position) {
-    if (position->second.intent->prepared_at() < timestamp &&
+    if (position->second.intent->prepared_at() <= timestamp &&
         slots.contains(get_slot(parse_entry_key(position->first).hash))) {
       return &position->second.intent->transaction();
     }

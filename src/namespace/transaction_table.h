@@ -31,7 +31,8 @@ class TransactionTable {
   void load(const SlotSet& owned_slots);
 
   void add_intent(Slot slot, std::uint32_t step_index, pb::Intent intent);
-  [[nodiscard]] bool has_intents(Slot slot, TransactionId transaction_id) const;
+  // Returns the transaction's first intent in `slot`, or null.
+  [[nodiscard]] const pb::Intent* find_intent(Slot slot, TransactionId transaction_id) const;
   // Removes the intents and returns them in step order.
   std::vector<pb::Intent> take_intents(Slot slot, TransactionId transaction_id);
   [[nodiscard]] const std::map<std::string, pb::Intent>& get_intents() const { return intents_; }
@@ -39,7 +40,7 @@ class TransactionTable {
   // Returns a transaction other than `requester` that holds a conflicting lock, or null.
   [[nodiscard]] const pb::Transaction* find_conflict(const Lock& lock, TransactionId requester = {}) const;
   // Returns a transaction that holds a lock on an entry of a wide directory in `slots`, and that was
-  // prepared before `timestamp`, or null.
+  // prepared by `timestamp`, or null.
   [[nodiscard]] const pb::Transaction* find_entry_lock(InodeId directory_id, const SlotSet& slots,
                                                        Timestamp timestamp) const;
 

@@ -1,5 +1,7 @@
 #include "namespace/transactions.h"
 
+#include <absl/types/span.h>
+
 #include "common/safety_rule.h"
 #include "namespace/inodes.h"
 #include "namespace/steps.h"
@@ -9,6 +11,21 @@ namespace {
 
 std::string make_decision_key(const pb::Transaction& transaction) {
   return make_decision_key(transaction.decision_slot(), get_transaction_id(transaction));
+}
+
+void record_commit(SetState& state, const pb::Transaction& transaction, Timestamp timestamp,
+                   absl::Span<const std::uint32_t> participant_slots) {
+  pb::Decision decision;
+  decision.set_committed(true);
+  decision.set_timestamp(timestamp);
+  decision.mutable_participant_slots()->Add(participant_slots.begin(), participant_slots.end());
+  state.transactions.add_decision(make_decision_key(transaction), std::move(decision));
+}
+
+// Only the client can check that a wide directory is empty, after it has prepared the step.
+Status check_removal_is_local(const pb::Step& step, const pb::Outcome& outcome) {
+  const bool is_wide = outcome.attributes().directory().spread() == pb::SPREAD_WIDE;
+  return step.has_remove_directory() && is_wide ? ErrorCode::kDirectoryIsWide : Status();
 }
 
 }  // namespace
@@ -28,21 +45,12 @@ Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t 
   for (const pb::Step& step : request.steps()) {
     if (!state.owns(get_step_slot(step))) return ErrorCode::kConflict;
     SHOAL_TRY(check_step(state, step, context));
-  }
-  // Only the client can check that a wide directory is empty, while the step is prepared.
-  if (request.steps_size() == 1 && request.steps(0).has_remove_directory() &&
-      outcome.attributes().directory().spread() == pb::SPREAD_WIDE) {
-    return ErrorCode::kDirectoryIsWide;
+    SHOAL_TRY(check_removal_is_local(step, outcome));
   }
   for (const pb::Step& step : request.steps()) apply_step(state, step, context, state.get_clock());
   touch_renamed_inode(state, context);
-  if (request.has_transaction()) {
-    pb::Decision decision;
-    decision.set_committed(true);
-    decision.set_timestamp(state.get_clock());
-    *decision.mutable_participant_slots() = request.participant_slots();
-    state.transactions.add_decision(make_decision_key(request.transaction()), std::move(decision));
-  }
+  if (request.has_transaction())
+    record_commit(state, request.transaction(), state.get_clock(), request.participant_slots());
   outcome.mutable_decision()->set_timestamp(state.get_clock());
   return {};
 }
@@ -50,7 +58,13 @@ Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t 
 Status prepare_step(SetState& state, const pb::Prepare& request, pb::Outcome& outcome) {
   const Slot slot = get_step_slot(request.step());
   StepContext context{.outcome = outcome};
+  const bool is_parallel = request.transaction().has_peer_slot();
+  if (is_parallel) SHOAL_TRY(check_undecided(state, request.transaction()));
   SHOAL_TRY(check_step(state, request.step(), context));
+  if (is_parallel) {
+    SHOAL_TRY(check_removal_is_local(request.step(), outcome));
+    outcome.mutable_decision()->set_timestamp(state.get_clock());
+  }
   touch_renamed_inode(state, context);
   pb::Intent intent;
   *intent.mutable_transaction() = request.transaction();
@@ -75,6 +89,9 @@ void resolve_intents(SetState& state, const pb::Resolve& request) {
       pb::Outcome unused_outcome;
       StepContext context{.outcome = unused_outcome};
       apply_step(state, intent.step(), context, resolution.timestamp());
+      if (intent.transaction().has_peer_slot())
+        record_commit(state, intent.transaction(), resolution.timestamp(),
+                      {intent.transaction().peer_slot()});
     }
   }
 }
@@ -83,6 +100,13 @@ pb::Decision recover_transaction(SetState& state, const pb::Transaction& transac
   std::string key = make_decision_key(transaction);
   if (const pb::Decision* decision = state.transactions.find_decision(key)) return *decision;
   pb::Decision decision;
+  const pb::Intent* intent =
+      state.transactions.find_intent(transaction.decision_slot(), get_transaction_id(transaction));
+  if (intent != nullptr && intent->transaction().has_peer_slot()) {
+    decision.set_committed(true);
+    decision.set_timestamp(intent->prepared_at());
+    return decision;
+  }
   decision.set_timestamp(std::max(state.get_clock(), transaction.started_at()));
   if (is_enforced(SafetyRule::kRecordAbortDecision))
     state.transactions.add_decision(std::move(key), decision);

@@ -30,7 +30,8 @@ Duration get_yield_delay(const pb::SetRequest& request) {
 bool must_yield(const pb::SetRequest& request, const Blocker& blocker) {
   const pb::Transaction* requester = find_transaction(request);
   const bool holds_locks =
-      requester != nullptr && (request.has_execute() || request.prepare().step_index() > 0);
+      requester != nullptr &&
+      (request.has_execute() || request.prepare().step_index() > 0 || requester->has_peer_slot());
   if (!holds_locks) return false;
   return blocker.transaction == nullptr ||
          std::tuple(blocker.transaction->priority(), blocker.transaction->session_id()) <=
@@ -99,11 +100,18 @@ void RequestGate::start_recovery(const pb::Transaction& transaction) {
 
 Task<> RequestGate::recover(pb::Transaction transaction) {
   const TransactionId transaction_id = get_transaction_id(transaction);
+  Timestamp prepared_at = 0;
+  if (transaction.has_peer_slot()) {
+    prepared_at =
+        context_.state.transactions.find_intent(transaction.decision_slot(), transaction_id)->prepared_at();
+    transaction = make_peer_transaction(transaction);
+  }
   pb::SetRequest request;
   *request.mutable_recover_transaction() = transaction;
   const SetReply reply = co_await context_.router.call_slot(transaction.decision_slot(), std::move(request));
   if (reply.get_status()) {
-    const pb::Decision& decision = reply.response.outcome().decision();
+    pb::Decision decision = reply.response.outcome().decision();
+    decision.set_timestamp(std::max(decision.timestamp(), prepared_at));
     std::vector<Task<Status>> resolutions;
     for (const auto& [key, intent] : context_.state.transactions.get_intents()) {
       if (get_transaction_id(intent.transaction()) != transaction_id) continue;

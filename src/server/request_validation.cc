@@ -103,7 +103,8 @@ Status validate_step(const pb::Step& step, bool is_prepared, std::size_t payload
 
 Status validate_transaction(const pb::Transaction& transaction) {
   // Sequence 0 would be the id of a request without a transaction, which its locks would then not block.
-  return require(transaction.decision_slot() < kSlotCount && transaction.sequence() != 0,
+  return require(transaction.decision_slot() < kSlotCount && transaction.peer_slot() < kSlotCount &&
+                     transaction.sequence() != 0,
                  "a transaction's decision slot or sequence is out of range");
 }
 
@@ -120,7 +121,11 @@ Status validate_steps(const Request& request, std::size_t payload_size) {
   SHOAL_TRY(require(participant_slots.size() <= kMaxBatchItemCount &&
                         std::ranges::all_of(participant_slots, [](Slot slot) { return slot < kSlotCount; }),
                     "a participant slot is out of range"));
-  return require(request.has_prepare() || transaction->decision_slot() == request.slot(),
+  SHOAL_TRY(require(
+      !transaction->has_peer_slot() || (request.has_prepare() && transaction->peer_slot() != request.slot()),
+      "a parallel transaction must be prepared in two slots"));
+  const bool may_decide = request.has_execute() || transaction->has_peer_slot();
+  return require(!may_decide || transaction->decision_slot() == request.slot(),
                  "a commit must go to the decision slot");
 }
 

@@ -128,7 +128,8 @@ Task<Status> SetLeader::handle_resolve(pb::SetRequest& request) {
   // The state is current and holds only committed entries, so a missing intent is durably resolved.
   auto& resolutions = *request.mutable_resolve()->mutable_resolutions();
   const auto resolved = std::ranges::remove_if(resolutions, [this](const pb::Resolution& resolution) {
-    return !context_.state.transactions.has_intents(resolution.slot(), get_transaction_id(resolution));
+    return context_.state.transactions.find_intent(resolution.slot(), get_transaction_id(resolution)) ==
+           nullptr;
   });
   resolutions.erase(resolved.begin(), resolved.end());
   if (resolutions.empty()) co_return {};

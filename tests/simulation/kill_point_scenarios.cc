@@ -73,40 +73,64 @@ ClusterOptions generate_options(Simulation& simulation, std::size_t set_count) {
 }
 
 // Returns a rename between two sets that replaces an inode.
-Operation prepare_rename(TestBed& test_bed, std::uint32_t file_type, std::size_t step_index) {
+template <std::uint32_t kFileType>
+Operation prepare_replacing_rename(TestBed& test_bed, std::size_t step_index) {
   const InodeId source_parent_id =
       test_bed.create_file({kRootInodeId, fmt::format("source{}", step_index)}, S_IFDIR);
   const InodeId destination_parent_id =
       test_bed.create_file({kRootInodeId, fmt::format("destination{}", step_index)}, S_IFDIR);
   const Location source = test_bed.find_name_on_set(source_parent_id, 1);
   const Location destination = test_bed.find_name_on_set(destination_parent_id, 2);
-  test_bed.create_file(source, file_type);
+  test_bed.create_file(source, kFileType);
   // The replaced inode is on a third set.
   const Location former_location = test_bed.find_name_on_set(destination_parent_id, 3);
-  test_bed.create_file(former_location, file_type);
+  test_bed.create_file(former_location, kFileType);
   test_bed.expect_success({.type = kRename, .location = former_location, .destination = destination});
   return {.type = kRename, .location = source, .destination = destination};
 }
 
-template <std::uint32_t kFileType>
-void run_killed_rename(Simulation& simulation) {
+// Returns a rename between two sets to a new name.
+Operation prepare_rename(TestBed& test_bed, std::size_t step_index) {
+  const InodeId parent_id =
+      test_bed.create_file({kRootInodeId, fmt::format("parent{}", step_index)}, S_IFDIR);
+  const Location source = test_bed.find_name_on_set(parent_id, 1);
+  test_bed.create_file(source);
+  return {.type = kRename, .location = source, .destination = test_bed.find_name_on_set(parent_id, 2)};
+}
+
+// Returns the unlink of a name whose inode is on another set.
+Operation prepare_unlink(TestBed& test_bed, std::size_t step_index) {
+  const Operation rename = prepare_rename(test_bed, step_index);
+  test_bed.expect_success(rename);
+  return {.type = kUnlink, .location = rename.destination, .destination = rename.location};
+}
+
+// With `kLooksUpFirst`, the client knows the inode, and so commits in parallel.
+template <Operation (*kPrepare)(TestBed&, std::size_t), bool kLooksUpFirst>
+void run_killed_operation(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 3), {0, 0});
+  bool was_parallel = false;
   for (std::size_t step_index = 0;; ++step_index) {
-    const Operation rename = prepare_rename(test_bed, kFileType, step_index);
-    const ClientConnection connection = test_bed.connect_client(fmt::format("renamer{}", step_index));
+    const Operation operation = kPrepare(test_bed, step_index);
+    const ClientConnection connection = test_bed.connect_client(fmt::format("initiator{}", step_index));
+    if (kLooksUpFirst) {
+      test_bed.wait_for_return(
+          test_bed.start_operation(connection, {.type = kLookup, .location = operation.location}));
+    }
     simulation.run_for(1s);
     KillPoint kill_point(test_bed, choose_party(simulation), step_index, [&] { connection.machine.crash(); });
-    std::optional<SetTraffic> traffic(std::in_place, simulation, [&kill_point](const SetPacket& packet) {
+    std::optional<SetTraffic> traffic(std::in_place, simulation, [&](const SetPacket& packet) {
       kill_point.count_packet(packet.packet);
+      was_parallel |= packet.request.prepare().transaction().has_peer_slot();
       return 0s;
     });
-    const Operation& record = test_bed.start_operation(connection, rename);
+    const Operation& record = test_bed.start_operation(connection, operation);
     // Intents are resolved after the return.
     if (!kill_point.kill_unless(
             [&] { return !record.is_indeterminate() && simulation.now() > record.return_time + 1s; }))
       break;
     traffic.reset();
-    for (const Location& location : {rename.destination, rename.location, rename.destination}) {
+    for (const Location& location : {operation.destination, operation.location, operation.destination}) {
       test_bed.run_operation({.type = kLookup, .location = location});
     }
     if (connection.machine.is_running()) {
@@ -114,6 +138,7 @@ void run_killed_rename(Simulation& simulation) {
     }
     test_bed.get_cluster().wait_until_healthy();
   }
+  expect_true(was_parallel == kLooksUpFirst, "was_parallel={}", was_parallel);
   test_bed.verify_convergence();
 }
 
@@ -148,8 +173,10 @@ void run_killed_move(Simulation& simulation) {
 }  // namespace
 
 std::vector<Scenario> list_kill_point_scenarios() {
-  return {{"killed-file-rename", run_killed_rename<S_IFREG>},
-          {"killed-directory-rename", run_killed_rename<S_IFDIR>},
+  return {{"killed-file-rename", run_killed_operation<prepare_replacing_rename<S_IFREG>, false>},
+          {"killed-directory-rename", run_killed_operation<prepare_replacing_rename<S_IFDIR>, false>},
+          {"killed-parallel-rename", run_killed_operation<prepare_rename, true>},
+          {"killed-parallel-unlink", run_killed_operation<prepare_unlink, true>},
           {"killed-move", run_killed_move}};
 }
 
