@@ -28,21 +28,6 @@ Task<Result<Attributes>> FileSystem::prepare_open(const Caller& caller, Attribut
   co_return co_await change_attributes(caller, attributes, {.size = 0}, is_writable(flags));
 }
 
-// The kernel found no such name, but another mount may have created it since.
-Task<Result<Attributes>> FileSystem::create_or_find_file(const Caller& caller, NodeLocation location,
-                                                         std::uint32_t mode, int flags) {
-  while (true) {
-    const Result<Attributes> created = co_await create_inode(caller, location, {.mode = mode});
-    if (created.code() != ErrorCode::kExists || (flags & O_EXCL) != 0) co_return created;
-    const Result<Attributes> existing = co_await client_.lookup(to_location(location));
-    if (existing.code() == ErrorCode::kNotFound) continue;
-    SHOAL_CO_TRY(existing);
-    if (S_ISREG(existing->mode)) co_return co_await prepare_open(caller, *existing, flags);
-    // On ESTALE the kernel resolves the path again, and follows a symbolic link or opens a FIFO itself.
-    co_return S_ISDIR(existing->mode) ? ErrorCode::kIsDirectory : ErrorCode::kStaleHandle;
-  }
-}
-
 // The kernel computes the offset of an append from a size that may be outdated, so it must not cache one.
 fuse_file_info FileSystem::add_file_handle(const Attributes& permissions, int flags) {
   fuse_file_info info = {};
@@ -51,18 +36,16 @@ fuse_file_info FileSystem::add_file_handle(const Attributes& permissions, int fl
   return info;
 }
 
-Task<Status> FileSystem::create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags) {
-  SHOAL_CO_ASSIGN(const Attributes attributes,
-                  co_await create_or_find_file(request.get_caller(), location, mode, flags));
-  const fuse_entry_param entry = make_entry(add_node(location, attributes), attributes);
-  const fuse_file_info info = add_file_handle(attributes, flags);
-  if (!request.send_reply(fuse_reply_create, &entry, &info)) files_.remove_handle(info.fh);
-  co_return {};
+void FileSystem::reply_open(Request& request, const Attributes& permissions, int flags) {
+  const fuse_file_info info = add_file_handle(permissions, flags);
+  if (!request.send_reply(fuse_reply_open, &info)) files_.remove_handle(info.fh);
 }
 
 // If another mount has replaced or removed the file since the lookup, the open takes effect at the lookup:
 // servers keep an unlinked inode for a grace period, which the handle renews.
 Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) {
+  SHOAL_CO_ASSIGN(const bool is_opened, co_await open_created_file(request, node_id, flags));
+  if (is_opened) co_return {};
   // The lookup may be that of an earlier open(O_PATH), so it is used only if permissions do not matter.
   const bool needs_permissions = !request.get_caller().is_root() || (flags & kOpenForExecution) != 0;
   const LookupRecord* lookup = needs_permissions ? nullptr : find_preceding_lookup(request, node_id);
@@ -71,8 +54,7 @@ Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) 
                                                     : map_missing_inode(co_await get_permissions(node_id)));
   SHOAL_CO_ASSIGN(const Attributes attributes,
                   co_await prepare_open(request.get_caller(), permissions, flags));
-  const fuse_file_info info = add_file_handle(attributes, flags);
-  if (!request.send_reply(fuse_reply_open, &info)) files_.remove_handle(info.fh);
+  reply_open(request, attributes, flags);
   co_return {};
 }
 

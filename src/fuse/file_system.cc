@@ -23,7 +23,17 @@ Caller make_caller(const fuse_ctx& context, bool squashes_root) {
 }  // namespace
 
 FileSystem::FileSystem(EventLoop& loop, Client& client, FileSystemOptions options)
-    : loop_(loop), client_(client), options_(options), files_(client), operation_finished_(loop) {}
+    : loop_(loop),
+      client_(client),
+      options_(options),
+      files_(client),
+      creations_(loop),
+      operation_finished_(loop) {}
+
+void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
+  nodes_.forget_node(node_id, lookup_count);
+  creations_.remove(node_id);
+}
 
 Task<> FileSystem::close_all_files() {
   is_closing_ = true;
@@ -73,7 +83,7 @@ NodeId FileSystem::add_node(const NodeLocation& location, const Attributes& attr
   const bool is_excluded = excluded_lookup.attributes.inode_id == attributes.inode_id;
   if (S_ISDIR(attributes.mode)) return nodes_.add_directory(location, attributes, is_excluded);
   files_.update_permissions(attributes);
-  return is_excluded ? excluded_lookup.node_id ^ kAliasBit : attributes.inode_id;
+  return nodes_.add_file(attributes.inode_id, is_excluded ? excluded_lookup.node_id : 0);
 }
 
 fuse_entry_param FileSystem::make_entry(NodeId node_id, const Attributes& attributes) {
@@ -82,7 +92,7 @@ fuse_entry_param FileSystem::make_entry(NodeId node_id, const Attributes& attrib
 
 void FileSystem::reply_entry(Request& request, NodeId node_id, const Attributes& attributes) {
   const fuse_entry_param entry = make_entry(node_id, attributes);
-  if (!request.send_reply(fuse_reply_entry, &entry)) nodes_.forget_node(node_id, 1);
+  if (!request.send_reply(fuse_reply_entry, &entry)) forget_node(node_id, 1);
 }
 
 }  // namespace shoal

@@ -12,6 +12,7 @@
 
 #include "client/client.h"
 #include "fuse/directory_handle.h"
+#include "fuse/file_creations.h"
 #include "fuse/file_table.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_table.h"
@@ -26,6 +27,9 @@ struct FileSystemOptions {
   // shared mmap on kernels before 6.6; turn it on only for that. It is off because it adds a request to
   // each uncached read, and a race in the kernel can return outdated bytes (journal/mount.md).
   bool uses_page_cache = false;
+  // Requires that the kernel sends no request for a new file between MKNOD and OPEN, as default_permissions
+  // does.
+  bool commits_create_in_open = true;
 };
 
 class FileSystem {
@@ -38,7 +42,7 @@ class FileSystem {
                        Arguments&&... arguments) {
     tasks_.spawn(run_operation<Parameters...>(handle, operation, std::forward<Arguments>(arguments)...));
   }
-  void forget_node(NodeId node_id, std::uint64_t lookup_count) { nodes_.forget_node(node_id, lookup_count); }
+  void forget_node(NodeId node_id, std::uint64_t lookup_count);
   // Finishes the running operations and closes every file. Call it after the last request.
   Task<> close_all_files();
 
@@ -60,6 +64,7 @@ class FileSystem {
 
   // Regular files.
   Task<Status> create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags);
+  Task<Status> create_regular_node(Request& request, NodeLocation location, std::uint32_t mode);
   Task<Status> open_file(Request& request, NodeId node_id, int flags);
   Task<Status> read_file(Request& request, std::uint64_t handle_id, std::uint64_t offset, std::size_t length);
   Task<Status> write_file(Request& request, fuse_file_info info, std::uint64_t offset, Bytes content);
@@ -133,7 +138,10 @@ class FileSystem {
   Task<Result<Attributes>> prepare_open(const Caller& caller, Attributes attributes, int flags);
   Task<Result<Attributes>> create_or_find_file(const Caller& caller, NodeLocation location,
                                                std::uint32_t mode, int flags);
+  // Finishes the creation of `node_id`, if it has one. Returns true if it has answered the request.
+  Task<Result<bool>> open_created_file(Request& request, NodeId node_id, int flags);
   fuse_file_info add_file_handle(const Attributes& permissions, int flags);
+  void reply_open(Request& request, const Attributes& permissions, int flags);
   Task<Status> clear_privilege_bits(const Caller& caller, const OpenInode& inode);
   Task<> close_file_handle(std::uint64_t handle_id);
 
@@ -143,6 +151,7 @@ class FileSystem {
   NodeTable nodes_;
   LookupHistory lookup_history_;
   FileTable files_;
+  FileCreations creations_;
   std::uint64_t last_directory_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
   bool is_closing_ = false;

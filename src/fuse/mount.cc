@@ -89,7 +89,9 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, const MountOption
   KernelSession session(loop);
   if (metrics) session.set_request_timer(timer);
   FileSystem file_system(loop, client,
-                         {.squashes_root = squashes_root, .uses_page_cache = options.uses_page_cache});
+                         {.squashes_root = squashes_root,
+                          .uses_page_cache = options.uses_page_cache,
+                          .commits_create_in_open = !options.has_default_permissions()});
   loop.set_termination_handler([&session] { session.stop_reading(); });
   const Status status =
       co_await session.mount_file_system(file_system, options.mount_point, std::move(fuse_options));

@@ -94,6 +94,8 @@ Status apply_option(std::string_view option, MountOptions& options) {
 
 }  // namespace
 
+bool MountOptions::has_default_permissions() const { return contains(kernel_options, "default_permissions"); }
+
 Status apply_option_list(std::string_view option_list, MountOptions& options) {
   std::vector<std::string> items;
   boost::split(items, option_list, boost::is_any_of(","));
@@ -118,7 +120,7 @@ std::vector<std::pair<std::string, std::string>> describe_mount_options() {
 
 Result<std::vector<std::string>> make_fuse_options(const MountOptions& options) {
   // The kernel opens a device without asking the mount, so only it can check the permissions.
-  if (contains(options.kernel_options, "dev") && !contains(options.kernel_options, "default_permissions")) {
+  if (contains(options.kernel_options, "dev") && !options.has_default_permissions()) {
     return make_error(ErrorCode::kInvalidArgument, "mount option dev requires default_permissions");
   }
   std::string source = boost::replace_all_copy(options.config_path.string(), "\\", "\\\\");

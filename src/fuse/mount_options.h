@@ -24,6 +24,8 @@ struct MountOptions {
   bool allows_other_users = false;
   bool uses_page_cache = false;
   std::vector<std::string> kernel_options;  // Passed on to libfuse.
+
+  [[nodiscard]] bool has_default_permissions() const;
 };
 
 // Applies a comma-separated list. A later option overrides an earlier one; an unknown one is an error.

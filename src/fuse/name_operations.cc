@@ -11,6 +11,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   request.enable_abandonment();
   SHOAL_CO_TRY(co_await check_node_access(request.get_caller(), location.parent, X_OK));
   SHOAL_CO_TRY(validate_name(location.name));
+  co_await creations_.wait_for_results(location.parent, location.name);
   const Result<Resolved> resolved = co_await client_.resolve(to_location(location));
 
   ThreadLookups& lookups = request.get_lookups();
@@ -68,6 +69,7 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
   }
   SHOAL_CO_ASSIGN(const Attributes attributes,
                   co_await client_.link(nodes_.get_inode_id(node_id), to_location(location)));
+  nodes_.count_lookup(node_id);
   reply_entry(request, node_id, attributes);
   co_return {};
 }

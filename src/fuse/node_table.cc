@@ -12,6 +12,10 @@ void erase_if_equal(Index& index, const typename Index::key_type& key, NodeId no
 }  // namespace
 
 InodeId NodeTable::get_inode_id(NodeId node_id) const {
+  if ((node_id & kCreatedFileBit) != 0) {
+    const auto node = created_files_.find(node_id);
+    return node == created_files_.end() ? 0 : node->second.inode_id;
+  }
   if ((node_id & kDirectoryBit) == 0) return node_id & ~kAliasBit;
   const auto node = nodes_.find(node_id);
   return node == nodes_.end() ? 0 : node->second.attributes.inode_id;
@@ -26,6 +30,38 @@ std::optional<NodeId> NodeTable::find_directory(const NodeLocation& location) co
   const auto node = nodes_by_location_.find(location);
   if (node == nodes_by_location_.end()) return std::nullopt;
   return node->second;
+}
+
+NodeId NodeTable::add_file(InodeId inode_id, NodeId excluded_node_id) {
+  const auto created = created_files_by_inode_.find(inode_id);
+  if (created == created_files_by_inode_.end() || created->second == excluded_node_id)
+    return inode_id == excluded_node_id ? inode_id | kAliasBit : inode_id;
+  count_lookup(created->second);
+  return created->second;
+}
+
+NodeId NodeTable::add_created_file() {
+  created_files_.try_emplace(++last_created_file_id_);
+  return last_created_file_id_;
+}
+
+void NodeTable::bind_created_file(NodeId node_id, InodeId inode_id) {
+  created_files_.at(node_id).inode_id = inode_id;
+  created_files_by_inode_.try_emplace(inode_id, node_id);
+}
+
+void NodeTable::count_lookup(NodeId node_id) {
+  const auto node = created_files_.find(node_id);
+  if (node != created_files_.end()) ++node->second.lookup_count;
+}
+
+void NodeTable::forget_created_file(NodeId node_id, std::uint64_t lookup_count) {
+  const auto node = created_files_.find(node_id);
+  if (node == created_files_.end()) return;
+  node->second.lookup_count -= std::min(lookup_count, node->second.lookup_count);
+  if (node->second.lookup_count != 0) return;
+  erase_if_equal(created_files_by_inode_, node->second.inode_id, node_id);
+  created_files_.erase(node);
 }
 
 NodeId NodeTable::add_directory(const NodeLocation& location, const Attributes& attributes,
@@ -51,6 +87,7 @@ void NodeTable::update_attributes(NodeId node_id, const Attributes& attributes) 
 }
 
 void NodeTable::forget_node(NodeId node_id, std::uint64_t lookup_count) {
+  if ((node_id & kCreatedFileBit) != 0) return forget_created_file(node_id, lookup_count);
   const auto node = nodes_.find(node_id);
   if (node == nodes_.end()) return;
   if (node->second.lookup_count > lookup_count) {

@@ -1,6 +1,7 @@
 // Maps the node ids that the kernel knows to inode ids.
 //
-// A non-directory's node id is its inode id, possibly with kAliasBit, and needs no state.
+// A non-directory's node id is its inode id, possibly with kAliasBit, and needs no state. The exception is a
+// file that this mount created, which needed a node before it had an inode id.
 // The kernel allows one dentry for each directory node. If a lookup finds that node under another parent, it
 // moves the dentry, and fails with ESTALE or ELOOP when its locks or its outdated ancestry prevent that.
 // So a directory that another mount moved to another parent gets a new node, with the same st_ino.
@@ -22,6 +23,7 @@ using NodeId = std::uint64_t;
 // Inode ids are issued from a counter that never reaches these bits.
 constexpr NodeId kDirectoryBit = NodeId{1} << (kSlotShift - 1);
 constexpr NodeId kAliasBit = NodeId{1} << (kSlotShift - 2);
+constexpr NodeId kCreatedFileBit = NodeId{1} << (kSlotShift - 3);
 
 // A name in a directory node.
 struct NodeLocation {
@@ -37,12 +39,20 @@ struct NodeLocation {
 
 class NodeTable {
  public:
-  // Returns 0 for a directory node that the kernel has forgotten.
+  // Returns 0 for a node that the kernel has forgotten, or that is not bound yet.
   [[nodiscard]] InodeId get_inode_id(NodeId node_id) const;
   // Returns the parent in which a directory was found. The root is its own parent.
   [[nodiscard]] InodeId get_parent_inode_id(NodeId node_id) const;
   // Returns the directory that the kernel last saw at `location`.
   [[nodiscard]] std::optional<NodeId> find_directory(const NodeLocation& location) const;
+
+  // Counts one lookup of a non-directory, and returns a node other than `excluded_node_id`.
+  NodeId add_file(InodeId inode_id, NodeId excluded_node_id = 0);
+  // Returns a node with one lookup. add_file returns it only once it is bound.
+  NodeId add_created_file();
+  void bind_created_file(NodeId node_id, InodeId inode_id);
+  // For a node of a non-directory that the kernel already knows.
+  void count_lookup(NodeId node_id);
 
   // Counts one lookup of the directory at `location`. With `needs_new_node`, no existing node is returned.
   NodeId add_directory(const NodeLocation& location, const Attributes& attributes,
@@ -63,6 +73,12 @@ class NodeTable {
     std::uint64_t lookup_count = 0;
   };
 
+  struct CreatedFileNode {
+    InodeId inode_id = 0;
+    std::uint64_t lookup_count = 1;
+  };
+
+  void forget_created_file(NodeId node_id, std::uint64_t lookup_count);
   void set_location(NodeId node_id, const NodeLocation& location);
   // Removes the index entries that refer to `node_id`.
   void remove_from_indexes(NodeId node_id);
@@ -71,6 +87,9 @@ class NodeTable {
   absl::flat_hash_map<NodeId, DirectoryNode> nodes_;
   absl::flat_hash_map<NodeLocation, NodeId> nodes_by_location_;
   absl::flat_hash_map<std::pair<NodeId, InodeId>, NodeId> nodes_by_parent_and_inode_;
+  NodeId last_created_file_id_ = kCreatedFileBit;
+  absl::flat_hash_map<NodeId, CreatedFileNode> created_files_;
+  absl::flat_hash_map<InodeId, NodeId> created_files_by_inode_;
 };
 
 }  // namespace shoal

@@ -38,6 +38,8 @@ void add_name_operations(fuse_lowlevel_ops& table) {
     fuse_reply_none(request);
   };
   table.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, dev_t device) {
+    if (S_ISREG(mode))
+      return dispatch(request, &FileSystem::create_regular_node, NodeLocation{parent, name}, mode);
     dispatch(request, &FileSystem::create_node, NodeLocation{parent, name},
              NewFile{.mode = mode, .device = device});
   };

@@ -1,8 +1,11 @@
 #include "fuse/thread_status.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <iterator>
@@ -33,6 +36,20 @@ bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id) {
   std::istringstream groups = read_status_field(thread_id, "Groups:");
   const std::istream_iterator<std::uint32_t> end;
   return std::find(std::istream_iterator<std::uint32_t>(groups), end, group_id) != end;
+}
+
+CreatingCall find_creating_call(pid_t thread_id) {
+  // The call's number in decimal, then its arguments in hexadecimal.
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/syscall", thread_id));
+  long number = 0;
+  std::array<std::uint64_t, 3> arguments{};
+  if (!(file >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2])) return {};
+  std::uint64_t flags = number == SYS_openat ? arguments[2] : 0;
+#ifdef SYS_open
+  if (number == SYS_open) flags = arguments[1];
+#endif
+  if ((flags & O_CREAT) != 0) return {.open_flags = static_cast<int>(flags)};
+  return {.is_mknod = number == SYS_mknodat};
 }
 
 bool has_fatal_signal(pid_t thread_id) {

@@ -1,14 +1,24 @@
-// What the kernel does not send with a request, read from /proc/ID/status.
+// What the kernel does not send with a request, read from /proc.
 #pragma once
 
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
 
 namespace shoal {
 
 // Both return false if the thread is not visible in /proc.
 bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id);
 bool has_fatal_signal(pid_t thread_id);
+
+struct CreatingCall {
+  bool is_mknod = false;
+  std::optional<int> open_flags;  // Present for open and openat with O_CREAT.
+};
+
+// Identifies the system call in which a thread is blocked. The result is empty for any other call, for a
+// thread that has not gone to sleep yet, and without permission to trace it.
+CreatingCall find_creating_call(pid_t thread_id);
 
 }  // namespace shoal

@@ -14,6 +14,21 @@ TEST(NodeTable, FileNodesAndTheirAliasesNeedNoState) {
   EXPECT_EQ(nodes.get_inode_id(inode_id ^ kAliasBit), inode_id);
 }
 
+TEST(NodeTable, CreatedFileKeepsItsNodeUntilEveryLookupIsForgotten) {
+  NodeTable nodes;
+  const InodeId inode_id = 7;
+  const NodeId node = nodes.add_created_file();
+  EXPECT_EQ(nodes.get_inode_id(node), 0);
+  nodes.bind_created_file(node, inode_id);
+  EXPECT_EQ(nodes.add_file(inode_id), node);
+  EXPECT_EQ(nodes.add_file(inode_id, node), inode_id);
+  nodes.forget_node(node, 1);
+  EXPECT_EQ(nodes.get_inode_id(node), inode_id);
+  nodes.forget_node(node, 1);
+  EXPECT_EQ(nodes.add_file(inode_id), inode_id);
+  EXPECT_EQ(nodes.add_file(inode_id, inode_id), inode_id | kAliasBit);
+}
+
 TEST(NodeTable, DirectoryKeepsItsNodeUnlessAnotherMountChangesItsParent) {
   NodeTable nodes;
   const NodeId parent = nodes.add_directory({kRootInodeId, "parent"}, {.inode_id = 10});

@@ -1,0 +1,52 @@
+// The calls of open(O_CREAT) that are between their MKNOD and their OPEN request (journal/mount.md).
+//
+// The kernel reports the new name to inotify watchers after MKNOD, when the file may not exist yet. So
+// lookups and listings wait for the creations that concern them. A caller that is killed sends no OPEN; its
+// creation never starts, and delays others for at most kStartTimeout.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "client/permissions.h"
+#include "fuse/node_table.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+struct FileCreation {
+  pid_t thread_id = 0;
+  Caller caller;
+  NodeLocation location;
+  std::uint32_t mode = 0;
+  int open_flags = 0;
+  bool is_started = false;
+  std::optional<Result<Attributes>> result;
+  MonotonicTime added_at;
+};
+
+class FileCreations {
+ public:
+  static constexpr Duration kStartTimeout = 1s;
+
+  explicit FileCreations(EventLoop& loop) : loop_(loop), finished_(loop) {}
+
+  void add(NodeId node_id, FileCreation creation);
+  // Returns null if there is none.
+  [[nodiscard]] std::shared_ptr<FileCreation> find(NodeId node_id) const;
+  void set_result(FileCreation& creation, Result<Attributes> result);
+  void remove(NodeId node_id) { creations_.erase(node_id); }
+
+  // Waits for the present creations of `name`, or of any name, in `parent`.
+  Task<> wait_for_results(NodeId parent, std::optional<std::string_view> name = std::nullopt);
+
+ private:
+  EventLoop& loop_;
+  absl::flat_hash_map<NodeId, std::shared_ptr<FileCreation>> creations_;
+  Notifier finished_;
+};
+
+}  // namespace shoal

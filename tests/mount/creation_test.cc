@@ -1,0 +1,116 @@
+// open(O_CREAT) is committed after the kernel has announced the name, unless the mount cannot identify the
+// call.
+#include <linux/openat2.h>
+#include <sys/inotify.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <future>
+#include <thread>
+
+#include "mount/mount_test.h"
+
+namespace shoal::mount_test {
+namespace {
+
+constexpr int kIterationCount = 100;
+
+// Every test starts after the mounts' first create, which switches them from CREATE to MKNOD and OPEN.
+class CreationTest : public MountTest {
+ protected:
+  void SetUp() override {
+    MountTest::SetUp();
+    if (IsSkipped() || HasFatalFailure()) return;
+    for (int index = 0; index < 10; ++index) {
+      for (const path& mount_point : {first_, second_}) {
+        write_file(mount_point / "first", "");
+        std::filesystem::remove(mount_point / "first");
+      }
+    }
+  }
+};
+
+// The mount does not identify this system call.
+int call_openat2(const path& file_path, int flags, mode_t mode) {
+  const open_how how{.flags = static_cast<std::uint64_t>(flags), .mode = mode};
+  const long descriptor = ::syscall(SYS_openat2, AT_FDCWD, file_path.c_str(), &how, sizeof(how));
+  return descriptor < 0 ? errno : ::close(static_cast<int>(descriptor));
+}
+
+TEST_F(CreationTest, RegularFileOfMknodExistsWhenTheCallReturns) {
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const std::string name = std::to_string(iteration);
+    ASSERT_EQ(get_errno(::mknod((first_ / name).c_str(), S_IFREG | 0640, 0)), 0);
+    ASSERT_EQ(get_status(second_ / name).st_mode, S_IFREG | 0640);
+    ASSERT_EQ(get_errno(::mknod((second_ / name).c_str(), S_IFREG | 0640, 0)), EEXIST);
+  }
+}
+
+TEST_F(CreationTest, DescriptorKeepsItsInodeNumberAndPathThroughLookupsAndRenames) {
+  const FileDescriptor file = open_file(first_ / "temporary", O_CREAT | O_EXCL | O_RDWR);
+  EXPECT_EQ(get_status(file).st_ino, get_status(second_ / "temporary").st_ino);
+  std::filesystem::create_hard_link(first_ / "temporary", first_ / "link");
+  std::filesystem::rename(first_ / "temporary", first_ / "final");
+  EXPECT_EQ(get_status(first_ / "final").st_ino, get_status(file).st_ino);
+  EXPECT_EQ(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get())), first_ / "final");
+  write_at(file, 0, "content");
+  EXPECT_EQ(read_file(first_ / "link"), "content");
+}
+
+TEST_F(CreationTest, WatcherFindsTheFileThatInotifyReports) {
+  const FileDescriptor watcher(::inotify_init());
+  ASSERT_GE(::inotify_add_watch(watcher.get(), first_.c_str(), IN_CREATE), 0);
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const std::string name = std::to_string(iteration);
+    const std::jthread creator([&] { write_file(first_ / name, ""); });
+    std::array<char, sizeof(inotify_event) + NAME_MAX + 1> event{};
+    ASSERT_GT(::read(watcher.get(), event.data(), event.size()), 0);
+    ASSERT_TRUE(iteration % 2 == 0 ? std::filesystem::exists(first_ / name)
+                                   : list_names(first_).contains(name));
+  }
+}
+
+TEST_F(CreationTest, ExactlyOneExclusiveCreateOnOneMountSucceeds) {
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const path file_path = first_ / std::to_string(iteration);
+    auto competitor = std::async(std::launch::async, try_open, file_path, O_CREAT | O_EXCL);
+    const int result = try_open(file_path, O_CREAT | O_EXCL);
+    ASSERT_EQ(std::multiset({result, competitor.get()}), std::multiset({0, EEXIST}));
+  }
+}
+
+TEST_F(CreationTest, UnidentifiedCallsRaceLikeOthers) {
+  if (call_openat2(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "openat2 is not available";
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const std::string name = std::to_string(iteration);
+    const bool is_exclusive = iteration % 2 == 0;
+    const int flags = O_CREAT | O_WRONLY | (is_exclusive ? O_EXCL : 0);
+    auto competitor = std::async(std::launch::async, call_openat2, first_ / name, flags, 0644);
+    const int result = call_openat2(second_ / name, flags, 0644);
+    ASSERT_EQ(std::multiset({result, competitor.get()}), std::multiset({0, is_exclusive ? EEXIST : 0}));
+  }
+}
+
+TEST_F(CreationTest, OnlyTheCreatingCallMayWriteToAReadOnlyFile) {
+  if (::geteuid() != 0) GTEST_SKIP() << "changing users needs root";
+  if (call_openat2(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "openat2 is not available";
+  const path mount_point = add_mount({"--allow-other"});
+  std::filesystem::permissions(mount_point, std::filesystem::perms::all);
+  const FileDescriptor directory = open_file(mount_point, O_DIRECTORY);
+  const auto create_twice = [&] {
+    if (::fchdir(directory.get()) != 0 || ::open("a", O_CREAT | O_WRONLY, 0444) < 0 ||
+        call_openat2("b", O_CREAT | O_WRONLY, 0444) != 0 || ::mknod("c", S_IFREG | 0444, 0) != 0) {
+      return -1;
+    }
+    for (const char* name : {"a", "b", "c"}) {
+      if (try_open(name, O_CREAT | O_WRONLY) == EACCES) continue;
+      errno = EPROTO;
+      return -1;
+    }
+    return 0;
+  };
+  EXPECT_EQ(call_as_user({.uid = 1000, .gid = 1000}, create_twice), 0);
+}
+
+}  // namespace
+}  // namespace shoal::mount_test
