@@ -9,10 +9,11 @@
 namespace shoal::raft {
 
 AppendScheduler::AppendScheduler(Node& node, Quorum& quorum)
-    : node_(node),
-      quorum_(quorum),
-      timer_(node.loop),
-      send_call_(node.loop, [this] { send_to_majority(); }) {}
+    : node_(node), quorum_(quorum), timer_(node.loop), send_call_(node.loop, [this] {
+        // The followers' path is the longer one, so their messages leave before the local write starts.
+        send_to_majority();
+        node_.engine.request_sync();
+      }) {}
 
 void AppendScheduler::release(LogIndex last_index, bool is_bulk) {
   last_index_ = last_index;

@@ -38,7 +38,8 @@ void Applier::apply_entries() {
   if (!continuation_.empty()) return;
   for (int entry_count = 0; has_applicable_entry(); ++entry_count) {
     const LogEntryPointer entry = node_.engine.find_cached_entry(get_applied_index() + 1);
-    if (!entry || entry_count == kMaxBatchEntryCount) {
+    // No reply waits for a follower to apply, so it first starts its write and sends its acknowledgement.
+    if (!entry || entry_count == kMaxBatchEntryCount || !node_.leader) {
       continuation_.spawn(continue_later());
       return;
     }

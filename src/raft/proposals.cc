@@ -87,7 +87,6 @@ void Proposals::flush() {
   const LogIndex last_index = node_.engine.get_last_index();
   if (std::exchange(released_index_, last_index) == last_index) return;
   append_scheduler_.release(last_index, appended_bulk_bytes_ != 0);
-  node_.engine.request_sync();
 }
 
 void Proposals::handle_applied_entry(LogIndex index, std::any result) {

@@ -131,8 +131,10 @@ class AsioEventLoop::Implementation {
  public:
   void run_iteration() {
     wait_for_events();
+    // Read before any callback, so that a timer which this iteration starts runs after its output.
+    const MonotonicTime start_time = std::chrono::steady_clock::now();
     queues.ready.run_generation();
-    run_expired_timers();
+    run_expired_timers(start_time);
     run_posted_callbacks();
     for (int count = 0; count < kMaxDeferredGenerationCount && !queues.deferred.empty(); ++count) {
       queues.deferred.run_generation();
@@ -169,7 +171,8 @@ class AsioEventLoop::Implementation {
 
  private:
   void wait_for_events() {
-    if (queues.posted.empty() && queues.deferred.empty()) {
+    if (queues.posted.empty() && queues.deferred.empty() &&
+        timers.get_earliest_deadline() > std::chrono::steady_clock::now()) {
       arm_wakeup_timer();
       spinner.wait([this] { return context.poll() > 0; }, [this] { context.run_one(); });
     }
@@ -186,8 +189,7 @@ class AsioEventLoop::Implementation {
     });
   }
 
-  void run_expired_timers() {
-    const MonotonicTime current_time = std::chrono::steady_clock::now();
+  void run_expired_timers(MonotonicTime current_time) {
     while (timers.get_earliest_deadline() < current_time) timers.remove_earliest_timer()();
   }
 
@@ -247,8 +249,6 @@ void AsioEventLoop::set_termination_handler(Callback callback) {
 }
 
 void AsioEventLoop::set_spin_options(SpinOptions options) { implementation_->spinner = Spinner(options); }
-
-Duration AsioEventLoop::get_spin_duration() const { return implementation_->spinner.get_spin_duration(); }
 
 MonotonicTime AsioEventLoop::now() const { return std::chrono::steady_clock::now(); }
 

@@ -51,8 +51,6 @@ class AsioEventLoop final : public EventLoop {
   void set_termination_handler(Callback callback);
 
   void set_spin_options(SpinOptions options);
-  // How long the loop would now poll before it blocks.
-  [[nodiscard]] Duration get_spin_duration() const;
 
   [[nodiscard]] MonotonicTime now() const override;
   [[nodiscard]] std::uint64_t get_wall_time_ns() const override;

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/bytes.h"
 #include "common/result.h"
 #include "runtime/event_loop.h"
 
@@ -51,6 +52,22 @@ enum class DiskQueue : std::uint8_t {
   kBackground,  // Serial. Flushes, compaction, scrubbing and rebuilds.
 };
 
+// A write of whole blocks within the allocated size of a direct file, and its sync.
+struct SyncedWrite {
+  std::shared_ptr<File> file;
+  std::uint64_t offset = 0;
+  Bytes content;  // Must not change until the write has completed.
+};
+
+using StatusCallback = absl::AnyInvocable<void(Status)>;
+
+// Writes and syncs. A failed sync is reported as kIo, since repeating it proves nothing. Blocks.
+inline Status write_and_sync(const SyncedWrite& write) {
+  SHOAL_TRY(write.file->write(write.offset, write.content.view()));
+  const Status status = write.file->sync();
+  return status ? status : make_error(ErrorCode::kIo, "sync failed: {}", status.error().to_string());
+}
+
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -58,6 +75,8 @@ class Disk {
   // Runs `work` off the event loop, then `on_complete` on it. Both may run after the submitter is
   // destroyed, so they share ownership of what they use. Both are destroyed on the event loop.
   virtual void submit(DiskQueue queue, Callback work, Callback on_complete) = 0;
+  // Like a job of kLog that calls write_and_sync, without the latency of a thread. Call it on the event loop.
+  virtual void submit_synced_write(SyncedWrite write, StatusCallback on_complete) = 0;
 
   virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) = 0;
   virtual Status rename_file(const std::string& source, const std::string& destination) = 0;

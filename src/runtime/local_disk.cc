@@ -6,11 +6,11 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 
 #include "common/escape.h"
 #include "runtime/local_file.h"
+#include "runtime/log_queue.h"
 #include "runtime/worker_pool.h"
 
 namespace shoal {
@@ -46,23 +46,28 @@ Result<FileDescriptor> lock_directory(const fs::path& directory) {
 }  // namespace
 
 struct LocalDisk::State {
-  State(AsioEventLoop& loop, fs::path path, FileDescriptor lock, const LocalDiskOptions& options)
+  State(AsioEventLoop& loop, fs::path path, FileDescriptor lock, std::unique_ptr<SyncedWriter> writer,
+        const LocalDiskOptions& options)
       : directory(std::move(path)),
         directory_lock(std::move(lock)),
-        pools{{{loop, "disk-log", 1, WorkerPool::kDefaultIdleTimeout, /*spins=*/true},
-               {loop, "disk-read", options.read_thread_count},
-               {loop, "disk-background", 1}}} {}
+        log_queue(loop, std::move(writer)),
+        read_pool(loop, "disk-read", options.read_thread_count),
+        background_pool(loop, "disk-background", 1) {}
 
   const fs::path directory;
   const FileDescriptor directory_lock;
-  std::array<WorkerPool, 3> pools;  // Indexed by DiskQueue.
+  LogQueue log_queue;
+  WorkerPool read_pool;
+  WorkerPool background_pool;
 };
 
 Result<std::unique_ptr<LocalDisk>> LocalDisk::open(AsioEventLoop& loop, const fs::path& directory,
                                                    LocalDiskOptions options) {
   SHOAL_TRY(create_data_directory(directory));
   SHOAL_ASSIGN(FileDescriptor lock, lock_directory(directory));
-  auto state = std::make_unique<State>(loop, fs::absolute(directory), std::move(lock), options);
+  SHOAL_ASSIGN(std::unique_ptr<SyncedWriter> writer, SyncedWriter::create(loop));
+  auto state =
+      std::make_unique<State>(loop, fs::absolute(directory), std::move(lock), std::move(writer), options);
   return std::unique_ptr<LocalDisk>(new LocalDisk(std::move(state)));
 }
 
@@ -71,7 +76,13 @@ LocalDisk::LocalDisk(std::unique_ptr<State> state) : state_(std::move(state)) {}
 LocalDisk::~LocalDisk() = default;
 
 void LocalDisk::submit(DiskQueue queue, Callback work, Callback on_complete) {
-  state_->pools.at(static_cast<std::size_t>(queue)).submit(std::move(work), std::move(on_complete));
+  if (queue == DiskQueue::kLog) return state_->log_queue.submit(std::move(work), std::move(on_complete));
+  WorkerPool& pool = queue == DiskQueue::kRead ? state_->read_pool : state_->background_pool;
+  pool.submit(std::move(work), std::move(on_complete));
+}
+
+void LocalDisk::submit_synced_write(SyncedWrite write, StatusCallback on_complete) {
+  state_->log_queue.submit_synced_write(std::move(write), std::move(on_complete));
 }
 
 Result<std::shared_ptr<File>> LocalDisk::open_file(const std::string& path, OpenOptions options) {

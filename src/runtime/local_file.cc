@@ -12,9 +12,9 @@
 
 namespace shoal {
 
-Error make_file_error(std::string_view operation, const std::filesystem::path& path) {
-  const int error_number = errno == EDQUOT ? ENOSPC : errno;
-  return make_system_error(error_number, fmt::format("{} {}", operation, escape_name(path.native())));
+Error make_file_error(std::string_view operation, const std::filesystem::path& path, int error_number) {
+  return make_system_error(error_number == EDQUOT ? ENOSPC : error_number,
+                           fmt::format("{} {}", operation, escape_name(path.native())));
 }
 
 Status sync_local_directory(const std::filesystem::path& directory) {

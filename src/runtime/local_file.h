@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <cerrno>
 #include <filesystem>
 
 #include "runtime/disk.h"
@@ -10,8 +11,9 @@
 
 namespace shoal {
 
-// Returns the error of the system call that has just failed, as "<operation> <path>: <strerror(errno)>".
-Error make_file_error(std::string_view operation, const std::filesystem::path& path);
+// Returns the error of a system call, by default the last one, as "<operation> <path>: <strerror>".
+Error make_file_error(std::string_view operation, const std::filesystem::path& path,
+                      int error_number = errno);
 
 // Makes the creations, renames and removals in `directory` durable.
 Status sync_local_directory(const std::filesystem::path& directory);
@@ -30,6 +32,9 @@ class LocalFile final : public File {
   Status punch_hole(std::uint64_t offset, std::uint64_t length) override;
   Result<std::uint64_t> get_size() override;
   Result<std::uint64_t> get_identity() override;
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:
   Status check_result(std::string_view operation, std::int64_t result) const;

@@ -2,17 +2,14 @@
 
 #include <pthread.h>
 
-#include "runtime/spinner.h"
-
 namespace shoal {
 
 WorkerPool::WorkerPool(AsioEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
-                       Duration idle_timeout, bool spins)
+                       Duration idle_timeout)
     : loop_(loop),
       thread_name_(std::move(thread_name)),
       max_thread_count_(std::max<std::size_t>(max_thread_count, 1)),
-      idle_timeout_(idle_timeout),
-      spins_(spins) {}
+      idle_timeout_(idle_timeout) {}
 
 WorkerPool::~WorkerPool() {
   {
@@ -27,8 +24,7 @@ WorkerPool::~WorkerPool() {
 void WorkerPool::submit(Callback work, Callback on_complete) {
   {
     const std::lock_guard lock(mutex_);
-    jobs_.push_back({std::move(work), std::move(on_complete), spins_ ? loop_.get_spin_duration() : 0s});
-    has_jobs_ = true;
+    jobs_.push_back({std::move(work), std::move(on_complete)});
     if (threads_.size() < std::min(max_thread_count_, busy_thread_count_ + jobs_.size())) {
       const auto thread = threads_.emplace(threads_.end());
       *thread = std::thread([this, thread] { run_thread(thread); });
@@ -39,21 +35,17 @@ void WorkerPool::submit(Callback work, Callback on_complete) {
 
 void WorkerPool::run_thread(std::list<std::thread>::iterator thread) {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
-  Spinner spinner;
   std::unique_lock lock(mutex_);
   while (wait_for_job(lock)) {
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
-    has_jobs_ = !jobs_.empty();
     ++busy_thread_count_;
     lock.unlock();
     job.work();
-    const Duration spin_duration = job.spin_duration;
     loop_.post_from_other_thread([job = std::move(job)]() mutable {
       if (job.on_complete) job.on_complete();
     });
-    spinner.spin(spin_duration, [&] { return has_jobs_ && lock.try_lock(); });
-    if (!lock) lock.lock();
+    lock.lock();
     --busy_thread_count_;
   }
   if (is_stopping_) return;

@@ -3,7 +3,6 @@
 // Lifetime: the destructor waits for running work and discards queued work. Destroy it before the loop.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <list>
@@ -19,10 +18,9 @@ class WorkerPool {
  public:
   static constexpr Duration kDefaultIdleTimeout = 5s;
 
-  // `thread_name` has at most 15 characters. With `spins`, a thread polls for its next job
-  // whenever the loop polls for events.
+  // `thread_name` has at most 15 characters.
   WorkerPool(AsioEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
-             Duration idle_timeout = kDefaultIdleTimeout, bool spins = false);
+             Duration idle_timeout = kDefaultIdleTimeout);
   ~WorkerPool();
 
   // Runs `work` on a pool thread, then `on_complete` on the loop. Both are destroyed on the loop.
@@ -32,7 +30,6 @@ class WorkerPool {
   struct Job {
     Callback work;
     Callback on_complete;
-    Duration spin_duration;
   };
 
   void run_thread(std::list<std::thread>::iterator thread);
@@ -42,12 +39,10 @@ class WorkerPool {
   const std::string thread_name_;
   const std::size_t max_thread_count_;
   const Duration idle_timeout_;
-  const bool spins_;
 
   std::mutex mutex_;
   std::condition_variable job_available_;
   std::deque<Job> jobs_;
-  std::atomic<bool> has_jobs_ = false;  // Mirrors `jobs_` for a spinning thread, which holds no lock.
   std::list<std::thread> threads_;
   std::thread exited_thread_;  // Joined by the next thread that exits, or by the destructor.
   std::size_t busy_thread_count_ = 0;

@@ -28,6 +28,10 @@ class SegmentAllocator {
   // Returns the position of the next frame in get_file(). Call finish_frame before the next call.
   SegmentPosition begin_frame();
   [[nodiscard]] const std::shared_ptr<File>& get_file() const { return active_.file; }
+  // The preallocated bytes from that position on.
+  [[nodiscard]] std::uint64_t get_preallocated_bytes() const {
+    return active_.size - std::min(offset_, active_.size);
+  }
   void finish_frame(std::uint64_t frame_size);
 
   // Call once per reclaim_interval. While the load is low, replaces an oversized or mostly dead segment,

@@ -8,6 +8,7 @@ namespace {
 
 // A frame takes no further entry once it holds this much.
 constexpr std::uint64_t kTargetFrameBytes = 8 * kMiB;
+constexpr std::uint64_t kMaxEventLoopFrameBytes = 128 * kKiB;
 constexpr std::uint64_t kCachedEntryOverheadBytes = 512;
 // Fractions of StorageOptions::memory_bytes. Unapplied entries are about to be read, so they stay longer.
 constexpr std::uint64_t kAppliedCacheDivisor = 4;
@@ -156,18 +157,32 @@ Task<> SegmentedLog::write_frames() {
 // A write that finds the disk full is repeated with the same content. A failed sync is never repeated.
 Task<Result<Frame>> SegmentedLog::write_frame(Frame frame) {
   const auto shared_frame = std::make_shared<Frame>(std::move(frame));
-  const auto write_and_sync = [shared_frame, file = allocator_.get_file(), salt = salt_,
-                               buffer = frame_buffer_]() -> Status {
-    SHOAL_TRY(file->write(shared_frame->header.position.offset, encode_frame(*shared_frame, salt, *buffer)));
-    const Status status = file->sync();
-    return status ? status : make_error(ErrorCode::kIo, "log sync failed: {}", status.error().to_string());
-  };
   while (true) {
-    const Status status = co_await context_.run_on_disk(DiskQueue::kLog, write_and_sync);
+    const Status status = co_await start_write(shared_frame);
     if (status) co_return std::move(*shared_frame);
     if (status.code() != ErrorCode::kNoSpace) co_return status.error();
     co_await sleep_for(context_.loop, kNoSpaceRetryDelay);
   }
+}
+
+// A small frame goes from the event loop to the device. A large one would take the loop too long to encode,
+// and the kernel does not extend a file asynchronously.
+Future<Status> SegmentedLog::start_write(const std::shared_ptr<Frame>& frame) {
+  auto encode = [frame, file = allocator_.get_file(), salt = salt_, buffer = frame_buffer_] {
+    const std::size_t size = encode_frame(*frame, salt, *buffer).size();
+    return SyncedWrite{file, frame->header.position.offset, buffer->get_bytes(size)};
+  };
+  std::uint64_t byte_count = 0;
+  for (const LogEntryPointer& entry : frame->entries) byte_count += get_cache_charge(*entry);
+  if (byte_count > kMaxEventLoopFrameBytes)
+    return context_.run_on_disk(DiskQueue::kLog, [encode] { return write_and_sync(encode()); });
+  SyncedWrite write = encode();
+  if (write.content.size() > allocator_.get_preallocated_bytes())
+    return context_.run_on_disk(DiskQueue::kLog, [write] { return write_and_sync(write); });
+  const Promise<Status> promise(context_.loop);
+  context_.disk.submit_synced_write(std::move(write),
+                                    [promise](Status status) { promise.set_value(std::move(status)); });
+  return promise.get_future();
 }
 
 void SegmentedLog::finish_frame(Frame frame) {

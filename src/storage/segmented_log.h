@@ -43,6 +43,7 @@ class SegmentedLog {
   Frame collect_frame();
   Task<> write_frames();
   Task<Result<Frame>> write_frame(Frame frame);
+  Future<Status> start_write(const std::shared_ptr<Frame>& frame);
   void finish_frame(Frame frame);
   Task<Status> load_run(LogIndex index);
   [[nodiscard]] LogEntryPointer find_loaded_entry(LogIndex index) const;

@@ -36,11 +36,9 @@ Task<> run_benchmarks(AsioEventLoop& loop) {
                               [&](Callback callback) { loop.defer(std::move(callback)); });
   co_await measure_round_trip(loop, "worker pool job", 20000,
                               [&](Callback callback) { pool.submit([] {}, std::move(callback)); });
-  WorkerPool spinning_pool(loop, "benchmark", 1, WorkerPool::kDefaultIdleTimeout, /*spins=*/true);
-  const auto submit_job = [&](Callback callback) { spinning_pool.submit([] {}, std::move(callback)); };
-  co_await measure_round_trip(loop, "job of a spinning pool", 20000, submit_job);
   loop.set_spin_options({.max_duration = 100us, .max_busy_percent = 100});
-  co_await measure_round_trip(loop, "job of a spinning pool and loop", 20000, submit_job);
+  co_await measure_round_trip(loop, "worker pool job, spinning loop", 20000,
+                              [&](Callback callback) { pool.submit([] {}, std::move(callback)); });
   measure_timers(loop);
 }
 

@@ -103,6 +103,13 @@ void SimulatedDisk::submit(DiskQueue queue, Callback work, Callback on_complete)
   });
 }
 
+void SimulatedDisk::submit_synced_write(SyncedWrite write, StatusCallback on_complete) {
+  const auto status = std::make_shared<Status>();
+  submit(
+      DiskQueue::kLog, [status, write = std::move(write)] { *status = write_and_sync(write); },
+      [status, on_complete = std::move(on_complete)]() mutable { on_complete(*status); });
+}
+
 Duration SimulatedDisk::generate_latency() {
   Random& random = scheduler_.get_random();
   const bool is_stalled = random.generate_bool(conditions_.stall_probability);

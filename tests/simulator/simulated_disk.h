@@ -28,6 +28,7 @@ class SimulatedDisk final : public Disk, public IndexFactory {
       : scheduler_(scheduler), loop_(loop), image_(image), conditions_(conditions) {}
 
   void submit(DiskQueue queue, Callback work, Callback on_complete) override;
+  void submit_synced_write(SyncedWrite write, StatusCallback on_complete) override;
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) override;
   Status rename_file(const std::string& source, const std::string& destination) override;
   Status remove_file(const std::string& path) override;

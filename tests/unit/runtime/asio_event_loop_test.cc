@@ -94,6 +94,16 @@ TEST_F(AsioEventLoopTest, TimerCanCancelAnotherExpiredTimer) {
   EXPECT_TRUE(wait_until_events("1")) << events_;
 }
 
+TEST_F(AsioEventLoopTest, TimerOfAnInputCallbackRunsAfterTheDeferredOutput) {
+  const auto watch = loop_.watch_descriptor(sockets_.local.get(), [this] {
+    sockets_.read_byte(events_);
+    loop_.start_timer(0s, record_event('t'));
+    loop_.defer(record_event('d'));
+  });
+  sockets_.write_remote("i");
+  EXPECT_TRUE(wait_until_events("idt")) << events_;
+}
+
 TEST_F(AsioEventLoopTest, WatchIsLevelTriggeredAndCanBeSuspended) {
   const auto watch = loop_.watch_descriptor(sockets_.local.get(), [this] { sockets_.read_byte(events_); });
   watch->set_read_enabled(false);

@@ -92,5 +92,63 @@ TEST_F(LocalDiskTest, BlockedBackgroundAndReadQueuesDoNotDelayTheLog) {
   EXPECT_TRUE(wait_until(loop_, [&] { return completed_count == 3; }));
 }
 
+class SyncedWriteTest : public LocalDiskTest {
+ protected:
+  SyncedWrite make_write(std::uint64_t offset, char value) {
+    struct alignas(kDiskBlockSize) Block : std::array<char, kDiskBlockSize> {};
+    const auto block = std::make_shared<Block>();
+    block->fill(value);
+    return {file_, offset, Bytes(block, {block->data(), block->size()})};
+  }
+
+  Status run_write(SyncedWrite write) {
+    std::optional<Status> result;
+    disk_->submit_synced_write(std::move(write), [&](Status status) { result = std::move(status); });
+    EXPECT_FALSE(result) << "the callback ran inside submit_synced_write";
+    EXPECT_TRUE(wait_until(loop_, [&] { return result.has_value(); }));
+    return result.value_or(ErrorCode::kUnavailable);
+  }
+
+  void SetUp() override { ASSERT_THAT(file_->allocate(kMiB), IsOk()); }
+
+  std::shared_ptr<File> file_ = *disk_->open_file("file", {.create = true, .direct = true});
+  std::shared_ptr<File> reader_ = *disk_->open_file("file", {});
+};
+
+TEST_F(SyncedWriteTest, WritesAndJobsOfTheLogQueueRunInSubmissionOrder) {
+  std::string seen_values;
+  std::string completions;
+  for (const char value : std::string_view("abc")) {
+    disk_->submit_synced_write(make_write(kDiskBlockSize, value), [&, value](const Status& status) {
+      EXPECT_THAT(status, IsOk());
+      completions += value;
+    });
+    disk_->submit(
+        DiskQueue::kLog, [&] { seen_values += read_text(*reader_, kDiskBlockSize, 1); },
+        [&] { completions += '.'; });
+  }
+  ASSERT_TRUE(wait_until(loop_, [&] { return completions.size() == 6; }));
+  EXPECT_EQ(completions, "a.b.c.");
+  EXPECT_EQ(seen_values, "abc");
+}
+
+TEST_F(SyncedWriteTest, FailedWriteNamesThePathAndDoesNotBlockTheQueue) {
+  for (const std::uint64_t invalid_offset : {std::uint64_t{1} << 63U, UINT64_MAX}) {
+    const Status status = run_write(make_write(invalid_offset, 'a'));
+    ASSERT_FALSE(status);
+    EXPECT_THAT(status.error().message, ::testing::HasSubstr("data/file"));
+  }
+  EXPECT_THAT(run_write(make_write(0, 'b')), IsOk());
+  EXPECT_EQ(read_text(*reader_, 0, 2), "bb");
+}
+
+TEST_F(SyncedWriteTest, DestructionWaitsForTheWriteInFlightAndDiscardsQueuedOnes) {
+  for (const char value : std::string_view("ab")) {
+    disk_->submit_synced_write(make_write(0, value), [](const Status&) { ADD_FAILURE() << "completed"; });
+  }
+  disk_.reset();
+  EXPECT_EQ(read_text(*reader_, 0, 1), "a");
+}
+
 }  // namespace
 }  // namespace shoal

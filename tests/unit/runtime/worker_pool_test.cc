@@ -27,7 +27,7 @@ TEST(WorkerPoolTest, SpinningMissesNoJobOrCompletion) {
   AsioEventLoop loop;
   loop.set_spin_options({.max_duration = 50us, .max_busy_percent = 100});
   int completed_count = 0;
-  WorkerPool pool(loop, "test", 1, WorkerPool::kDefaultIdleTimeout, /*spins=*/true);
+  WorkerPool pool(loop, "test", 1);
   for (int index = 0; index < 100; ++index) {
     pool.submit([index] { std::this_thread::sleep_for(index * 1us); },
                 [&] {
