@@ -48,7 +48,7 @@ Status run_node(const NodeSettings& settings, Options options) {
   SHOAL_ASSIGN(TlsContext tls_context, load_credential(settings.credential, Role::kServer));
   if (!settings.pid_file.empty()) SHOAL_TRY(lock_pid_file(settings.pid_file));
   AsioEventLoop loop;
-  loop.set_spin_options({.max_duration = settings.spin_duration});
+  loop.set_spin_options(make_daemon_spin_options(settings.spin_duration));
   loop.set_termination_handler([&loop] { loop.stop(); });
   // The index and the engine's own caches share the memory setting equally.
   options.storage.memory_bytes = settings.memory / 2;

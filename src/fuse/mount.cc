@@ -114,8 +114,7 @@ Status serve_mount(MountOptions options, const std::function<void()>& report_rea
   const bool squashes_root = tls_context.get_role() == Role::kRootSquashClient;
 
   AsioEventLoop loop(std::move(logger));
-  // The kernel serializes the changes of a directory, so this thread's latency matters even when it is busy.
-  loop.set_spin_options({.max_duration = options.spin_duration, .max_busy_percent = 100});
+  loop.set_spin_options(make_daemon_spin_options(options.spin_duration));
   TcpTransport transport(loop, tls_context);
   Client client(transport, {.seed_addresses = settings.servers, .request_timeout = settings.request_timeout});
   SHOAL_TRY(loop.run_until_complete(serve_kernel(loop, client, options, squashes_root, report_ready)));

@@ -7,6 +7,13 @@
 #include "raft/node.h"
 
 namespace shoal::raft {
+namespace {
+
+// While the majority keeps up, the minority's batch waits for this many entries or ticks of minority_delay.
+constexpr LogIndex kMinorityBatchEntryCount = 32;
+constexpr int kMaxTickCount = 5;
+
+}  // namespace
 
 AppendScheduler::AppendScheduler(Node& node, Quorum& quorum)
     : node_(node), quorum_(quorum), timer_(node.loop), send_call_(node.loop, [this] {
@@ -37,14 +44,24 @@ void AppendScheduler::send_to_majority() {
     return std::pair(voter->get_match_index(), voter->get_member().id());
   });
   for (std::size_t index = 0; index < needed_count; ++index) voters[index]->send_entries(last_index_);
-  if (std::exchange(is_timer_running_, true)) return;
-  timer_.start(node_.options.minority_delay, [this] {
-    is_timer_running_ = false;
-    send_to_all();
+  if (tick_count_ == 0) start_tick();
+}
+
+void AppendScheduler::start_tick() {
+  ++tick_count_;
+  timer_.start(node_.options.minority_delay, [this, index = last_index_] {
+    const bool is_majority_late = node_.applier.get_commit_index() < index;
+    if (is_majority_late || tick_count_ == kMaxTickCount ||
+        last_index_ - last_index_sent_to_all_ >= kMinorityBatchEntryCount)
+      return send_to_all();
+    start_tick();
   });
 }
 
 void AppendScheduler::send_to_all() {
+  timer_.cancel();
+  tick_count_ = 0;
+  last_index_sent_to_all_ = last_index_;
   for (auto& [id, member] : quorum_.get_members()) member.replicator.send_entries(last_index_);
 }
 

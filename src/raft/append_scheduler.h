@@ -2,8 +2,8 @@
 //
 // A commit needs only a majority, so the fastest members that form one with the leader get small entries at
 // once, and the others a few milliseconds later, as one batch. Under light load that saves a third of the
-// syncs and messages of a group of three. If a fast member stalls, commits take that delay until a slower
-// member has overtaken it, which then takes its place.
+// syncs and messages of a group of three. If a fast member stalls, the others get the entries within two
+// minority_delay, and the one that overtakes it replaces it.
 #pragma once
 
 #include "raft/quorum.h"
@@ -20,13 +20,15 @@ class AppendScheduler {
 
  private:
   void send_to_majority();
+  void start_tick();
   void send_to_all();
 
   Node& node_;
   Quorum& quorum_;
   LogIndex last_index_ = 0;
+  LogIndex last_index_sent_to_all_ = 0;
   bool has_bulk_ = false;
-  bool is_timer_running_ = false;
+  int tick_count_ = 0;  // 0 while no entry is withheld.
   Timer timer_;
   ScheduledCall send_call_;
 };

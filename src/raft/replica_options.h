@@ -22,7 +22,8 @@ struct ReplicaOptions {
   // How long restarted members wait for a silent one before a majority continues without it.
   Duration rejoin_grace_period = 5s;
 
-  // Members beyond a majority get small entries this much later, in one batch. 0 sends them at once.
+  // Members beyond a majority get small entries in one batch, up to five times this much later, or sooner
+  // once an entry has been uncommitted for this long. 0 sends them at once.
   Duration minority_delay = 4ms;
 
   // Proposals fail with kUnavailable while this many bytes wait to be applied.

@@ -166,7 +166,8 @@ class AsioEventLoop::Implementation {
   std::shared_ptr<spdlog::logger> logger;
   std::mt19937_64 random_engine = create_random_engine();
   bool is_stop_requested = false;
-  Spinner spinner;
+  SpinPolicy spin_policy;
+  int expected_completion_count = 0;
   asio::io_context context{1};
 
  private:
@@ -174,7 +175,9 @@ class AsioEventLoop::Implementation {
     if (queues.posted.empty() && queues.deferred.empty() &&
         timers.get_earliest_deadline() > std::chrono::steady_clock::now()) {
       arm_wakeup_timer();
-      spinner.wait([this] { return context.poll() > 0; }, [this] { context.run_one(); });
+      spin_then_block(
+          spin_policy, expected_completion_count > 0, [this] { return context.poll() > 0; },
+          [this] { context.run_one(); });
     }
     context.poll();
   }
@@ -248,7 +251,13 @@ void AsioEventLoop::set_termination_handler(Callback callback) {
   implementation_->set_termination_handler(std::move(callback));
 }
 
-void AsioEventLoop::set_spin_options(SpinOptions options) { implementation_->spinner = Spinner(options); }
+void AsioEventLoop::set_spin_options(SpinOptions options) {
+  implementation_->spin_policy = SpinPolicy(options);
+}
+
+void AsioEventLoop::add_expected_completions(int count) {
+  implementation_->expected_completion_count += count;
+}
 
 MonotonicTime AsioEventLoop::now() const { return std::chrono::steady_clock::now(); }
 

@@ -51,6 +51,8 @@ class AsioEventLoop final : public EventLoop {
   void set_termination_handler(Callback callback);
 
   void set_spin_options(SpinOptions options);
+  // Call with 1 when a disk write starts and with -1 when it ends. The loop spins longer in between.
+  void add_expected_completions(int count);
 
   [[nodiscard]] MonotonicTime now() const override;
   [[nodiscard]] std::uint64_t get_wall_time_ns() const override;

@@ -14,6 +14,9 @@ constexpr Duration kMaxPause = 1s;
 constexpr int kAveragedSampleCount = 32;
 // Lets a burst that follows a long idle period start spinning within about a hundred events.
 constexpr Duration kMaxSample = 20ms;
+// Multiples of SpinOptions::max_duration.
+constexpr int kMaxMeanWaitFactor = 8;
+constexpr int kCompletionSpinFactor = 3;
 
 MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
 
@@ -21,40 +24,46 @@ void add_sample(Duration& mean, Duration sample) {
   mean = std::min(mean + (std::min(sample, kMaxSample) - mean) / kAveragedSampleCount, kMaxSample);
 }
 
-}  // namespace
-
-Duration Spinner::get_spin_duration() const {
-  const bool is_active = mean_wait_ <= 3 * options_.max_duration;
-  const bool is_mostly_idle = 100 * mean_work_ <= options_.max_busy_percent * (mean_work_ + mean_wait_);
-  return is_active && is_mostly_idle ? options_.max_duration : 0s;
-}
-
-void Spinner::wait(absl::FunctionRef<bool()> poll, absl::FunctionRef<void()> block) {
-  const MonotonicTime start_time = get_time();
-  add_sample(mean_work_, start_time - wait_end_time_);
-  if (!spin(get_spin_duration(), poll)) block();
-  wait_end_time_ = get_time();
-  add_sample(mean_wait_, wait_end_time_ - start_time);
-}
-
-bool Spinner::spin(Duration timeout, absl::FunctionRef<bool()> poll) {
-  if (timeout == 0s) return false;
-  const MonotonicTime start_time = get_time();
-  if (start_time < resume_time_) return false;
-  for (MonotonicTime time = start_time; !poll();) {
-    if (time - start_time >= timeout) return false;
+// Yields between polls, because the kernel often wakes a thread on the core of its waker.
+bool spin(SpinPolicy& policy, MonotonicTime start_time, Duration timeout, absl::FunctionRef<bool()> poll) {
+  for (MonotonicTime time = start_time; time - start_time < timeout;) {
+    if (poll()) return true;
     std::this_thread::yield();
     const MonotonicTime previous_time = std::exchange(time, get_time());
     if (time - previous_time >= kContentionThreshold) {
-      // The pause doubles while contention takes more than a tenth of the time after it.
-      const bool is_recurring = time - resume_time_ < 10 * (time - previous_time);
-      pause_duration_ =
-          std::clamp(is_recurring ? 2 * pause_duration_ : pause_duration_ / 4, kMinPause, kMaxPause);
-      resume_time_ = time + pause_duration_;
-      return false;
+      policy.record_contention(previous_time, time);
+      break;
     }
   }
-  return true;
+  return false;
+}
+
+}  // namespace
+
+Duration SpinPolicy::get_spin_duration(MonotonicTime time, bool is_completion_expected) const {
+  if (mean_work_ > options_.max_mean_work || time < resume_time_) return 0s;
+  if (is_completion_expected) return kCompletionSpinFactor * options_.max_duration;
+  return mean_wait_ <= kMaxMeanWaitFactor * options_.max_duration ? options_.max_duration : 0s;
+}
+
+void SpinPolicy::record_wait(MonotonicTime start_time, MonotonicTime end_time) {
+  add_sample(mean_work_, start_time - std::exchange(wait_end_time_, end_time));
+  add_sample(mean_wait_, end_time - start_time);
+}
+
+// The pause doubles while contention takes more than a tenth of the time after it.
+void SpinPolicy::record_contention(MonotonicTime start_time, MonotonicTime end_time) {
+  const bool is_recurring = end_time - resume_time_ < 10 * (end_time - start_time);
+  pause_duration_ =
+      std::clamp(is_recurring ? 2 * pause_duration_ : pause_duration_ / 4, kMinPause, kMaxPause);
+  resume_time_ = end_time + pause_duration_;
+}
+
+void spin_then_block(SpinPolicy& policy, bool is_completion_expected, absl::FunctionRef<bool()> poll,
+                     absl::FunctionRef<void()> block) {
+  const MonotonicTime start_time = get_time();
+  if (!spin(policy, start_time, policy.get_spin_duration(start_time, is_completion_expected), poll)) block();
+  policy.record_wait(start_time, get_time());
 }
 
 }  // namespace shoal

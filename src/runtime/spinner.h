@@ -1,6 +1,7 @@
-// Busy waiting, which trades CPU time for the latency of waking a thread (journal/speed.md).
-// A thread spins only while its events are frequent, it is mostly idle, and no other thread competes for its
-// core. An idle process, one that is batching under load, and a crowded machine therefore pay almost nothing.
+// Busy waiting, which trades CPU time for the latency of waking a thread (journal/commit.md).
+// A thread spins only while an event is likely to come soon, it has little work for each event, and no other
+// thread competes for its core. An idle process, one that is batching under load, and a crowded machine
+// therefore pay almost nothing.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -10,21 +11,27 @@
 namespace shoal {
 
 struct SpinOptions {
-  Duration max_duration = 500us;  // 0 turns spinning off.
-  int max_busy_percent = 20;
+  Duration max_duration = 200us;  // 0 turns spinning off.
+  // A wakeup takes about 50 us. A thread with more mean work than this between two waits does not spin to
+  // save it.
+  Duration max_mean_work = 50us;
 };
 
-class Spinner {
+// For a server or a mount, whose one thread is on the path of every serialized operation.
+inline SpinOptions make_daemon_spin_options(Duration max_duration) {
+  return {.max_duration = max_duration, .max_mean_work = 200us};
+}
+
+// Decides how long to spin. Reads no clock.
+class SpinPolicy {
  public:
-  explicit Spinner(SpinOptions options = {}) : options_(options) {}
+  explicit SpinPolicy(SpinOptions options = {}) : options_(options) {}
 
-  // Returns once `poll` has returned true, or else after calling `block`.
-  void wait(absl::FunctionRef<bool()> poll, absl::FunctionRef<void()> block);
-  // How long a wait would spin now.
-  [[nodiscard]] Duration get_spin_duration() const;
-
-  // Returns false if `poll` has not returned true within `timeout`, or if the core is contended.
-  bool spin(Duration timeout, absl::FunctionRef<bool()> poll);
+  // `is_completion_expected`: a disk write is in flight, which justifies a longer spin at any event rate.
+  [[nodiscard]] Duration get_spin_duration(MonotonicTime time, bool is_completion_expected) const;
+  void record_wait(MonotonicTime start_time, MonotonicTime end_time);
+  // Another thread ran on this core from `start_time` to `end_time`. Suspends spinning for a while.
+  void record_contention(MonotonicTime start_time, MonotonicTime end_time);
 
  private:
   SpinOptions options_;
@@ -35,5 +42,9 @@ class Spinner {
   MonotonicTime resume_time_;
   Duration pause_duration_ = 0s;
 };
+
+// Returns once `poll` has returned true, or else after calling `block`.
+void spin_then_block(SpinPolicy& policy, bool is_completion_expected, absl::FunctionRef<bool()> poll,
+                     absl::FunctionRef<void()> block);
 
 }  // namespace shoal

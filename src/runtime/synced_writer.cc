@@ -22,12 +22,14 @@ Result<std::unique_ptr<SyncedWriter>> SyncedWriter::create(AsioEventLoop& loop) 
 }
 
 SyncedWriter::~SyncedWriter() {
+  if (on_complete_) loop_.add_expected_completions(-1);
   if (context_ != 0) ::syscall(SYS_io_destroy, context_);
 }
 
 void SyncedWriter::start_write(SyncedWrite write, StatusCallback on_complete) {
   remainder_ = std::move(write);
   on_complete_ = std::move(on_complete);
+  loop_.add_expected_completions(1);
   submit_remainder();
 }
 
@@ -67,6 +69,7 @@ void SyncedWriter::reap_completion() {
 
 void SyncedWriter::finish_write(Status status) {
   remainder_ = {};
+  loop_.add_expected_completions(-1);
   std::exchange(on_complete_, nullptr)(std::move(status));
 }
 

@@ -25,12 +25,13 @@ class SyncedWriter {
   void start_write(SyncedWrite write, StatusCallback on_complete);
 
  private:
-  explicit SyncedWriter(AsioEventLoop& loop) : refusal_timer_(loop) {}
+  explicit SyncedWriter(AsioEventLoop& loop) : loop_(loop), refusal_timer_(loop) {}
 
   void submit_remainder();
   void reap_completion();
   void finish_write(Status status);
 
+  AsioEventLoop& loop_;
   aio_context_t context_ = 0;
   FileDescriptor completion_event_;
   std::unique_ptr<DescriptorWatch> watch_;

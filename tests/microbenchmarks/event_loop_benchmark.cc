@@ -36,7 +36,7 @@ Task<> run_benchmarks(AsioEventLoop& loop) {
                               [&](Callback callback) { loop.defer(std::move(callback)); });
   co_await measure_round_trip(loop, "worker pool job", 20000,
                               [&](Callback callback) { pool.submit([] {}, std::move(callback)); });
-  loop.set_spin_options({.max_duration = 100us, .max_busy_percent = 100});
+  loop.set_spin_options({.max_duration = 100us});
   co_await measure_round_trip(loop, "worker pool job, spinning loop", 20000,
                               [&](Callback callback) { pool.submit([] {}, std::move(callback)); });
   measure_timers(loop);

@@ -61,7 +61,7 @@ class ServerProcess {
   [[noreturn]] static void serve(const TlsContext& tls_context, int port_pipe) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     AsioEventLoop loop;
-    loop.set_spin_options({.max_duration = spin_duration, .max_busy_percent = 100});
+    loop.set_spin_options({.max_duration = spin_duration});
     TcpTransport transport(loop, tls_context);
     transport.set_handler(Service::kSet, [](const Peer&, Message request, Responder responder) {
       responder({.body = std::move(request.body)});
@@ -102,7 +102,7 @@ Task<std::vector<Duration>> call_repeatedly(Transport& transport, Address addres
 void measure_calls(const ServerProcess& server, const TlsContext& tls_context, std::size_t concurrency,
                    std::size_t payload_size) {
   AsioEventLoop loop;
-  loop.set_spin_options({.max_duration = spin_duration, .max_busy_percent = 100});
+  loop.set_spin_options({.max_duration = spin_duration});
   TcpTransport transport(loop, tls_context);
   loop.run_until_complete(call_until_answered(transport, server.get_address(), Channel::kDefault));
   Message request{.body = Bytes(std::string(kSmallBodySize, 'b'))};

@@ -25,7 +25,7 @@ TEST(WorkerPoolTest, OneThreadKeepsOrderAcrossIdleExits) {
 
 TEST(WorkerPoolTest, SpinningMissesNoJobOrCompletion) {
   AsioEventLoop loop;
-  loop.set_spin_options({.max_duration = 50us, .max_busy_percent = 100});
+  loop.set_spin_options({.max_duration = 50us});
   int completed_count = 0;
   WorkerPool pool(loop, "test", 1);
   for (int index = 0; index < 100; ++index) {
