@@ -10,7 +10,7 @@ if(NOT SHOAL_SANITIZER)
   target_link_libraries(shoal_simulate PRIVATE mimalloc)
 endif()
 
-add_executable(simulation_test linearizability_checker_test.cc simulator_test.cc)
+add_executable(simulation_test linearizability_checker_test.cc lock_workload_test.cc simulator_test.cc)
 target_link_libraries(simulation_test PRIVATE shoal_simulation shoal_warnings GTest::gmock_main)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 

@@ -98,7 +98,9 @@ bool observe_failure(const ReferenceFileSystem& file_system, const Operation& op
   if (operation.code == kNoSpace) {
     return operation.is_mutation() && operation.type != kUnlink && operation.type != kRemoveDirectory;
   }
-  if (is_namespace_mutation(operation) && operation.type != kChangeMode) {
+  // These two also work on a removed inode, until it is freed.
+  const bool changes_inode = operation.type == kChangeMode || operation.type == kSetExtendedAttribute;
+  if (is_namespace_mutation(operation) && !(changes_inode && is_missing(operation.code))) {
     return file_system.find_errors(operation).contains(is_missing(operation.code) ? kNotFound
                                                                                   : operation.code);
   }
@@ -182,7 +184,9 @@ Transition write_later_chunk(ModelState state, const Operation& write, const Chu
   const std::uint64_t begin = get_applied_end(state, write, part);
   state.file_system.get_inode(write.inode_id)
       .content.write(begin, get_part_content(write, part).substr(begin - part.offset));
-  state.written_chunks[{write.id, part.chunk_index}] = {.end = part.get_end()};
+  // A hole has no bytes that a fence could discard.
+  state.written_chunks[{write.id, part.chunk_index}] = {.end = part.get_end(),
+                                                        .is_fenced = write.type == kPunchHole};
   return {std::move(state), false};
 }
 
@@ -196,7 +200,8 @@ Transition publish_write(ModelState state, const Operation& write, std::span<con
   ReferenceInode& inode = state.file_system.get_inode(write.inode_id);
   for (const ChunkPart& part : parts) {
     if (part.chunk_index == 0) inode.content.write(part.offset, get_part_content(write, part));
-    if (part.chunk_index == 0 || !state.written_chunks.at({write.id, part.chunk_index}).is_fenced)
+    if (write.type == kWrite &&
+        (part.chunk_index == 0 || !state.written_chunks.at({write.id, part.chunk_index}).is_fenced))
       inode.size = std::max(inode.size, part.get_end());
   }
   return stop_write(std::move(state), write);
@@ -213,7 +218,8 @@ std::vector<Transition> list_write_transitions(const ModelState& state, const Op
     transitions.push_back(write_later_chunk(state, write, part));
     is_complete = false;
   }
-  if (is_complete && write.code != kNoSpace) transitions.push_back(publish_write(state, write, parts));
+  if (is_complete && (write.code != kNoSpace || write.may_be_lost))
+    transitions.push_back(publish_write(state, write, parts));
   return transitions;
 }
 
@@ -250,6 +256,8 @@ bool take_observing_steps(ModelState& state, const Operation& operation, const M
   if (operation.is_mutation() || inode == nullptr) return false;
   if (operation.type == kList) return observe_listing(state, operation);
   if (operation.type == kRead) return observe_read(state, operation, *inode);
+  if (operation.type == kGetExtendedAttributes)
+    return operation.extended_attributes == inode->extended_attributes;
   if (operation.type == kReadSymlink) return operation.content == inode->content.read(0, inode->size);
   return operation.attributes.inode_id == operation.inode_id &&
          matches_attributes(state.file_system, operation, options);
@@ -260,7 +268,7 @@ std::vector<Transition> list_transitions(const ModelState& state, const Operatio
   if (operation.code != kOk && !operation.is_indeterminate() && !may_stop_early(operation)) return {};
   if (is_namespace_mutation(operation)) return list_namespace_transitions(state, operation);
   if (state.file_system.find_inode(operation.inode_id) == nullptr) return {};
-  if (operation.type == kWrite) return list_write_transitions(state, operation);
+  if (operation.is_write()) return list_write_transitions(state, operation);
   if (operation.type == kAppend) return list_append_transitions(state, operation);
   if (operation.type == kTruncate) return list_truncation_transitions(state, operation);
   if (operation.type != kList || !options.has_wide_directories ||

@@ -46,6 +46,14 @@ std::string describe_call(const Operation& operation) {
       return "rmdir " + location;
     case kChangeMode:
       return fmt::format("chmod {:x} {:o}", inode_id, operation.permissions);
+    case kSetExtendedAttribute:
+      return fmt::format("setxattr {:x} {}={} mode={}", inode_id, operation.attribute_name,
+                         operation.attribute_value.value_or("(removed)"),
+                         fmt::underlying(operation.attribute_mode));
+    case kGetExtendedAttributes:
+      return fmt::format("getxattrs {:x}", inode_id);
+    case kPunchHole:
+      return fmt::format("punch {:x} offset={} length={}", inode_id, offset, operation.content.size());
     case kRename:
       return fmt::format("rename {} {}{}", location, describe_location(operation.destination),
                          operation.rename_mode == RenameMode::kNoReplace ? " NOREPLACE" : "");
@@ -81,6 +89,7 @@ std::string describe_result(const Operation& operation) {
   if (operation.type == kRead || operation.type == kReadSymlink)
     text += " " + describe_content(operation.content);
   if (operation.type == kAppend) text += " offset=" + describe_offset(operation.offset);
+  for (const auto& [name, value] : operation.extended_attributes) text += fmt::format(" {}={}", name, value);
   for (const auto& [name, inode_id] : operation.entries) text += fmt::format(" {}={:x}", name, inode_id);
   return text;
 }
@@ -110,11 +119,12 @@ void History::record_return(Operation& operation, ErrorCode code, Duration now) 
     indeterminate_count_ += operation.is_mutation() ? 1 : 0;
     return;
   }
-  operation.return_order = ++last_order_;
+  if (!operation.may_be_delayed) operation.return_order = ++last_order_;
   operation.return_time = now;
 }
 
 void History::record_possible_loss(Operation& write, bool may_be_delayed) {
+  write.may_be_delayed = may_be_delayed;
   write.type = kWrite;
   write.may_be_lost = true;
   if (may_be_delayed) write.return_order = kNeverReturned;

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "client/types.h"
@@ -15,17 +16,20 @@ enum class OperationType : std::uint8_t {
   kUnlink,
   kRemoveDirectory,
   kChangeMode,
+  kSetExtendedAttribute,
   kRename,
   kLookup,
   kGetAttributes,
   kReadSymlink,
+  kGetExtendedAttributes,
   kList,
   kRead,
   kWrite,
+  kPunchHole,  // Its content is zeros.
   kAppend,
   kTruncate,
 };
-constexpr std::size_t kOperationTypeCount = 14;
+constexpr std::size_t kOperationTypeCount = 17;
 constexpr std::uint32_t kInitialPermissions = 0755;
 
 // The return order of an operation whose outcome is unknown. It may take effect at any later time.
@@ -34,6 +38,9 @@ constexpr std::uint64_t kNeverReturned = UINT64_MAX;
 struct Operation {
   [[nodiscard]] bool is_indeterminate() const { return return_order == kNeverReturned; }
   [[nodiscard]] bool is_mutation() const;
+  [[nodiscard]] bool is_write() const {
+    return type == OperationType::kWrite || type == OperationType::kPunchHole;
+  }
   [[nodiscard]] std::string describe() const;
 
   std::uint32_t id = 0;  // Starts at 1. A created file has it as its uid.
@@ -50,6 +57,9 @@ struct Operation {
   std::string content;          // File data or a symlink target, written or read.
 
   std::uint32_t permissions = 0;  // kChangeMode.
+  std::string attribute_name;     // These three are of kSetExtendedAttribute.
+  std::optional<std::string> attribute_value;
+  ExtendedAttributeMode attribute_mode{};
   bool is_path_step = false;     // Uses resolve or get_permissions, which do not report a directory's parent.
   bool keeps_file_open = false;  // Otherwise a write or append includes a sync.
 
@@ -58,9 +68,11 @@ struct Operation {
   Duration call_time{0};
   Duration return_time{0};
   ErrorCode code = ErrorCode::kTimeout;
-  Attributes attributes;                   // kCreate, kLookup and kGetAttributes.
-  std::map<std::string, InodeId> entries;  // kList.
-  bool may_be_lost = false;                // A write that returned, but was never synced.
+  Attributes attributes;                                   // kCreate, kLookup and kGetAttributes.
+  std::map<std::string, InodeId> entries;                  // kList.
+  std::map<std::string, std::string> extended_attributes;  // kGetExtendedAttributes.
+  bool may_be_lost = false;                                // A write that returned, but was never synced.
+  bool may_be_delayed = false;                             // Such a write that is indeterminate too.
 };
 
 // Stands for every inode id that no client has seen together with its attributes.

@@ -25,13 +25,6 @@ struct LockUser {
   std::unique_ptr<FileLocks> locks;
 };
 
-InodeId create_unrecorded_file(TestBed& test_bed) {
-  const Location location{test_bed.create_unrecorded_directory(), "locked"};
-  return expect_value(test_bed.get_simulation().run_task(test_bed.get_client().create(location, {})),
-                      "create")
-      .inode_id;
-}
-
 Task<Status> write_and_sync(OpenFile& file, std::uint64_t offset, std::string content) {
   SHOAL_CO_TRY(co_await file.write(offset, Bytes(std::move(content))));
   co_return co_await file.sync();
@@ -42,7 +35,7 @@ Task<> store_status(Task<Status> task, std::optional<Status>& status) { status =
 // The holder is cut off with a write in progress, and keeps repeating it until the network heals.
 void run_write_under_expired_lock(Simulation& simulation) {
   TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()));
-  const InodeId inode_id = create_unrecorded_file(test_bed);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
   const LockUser holder(test_bed, "holder", inode_id);
   const LockUser contender(test_bed, "contender", inode_id);
   const std::array offsets{0 * kChunkSize, 3 * kChunkSize};
@@ -70,7 +63,7 @@ void run_write_under_expired_lock(Simulation& simulation) {
 // The next holder only reads, so the late write would reach a chunk that has seen no newer one.
 void run_read_after_expired_lock(Simulation& simulation) {
   TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()));
-  const InodeId inode_id = create_unrecorded_file(test_bed);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
   const LockUser holder(test_bed, "holder", inode_id);
   const LockUser contender(test_bed, "contender", inode_id);
   const std::string content(3 * kChunkSize, 'x');
@@ -95,7 +88,7 @@ void run_lock_through_failover_and_drain(Simulation& simulation) {
   options.set_count = 2;
   TestBed test_bed(simulation, options);
   Cluster& cluster = test_bed.get_cluster();
-  const InodeId inode_id = create_unrecorded_file(test_bed);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
   const LockUser holder(test_bed, "holder", inode_id);
   const LockUser contender(test_bed, "contender", inode_id);
   const auto expect_lock_held = [&](std::string_view step) {

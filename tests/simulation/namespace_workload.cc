@@ -97,6 +97,15 @@ Operation NamespaceWorkload::generate_arguments(OperationType type) {
       operation.is_path_step = type == kGetAttributes && prefers_directory && random_.generate_bool();
       operation.inode_id = choose_inode(prefers_directory ? S_IFDIR : S_IFREG);
       break;
+    case kSetExtendedAttribute:
+      operation.attribute_name = random_.generate_bool() ? "user.a" : "user.b";
+      if (random_.generate_bool(0.8)) operation.attribute_value = generate_content();
+      operation.attribute_mode =
+          static_cast<ExtendedAttributeMode>(operation.attribute_value ? random_.generate_below(3) : 0);
+      [[fallthrough]];
+    case kGetExtendedAttributes:
+      operation.inode_id = choose_inode(prefers_directory ? S_IFDIR : S_IFREG);
+      break;
     case kReadSymlink:
       operation.inode_id = choose_inode(S_IFLNK);
       break;
@@ -105,8 +114,10 @@ Operation NamespaceWorkload::generate_arguments(OperationType type) {
       operation.inode_id = choose_inode(S_IFREG);
       break;
     case kWrite:
+    case kPunchHole:
     case kAppend:
       operation.content = generate_content();
+      if (type == kPunchHole) std::ranges::fill(operation.content, '\0');
       [[fallthrough]];
     case kRead:
     case kTruncate:

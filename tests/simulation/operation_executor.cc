@@ -22,6 +22,8 @@ NewFile make_new_file(const Operation& operation) {
 
 Task<Status> access_file(OpenFile& file, Operation& operation) {
   if (operation.type == kWrite) co_return co_await file.write(operation.offset, Bytes(operation.content));
+  if (operation.type == kPunchHole)
+    co_return co_await file.punch_hole(operation.offset, operation.content.size());
   if (operation.type == kAppend)
     co_return store_result(co_await file.append(Bytes(operation.content)), operation.offset);
   SHOAL_CO_ASSIGN(const Bytes content, co_await file.read(operation.offset, operation.length));
@@ -70,6 +72,14 @@ Task<Status> OperationExecutor::call_client(Operation& operation) {
       co_return co_await client_.remove_directory(operation.location);
     case kChangeMode:
       co_return to_status(co_await client_.set_attributes(inode_id, {.permissions = operation.permissions}));
+    case kSetExtendedAttribute:
+      co_return co_await client_.set_extended_attribute(inode_id, operation.attribute_name,
+                                                        operation.attribute_value, operation.attribute_mode);
+    case kGetExtendedAttributes: {
+      SHOAL_CO_ASSIGN(const auto attributes, co_await client_.get_extended_attributes(inode_id));
+      operation.extended_attributes.insert(attributes.begin(), attributes.end());
+      co_return {};
+    }
     case kRename:
       co_return co_await client_.rename(operation.location, operation.destination, operation.rename_mode);
     case kLookup:
@@ -93,14 +103,17 @@ Task<Status> OperationExecutor::call_file(Operation& operation) {
   if (!operation.keeps_file_open) {
     const std::unique_ptr<OpenFile> file = client_.open_file(operation.inode_id);
     SHOAL_CO_TRY(co_await access_file(*file, operation));
-    co_return operation.is_mutation() ? co_await file->sync() : Status();
+    const Status status = operation.is_mutation() ? co_await file->sync() : Status();
+    // The error may be that of another buffered write of the session.
+    if (status.code() == ErrorCode::kNoSpace && operation.type != kPunchHole) record_possible_loss(operation);
+    co_return status;
   }
   if (!file_) file_ = client_.open_file(open_inode_id_ = operation.inode_id);
   SHOAL_CHECK(open_inode_id_ == operation.inode_id);
   const Status status = co_await access_file(*file_, operation);
   if (!status) {
     discard_file();
-  } else if (operation.is_mutation()) {
+  } else if (operation.is_mutation() && operation.type != kPunchHole) {
     unsynced_writes_.push_back(&operation);
   }
   co_return status;
@@ -124,10 +137,12 @@ Task<Status> OperationExecutor::close_file() {
   co_return status;
 }
 
+void OperationExecutor::record_possible_loss(Operation& write) {
+  history_.record_possible_loss(write, client_.get_router().get_request_timeout() < 1min);
+}
+
 void OperationExecutor::discard_file() {
-  const bool has_short_timeout = client_.get_router().get_request_timeout() < 1min;
-  for (Operation* write : std::exchange(unsynced_writes_, {}))
-    history_.record_possible_loss(*write, has_short_timeout);
+  for (Operation* write : std::exchange(unsynced_writes_, {})) record_possible_loss(*write);
   file_ = nullptr;
 }
 

@@ -34,6 +34,7 @@ class OperationExecutor {
  private:
   Task<Status> call_client(Operation& operation);
   Task<Status> call_file(Operation& operation);
+  void record_possible_loss(Operation& write);
   void discard_file();
 
   Client& client_;

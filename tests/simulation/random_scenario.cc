@@ -10,6 +10,7 @@ void run_random_faults(Simulation& simulation) {
   WorkloadOptions workload_options{.namespace_client_count = random.generate_between(2, 5),
                                    .publish_client_count = random.generate_between(0, 3),
                                    .reader_count = random.generate_between(0, 2)};
+  workload_options.lock_client_count = random.choose_value({0, 0, 0, 2, 3});
   const bool has_short_timeout = random.generate_bool(0.1);
   if (has_short_timeout) workload_options.request_timeout = 5s;
 

@@ -20,6 +20,7 @@ std::string ReferenceContent::read(std::uint64_t offset, std::uint64_t length) c
 void ReferenceContent::write(std::uint64_t offset, std::string_view content) {
   ByteMap bytes = bytes_ ? *bytes_ : ByteMap();
   for (const char byte : content) bytes[offset++] = byte;
+  absl::erase_if(bytes, [](const auto& byte) { return byte.second == '\0'; });
   assign(std::move(bytes));
 }
 
@@ -40,6 +41,7 @@ ReferenceFileSystem::ReferenceFileSystem() {
 ErrorSet ReferenceFileSystem::find_errors(const Operation& operation) const {
   if (operation.type == kChangeMode)
     return find_inode(operation.inode_id) != nullptr ? ErrorSet{} : ErrorSet{kNotFound};
+  if (operation.type == kSetExtendedAttribute) return find_attribute_errors(operation);
   if (operation.type == kRename) return find_rename_errors(operation);
   if (operation.type == kUnlink || operation.type == kRemoveDirectory) {
     return find_removal_errors(operation.location, operation.type == kRemoveDirectory);
@@ -47,6 +49,16 @@ ErrorSet ReferenceFileSystem::find_errors(const Operation& operation) const {
   ErrorSet errors = find_insertion_errors(operation.location);
   if (operation.type == kLink && !is_linked(operation.inode_id)) errors.insert(kNotFound);
   return errors;
+}
+
+ErrorSet ReferenceFileSystem::find_attribute_errors(const Operation& operation) const {
+  const ReferenceInode* inode = find_inode(operation.inode_id);
+  if (inode == nullptr) return {kNotFound};
+  if (inode->extended_attributes.contains(operation.attribute_name))
+    return operation.attribute_mode == ExtendedAttributeMode::kCreate ? ErrorSet{kExists} : ErrorSet{};
+  const bool must_exist =
+      operation.attribute_mode == ExtendedAttributeMode::kReplace || !operation.attribute_value;
+  return must_exist ? ErrorSet{kNoAttribute} : ErrorSet{};
 }
 
 ErrorSet ReferenceFileSystem::find_insertion_errors(const Location& location) const {
@@ -78,6 +90,12 @@ ErrorSet ReferenceFileSystem::find_rename_errors(const Operation& operation) con
 void ReferenceFileSystem::apply(const Operation& operation) {
   if (operation.type == kChangeMode) {
     get_inode(operation.inode_id).permissions = operation.permissions;
+    return;
+  }
+  if (operation.type == kSetExtendedAttribute) {
+    auto& attributes = get_inode(operation.inode_id).extended_attributes;
+    attributes.erase(operation.attribute_name);
+    if (operation.attribute_value) attributes.emplace(operation.attribute_name, *operation.attribute_value);
     return;
   }
   if (operation.type == kCreate) {

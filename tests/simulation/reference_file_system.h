@@ -46,11 +46,12 @@ struct ReferenceInode {
   std::uint64_t size = 0;
   InodeId parent_id = 0;
   ReferenceContent content;
+  std::map<std::string, std::string> extended_attributes;
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const ReferenceInode& inode) {
     return Hash::combine(std::move(hash), inode.permissions, inode.link_count, inode.size, inode.parent_id,
-                         inode.content);
+                         inode.content, inode.extended_attributes);
   }
 };
 
@@ -61,7 +62,7 @@ class ReferenceFileSystem {
  public:
   ReferenceFileSystem();
 
-  // For kCreate, kLink, kUnlink, kRemoveDirectory, kChangeMode and kRename. Empty if the operation succeeds.
+  // For the operation types up to kRename. Empty if the operation succeeds.
   [[nodiscard]] ErrorSet find_errors(const Operation& operation) const;
   // Requires that find_errors is empty.
   void apply(const Operation& operation);
@@ -85,6 +86,7 @@ class ReferenceFileSystem {
   [[nodiscard]] bool is_in_subtree(InodeId directory_id, InodeId subtree_id) const;
   [[nodiscard]] ErrorSet find_insertion_errors(const Location& location) const;
   [[nodiscard]] ErrorSet find_removal_errors(const Location& location, bool expects_directory) const;
+  [[nodiscard]] ErrorSet find_attribute_errors(const Operation& operation) const;
   [[nodiscard]] ErrorSet find_rename_errors(const Operation& operation) const;
   void insert_entry(const Location& location, InodeId inode_id);
   void remove_entry(const Location& location);

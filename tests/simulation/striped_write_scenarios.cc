@@ -118,8 +118,7 @@ void run_huge_sparse_file(Simulation& simulation) {
   constexpr std::uint64_t kStride = kMaxFileSize / kWriteCount;
   TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), {0, 0});
   Client& client = test_bed.get_client();
-  const Location location{test_bed.create_unrecorded_directory(), "sparse"};
-  const InodeId inode_id = expect_value(simulation.run_task(client.create(location, {})), "create").inode_id;
+  const InodeId inode_id = test_bed.create_unrecorded_file();
   for (std::uint64_t index = 0; index < kWriteCount; ++index)
     expect_value(simulation.run_task(write_and_sync(client, inode_id, index * kStride, "x")), "write");
   for (const std::uint64_t size : {2 * kStride, kMaxFileSize})

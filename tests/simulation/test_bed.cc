@@ -23,7 +23,9 @@ TestBed::TestBed(Simulation& simulation, const ClusterOptions& cluster_options,
       cluster_(simulation, cluster_options),
       connection_(connect_client("client0")),
       publish_workload_(simulation.get_random(), create_unrecorded_directory()),
-      driver_(simulation, cluster_, history_, publish_workload_, workload_options) {}
+      lock_workload_(simulation.get_random(),
+                     workload_options.lock_client_count == 0 ? 0 : create_unrecorded_file()),
+      driver_(simulation, cluster_, history_, publish_workload_, lock_workload_, workload_options) {}
 
 TestBed::~TestBed() { simulation_.end_all_processes(); }
 
@@ -73,6 +75,11 @@ InodeId TestBed::create_unrecorded_directory() {
   return create_file({kRootInodeId, fmt::format("{}{}", kUnrecordedPrefix, ++name_count_)}, S_IFDIR);
 }
 
+InodeId TestBed::create_unrecorded_file() {
+  const Location location{create_unrecorded_directory(), "file"};
+  return expect_value(simulation_.run_task(get_client().create(location, {})), "create").inode_id;
+}
+
 void TestBed::run_burst(std::uint64_t operation_count) {
   driver_.start_burst(operation_count);
   driver_.wait_until_idle();
@@ -99,6 +106,7 @@ void TestBed::expect_linearizable() {
 void TestBed::verify_history() {
   read_subtree(kRootInodeId);
   expect_linearizable();
+  expect_value(lock_workload_.check_attempts(), "the check of the locks");
   expect_value(simulation_.run_task(publish_workload_.verify_all_files(get_client())),
                "reading the published files");
 }
@@ -108,6 +116,7 @@ void TestBed::read_subtree(InodeId directory_id) {
     if (name.starts_with(kUnrecordedPrefix)) continue;
     const Attributes& attributes =
         run_operation({.type = kLookup, .location = {directory_id, name}}).attributes;
+    run_operation({.type = kGetExtendedAttributes, .inode_id = attributes.inode_id});
     if (S_ISDIR(attributes.mode) && attributes.parent_id == directory_id) read_subtree(attributes.inode_id);
     if (!S_ISREG(attributes.mode)) continue;
     for (Operation& read : NamespaceWorkload::list_covering_reads(attributes)) run_operation(std::move(read));

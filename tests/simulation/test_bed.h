@@ -40,6 +40,7 @@ class TestBed {
   InodeId create_file(Location location, std::uint32_t file_type = S_IFREG, std::string content = {});
   // Returns a new directory whose content the history does not cover.
   InodeId create_unrecorded_directory();
+  InodeId create_unrecorded_file();
   // Runs `operation_count` operations on every worker.
   void run_burst(std::uint64_t operation_count);
   SetId find_owner(Slot slot);
@@ -67,6 +68,7 @@ class TestBed {
   int last_client_index_ = 0;  // Workers have the positive indexes.
   ClientConnection connection_;
   PublishWorkload publish_workload_;
+  LockWorkload lock_workload_;
   WorkloadDriver driver_;
 };
 

@@ -14,16 +14,19 @@ constexpr Duration kIdleTimeout = 4min;
 }  // namespace
 
 WorkloadDriver::WorkloadDriver(Simulation& simulation, Cluster& cluster, History& history,
-                               PublishWorkload& publish_workload, WorkloadOptions options)
+                               PublishWorkload& publish_workload, LockWorkload& lock_workload,
+                               WorkloadOptions options)
     : simulation_(simulation),
       cluster_(cluster),
       history_(history),
       namespace_workload_(simulation.get_random()),
       publish_workload_(publish_workload),
+      lock_workload_(lock_workload),
       options_(options) {
   std::vector<WorkerRole> roles(options.namespace_client_count, WorkerRole::kNamespace);
   roles.insert(roles.end(), options.publish_client_count, WorkerRole::kPublisher);
   roles.insert(roles.end(), options.reader_count, WorkerRole::kReader);
+  roles.insert(roles.end(), options.lock_client_count, WorkerRole::kLocker);
   for (const WorkerRole role : roles) {
     const int client_index = static_cast<int>(workers_.size()) + 1;
     Machine& machine = simulation.add_machine(fmt::format("client{}", client_index), Role::kClient);
@@ -46,7 +49,7 @@ void WorkloadDriver::wait_until_idle() {
   };
   if (simulation_.run_until([&] { return find_busy_worker() == workers_.end(); }, kIdleTimeout)) return;
   const Worker& worker = *find_busy_worker();
-  std::string last_operation = "a publish operation or connect";
+  std::string last_operation = "a publish or lock operation, or connect";
   for (const Operation& operation : history_.get_operations()) {
     if (operation.client_index == worker.client_index) last_operation = operation.describe();
   }
@@ -65,7 +68,10 @@ void WorkloadDriver::restart_worker(Worker& worker) {
 }
 
 void WorkloadDriver::start_worker(Worker& worker) {
-  Client& client = cluster_.start_client(worker.machine, options_.request_timeout);
+  // A write that timed out may take effect after its lock was released.
+  Client& client = cluster_.start_client(worker.machine, worker.role == WorkerRole::kLocker
+                                                             ? RouterOptions().request_timeout
+                                                             : options_.request_timeout);
   simulator::Process& process = worker.machine.get_process();
   worker.has_open_file = false;
   worker.burst_started = &process.emplace<Notifier>(process.get_loop());
@@ -89,6 +95,8 @@ Task<> WorkloadDriver::run_worker(Worker& worker, OperationExecutor& executor) {
     }
     if (worker.role == WorkerRole::kPublisher) {
       co_await run_publish_operation(client);
+    } else if (worker.role == WorkerRole::kLocker) {
+      co_await run_lock_operation(client);
     } else if (!is_allowed(ErrorCode::kTimeout) || !has_many_unknown_outcomes()) {
       co_await run_namespace_operation(worker.role, executor);
     }
@@ -101,6 +109,11 @@ Task<> WorkloadDriver::run_publish_operation(Client& client) {
   const Status status = co_await publish_workload_.run_random_operation(client);
   if (status.code() == ErrorCode::kIo || !is_allowed(status.code()))
     expect_value(status, "a publish operation");
+}
+
+Task<> WorkloadDriver::run_lock_operation(Client& client) {
+  const Status status = co_await lock_workload_.run_random_attempt(client);
+  if (!is_allowed(status.code())) expect_value(status, "a lock operation");
 }
 
 Task<> WorkloadDriver::run_namespace_operation(WorkerRole role, OperationExecutor& executor) {

@@ -1,10 +1,12 @@
-// Client processes that run the namespace and publish workloads in bursts, one operation at a time each.
+// Client processes that run the namespace, publish and lock workloads in bursts, one operation at a time
+// each.
 #pragma once
 
 #include <set>
 
 #include "runtime/async.h"
 #include "simulation/cluster.h"
+#include "simulation/lock_workload.h"
 #include "simulation/namespace_workload.h"
 #include "simulation/operation_executor.h"
 #include "simulation/publish_workload.h"
@@ -15,11 +17,12 @@ struct WorkloadOptions {
   std::size_t namespace_client_count = 3;
   std::size_t publish_client_count = 1;
   std::size_t reader_count = 0;
+  std::size_t lock_client_count = 0;
   Duration request_timeout = RouterOptions().request_timeout;
 };
 
 // A reader slowly repeats the hot reads, so it still answers from its cache when it is cut off.
-enum class WorkerRole : std::uint8_t { kNamespace, kPublisher, kReader };
+enum class WorkerRole : std::uint8_t { kNamespace, kPublisher, kReader, kLocker };
 
 struct Worker {
   Machine& machine;
@@ -33,7 +36,7 @@ struct Worker {
 class WorkloadDriver {
  public:
   WorkloadDriver(Simulation& simulation, Cluster& cluster, History& history,
-                 PublishWorkload& publish_workload, WorkloadOptions options);
+                 PublishWorkload& publish_workload, LockWorkload& lock_workload, WorkloadOptions options);
 
   std::deque<Worker>& get_workers() { return workers_; }
   // Has every worker run up to `operation_count` more operations.
@@ -44,7 +47,7 @@ class WorkloadDriver {
   // Kills the worker's process and starts another, unless too many outcomes are already unknown.
   void restart_worker(Worker& worker);
 
-  // kNoSpace, kTimeout and kIo fail the scenario unless they are allowed.
+  // kNoSpace, kTimeout, kLockExpired and kIo fail the scenario unless they are allowed.
   void allow_error(ErrorCode code) { allowed_errors_.insert(code); }
   [[nodiscard]] bool is_allowed(ErrorCode code) const { return allowed_errors_.contains(code); }
   void forbid_errors() { allowed_errors_.clear(); }
@@ -54,6 +57,7 @@ class WorkloadDriver {
   void start_worker(Worker& worker);
   Task<> run_worker(Worker& worker, OperationExecutor& executor);
   Task<> run_publish_operation(Client& client);
+  Task<> run_lock_operation(Client& client);
   Task<> run_namespace_operation(WorkerRole role, OperationExecutor& executor);
   Task<> close_file(OperationExecutor& executor);
 
@@ -62,6 +66,7 @@ class WorkloadDriver {
   History& history_;
   NamespaceWorkload namespace_workload_;
   PublishWorkload& publish_workload_;
+  LockWorkload& lock_workload_;
   WorkloadOptions options_;
   std::deque<Worker> workers_;
   std::size_t restart_count_ = 0;
