@@ -30,5 +30,5 @@ aborts when the check for a missing inode is put back.
 
 A writer that was cut off learns that its file is gone only after it has written a later chunk, which nothing then removed.
 A leader now remembers the chunks written in the last 10 s, asks once for each file whether it exists, and removes them if
-not. Tombstones would cost a record for every removed chunk. A failover within those 10 s still leaks the chunk, and fsck
-counts it.
+not. Tombstones would cost a record for every removed chunk. A failover within those 10 s leaked the chunk, so a new leader now sweeps its chunks
+([chunk-writes.md](chunk-writes.md)).

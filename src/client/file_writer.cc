@@ -7,6 +7,8 @@ namespace {
 
 // Reservations grow with the file, so that a sequential writer makes few.
 constexpr ChunkIndex kMaxReservedAheadCount = 256;
+// Bounds the memory that punching a hole takes.
+constexpr ChunkIndex kMaxHoleStepChunkCount = 16384;
 // Another client's unfinished append is cancelled after this long, doubled with each cancellation.
 constexpr Duration kAppendGracePeriod = 1s;
 constexpr Duration kMaxAppendGracePeriod = 32s;
@@ -86,8 +88,15 @@ Task<Result<pb::Outcome>> FileWriter::write(std::uint64_t offset, Bytes content,
 
 Task<Status> FileWriter::punch_hole(std::uint64_t offset, std::uint64_t length) {
   SHOAL_CO_TRY(check_file_range(offset, length));
-  if (length == 0) co_return {};
-  co_return to_status(co_await modify({.offset = offset, .end = offset + length}));
+  for (const std::uint64_t end = offset + length; offset < end;) {
+    const ChunkIndex end_index = get_chunk_index(offset) + kMaxHoleStepChunkCount;
+    SHOAL_CO_ASSIGN(const pb::Outcome outcome,
+                    co_await modify({.offset = offset, .end = std::min(end, get_chunk_start(end_index))}));
+    const IntervalSet reserved(outcome.attributes().stripes().reserved_bounds());
+    const Interval* next = reserved.find_next(end_index);
+    offset = next == nullptr ? end : get_chunk_start(std::max(next->begin, end_index));
+  }
+  co_return {};
 }
 
 Task<Result<pb::Outcome>> FileWriter::modify(Modification modification) {

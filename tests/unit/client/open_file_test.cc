@@ -67,6 +67,15 @@ TEST_P(OpenFileTest, TwoClientsSeeEachOthersChangesAcrossChunks) {
   test_bed_.verify_convergence();
 }
 
+TEST_P(OpenFileTest, HoleOfTheLargestSizeClearsDistantChunks) {
+  const std::unique_ptr<OpenFile> file = test_bed_.get_client().open_file(inode_id_);
+  const std::array offsets{std::uint64_t{1}, 16 * kGiB, kMaxFileSize / 2, kMaxFileSize - 2};
+  for (const std::uint64_t offset : offsets) ASSERT_TRUE(run(file->write(offset, Bytes("xy"))));
+  ASSERT_TRUE(run(file->punch_hole(0, kMaxFileSize - 1)));
+  for (const std::uint64_t offset : offsets) EXPECT_EQ(run(file->read(offset, 1))->view().front(), '\0');
+  EXPECT_EQ(run(file->read(kMaxFileSize - 1, 1))->view(), "y");
+}
+
 TEST_P(OpenFileTest, ManySmallWritesToOneChunkAreKept) {
   const std::unique_ptr<OpenFile> file = test_bed_.get_client().open_file(inode_id_);
   const std::uint64_t start = GetParam() % 2 * kChunkSize;
