@@ -19,9 +19,10 @@ void collect_record(SetState& state, const std::string& key) {
     case Table::kOrphan:
       return collect_orphan(state, key);
     case Table::kDecision: {
-      const pb::Decision* decision = state.transactions.find_decision(key);
+      const DecisionId id = DecisionId::parse_key(key);
+      const pb::Decision* decision = state.transactions.find_decision(id);
       if (decision != nullptr && (decision->committed() || decision->timestamp() < retry_floor)) {
-        state.transactions.remove_decision(key);
+        state.transactions.remove_decision(id);
       }
       return;
     }

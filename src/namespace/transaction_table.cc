@@ -1,5 +1,7 @@
 #include "namespace/transaction_table.h"
 
+#include <algorithm>
+
 #include "namespace/records.h"
 
 namespace shoal {
@@ -33,6 +35,10 @@ void append_step_locks(const pb::Step& step, LockList& locks) {
   }
 }
 
+DecisionId DecisionId::parse_key(std::string_view key) {
+  return {read_big_endian<std::uint16_t>(key, 1), parse_transaction_id(key)};
+}
+
 void TransactionTable::load(const SlotSet& owned_slots) {
   intents_.clear();
   decisions_.clear();
@@ -44,7 +50,8 @@ void TransactionTable::load(const SlotSet& owned_slots) {
                      });
   scan_owned_records(store_, Table::kDecision, owned_slots,
                      [this](std::string_view key, std::string_view value) {
-                       decisions_.emplace(key, parse_record<pb::Decision>(value));
+                       decisions_[DecisionId::parse_key(key)] =
+                           std::make_unique<pb::Decision>(parse_record<pb::Decision>(value));
                        return true;
                      });
 }
@@ -61,16 +68,17 @@ void TransactionTable::index_intent(std::string key, pb::Intent intent) {
   const pb::Intent& stored = intents_.emplace(std::move(key), std::move(intent)).first->second;
   LockList locks;
   append_step_locks(stored.step(), locks);
-  for (Lock& lock : locks) locks_.emplace(std::move(lock.key), LockHolder{&stored, lock.is_exclusive});
+  for (Lock& lock : locks) locks_[std::move(lock.key)].push_back({&stored, lock.is_exclusive});
 }
 
 void TransactionTable::release_locks(const pb::Intent& intent) {
   LockList locks;
   append_step_locks(intent.step(), locks);
   for (const Lock& lock : locks) {
-    auto position = locks_.lower_bound(lock.key);
-    while (position->second.intent != &intent) ++position;
-    locks_.erase(position);
+    const auto position = locks_.find(lock.key);
+    auto& holders = position->second;
+    holders.erase(std::ranges::find(holders, &intent, &LockHolder::intent));
+    if (holders.empty()) locks_.erase(position);
   }
 }
 
@@ -94,41 +102,40 @@ std::vector<pb::Intent> TransactionTable::take_intents(Slot slot, TransactionId 
 }
 
 const pb::Transaction* TransactionTable::find_conflict(const Lock& lock, TransactionId requester) const {
-  for (auto position = locks_.lower_bound(lock.key); position != locks_.end() && position->first == lock.key;
-       ++position) {
-    const pb::Transaction& holder = position->second.intent->transaction();
-    if ((lock.is_exclusive || position->second.is_exclusive) && get_transaction_id(holder) != requester) {
-      return &holder;
-    }
+  const auto position = locks_.find(lock.key);
+  if (position == locks_.end()) return nullptr;
+  for (const LockHolder& holder : position->second) {
+    const pb::Transaction& transaction = holder.intent->transaction();
+    if ((lock.is_exclusive || holder.is_exclusive) && get_transaction_id(transaction) != requester)
+      return &transaction;
   }
   return nullptr;
 }
 
 const pb::Transaction* TransactionTable::find_entry_lock(InodeId directory_id, const SlotSet& slots,
                                                          Timestamp timestamp) const {
-  const std::string prefix = make_key(Table::kWideEntry, directory_id);
-  for (auto position = locks_.lower_bound(prefix);
-       position != locks_.end() && position->first.starts_with(prefix); ++position) {
-    if (position->second.intent->prepared_at() <= timestamp &&
-        slots.contains(get_slot(parse_entry_key(position->first).hash))) {
-      return &position->second.intent->transaction();
+  for (const auto& [key, intent] : intents_) {
+    const pb::EntryName* name = find_entry_name(intent.step());
+    if (name != nullptr && name->wide() && name->directory_id() == directory_id &&
+        intent.prepared_at() <= timestamp && slots.contains(get_entry_slot(*name))) {
+      return &intent.transaction();
     }
   }
   return nullptr;
 }
 
-const pb::Decision* TransactionTable::find_decision(const std::string& key) const {
-  const auto position = decisions_.find(key);
-  return position == decisions_.end() ? nullptr : &position->second;
+const pb::Decision* TransactionTable::find_decision(DecisionId id) const {
+  const auto position = decisions_.find(id);
+  return position == decisions_.end() ? nullptr : position->second.get();
 }
 
-const pb::Decision& TransactionTable::add_decision(std::string key, pb::Decision decision) {
-  put_record(store_, key, decision);
-  return decisions_.insert_or_assign(std::move(key), std::move(decision)).first->second;
+void TransactionTable::add_decision(DecisionId id, pb::Decision decision) {
+  put_record(store_, id.make_key(), decision);
+  decisions_[id] = std::make_unique<pb::Decision>(std::move(decision));
 }
 
-void TransactionTable::remove_decision(const std::string& key) {
-  if (decisions_.erase(key) != 0) store_.remove(key);
+void TransactionTable::remove_decision(DecisionId id) {
+  if (decisions_.erase(id) != 0) store_.remove(id.make_key());
 }
 
 }  // namespace shoal

@@ -3,9 +3,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -24,8 +26,20 @@ using LockList = absl::InlinedVector<Lock, 4>;
 // A step in a narrow directory also shares the lock on the directory's inode.
 void append_step_locks(const pb::Step& step, LockList& locks);
 
+// The fields of a decision's key, in the same order. Comparing them follows no pointer.
+struct DecisionId {
+  static DecisionId parse_key(std::string_view key);
+  [[nodiscard]] std::string make_key() const { return make_decision_key(slot, transaction_id); }
+  friend auto operator<=>(const DecisionId&, const DecisionId&) = default;
+
+  Slot slot = 0;
+  TransactionId transaction_id;
+};
+
 class TransactionTable {
  public:
+  using DecisionMap = absl::btree_map<DecisionId, std::unique_ptr<const pb::Decision>>;
+
   explicit TransactionTable(Store& store) : store_(store) {}
 
   void load(const SlotSet& owned_slots);
@@ -44,10 +58,10 @@ class TransactionTable {
   [[nodiscard]] const pb::Transaction* find_entry_lock(InodeId directory_id, const SlotSet& slots,
                                                        Timestamp timestamp) const;
 
-  [[nodiscard]] const pb::Decision* find_decision(const std::string& key) const;
-  const pb::Decision& add_decision(std::string key, pb::Decision decision);
-  void remove_decision(const std::string& key);
-  [[nodiscard]] const std::map<std::string, pb::Decision>& get_decisions() const { return decisions_; }
+  [[nodiscard]] const pb::Decision* find_decision(DecisionId id) const;
+  void add_decision(DecisionId id, pb::Decision decision);
+  void remove_decision(DecisionId id);
+  [[nodiscard]] const DecisionMap& get_decisions() const { return decisions_; }
 
  private:
   struct LockHolder {
@@ -60,8 +74,8 @@ class TransactionTable {
 
   Store& store_;
   std::map<std::string, pb::Intent> intents_;
-  std::map<std::string, pb::Decision> decisions_;
-  absl::btree_multimap<std::string, LockHolder> locks_;
+  DecisionMap decisions_;
+  absl::flat_hash_map<std::string, absl::InlinedVector<LockHolder, 1>> locks_;  // Never iterated.
 };
 
 }  // namespace shoal

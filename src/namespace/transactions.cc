@@ -9,8 +9,8 @@
 namespace shoal {
 namespace {
 
-std::string make_decision_key(const pb::Transaction& transaction) {
-  return make_decision_key(transaction.decision_slot(), get_transaction_id(transaction));
+DecisionId get_decision_id(const pb::Transaction& transaction) {
+  return {transaction.decision_slot(), get_transaction_id(transaction)};
 }
 
 void record_commit(SetState& state, const pb::Transaction& transaction, Timestamp timestamp,
@@ -19,7 +19,7 @@ void record_commit(SetState& state, const pb::Transaction& transaction, Timestam
   decision.set_committed(true);
   decision.set_timestamp(timestamp);
   decision.mutable_participant_slots()->Add(participant_slots.begin(), participant_slots.end());
-  state.transactions.add_decision(make_decision_key(transaction), std::move(decision));
+  state.transactions.add_decision(get_decision_id(transaction), std::move(decision));
 }
 
 // Only the client can check that a wide directory is empty, after it has prepared the step.
@@ -32,7 +32,7 @@ Status check_removal_is_local(const pb::Step& step, const pb::Outcome& outcome) 
 
 Status check_undecided(const SetState& state, const pb::Transaction& transaction) {
   if (transaction.started_at() < state.get_counters().retry_floor() ||
-      state.transactions.find_decision(make_decision_key(transaction)) != nullptr) {
+      state.transactions.find_decision(get_decision_id(transaction)) != nullptr) {
     return ErrorCode::kConflict;
   }
   return {};
@@ -97,8 +97,8 @@ void resolve_intents(SetState& state, const pb::Resolve& request) {
 }
 
 pb::Decision recover_transaction(SetState& state, const pb::Transaction& transaction) {
-  std::string key = make_decision_key(transaction);
-  if (const pb::Decision* decision = state.transactions.find_decision(key)) return *decision;
+  const DecisionId id = get_decision_id(transaction);
+  if (const pb::Decision* decision = state.transactions.find_decision(id)) return *decision;
   pb::Decision decision;
   const pb::Intent* intent =
       state.transactions.find_intent(transaction.decision_slot(), get_transaction_id(transaction));
@@ -108,8 +108,7 @@ pb::Decision recover_transaction(SetState& state, const pb::Transaction& transac
     return decision;
   }
   decision.set_timestamp(std::max(state.get_clock(), transaction.started_at()));
-  if (is_enforced(SafetyRule::kRecordAbortDecision))
-    state.transactions.add_decision(std::move(key), decision);
+  if (is_enforced(SafetyRule::kRecordAbortDecision)) state.transactions.add_decision(id, decision);
   return decision;
 }
 

@@ -99,19 +99,20 @@ Task<Status> GarbageCollector::collect_range(std::string begin, std::string end,
 
 Task<Status> GarbageCollector::collect_decisions() {
   // Batches continue from a cursor, so that new decisions cannot keep one round going.
-  for (std::string cursor;;) {
+  for (std::optional<DecisionId> cursor;;) {
     const auto& decisions = context_.state.transactions.get_decisions();
     std::vector<std::string> keys;
     std::multimap<Slot, pb::Resolution> resolutions;
-    for (auto position = decisions.upper_bound(cursor); position != decisions.end(); ++position) {
-      const auto& [key, decision] = *position;
+    for (auto position = cursor ? decisions.upper_bound(*cursor) : decisions.begin();
+         position != decisions.end(); ++position) {
+      const DecisionId id = position->first;
+      const pb::Decision& decision = *position->second;
       if (!keys.empty() && resolutions.size() + decision.participant_slots_size() > 8 * kBatchKeyCount) break;
-      cursor = key;
+      cursor = id;
       if (!decision.committed()) continue;
-      keys.push_back(key);
+      keys.push_back(id.make_key());
       for (const Slot slot : decision.participant_slots()) {
-        resolutions.emplace(slot,
-                            make_resolution(parse_transaction_id(key), slot, true, decision.timestamp()));
+        resolutions.emplace(slot, make_resolution(id.transaction_id, slot, true, decision.timestamp()));
       }
     }
     if (keys.empty()) co_return {};
@@ -154,8 +155,8 @@ Task<Status> GarbageCollector::collect_retry_records() {
   const Timestamp retry_floor = get_past_clock(kRetryRetention) + 1;
   if (retry_floor == 1) co_return {};
   std::vector<std::string> abort_keys;
-  for (const auto& [key, decision] : context_.state.transactions.get_decisions()) {
-    if (!decision.committed() && decision.timestamp() < retry_floor) abort_keys.push_back(key);
+  for (const auto& [id, decision] : context_.state.transactions.get_decisions()) {
+    if (!decision->committed() && decision->timestamp() < retry_floor) abort_keys.push_back(id.make_key());
   }
   SHOAL_CO_TRY(co_await remove_keys(std::move(abort_keys), retry_floor));
   const auto is_expired = [&](std::string_view /*key*/, std::string_view value) {
