@@ -47,14 +47,26 @@ Following the deployment guide on 13 containers with systemd showed one gap: a s
 again, and is listed as down once it stops. Removing it a second time helps only after its last heartbeat is stale: 3 s after the
 stop it was registered again. [Stop checks](stop-checks.md) has the fix.
 
-The guide was followed twice under an open-loop load, through a mount (`mixed`) and the library (`publish`): growth from 12 to 52
-servers, a replacement, a disk swap, a drain, a rolling restart and a restore of the configuration store. Both ended with no error,
+The guide was followed three times under an open-loop load, through a mount (`mixed`) and the library (`publish`): growth from 12 to 52
+servers, a replacement, a disk swap, a drain, a rolling restart and a restore of the configuration store. All ended with no error,
 no wrong answer and a clean fsck.
 
 | Hosts | Publishes offered | Verified | p99 | Longest stall of one publish |
 |---|--:|--:|--:|--:|
 | 13 systemd containers on one busy 32-core machine | 300/s | 45,465 | 47 ms | 0.12 s |
 | 13 virtual machines with 14 cores in all, up to 10 servers on a core; the units' commands ran without systemd | 400/s | 40,021 | 2.6 s | 2.9 s |
+| 13 virtual machines with 60 cores in all, each with systemd in a `systemd-nspawn` container | 400/s | 43,854 | 45 ms | 0.25 s |
 
-On the virtual machines, latency rose to seconds during growth, replacement and drain. The cause was not isolated; their network
-goes through tunnels that use the same cores, and their speed varies between runs.
+In the second run, latency rose to seconds during growth, replacement and drain. The cause was not isolated, but the third run, with
+about a core for each server, did not show it. Their network goes through tunnels that use the same cores, with a round trip of
+about 2 ms, and their speed varies between runs.
+
+The third run created the volume with 0.1.0 and followed the guide's upgrade to 0.2.0 before the load began. A mount ran `mixed` at
+50/s beside the library, with a p99 of 59 ms. The longest stall coincided with the restart of one storage host. Then all 11 server
+hosts ran the guide's `safe-to-stop` loop and restart at the same moment. They took turns and finished in about 4 s, and no publish
+took over 103 ms meanwhile. Refusals for a reserved, a stopping, a silent and a rejoining member all occurred.
+
+The man pages come from the CLI11 definitions through a renderer of our own: CLI11 2.1 has none, and `help2man` would need a run and
+a description for each of 30 pages. A test that compares the pages with `--help` found that the first version skipped option groups.
+`lintian` reports no error. Its warnings follow from one package holding the library and its header, from a `prerm` that must stop
+units by pattern, and from the repository naming no copyright holder.

@@ -47,6 +47,7 @@ check_documents() {
 check_example() {
   local flags
   read -ra flags < <(PKG_CONFIG_PATH=$prefix/lib/pkgconfig pkg-config --cflags --libs shoal)
+  clang-19 -std=c99 -pedantic -Wall -Werror -fsyntax-only -include "$prefix/include/shoal/shoal.h" -x c - <<<""
   clang-19 "$prefix/share/shoal/examples/publish.c" "${flags[@]}" -pthread -o "$work_directory/publish"
   LD_LIBRARY_PATH=$prefix/lib "$work_directory/publish" "$cluster_directory/client.toml" results 100
 }

@@ -27,6 +27,8 @@ extern "C" {
 
 /* NOLINTBEGIN(modernize-*, readability-identifier-naming): this header is C. */
 
+struct timespec; /* <time.h> lacks it in strict C99. */
+
 typedef struct shoal_client shoal_client;
 typedef struct shoal_file shoal_file;
 typedef struct shoal_directory shoal_directory;

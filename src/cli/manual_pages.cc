@@ -27,7 +27,8 @@ class ManualPage {
   void add_heading(std::string_view heading) { source_ += fmt::format(".SH {}\n", heading); }
   void add_paragraph(const std::string& text) { source_ += fmt::format(".PP\n\\&{}\n", escape_text(text)); }
   void add_item(const std::string& term, const std::string& text) {
-    source_ += fmt::format(".TP\n\\fB{}\\fR\n\\&{}\n", escape_text(term), escape_text(text));
+    source_ += fmt::format(".TP\n\\fB{}\\fR\n\\&{}\n", escape_text(term),
+                           absl::StrReplaceAll(escape_text(text), {{"\n", "\n.br\n\\&"}}));
   }
   void add_examples(const std::string& lines) {
     add_heading("EXAMPLES");
@@ -58,7 +59,7 @@ std::string format_option(const CLI::Option& option) {
 }
 
 std::string describe_option(const CLI::Option& option) {
-  std::string text = option.get_description() + ".";
+  std::string text = std::string(absl::StripTrailingAsciiWhitespace(option.get_description())) + ".";
   if (option.get_required()) text += " Required.";
   if (!option.get_envname().empty()) text += fmt::format(" Environment variable: {}.", option.get_envname());
   if (option.get_items_expected_max() > 0 && !option.get_required() && !option.get_default_str().empty()) {
