@@ -8,16 +8,39 @@ path, under the kernel's directory lock.
 
 ## Options
 
-These were compared on paper; only the chosen one was built.
+The first two were compared on paper only.
 
 | Option | Serial commits | Why not |
 |---|---|---|
 | One coordinator service | 3 or more | A central server |
 | The source's leader drives, with a coordinator record | 2 | The same hops as a client driver, but every server needs the client's planning: hints, directory layouts, ancestor walks |
-| Both sets prepare in parallel; committed when both have | 1 | The destination needs the source's entry first, and a reader must ask two sets for the outcome. Worth trying next |
+| Both sets prepare in parallel; committed when both have | 1 | Chosen when the client knows the inode; see below |
 | The client prepares, the last participant decides (chosen) | 2 | |
 
 The client holds nothing that recovery needs. Each intent names the decision slot, which alone commits or aborts.
+
+## Parallel commit
+
+A mount knows both entries from the kernel's lookups, so it can send both steps at once. The source step verifies the
+inode id, and any refusal falls back to the serial form: an error from two checks at different times might be true of no
+single state.
+
+| Variant | Verdict |
+|---|---|
+| One slot decides after both prepares, and the other resolves after that | One commit record, but a reader of the second slot waits for two more commits |
+| Both slots resolve at once, and each keeps a commit record until the other has resolved | Chosen. A slot with no intent and no record may abort, so recovery is one request to the other slot |
+| `mkdir` in a narrow parent, too | The entry needs the new inode id, which only the home's log can issue |
+
+It logs four entries instead of three, so the library's publish, which looks nothing up, stays serial. The commit's
+timestamp can equal an intent's, so a listing now also waits for intents prepared exactly at its timestamp.
+
+Idle 32-core machine, 4 mounts, three alternating runs; a quarter of the files cross sets.
+
+| | Serial | Parallel |
+|---|---|---|
+| Renames a second | 1,824, 1,898, 2,052 | 2,239, 2,249, 2,315 |
+| Unlinks a second | 666 (disturbed), 2,198, 2,334 | 2,649, 2,923, 2,935 |
+| One thread's rename across sets, p50 ms, loaded machine | 3.6, 3.4, 3.6 | 2.2, 1.4, 2.1 |
 
 ## What the first sketch got wrong
 

@@ -66,8 +66,5 @@ in flight are the next thing to try.
 
 | Idea | Why not |
 |---|---|
-| Answer a create with `ESTALE`, commit outside the directory lock, and finish on the kernel's retry | The retry can resolve to another directory, or never come, after the change has happened |
-| Give each thread its own node id for a directory, to get separate kernel locks | Each switch invalidates the dentry, which detaches mounts and breaks `getcwd` |
-| Acknowledge a create before it is synced | A failover could undo what another client has seen |
-| A write lease on a whole directory | The only safe way past the lock for a single writer, and of no use in a shared directory. Not attempted for lack of time |
+| A write lease on a whole directory | A way past the kernel's lock ([directory-lock.md](directory-lock.md)) for a single writer, and of no use in a shared directory. Not attempted for lack of time |
 | io_uring for the log | Would save two wakeups a commit, which spinning already saves under light load. Not measured |
