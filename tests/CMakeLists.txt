@@ -31,6 +31,6 @@ target_link_libraries(config_test PRIVATE shoal_simulation)
 target_link_libraries(client_test PRIVATE shoal_simulation)
 target_link_libraries(admin_test PRIVATE shoal_node)
 
-foreach(module migration namespace server)
+foreach(module client migration namespace server)
   target_link_libraries(${module}_test PRIVATE shoal_test_set)
 endforeach()

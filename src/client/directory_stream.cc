@@ -1,29 +1,27 @@
-// Client::open_directory. A narrow directory is one reply. For a wide one, every set pins the directory
-// and returns its clock; the greatest is the listing's timestamp. The stream then reads the hash space in
-// windows of slots, each sized to hold about one page, and one window ahead of its caller.
+// Client::open_directory. A narrow directory is one reply. For a wide one, every set first reports the
+// version and the approximate size of its share.
+//
+// A small directory is then read whole. If every share still has its version, the entries are those of the
+// moment between the two rounds, and nothing was logged.
+//
+// Otherwise every set pins the directory and returns its clock. The greatest is the timestamp at which the
+// entries are read, a bounded number ahead of the caller.
 #include <algorithm>
-#include <tuple>
 
 #include "client/client.h"
+#include "client/directory_scan.h"
 #include "client/session.h"
 #include "layout/protocol_limits.h"
 
 namespace shoal {
 namespace {
 
-constexpr std::uint32_t kFirstPageSize = 2048;
-constexpr std::uint32_t kPageSize = 8192;
-constexpr std::uint32_t kMinOwnerLimit = 16;
+// Beyond this size, returning the first entries early gains more than the two commits of a pin cost.
+constexpr std::size_t kMaxUnpinnedEntryCount = 32768;
+// Short pages would multiply the kernel's requests.
+constexpr std::size_t kMinPageSize = 1024;
 
 using Page = std::vector<DirectoryEntry>;
-
-auto get_sort_key(const pb::ListingCursor& cursor) {
-  return std::tuple(cursor.hash(), std::string_view(cursor.name()));
-}
-
-DirectoryEntry import_entry(pb::NamedEntry& entry) {
-  return {std::move(*entry.mutable_name()), entry.inode_id(), entry.file_type()};
-}
 
 class Listing final : public DirectoryStream {
  public:
@@ -34,34 +32,82 @@ class Listing final : public DirectoryStream {
   ~Listing() override { release_pins(); }
 
   Task<Result<Page>> read_page() override {
-    if (!is_started_) {
-      Result<Page> entries = co_await list_narrow_directory();
-      if (entries.code() != ErrorCode::kDirectoryIsWide) {
-        is_started_ = static_cast<bool>(entries);
-        co_return entries;
-      }
-      SHOAL_CO_TRY(co_await start_wide_listing());
+    if (!is_started_) SHOAL_CO_TRY(co_await start_listing());
+    is_started_ = true;
+    if (pinned_scan_) {
+      SHOAL_CO_TRY(co_await fill_page(*pinned_scan_, kMinPageSize));
+      if (pinned_scan_->is_finished()) release_pins();
     }
-    if (!next_page_) co_return Page();
-    Result<Page> page = co_await *next_page_;
-    next_page_.reset();
-    if (!is_finished_) prefetch_page();
-    co_return page;
+    co_return std::exchange(page_, {});
   }
 
  private:
-  // The home also confirms that a wide directory still exists.
-  Task<Result<Page>> list_narrow_directory() {
-    pb::SetRequest request;
-    request.set_list_narrow_directory(id_.directory_id());
-    SetReply reply = co_await session_.router.call_slot(get_slot(id_.directory_id()), std::move(request));
-    SHOAL_CO_TRY(reply.get_status());
-    Page page;
-    std::ranges::transform(*reply.response.mutable_entries(), std::back_inserter(page), import_entry);
-    co_return page;
+  // The home is asked even about a directory that is known to be wide, to confirm that it still exists.
+  Task<Status> start_listing() {
+    std::vector<Task<Status>> calls;
+    calls.push_back(list_narrow_directory());
+    const bool is_known_wide = session_.is_wide(id_.directory_id());
+    if (is_known_wide) calls.push_back(fetch_shares());
+    const std::vector<Status> statuses = co_await await_all(session_.get_loop(), std::move(calls));
+    if (statuses.front().code() != ErrorCode::kDirectoryIsWide) co_return statuses.front();
+    session_.record_wide_directory(id_.directory_id());
+    SHOAL_CO_TRY(is_known_wide ? statuses.back() : co_await fetch_shares());
+
+    const Status status = co_await list_unchanged_directory();
+    if (status) co_return {};
+    page_.clear();
+    co_return status.code() == ErrorCode::kConflict ? co_await start_pinned_scan() : status;
   }
 
-  Task<Status> pin() {
+  Task<Status> list_narrow_directory() {
+    pb::SetRequest request;
+    request.set_list_narrow_directory(id_.directory_id());
+    const SetReply reply =
+        co_await session_.router.call_slot(get_slot(id_.directory_id()), std::move(request));
+    SHOAL_CO_TRY(reply.get_status());
+    co_return append_entries(reply.response.listing_page(), page_);
+  }
+
+  Task<Status> fetch_shares() {
+    pb::SetRequest request;
+    request.set_describe_directory_share(id_.directory_id());
+    SHOAL_CO_ASSIGN(auto replies, co_await session_.router.call_owners(kAllSlots, std::move(request)));
+    shares_.clear();
+    for (SetReply& reply : replies) shares_.push_back(std::move(*reply.response.mutable_directory_share()));
+    co_return {};
+  }
+
+  // Fails with kConflict if the directory is too large or has changed.
+  Task<Status> list_unchanged_directory() {
+    std::uint64_t estimated_count = 0;
+    for (const pb::DirectoryShare& share : shares_) estimated_count += share.estimated_entry_count();
+    if (estimated_count > kMaxUnpinnedEntryCount) co_return ErrorCode::kConflict;
+    DirectoryScan scan(session_.router, id_, shares_, std::nullopt);
+    SHOAL_CO_TRY(co_await fill_page(scan, 2 * kMaxUnpinnedEntryCount));
+    co_return scan.is_finished() ? Status() : ErrorCode::kConflict;
+  }
+
+  Task<Status> start_pinned_scan() {
+    is_pinned_ = true;
+    SHOAL_CO_TRY(co_await pin_directory());
+    pinned_scan_.emplace(session_.router, id_, shares_, session_.router.get_clock());
+    renewal_.spawn(renew_pins());
+    co_return {};
+  }
+
+  Task<Status> fill_page(DirectoryScan& scan, std::size_t min_entry_count) {
+    while (page_.size() < min_entry_count && !scan.is_finished()) {
+      SHOAL_CO_ASSIGN(Page entries, co_await scan.read_entries());
+      if (page_.empty()) {
+        page_ = std::move(entries);
+      } else {
+        page_.insert(page_.end(), std::move_iterator(entries.begin()), std::move_iterator(entries.end()));
+      }
+    }
+    co_return {};
+  }
+
+  Task<Status> pin_directory() {
     pb::SetRequest request;
     *request.mutable_pin_listing() = id_;
     co_return to_status(co_await session_.router.call_owners(kAllSlots, std::move(request)));
@@ -70,7 +116,7 @@ class Listing final : public DirectoryStream {
   Task<> renew_pins() {
     while (true) {
       co_await sleep_for(session_.get_loop(), kListingPinTimeout / 5);
-      static_cast<void>(co_await pin());
+      static_cast<void>(co_await pin_directory());
     }
   }
 
@@ -82,86 +128,14 @@ class Listing final : public DirectoryStream {
     session_.send_cleanup(kAllSlots, std::move(request));
   }
 
-  Task<Status> start_wide_listing() {
-    session_.record_wide_directory(id_.directory_id());
-    is_pinned_ = true;
-    SHOAL_CO_TRY(co_await pin());
-    timestamp_ = session_.router.get_clock();
-    is_started_ = true;
-    renewal_.spawn(renew_pins());
-    prefetch_page();
-    co_return {};
-  }
-
-  void prefetch_page() {
-    const Promise<Result<Page>> page(session_.get_loop());
-    next_page_.emplace(page.get_future());
-    prefetch_.spawn(fetch_page(page));
-  }
-
-  Task<> fetch_page(Promise<Result<Page>> promise) {
-    Result<Page> page = Page();
-    while (page && page->empty() && !is_finished_) page = co_await fetch_window();
-    if (is_finished_) release_pins();
-    promise.set_value(std::move(page));
-  }
-
-  Task<Result<Page>> fetch_window() {
-    const Slot begin = get_slot(cursor_.hash());
-    const SlotSet window({begin, std::min(begin + window_size_, kSlotCount)});
-    const std::size_t owner_count = session_.layout.get_slot_map().group_by_owner(window).size();
-    pb::SetRequest request;
-    pb::ListWideDirectory& list = *request.mutable_list_wide_directory();
-    *list.mutable_listing() = id_;
-    *list.mutable_start() = cursor_;
-    list.set_timestamp(timestamp_);
-    // Until the density is known, the owners share the limit.
-    list.set_limit(is_density_known_ ? kMaxListingPageSize
-                                     : std::max<std::size_t>(kMinOwnerLimit, kFirstPageSize / owner_count));
-    SHOAL_CO_ASSIGN(auto replies, co_await session_.router.call_owners(window, std::move(request)));
-
-    std::optional<pb::ListingCursor> end;
-    for (const SetReply& reply : replies) {
-      if (reply.response.has_next_cursor() &&
-          (!end || get_sort_key(reply.response.next_cursor()) < get_sort_key(*end))) {
-        end = reply.response.next_cursor();
-      }
-    }
-    Page page;
-    for (SetReply& reply : replies) {
-      for (pb::NamedEntry& entry : *reply.response.mutable_entries()) {
-        if (!end || std::tuple(hash_name(id_.directory_id(), entry.name()), std::string_view(entry.name())) <
-                        get_sort_key(*end)) {
-          page.push_back(import_entry(entry));
-        }
-      }
-    }
-    advance(window.get_intervals().front(), std::move(end), page.size());
-    co_return page;
-  }
-
-  void advance(Interval window, std::optional<pb::ListingCursor> end, std::size_t entry_count) {
-    const std::uint64_t covered_count = (end ? get_slot(end->hash()) + 1 : window.end) - window.begin;
-    window_size_ = std::clamp<std::uint64_t>(
-        covered_count * kPageSize / std::max<std::size_t>(entry_count, kMinOwnerLimit), 1, kSlotCount);
-    is_density_known_ = true;
-    is_finished_ = !end && window.end == kSlotCount;
-    cursor_ = end.value_or(pb::ListingCursor());
-    if (!end) cursor_.set_hash(get_first_hash(window.end % kSlotCount));
-  }
-
   Session& session_;
   pb::ListingId id_;
-  Timestamp timestamp_ = 0;
-  pb::ListingCursor cursor_;
-  Slot window_size_ = kSlotCount;
+  std::vector<pb::DirectoryShare> shares_;
+  Page page_;  // Read, and not yet returned.
   bool is_started_ = false;
   bool is_pinned_ = false;
-  bool is_density_known_ = false;
-  bool is_finished_ = false;
-  std::optional<Future<Result<Page>>> next_page_;
+  std::optional<DirectoryScan> pinned_scan_;
   TaskScope renewal_;
-  TaskScope prefetch_;
 };
 
 }  // namespace

@@ -26,6 +26,7 @@ enum class SafetyRule : std::uint8_t {
   kMoveIdCounter,
   kLockAncestors,
   kFenceChunkBeforeRead,
+  kCheckDirectoryVersion,
 };
 
 inline SafetyRule disabled_safety_rule = SafetyRule::kNone;

@@ -31,6 +31,7 @@ void update_wide_directory(SetState& state, const pb::EntryName& name, const Ent
   if (change.previous && state.pins.find_oldest(name.directory_id())) {
     put_record(state.store, make_removed_entry_key(name, change.timestamp), *change.previous);
   }
+  state.directory_versions.record_change(name.directory_id(), state.get_clock());
   Timestamp& changed_at = state.changed_wide_directories[name.directory_id()];
   changed_at = std::max(changed_at, change.timestamp);
 }

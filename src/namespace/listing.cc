@@ -3,86 +3,153 @@
 #include <algorithm>
 #include <optional>
 #include <tuple>
+#include <vector>
 
+#include "common/safety_rule.h"
 #include "namespace/records.h"
 
 namespace shoal {
 namespace {
 
-void add_entry(pb::SetResponse& response, std::string_view name, const pb::Entry& entry) {
-  pb::NamedEntry& added = *response.add_entries();
-  added.set_name(name.data(), name.size());
-  added.set_inode_id(entry.inode_id());
-  added.set_file_type(entry.file_type());
+// The estimate of a share's size has a relative standard deviation of 1 / sqrt(kSampleSize).
+constexpr std::uint64_t kSampleSize = 64;
+
+void add_entry(pb::ListingPage& page, std::string_view name, const pb::Entry& entry) {
+  page.mutable_names()->append(name).push_back('\0');
+  page.add_inode_ids(entry.inode_id());
+  page.add_file_types(entry.file_type());
 }
 
-bool is_before(const EntryKeyParts& parts, const pb::ListingCursor& cursor) {
-  return std::tuple(parts.hash, parts.name) < std::tuple(cursor.hash(), std::string_view(cursor.name()));
+bool is_in_page(const EntryKeyParts& parts, const pb::ListingPage& page) {
+  return !page.has_next_cursor() ||
+         std::tuple(parts.hash, parts.name) <
+             std::tuple(page.next_cursor().hash(), std::string_view(page.next_cursor().name()));
 }
 
-// Adds the entries of one table, and lowers the response's cursor if it reaches the limit. The client
-// ignores the entries from the cursor on.
-void add_page(SetState& state, Table table, const pb::ListWideDirectory& request, const SlotSet& slots,
-              pb::SetResponse& response) {
+// Visits the records of `table` that are in the page, and ends the page earlier if they reach the limit.
+void scan_page(SetState& state, Table table, const pb::ListWideDirectory& request, const SlotSet& slots,
+               pb::ListingPage& page, std::invocable<std::string_view, const pb::Entry&> auto visit) {
   const EntryKeyParts start{request.listing().directory_id(), request.start().hash(), request.start().name()};
-  std::uint32_t visited_count = 0;
+  std::uint32_t name_count = 0;
   std::string previous_name;
-  scan_wide_entries(state, table, start, slots, [&](std::string_view key, std::string_view value) {
+  scan_entries(state, table, start, slots, [&](std::string_view key, std::string_view value) {
     const EntryKeyParts parts = parse_entry_key(key);
-    if (response.has_next_cursor() && !is_before(parts, response.next_cursor())) return false;
+    if (!is_in_page(parts, page)) return false;
     // A page never ends between two versions of one name.
-    if (parts.name != previous_name && visited_count++ == request.limit()) {
-      response.mutable_next_cursor()->set_hash(parts.hash);
-      response.mutable_next_cursor()->set_name(std::string(parts.name));
+    if (parts.name != previous_name && name_count++ == request.limit()) {
+      page.mutable_next_cursor()->set_hash(parts.hash);
+      page.mutable_next_cursor()->set_name(std::string(parts.name));
       return false;
     }
-    previous_name = parts.name;
-    const auto entry = parse_record<pb::Entry>(value);
-    const bool was_removed = table == Table::kRemovedEntry && parse_removal_time(key) <= request.timestamp();
-    if (entry.created_at() <= request.timestamp() && !was_removed) add_entry(response, parts.name, entry);
+    if (table == Table::kRemovedEntry) previous_name = parts.name;
+    visit(key, parse_record<pb::Entry>(value));
     return true;
   });
 }
 
-}  // namespace
+Timestamp get_change_time(const SetState& state, InodeId directory_id) {
+  return std::max(state.directory_versions.get_change_time(directory_id),
+                  state.get_identity().last_acquired_at());
+}
 
-void scan_wide_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
-                       ScanVisitor visitor) {
-  const std::string end = get_prefix_end(make_key(table, start.directory_id));
-  std::optional<std::string> begin = make_entry_key(table, start);
-  // Each scan ends at the first key outside `slots`, and the next starts at the following interval.
-  while (begin) {
-    const std::string scan_begin = *std::exchange(begin, std::nullopt);
-    state.store.scan(scan_begin, end, [&](std::string_view key, std::string_view value) {
-      const Slot slot = get_slot(parse_entry_key(key).hash);
-      const Interval* interval = slots.find_next(slot);
-      if (interval == nullptr) return false;
-      if (interval->begin <= slot) return visitor(key, value);
-      begin = make_key(table, start.directory_id, get_first_hash(interval->begin));
-      return false;
-    });
+Status list_unchanged_entries(SetState& state, const pb::ListWideDirectory& request, const SlotSet& slots,
+                              pb::ListingPage& page) {
+  const InodeId directory_id = request.listing().directory_id();
+  if ((request.version().set_id() != state.get_set_id() ||
+       request.version().changed_at() < get_change_time(state, directory_id) ||
+       state.transactions.find_entry_lock(directory_id, slots, UINT64_MAX) != nullptr) &&
+      is_enforced(SafetyRule::kCheckDirectoryVersion)) {
+    return ErrorCode::kConflict;
   }
+  scan_page(state, Table::kWideEntry, request, slots, page,
+            [&](std::string_view key, const pb::Entry& entry) {
+              add_entry(page, parse_entry_key(key).name, entry);
+            });
+  return {};
 }
 
-void list_narrow_entries(SetState& state, InodeId directory_id, const SlotSet& slots,
-                         pb::SetResponse& response) {
-  scan_prefix(state.store, make_key(Table::kNarrowEntry, directory_id),
-              [&](std::string_view key, std::string_view value) {
-                const EntryKeyParts parts = parse_entry_key(key);
-                if (slots.contains(get_slot(parts.hash)))
-                  add_entry(response, parts.name, parse_record<pb::Entry>(value));
-                return true;
-              });
-}
-
-Status list_wide_entries(SetState& state, const pb::ListWideDirectory& request, const SlotSet& slots,
-                         pb::SetResponse& response) {
+Status list_pinned_entries(SetState& state, const pb::ListWideDirectory& request, const SlotSet& slots,
+                           pb::ListingPage& page) {
   const pb::ListingPin* pin = state.pins.find_covering(ListingPins::get_pin_id(request.listing()), slots);
   if (pin == nullptr || pin->pinned_at() > request.timestamp()) {
     return Error{ErrorCode::kStaleHandle, "the listing has expired"};
   }
-  add_page(state, Table::kWideEntry, request, slots, response);
-  add_page(state, Table::kRemovedEntry, request, slots, response);
+  // Either table can end the page, so the removed entries are added once its end is known.
+  std::vector<std::pair<std::string, pb::Entry>> removed_entries;
+  scan_page(state, Table::kRemovedEntry, request, slots, page,
+            [&](std::string_view key, const pb::Entry& entry) {
+              if (entry.created_at() <= request.timestamp() && request.timestamp() < parse_removal_time(key))
+                removed_entries.emplace_back(key, entry);
+            });
+  scan_page(state, Table::kWideEntry, request, slots, page,
+            [&](std::string_view key, const pb::Entry& entry) {
+              if (entry.created_at() <= request.timestamp())
+                add_entry(page, parse_entry_key(key).name, entry);
+            });
+  for (const auto& [key, entry] : removed_entries) {
+    if (const EntryKeyParts parts = parse_entry_key(key); is_in_page(parts, page))
+      add_entry(page, parts.name, entry);
+  }
+  return {};
+}
+
+}  // namespace
+
+void scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
+                  ScanVisitor visitor) {
+  // Each scan ends at the first key outside `slots`, and the next starts at the following interval.
+  const Interval* interval = slots.find_next(get_slot(start.hash));
+  if (interval == nullptr) return;
+  const Slot end_slot = slots.get_intervals().back().end;
+  const std::string end = end_slot == kSlotCount
+                              ? get_prefix_end(make_key(table, start.directory_id))
+                              : make_key(table, start.directory_id, get_first_hash(end_slot));
+  for (bool has_next_interval = true; std::exchange(has_next_interval, false);) {
+    const std::string begin = std::max(make_entry_key(table, start),
+                                       make_key(table, start.directory_id, get_first_hash(interval->begin)));
+    state.store.scan(begin, end, [&](std::string_view key, std::string_view value) {
+      const Slot slot = get_slot(parse_entry_key(key).hash);
+      if (slot >= interval->end) interval = slots.find_next(slot);
+      has_next_interval = slot < interval->begin;
+      return !has_next_interval && visitor(key, value);
+    });
+  }
+}
+
+void list_narrow_entries(SetState& state, InodeId directory_id, pb::ListingPage& page) {
+  scan_prefix(state.store, make_key(Table::kNarrowEntry, directory_id),
+              [&](std::string_view key, std::string_view value) {
+                add_entry(page, parse_entry_key(key).name, parse_record<pb::Entry>(value));
+                return true;
+              });
+}
+
+pb::DirectoryShare describe_directory_share(SetState& state, InodeId directory_id, const SlotSet& slots) {
+  std::uint64_t entry_count = 0;
+  Slot sample_end = kSlotCount;
+  scan_entries(state, Table::kWideEntry, {.directory_id = directory_id}, slots,
+               [&](std::string_view key, std::string_view /*value*/) {
+                 if (++entry_count == kSampleSize) sample_end = get_slot(parse_entry_key(key).hash) + 1;
+                 return entry_count < kSampleSize;
+               });
+  pb::DirectoryShare share;
+  *share.mutable_slots() = slots.to_slot_list();
+  share.mutable_version()->set_set_id(state.get_set_id());
+  share.mutable_version()->set_changed_at(get_change_time(state, directory_id));
+  const std::uint64_t sampled_slot_count = slots.intersect(SlotSet({0, sample_end})).count_values();
+  share.set_estimated_entry_count(entry_count * slots.count_values() /
+                                  std::max<std::uint64_t>(sampled_slot_count, 1));
+  return share;
+}
+
+Status list_wide_entries(SetState& state, const pb::ListWideDirectory& request, const SlotSet& slots,
+                         pb::ListingPage& page) {
+  SHOAL_TRY(request.has_version() ? list_unchanged_entries(state, request, slots, page)
+                                  : list_pinned_entries(state, request, slots, page));
+  if (page.has_next_cursor()) {
+    *page.mutable_remaining_slots() =
+        slots.intersect(SlotSet({get_slot(page.next_cursor().hash()), kSlotCount})).to_slot_list();
+  }
   return {};
 }
 

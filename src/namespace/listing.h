@@ -1,21 +1,25 @@
-// Reads the entries of a directory. The caller has waited for the intents on them.
+// Reads the entries of a directory.
 #pragma once
 
 #include "namespace/set_state.h"
 
 namespace shoal {
 
-// Visits the keys of `table` (kWideEntry or kRemovedEntry) in `slots` from `start` on, in order.
-void scan_wide_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
-                       ScanVisitor visitor);
+// Visits the keys of an entry table from `start` on, in order, whose hashes are in `slots`.
+void scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
+                  ScanVisitor visitor);
 
-// Adds the entries of a narrow directory whose hashes are in `slots`.
-void list_narrow_entries(SetState& state, InodeId directory_id, const SlotSet& slots,
-                         pb::SetResponse& response);
+// Requires that no intent is on the directory's entries.
+void list_narrow_entries(SetState& state, InodeId directory_id, pb::ListingPage& page);
 
-// Adds one page of the entries that `slots` held at the request's timestamp, which the set's clock has
-// reached. Fails with kStaleHandle if the listing's pin has expired.
+// Reads a bounded number of entries, whatever the directory's size.
+pb::DirectoryShare describe_directory_share(SetState& state, InodeId directory_id, const SlotSet& slots);
+
+// Returns one page of the entries that `slots` hold in the request's snapshot.
+// With a timestamp, it requires that the set's clock has reached it and that no earlier intent is on the
+// entries, and fails with kStaleHandle if the listing's pin has expired.
+// With a version, it fails with kConflict unless that is the present version and no intent is on the entries.
 Status list_wide_entries(SetState& state, const pb::ListWideDirectory& request, const SlotSet& slots,
-                         pb::SetResponse& response);
+                         pb::ListingPage& page);
 
 }  // namespace shoal

@@ -7,6 +7,7 @@
 #include <absl/container/btree_set.h>
 
 #include "layout/slot_map.h"
+#include "namespace/directory_versions.h"
 #include "namespace/lease_marks.h"
 #include "namespace/listing_pins.h"
 #include "namespace/transaction_table.h"
@@ -48,6 +49,7 @@ class SetState {
   TransactionTable transactions;
   ListingPins pins;
   LeaseMarks leases;
+  DirectoryVersions directory_versions;
   absl::btree_set<InodeId> widening_directories;
 
   // Hints for the leader. They are not saved, and replicas may differ in them.

@@ -35,11 +35,11 @@ void attach_directory(SetState& state, const pb::Attachment& attachment) {
 
 bool has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slots) {
   bool is_found = false;
-  scan_wide_entries(state, Table::kWideEntry, {.directory_id = directory_id}, slots,
-                    [&](std::string_view /*key*/, std::string_view /*value*/) {
-                      is_found = true;
-                      return false;
-                    });
+  scan_entries(state, Table::kWideEntry, {.directory_id = directory_id}, slots,
+               [&](std::string_view /*key*/, std::string_view /*value*/) {
+                 is_found = true;
+                 return false;
+               });
   return is_found;
 }
 
@@ -60,6 +60,19 @@ void begin_widening(SetState& state, InodeId directory_id) {
   put_inode(state, *inode);
   state.store.put(make_key(Table::kWidening, directory_id), {});
   state.widening_directories.insert(directory_id);
+}
+
+void export_entries(SetState& state, InodeId directory_id, const SlotSet& slots,
+                    google::protobuf::RepeatedPtrField<pb::NamedEntry>& entries) {
+  scan_entries(state, Table::kNarrowEntry, {.directory_id = directory_id}, slots,
+               [&](std::string_view key, std::string_view value) {
+                 const auto entry = parse_record<pb::Entry>(value);
+                 pb::NamedEntry& added = *entries.Add();
+                 added.set_name(std::string(parse_entry_key(key).name));
+                 added.set_inode_id(entry.inode_id());
+                 added.set_file_type(entry.file_type());
+                 return true;
+               });
 }
 
 Status install_entries(SetState& state, const pb::InstallEntries& request) {

@@ -19,6 +19,9 @@ Status detach_directory(SetState& state, InodeId directory_id, const SlotSet& sl
 bool has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slots);
 
 void begin_widening(SetState& state, InodeId directory_id);
+// Adds the entries of a widening directory that belong to `slots` once it is wide.
+void export_entries(SetState& state, InodeId directory_id, const SlotSet& slots,
+                    google::protobuf::RepeatedPtrField<pb::NamedEntry>& entries);
 // Fails with kUnavailable if the entries may be outdated and must be fetched again.
 Status install_entries(SetState& state, const pb::InstallEntries& request);
 // Fails with kConflict while an entry is leased: the entry's next owner would not know of the lease.

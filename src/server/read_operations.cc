@@ -10,6 +10,7 @@
 #include "namespace/listing.h"
 #include "namespace/records.h"
 #include "namespace/transactions.h"
+#include "namespace/wide_directories.h"
 
 namespace shoal {
 namespace {
@@ -51,14 +52,15 @@ Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) 
 Status list_narrow_directory(SetState& state, InodeId directory_id, pb::SetResponse& response) {
   SHOAL_ASSIGN(const pb::Inode directory, get_directory(state, directory_id));
   if (directory.attributes().directory().spread() == pb::SPREAD_WIDE) return ErrorCode::kDirectoryIsWide;
-  list_narrow_entries(state, directory_id, kAllSlots, response);
+  list_narrow_entries(state, directory_id, *response.mutable_listing_page());
   return {};
 }
 
 Status fetch_directory(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response) {
   SHOAL_ASSIGN(pb::Inode directory, get_directory(state, request.directory_id()));
   if (directory.attributes().directory().spread() == pb::SPREAD_WIDENING) {
-    list_narrow_entries(state, request.directory_id(), SlotSet(request.entry_slots()), response);
+    export_entries(state, request.directory_id(), SlotSet(request.entry_slots()),
+                   *response.mutable_entries());
   }
   *response.mutable_outcome()->mutable_attributes() = std::move(*directory.mutable_attributes());
   return {};
@@ -116,7 +118,12 @@ Status read_state(SetState& state, const MoveState& moves, const pb::SetRequest&
     case pb::SetRequest::kListNarrowDirectory:
       return list_narrow_directory(state, request.list_narrow_directory(), response);
     case pb::SetRequest::kListWideDirectory:
-      return list_wide_entries(state, request.list_wide_directory(), SlotSet(request.slots()), response);
+      return list_wide_entries(state, request.list_wide_directory(), SlotSet(request.slots()),
+                               *response.mutable_listing_page());
+    case pb::SetRequest::kDescribeDirectoryShare:
+      *response.mutable_directory_share() =
+          describe_directory_share(state, request.describe_directory_share(), SlotSet(request.slots()));
+      return {};
     case pb::SetRequest::kFetchDirectory:
       return fetch_directory(state, request.fetch_directory(), response);
     case pb::SetRequest::kFindLockConflict:

@@ -45,8 +45,7 @@ Task<> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest& req
       leases_.acknowledge_recall(request);
       return reply_with_status(make_ready_task(Status()), reply);
     case pb::SetRequest::kPinListing:
-      garbage_collector_.renew_pin(request.pin_listing());
-      return proposer_.propose(request, {}, reply.response);
+      return handle_pin(request, reply);
     case pb::SetRequest::kPullEntries:
       return reply_with_status(handle_pull_entries(request), reply);
     case pb::SetRequest::kUnpinListing:
@@ -94,7 +93,7 @@ Task<Status> SetLeader::admit_read(const pb::SetRequest& request) {
 
 Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetRequest& request,
                                     SetReply& reply) {
-  if (request.has_list_wide_directory()) {
+  if (request.list_wide_directory().has_timestamp()) {
     garbage_collector_.renew_pin(request.list_wide_directory().listing());
     SHOAL_CO_TRY(co_await raise_clock(request.list_wide_directory().timestamp()));
   }
@@ -137,6 +136,14 @@ Task<Status> SetLeader::handle_resolve(pb::SetRequest& request) {
   *command.mutable_request() = request;
   const Urgency urgency = gate_.has_waiters() ? Urgency::kImmediate : Urgency::kDeferred;
   co_return to_status((co_await context_.propose(command, {}, urgency)).outcome());
+}
+
+Task<> SetLeader::handle_pin(pb::SetRequest& request, SetReply& reply) {
+  garbage_collector_.renew_pin(request.pin_listing());
+  const bool is_renewal = context_.state.pins.find_covering(ListingPins::get_pin_id(request.pin_listing()),
+                                                            SlotSet(request.slots())) != nullptr;
+  return is_renewal ? reply_with_status(gate_.admit(request, true), reply)
+                    : proposer_.propose(request, {}, reply.response);
 }
 
 Task<Status> SetLeader::handle_pull_entries(const pb::SetRequest& request) {

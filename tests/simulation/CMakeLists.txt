@@ -27,6 +27,7 @@ foreach(pair
     BreakTransactionDeadlock:opposite-renames
     CheckDataEpoch:random
     CheckDirectoryLayout:random
+    CheckDirectoryVersion:listing-with-rename
     CheckRetryRecord:random
     ConfirmTermBeforeRejoin:deposed-leader-and-rollback
     FenceAttach:late-attachment

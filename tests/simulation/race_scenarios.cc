@@ -224,6 +224,10 @@ void run_listing_with_lagging_clock(Simulation& simulation) {
   });
   const Operation& listing = test_bed.start_operation(lister, {.type = kList, .inode_id = kRootInodeId});
   gate.expect_packet();
+  // This change makes the listing pin the directory and request the page again.
+  test_bed.create_file(test_bed.find_name_on_set(kRootInodeId, 2));
+  gate.send_packets(gate.take_packets());
+  gate.expect_packet();
   simulation.run_for(20ms);
   test_bed.expect_success(rename);
   gate.release();

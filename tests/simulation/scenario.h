@@ -22,6 +22,8 @@ void run_corrupt_requests(simulator::Simulation& simulation);
 std::vector<Scenario> list_outage_scenarios();
 // Each party of an operation is killed at each of its steps.
 std::vector<Scenario> list_kill_point_scenarios();
+// A listing of a wide directory is a snapshot, with a pin and without.
+std::vector<Scenario> list_listing_scenarios();
 // Holders of leases are cut off.
 std::vector<Scenario> list_lease_scenarios();
 // Message orders that random faults rarely produce.
