@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "namespace/entries.h"
+#include "namespace/inodes.h"
+#include "namespace/retry_records.h"
 #include "namespace/wide_directories.h"
 
 namespace shoal {
@@ -24,7 +27,7 @@ LockList get_locks(const SetState& state, const pb::SetRequest& request) {
       return {{make_inode_key(request.list_narrow_directory()), true}};
     case pb::SetRequest::kFetchDirectory: {
       const InodeId directory_id = request.fetch_directory().directory_id();
-      return {{make_inode_key(directory_id), state.widening_directories.contains(directory_id)}};
+      return {{make_inode_key(directory_id), find_running_attempt(state, directory_id).has_value()}};
     }
     case pb::SetRequest::kSetAttributes:
       return {{make_inode_key(request.set_attributes().inode_id()), true}};
@@ -38,10 +41,14 @@ LockList get_locks(const SetState& state, const pb::SetRequest& request) {
   }
 }
 
-bool is_frozen(const SetState& state, const pb::Step& step) {
+bool is_frozen(SetState& state, const pb::Step& step) {
   const pb::EntryName* name = find_entry_name(step);
-  if (name != nullptr) return !name->wide() && state.widening_directories.contains(name->directory_id());
-  return step.has_remove_directory() && state.widening_directories.contains(step.remove_directory());
+  if (name != nullptr) return !name->wide() && find_running_attempt(state, name->directory_id());
+  if (!step.has_remove_directory() || !state.widening_directories.contains(step.remove_directory()))
+    return false;
+  // Other sets may hold copies of former entries. The removal of a directory with entries fails anyway.
+  return find_running_attempt(state, step.remove_directory()) ||
+         get_directory(state, step.remove_directory())->attributes().directory().entry_count() == 0;
 }
 
 }  // namespace
@@ -79,6 +86,18 @@ std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& reque
     if (holder != nullptr) return Blocker{holder};
   }
   return std::nullopt;
+}
+
+Status check_directory_layouts(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome) {
+  for (const pb::Step* step : get_steps(request)) {
+    const pb::EntryName* name = find_entry_name(*step);
+    if (name != nullptr &&
+        check_directory_layout(state, *name, outcome).code() == ErrorCode::kDirectoryIsWide &&
+        request.retry_id().started_at() >= state.get_counters().retry_floor() && !has_run(state, request)) {
+      return ErrorCode::kDirectoryIsWide;
+    }
+  }
+  return {};
 }
 
 absl::InlinedVector<InodeId, 2> find_missing_attachments(SetState& state, const pb::SetRequest& request) {

@@ -9,7 +9,7 @@
 namespace shoal {
 
 struct Blocker {
-  // The holder of a conflicting lock, valid until the state changes. Null for a widening directory.
+  // The holder of a conflicting lock, valid until the state changes. Null for a frozen directory.
   const pb::Transaction* transaction = nullptr;
 };
 
@@ -19,6 +19,10 @@ std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& reque
 const pb::Transaction* find_transaction(const pb::SetRequest& request);
 // Returns the steps of an Execute or Prepare request.
 absl::InlinedVector<const pb::Step*, 2> get_steps(const pb::SetRequest& request);
+
+// Fails with kDirectoryIsWide, and fills `outcome`, if `request` has a narrow name in a wide directory and
+// has not run. No copy of it can take effect then, so the refusal need not be logged.
+Status check_directory_layouts(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome);
 
 // Returns the wide directories to which the set must attach before it applies `request`.
 absl::InlinedVector<InodeId, 2> find_missing_attachments(SetState& state, const pb::SetRequest& request);

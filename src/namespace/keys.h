@@ -21,7 +21,7 @@ enum class Table : char {
   kBlob = kBlobKeyPrefix,  // slot, blob id -> blob
   kChunk = 'c',            // slot, inode id, chunk index -> Chunk; index 0 has the epoch of the whole slot
   kDecision = 'd',         // slot, transaction id -> Decision
-  kWidening = 'g',         // directory id -> empty
+  kWidening = 'g',         // directory id -> Widening
   kRemovedEntry = 'h',     // directory id, name hash, name, NUL, removal timestamp -> Entry
   kInode = 'i',            // inode id -> Inode
   kFileLocks = 'k',        // inode id, session id -> HeldFileLocks

@@ -50,7 +50,7 @@ class SetState {
   ListingPins pins;
   LeaseMarks leases;
   DirectoryVersions directory_versions;
-  absl::btree_set<InodeId> widening_directories;
+  absl::btree_map<InodeId, pb::Widening> widening_directories;
 
   // Hints for the leader. They are not saved, and replicas may differ in them.
   absl::btree_set<InodeId> widening_candidates;

@@ -15,6 +15,26 @@ std::string make_detach_time_key(InodeId directory_id) {
   return make_key(Table::kDetachTime, static_cast<std::uint16_t>(directory_id % kDetachBucketCount));
 }
 
+// Refuses the attachments and copies of the directory that this set has already requested.
+void fence_pending_fetches(SetState& state, InodeId directory_id) {
+  state.store.put(make_detach_time_key(directory_id), encode_integer(state.get_clock()));
+}
+
+void save_widening(SetState& state, InodeId directory_id, pb::Widening widening) {
+  put_record(state.store, make_key(Table::kWidening, directory_id), widening);
+  state.widening_directories.insert_or_assign(directory_id, std::move(widening));
+}
+
+void remove_entries(SetState& state, Table table, InodeId directory_id, const SlotSet& slots) {
+  std::vector<std::string> keys;
+  scan_entries(state, table, {.directory_id = directory_id}, slots,
+               [&](std::string_view key, std::string_view /*value*/) {
+                 keys.emplace_back(key);
+                 return true;
+               });
+  for (const std::string& key : keys) state.store.remove(key);
+}
+
 bool is_current(SetState& state, const pb::Attachment& attachment) {
   return attachment.requested_at() >= state.get_identity().last_acquired_at() &&
          attachment.requested_at() >=
@@ -46,20 +66,31 @@ bool has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slot
 Status detach_directory(SetState& state, InodeId directory_id, const SlotSet& slots) {
   if (has_wide_entries(state, directory_id, slots)) return ErrorCode::kNotEmpty;
   state.store.remove(make_key(Table::kAttachment, directory_id));
-  state.store.put(make_detach_time_key(directory_id), encode_integer(state.get_clock()));
+  fence_pending_fetches(state, directory_id);
   return {};
+}
+
+std::optional<std::uint32_t> find_running_attempt(const SetState& state, InodeId directory_id) {
+  const auto position = state.widening_directories.find(directory_id);
+  if (position == state.widening_directories.end() || position->second.is_suspended()) return std::nullopt;
+  return position->second.attempt_index();
 }
 
 void begin_widening(SetState& state, InodeId directory_id) {
   state.widening_candidates.erase(directory_id);
+  if (const auto position = state.widening_directories.find(directory_id);
+      position != state.widening_directories.end()) {
+    pb::Widening widening = position->second;
+    widening.clear_is_suspended();
+    return save_widening(state, directory_id, std::move(widening));
+  }
   Result<pb::Inode> inode = get_directory(state, directory_id);
   if (!inode || inode->attributes().directory().spread() != pb::SPREAD_NARROW) return;
   // A prepared removal has relied on the directory being narrow.
   if (state.transactions.find_conflict({make_inode_key(directory_id), false}) != nullptr) return;
   inode->mutable_attributes()->mutable_directory()->set_spread(pb::SPREAD_WIDENING);
   put_inode(state, *inode);
-  state.store.put(make_key(Table::kWidening, directory_id), {});
-  state.widening_directories.insert(directory_id);
+  save_widening(state, directory_id, {});
 }
 
 void export_entries(SetState& state, InodeId directory_id, const SlotSet& slots,
@@ -75,12 +106,16 @@ void export_entries(SetState& state, InodeId directory_id, const SlotSet& slots,
                });
 }
 
-Status install_entries(SetState& state, const pb::InstallEntries& request) {
+Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots) {
   const InodeId directory_id = request.attachment().directory_id();
   if (is_enforced(SafetyRule::kFenceWideningInstall)) {
     // Any attachment shows that widening has finished, and that the entries may have changed since.
     if (state.store.find(make_key(Table::kAttachment, directory_id))) return {};
     if (!is_current(state, request.attachment())) return ErrorCode::kUnavailable;
+  }
+  if (request.replaces_earlier_copy()) {
+    remove_entries(state, Table::kWideEntry, directory_id, slots);
+    fence_pending_fetches(state, directory_id);
   }
   for (const pb::NamedEntry& named_entry : request.entries()) {
     pb::Entry entry;
@@ -92,18 +127,14 @@ Status install_entries(SetState& state, const pb::InstallEntries& request) {
   return {};
 }
 
-Status finish_widening(SetState& state, InodeId directory_id) {
-  if (!state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id)).empty())
+Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index) {
+  if (find_running_attempt(state, directory_id) != attempt_index ||
+      !state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id)).empty()) {
     return ErrorCode::kConflict;
-  if (state.widening_directories.erase(directory_id) == 0) return {};
+  }
+  state.widening_directories.erase(directory_id);
   state.store.remove(make_key(Table::kWidening, directory_id));
-  std::vector<std::string> entry_keys;
-  scan_prefix(state.store, make_key(Table::kNarrowEntry, directory_id),
-              [&](std::string_view key, std::string_view) {
-                entry_keys.emplace_back(key);
-                return true;
-              });
-  for (const std::string& key : entry_keys) state.store.remove(key);
+  remove_entries(state, Table::kNarrowEntry, directory_id, kAllSlots);
   update_inode(state, directory_id, [](pb::Inode& inode) {
     pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
     directory.set_spread(pb::SPREAD_WIDE);
@@ -111,6 +142,15 @@ Status finish_widening(SetState& state, InodeId directory_id) {
     directory.clear_created_count();
   });
   return {};
+}
+
+void abort_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index) {
+  if (find_running_attempt(state, directory_id) != attempt_index) return;
+  pb::Widening widening = state.widening_directories.at(directory_id);
+  widening.set_attempt_index(attempt_index + 1);
+  widening.set_is_suspended(true);
+  if (attempt_index == 0) widening.set_first_aborted_at(state.get_clock());
+  save_widening(state, directory_id, std::move(widening));
 }
 
 void touch_directories(SetState& state, const pb::TouchDirectories& request) {

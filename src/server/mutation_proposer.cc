@@ -45,9 +45,14 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
   while (true) {
     LeaseManager::RevocationList revocations;
     command.clear_revoked_keys();
+    pb::Outcome layout_refusal;
     Status status = ErrorCode::kNoSpace;
     if (!context_.log.is_out_of_space() || !consumes_space(request, payloads)) {
-      status = co_await prepare_command(command, revocations);
+      status = co_await prepare_command(command, revocations, layout_refusal);
+    }
+    if (status.code() == ErrorCode::kDirectoryIsWide) {
+      *response.mutable_outcome() = std::move(layout_refusal);
+      co_return set_status(*response.mutable_outcome(), status);
     }
     if (!status) {
       if (!request.has_retry_id() || !is_final_refusal(status.code()))
@@ -68,10 +73,12 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
 }
 
 Task<Status> MutationProposer::prepare_command(pb::SetCommand& command,
-                                               LeaseManager::RevocationList& revocations) {
+                                               LeaseManager::RevocationList& revocations,
+                                               pb::Outcome& layout_refusal) {
   command.clear_attachments();
   const pb::SetRequest& request = command.request();
   SHOAL_CO_TRY(co_await gate_.admit(request, false));
+  SHOAL_CO_TRY(check_directory_layouts(context_.state, request, layout_refusal));
   // The state machine refuses a fenced writer, which must not recall its successor's lease.
   if (!check_write_lease(context_.state, request)) co_return {};
   for (std::string& key : find_lease_conflicts(context_.state, request)) {
@@ -84,24 +91,11 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command,
     command.set_grants_write_lease(leases_.may_grant_write_lease(get_written_chunk(request).first));
   }
   for (const InodeId directory_id : find_missing_attachments(context_.state, request)) {
-    SHOAL_CO_TRY(co_await add_attachment(command, directory_id));
+    Result<pb::Attachment> attachment = co_await attachments_.fetch_attachment(directory_id);
+    if (!attachment)
+      co_return is_final_refusal(attachment.code()) ? attachment.code() : ErrorCode::kUnavailable;
+    *command.add_attachments() = *std::move(attachment);
   }
-  co_return {};
-}
-
-Task<Status> MutationProposer::add_attachment(pb::SetCommand& command, InodeId directory_id) {
-  pb::Attachment attachment;
-  attachment.set_directory_id(directory_id);
-  attachment.set_requested_at(context_.state.get_clock());
-  pb::SetRequest request;
-  request.mutable_fetch_directory()->set_directory_id(directory_id);
-  const SetReply reply = co_await context_.router.call_slot(get_slot(directory_id), std::move(request));
-  if (!reply.get_status())
-    co_return is_final_refusal(reply.get_code()) ? reply.get_code() : ErrorCode::kUnavailable;
-  if (reply.response.outcome().attributes().directory().spread() != pb::SPREAD_WIDE) {
-    co_return ErrorCode::kInvalidArgument;
-  }
-  *command.add_attachments() = std::move(attachment);
   co_return {};
 }
 

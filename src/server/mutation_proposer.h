@@ -2,11 +2,12 @@
 // defragments chunks, and proposes again when the state machine finds that the mutation is blocked after all.
 //
 // A refusal that tells the client that the mutation did not happen is logged too. Otherwise a delayed
-// duplicate of the request could still take effect.
+// duplicate of the request could still take effect. kDirectoryIsWide is not, since a directory stays wide.
 #pragma once
 
 #include <absl/container/btree_set.h>
 
+#include "server/attachment_fetcher.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
 #include "server/request_gate.h"
@@ -16,21 +17,23 @@ namespace shoal {
 class MutationProposer {
  public:
   MutationProposer(LeaderContext& context, RequestGate& gate, LeaseManager& leases)
-      : context_(context), gate_(gate), leases_(leases) {}
+      : context_(context), gate_(gate), leases_(leases), attachments_(context) {}
 
   // Replaces `response`. Does not change `request`, which the command borrows.
   Task<> propose(pb::SetRequest& request, std::vector<Bytes> payloads, pb::SetResponse& response,
                  Urgency urgency = Urgency::kImmediate);
 
  private:
-  Task<Status> prepare_command(pb::SetCommand& command, LeaseManager::RevocationList& revocations);
-  Task<Status> add_attachment(pb::SetCommand& command, InodeId directory_id);
+  Task<Status> prepare_command(pb::SetCommand& command, LeaseManager::RevocationList& revocations,
+                               pb::Outcome& layout_refusal);
+
   Task<Status> defragment(const pb::SetRequest& request);
   Task<Status> rewrite_chunk(InodeId inode_id, ChunkIndex chunk_index);
 
   LeaderContext& context_;
   RequestGate& gate_;
   LeaseManager& leases_;
+  AttachmentFetcher attachments_;
   absl::btree_set<std::pair<InodeId, ChunkIndex>> chunks_being_rewritten_;
 };
 

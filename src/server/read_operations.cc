@@ -58,7 +58,9 @@ Status list_narrow_directory(SetState& state, InodeId directory_id, pb::SetRespo
 
 Status fetch_directory(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response) {
   SHOAL_ASSIGN(pb::Inode directory, get_directory(state, request.directory_id()));
-  if (directory.attributes().directory().spread() == pb::SPREAD_WIDENING) {
+  if (const std::optional<std::uint32_t> attempt_index =
+          find_running_attempt(state, request.directory_id())) {
+    response.set_widening_attempt_index(*attempt_index);
     export_entries(state, request.directory_id(), SlotSet(request.entry_slots()),
                    *response.mutable_entries());
   }

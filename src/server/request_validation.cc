@@ -220,7 +220,7 @@ Status validate_slots(const Request& request) {
     return require(request.has_slot() && request.slot() == *slot && !request.has_slots(),
                    "the slot is not that of the operation");
   }
-  if (request.operation_case() >= Request::kPing) {
+  if (request.operation_case() >= Request::kPing && !(request.has_ping() && request.has_slots())) {
     return require(!request.has_slot() && !request.has_slots(), "a request to a set has no slots");
   }
   SHOAL_TRY(request.has_slots() ? validate_slot_list(request.slots())

@@ -19,17 +19,20 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       gate_(context_),
       leases_(context_, transport),
       proposer_(context_, gate_, leases_),
-      directories_(context_, leases_),
+      widener_(context_, leases_),
+      directory_times_(context_),
       garbage_collector_(context_),
       chunk_collector_(context_),
       move_sender_(context_, leases_) {
-  directories_.start_pending_work();
+  widener_.start_pending_widenings();
+  directory_times_.start_pending_report();
 }
 
 void SetLeader::handle_applied_command() {
   context_.command_applied.notify_all();
   leases_.handle_applied_command();
-  directories_.start_pending_work();
+  widener_.start_pending_widenings();
+  directory_times_.start_pending_report();
 }
 
 Task<> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest& request,
@@ -66,6 +69,7 @@ Task<> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest& req
 
 Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& request,
                                   std::vector<Bytes> payloads, SetReply& reply) {
+  const DirectoryWidener::PendingInsertion insertion(widener_, request);
   const bool is_streaming = request.write_inode().has_data_epoch() || request.has_reserve_chunks();
   co_await proposer_.propose(request, std::move(payloads), reply.response,
                              is_streaming ? Urgency::kStreaming : Urgency::kImmediate);
@@ -148,7 +152,7 @@ Task<> SetLeader::handle_pin(pb::SetRequest& request, SetReply& reply) {
 
 Task<Status> SetLeader::handle_pull_entries(const pb::SetRequest& request) {
   SHOAL_CO_TRY(co_await gate_.admit(request, false));
-  co_return co_await directories_.pull_entries(request);
+  co_return co_await widener_.pull_entries(request);
 }
 
 Task<Status> SetLeader::handle_run_move(const pb::SetRequest& request, SetReply& reply) {

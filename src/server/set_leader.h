@@ -2,7 +2,8 @@
 #pragma once
 
 #include "server/chunk_collector.h"
-#include "server/directory_maintainer.h"
+#include "server/directory_time_reporter.h"
+#include "server/directory_widener.h"
 #include "server/garbage_collector.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
@@ -40,7 +41,8 @@ class SetLeader {
   RequestGate gate_;
   LeaseManager leases_;
   MutationProposer proposer_;
-  DirectoryMaintainer directories_;
+  DirectoryWidener widener_;
+  DirectoryTimeReporter directory_times_;
   GarbageCollector garbage_collector_;
   ChunkCollector chunk_collector_;
   MoveSender move_sender_;

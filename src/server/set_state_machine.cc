@@ -120,12 +120,15 @@ Status SetStateMachine::apply_idempotent_request(const pb::SetRequest& request, 
 Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
   switch (command.maintenance_case()) {
     case pb::SetCommand::kInstallEntries:
-      return install_entries(state_, command.install_entries());
+      return install_entries(state_, command.install_entries(), SlotSet(command.request().slots()));
     case pb::SetCommand::kBeginWidening:
       begin_widening(state_, command.begin_widening());
       break;
     case pb::SetCommand::kFinishWidening:
-      return finish_widening(state_, command.finish_widening());
+      return finish_widening(state_, command.finish_widening(), command.widening_attempt_index());
+    case pb::SetCommand::kAbortWidening:
+      abort_widening(state_, command.abort_widening(), command.widening_attempt_index());
+      break;
     case pb::SetCommand::kDefragmentChunk:
       defragment_chunk(state_, command.defragment_chunk());
       break;

@@ -30,15 +30,6 @@ Operation prepare_rename(TestBed& test_bed) {
   return {.type = kRename, .location = source, .destination = test_bed.find_name_on_set(kRootInodeId, 2)};
 }
 
-// Returns the location and the id of a new directory whose inode is on `set_id`.
-std::pair<Location, InodeId> create_directory_on_set(TestBed& test_bed, SetId set_id) {
-  for (int index = 0;; ++index) {
-    const Location location{kRootInodeId, fmt::format("directory{}", index)};
-    const InodeId directory_id = test_bed.create_file(location, S_IFDIR);
-    if (test_bed.find_owner(get_slot(directory_id)) == set_id) return {location, directory_id};
-  }
-}
-
 // A commit arrives after a participant has recovered the transaction.
 void run_late_commit(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
@@ -71,38 +62,10 @@ void run_late_resolution(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-// A set receives a copy of a widening directory's entries after one of them has been removed.
-void run_late_widening_copy(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 2, 2), kNoWorkers);
-  const InodeId directory_id = create_directory_on_set(test_bed, 1).second;
-  const Location location = test_bed.find_name_on_set(directory_id, 2);
-  const auto is_pull = [&](const SetPacket& packet) {
-    return packet.is_request(Request::kPullEntries) && packet.request.pull_entries() == directory_id &&
-           packet.request.set_id() == 2;
-  };
-  PacketGate gate(simulation, is_pull);
-  test_bed.create_file(location);
-  test_bed.create_file({directory_id, "second"});
-  gate.expect_packet();
-  // The pull is repeated, and the first repetition gets its entries late.
-  gate.set_predicate([](const SetPacket& packet) { return packet.is_reply(Request::kFetchDirectory); });
-  const std::vector<simulator::Packet> pulls = gate.take_packets();
-  simulator::Packet repetition = pulls.front();
-  repetition.call_id = 0;
-  gate.send_packets({repetition});
-  gate.expect_packet();
-  gate.open();
-  gate.send_packets(pulls);
-  test_bed.expect_success({.type = kUnlink, .location = location});
-  gate.release();
-  simulation.run_for(1s);
-  test_bed.verify_convergence();
-}
-
 // A set learns that a wide directory exists after it has confirmed that directory's removal.
 void run_late_attachment(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
-  const auto [location, directory_id] = create_directory_on_set(test_bed, 1);
+  const auto [location, directory_id] = test_bed.create_directory_on_set(1);
   const ClientConnection creator = test_bed.connect_client("creator");
   const Operation create{
       .type = kCreate, .location = test_bed.find_name_on_set(directory_id, 2), .file_type = S_IFREG};
@@ -169,7 +132,7 @@ void run_opposite_renames(Simulation& simulation) {
 // A removal holds a directory's name and waits for its entries. A rename holds an entry and needs the name.
 void run_removal_against_rename(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
-  const auto [location, directory_id] = create_directory_on_set(test_bed, 1);
+  const auto [location, directory_id] = test_bed.create_directory_on_set(1);
   const Location child = test_bed.find_name_on_set(directory_id, 2);
   test_bed.create_file(child, S_IFDIR);
   const ClientConnection remover = test_bed.connect_client("remover");
@@ -268,7 +231,7 @@ void run_deposed_leader_and_rollback(Simulation& simulation) {
 std::vector<Scenario> list_race_scenarios() {
   return {{"late-commit", run_late_commit},
           {"late-resolution", run_late_resolution},
-          {"late-widening-copy", run_late_widening_copy},
+
           {"late-attachment", run_late_attachment},
           {"repeated-import", run_repeated_import},
           {"opposite-renames", run_opposite_renames},

@@ -24,6 +24,8 @@ std::vector<Scenario> list_outage_scenarios();
 std::vector<Scenario> list_kill_point_scenarios();
 // A listing of a wide directory is a snapshot, with a pin and without.
 std::vector<Scenario> list_listing_scenarios();
+// Widening starts early under contention, and is aborted and repeated if it stalls.
+std::vector<Scenario> list_widening_scenarios();
 // Holders of leases are cut off.
 std::vector<Scenario> list_lease_scenarios();
 // Message orders that random faults rarely produce.

@@ -80,6 +80,14 @@ InodeId TestBed::create_unrecorded_file() {
   return expect_value(simulation_.run_task(get_client().create(location, {})), "create").inode_id;
 }
 
+std::pair<Location, InodeId> TestBed::create_directory_on_set(SetId set_id) {
+  for (int index = 0;; ++index) {
+    const Location location{kRootInodeId, fmt::format("directory{}", index)};
+    const InodeId directory_id = create_file(location, S_IFDIR);
+    if (find_owner(get_slot(directory_id)) == set_id) return {location, directory_id};
+  }
+}
+
 void TestBed::run_burst(std::uint64_t operation_count) {
   driver_.start_burst(operation_count);
   driver_.wait_until_idle();

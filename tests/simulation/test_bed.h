@@ -41,6 +41,8 @@ class TestBed {
   // Returns a new directory whose content the history does not cover.
   InodeId create_unrecorded_directory();
   InodeId create_unrecorded_file();
+  // Returns the location and the id of a new directory whose inode is on `set_id`.
+  std::pair<Location, InodeId> create_directory_on_set(SetId set_id);
   // Runs `operation_count` operations on every worker.
   void run_burst(std::uint64_t operation_count);
   SetId find_owner(Slot slot);

@@ -138,7 +138,8 @@ class RequestSequence {
         command.set_begin_widening(inode_id);
         break;
       case 3:
-        command.set_finish_widening(inode_id);
+        choose_bool() ? command.set_finish_widening(inode_id) : command.set_abort_widening(inode_id);
+        command.set_widening_attempt_index(choose_index(3));
         break;
       case 4:
         fill_message(*command.mutable_finish_truncation());

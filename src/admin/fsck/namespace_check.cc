@@ -116,9 +116,10 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
     } else if (!unsettled_since) {
       unsettled_since = loop.now();
     } else if (loop.now() - *unsettled_since > options.settle_timeout) {
-      report.add_fault({FaultKind::kStalledOperation,
-                        fmt::format("a transaction or a handoff did not finish within settle_timeout={}s",
-                                    options.settle_timeout / 1s)});
+      report.add_fault(
+          {FaultKind::kStalledOperation,
+           fmt::format("a transaction, widening or handoff did not finish within settle_timeout={}s",
+                       options.settle_timeout / 1s)});
       break;
     }
     if (suspects.size() == 0) break;

@@ -108,6 +108,13 @@ std::optional<Fault> decode_orphan(const pb::Record& record, RecordVisitor& visi
   return std::nullopt;
 }
 
+std::optional<Fault> decode_widening(const pb::Record& record, RecordVisitor& visitor) {
+  pb::Widening widening;
+  if (!widening.ParseFromString(record.value())) return make_decoding_fault(record);
+  if (widening.attempt_index() != 0) visitor.visit_aborted_widening(widening);
+  return std::nullopt;
+}
+
 std::optional<Fault> decode_intent(const pb::Record& record, RecordVisitor& visitor) {
   pb::Intent intent;
   if (record.key().size() < kSlotPrefixSize || !intent.ParseFromString(record.value())) {
@@ -134,6 +141,8 @@ std::optional<Fault> decode_record(const pb::Record& record, RecordVisitor& visi
       return decode_blob(record, visitor);
     case Table::kOrphan:
       return decode_orphan(record, visitor);
+    case Table::kWidening:
+      return decode_widening(record, visitor);
     case Table::kIntent:
       return decode_intent(record, visitor);
     default:

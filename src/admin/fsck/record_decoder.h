@@ -35,6 +35,8 @@ class RecordVisitor {
   virtual void visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) = 0;
   virtual void visit_orphan(InodeId inode_id) = 0;
   virtual void visit_intent(const pb::Intent& intent) = 0;
+  // Until the widening finishes, sets may hold outdated copies of its directory's entries.
+  virtual void visit_aborted_widening(const pb::Widening& widening) = 0;
 };
 
 // Passes the content of `record` to `visitor`, unless it cannot be decoded. Returns its first fault.

@@ -83,6 +83,7 @@ class PageScreen final : public RecordVisitor {
   }
 
   void visit_intent(const pb::Intent& /*intent*/) override { ++report_.intent_count; }
+  void visit_aborted_widening(const pb::Widening& /*widening*/) override {}
 
   Task<Status> check_requirements(Router& router) {
     std::vector<InodeId> inode_ids;

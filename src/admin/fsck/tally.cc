@@ -65,6 +65,10 @@ void Tally::visit_intent(const pb::Intent& intent) {
   oldest_intent_time_ = std::min(oldest_intent_time_.value_or(UINT64_MAX), intent.prepared_at());
 }
 
+void Tally::visit_aborted_widening(const pb::Widening& widening) {
+  oldest_intent_time_ = std::min(oldest_intent_time_.value_or(UINT64_MAX), widening.first_aborted_at());
+}
+
 absl::btree_map<ObjectName, Finding> Tally::get_findings() const {
   absl::btree_map<ObjectName, Finding> findings;
   for (const auto& [inode_id, inode] : inodes_) {

@@ -34,10 +34,11 @@ class Tally final : public RecordVisitor {
   void visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) override;
   void visit_orphan(InodeId inode_id) override;
   void visit_intent(const pb::Intent& intent) override;
+  void visit_aborted_widening(const pb::Widening& widening) override;
 
   // Omits consistent objects.
   [[nodiscard]] absl::btree_map<ObjectName, Finding> get_findings() const;
-  // Absent if the scan met no intent.
+  // Absent if the scan met no intent. An aborted widening counts as one.
   [[nodiscard]] std::optional<Timestamp> get_oldest_intent_time() const { return oldest_intent_time_; }
 
  private:

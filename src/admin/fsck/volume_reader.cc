@@ -7,8 +7,9 @@ namespace shoal::fsck {
 namespace {
 
 constexpr std::size_t kMaxConcurrentSetCount = 32;
-constexpr std::array kScannedTables = {Table::kBlob,   Table::kChunk,  Table::kInode,    Table::kNarrowEntry,
-                                       Table::kOrphan, Table::kIntent, Table::kWideEntry};
+constexpr std::array kScannedTables = {Table::kBlob,   Table::kChunk,       Table::kWidening,
+                                       Table::kInode,  Table::kNarrowEntry, Table::kOrphan,
+                                       Table::kIntent, Table::kWideEntry};
 
 std::vector<SetId> list_sets(const VolumeLayout& layout) {
   std::vector<SetId> set_ids;

@@ -271,6 +271,23 @@ TEST_F(FsckTest, WaitsUntilAPendingIntentIsResolved) {
   EXPECT_EQ(report.unverified_count, 0);
 }
 
+TEST_F(FsckTest, WaitsUntilAnAbortedWideningHasReplacedItsCopies) {
+  edit_directory(narrow_id, [](pb::DirectoryState& directory) { directory.set_spread(pb::SPREAD_WIDENING); });
+  const std::uint64_t hash = hash_name(narrow_id, "outdated");
+  put_entry(Table::kWideEntry, narrow_id, hash, "outdated", striped_id);
+  pb::Widening widening;
+  widening.set_attempt_index(1);
+  records[make_key(Table::kWidening, narrow_id)] = widening.SerializeAsString();
+  const MonotonicTime replacement_time = volume.get_loop().now() + 30s;
+  volume.set_load([&] {
+    if (volume.get_loop().now() >= replacement_time)
+      records.erase(make_entry_key(Table::kWideEntry, {narrow_id, hash, "outdated"}));
+  });
+  const FsckReport report = volume.run_fsck();
+  EXPECT_TRUE(report.is_clean());
+  EXPECT_EQ(report.unverified_count, 0);
+}
+
 TEST_F(FsckTest, ReportsAnIntentThatIsNeverResolved) {
   volume.add_entry(narrow_id, "new-name", file_id);
   volume.add_intent();

@@ -87,6 +87,7 @@ TEST(RequestValidation, RefusesMalformedRequests) {
            "clock: 18446744073709551615 get_attributes: 1",
            "slot: 0 resolve { resolutions { timestamp: 18446744073709551615 } }",
            "slot: 0 resolve { resolutions { slot: 1 } }",
+           "slots { bounds: [5, 3] } ping {}",
            "slots { bounds: [5, 3] } pin_listing {}",
            "slots { bounds: [0, 65537] } pin_listing {}",
            "slots { bounds: [0, 1] } list_wide_directory { limit: 0 }",

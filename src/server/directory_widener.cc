@@ -1,0 +1,147 @@
+#include "server/directory_widener.h"
+
+#include <algorithm>
+
+#include "namespace/blockers.h"
+#include "namespace/inodes.h"
+#include "namespace/wide_directories.h"
+
+namespace shoal {
+namespace {
+
+// A narrow directory is listed in one reply, so at this size it is frozen even if some set is unavailable.
+constexpr std::uint32_t kMaxNarrowEntryCount = 32768;
+
+// The timeout grows with the attempts, so that a slow cluster still finishes one.
+Duration get_freeze_timeout(std::uint32_t attempt_index) {
+  return 250ms * (1 << std::min(attempt_index, 4U));
+}
+
+bool may_stay_narrow(SetState& state, InodeId directory_id) {
+  const Result<pb::Inode> inode = get_directory(state, directory_id);
+  return inode && inode->attributes().directory().entry_count() < kMaxNarrowEntryCount;
+}
+
+// Returns 0 if the request inserts nothing into a narrow directory.
+InodeId find_narrow_insertion(const pb::SetRequest& request) {
+  for (const pb::Step* step : get_steps(request)) {
+    const pb::EntryName* name = find_entry_name(*step);
+    if (name != nullptr && !name->wide() && !step->has_remove_entry()) return name->directory_id();
+  }
+  return 0;
+}
+
+}  // namespace
+
+DirectoryWidener::PendingInsertion::PendingInsertion(DirectoryWidener& widener, const pb::SetRequest& request)
+    : widener_(widener),
+      directory_id_(find_narrow_insertion(request)),
+      session_id_(request.retry_id().session_id()) {
+  if (directory_id_ == 0) return;
+  auto& counts_by_session = widener_.pending_insertion_counts_[directory_id_];
+  ++counts_by_session[session_id_];
+  if (counts_by_session.size() < kContendingSessionCount) return;
+  widener_.context_.state.widening_candidates.insert(directory_id_);
+  widener_.start_widening(directory_id_);
+}
+
+DirectoryWidener::PendingInsertion::~PendingInsertion() {
+  if (directory_id_ == 0) return;
+  auto& counts_by_session = widener_.pending_insertion_counts_[directory_id_];
+  if (--counts_by_session[session_id_] == 0) counts_by_session.erase(session_id_);
+  if (counts_by_session.empty()) widener_.pending_insertion_counts_.erase(directory_id_);
+}
+
+void DirectoryWidener::start_pending_widenings() {
+  for (const InodeId directory_id : context_.state.widening_candidates) start_widening(directory_id);
+  for (const auto& [directory_id, widening] : context_.state.widening_directories)
+    start_widening(directory_id);
+}
+
+void DirectoryWidener::start_widening(InodeId directory_id) {
+  if (active_widenings_.insert(directory_id).second) tasks_.spawn(widen_directory(directory_id));
+}
+
+Task<> DirectoryWidener::widen_directory(InodeId directory_id) {
+  // The first wait lets the caller finish its iteration over the candidates.
+  Backoff backoff(context_.loop, 100us, 200ms);
+  do {
+    co_await backoff.wait();
+  } while (!co_await run_attempt(directory_id));
+  context_.state.widening_candidates.erase(directory_id);
+  active_widenings_.erase(directory_id);
+}
+
+Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
+  const Result<pb::Inode> inode = get_directory(context_.state, directory_id);
+  if (!context_.state.owns(get_slot(directory_id)) || !inode ||
+      inode->attributes().directory().spread() == pb::SPREAD_WIDE) {
+    co_return {};
+  }
+  if (!find_running_attempt(context_.state, directory_id))
+    SHOAL_CO_TRY(co_await freeze_directory(directory_id));
+  const std::optional<std::uint32_t> attempt_index = find_running_attempt(context_.state, directory_id);
+  if (!attempt_index) co_return ErrorCode::kConflict;
+  tasks_.spawn(abort_after_timeout(directory_id, *attempt_index));
+
+  SHOAL_CO_TRY(co_await revoke_entry_leases(directory_id));
+  pb::SetRequest request;
+  request.set_pull_entries(directory_id);
+  SHOAL_CO_TRY(co_await context_.router.call_owners(kAllSlots, std::move(request)));
+  pb::SetCommand command;
+  command.set_finish_widening(directory_id);
+  command.set_widening_attempt_index(*attempt_index);
+  co_return co_await context_.propose_for_slot(get_slot(directory_id), std::move(command));
+}
+
+// Whatever can take long precedes the freeze: leases expire, connections open, and every set answers.
+Task<Status> DirectoryWidener::freeze_directory(InodeId directory_id) {
+  SHOAL_CO_TRY(co_await revoke_entry_leases(directory_id));
+  if (may_stay_narrow(context_.state, directory_id)) {
+    pb::SetRequest request;
+    request.mutable_ping();
+    SHOAL_CO_TRY(co_await context_.router.call_owners(kAllSlots, std::move(request)));
+  }
+  pb::SetCommand command;
+  command.set_begin_widening(directory_id);
+  co_return co_await context_.propose_for_slot(get_slot(directory_id), std::move(command));
+}
+
+Task<Status> DirectoryWidener::revoke_entry_leases(InodeId directory_id) {
+  return leases_.remove_marks(context_.state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id)));
+}
+
+Task<> DirectoryWidener::abort_after_timeout(InodeId directory_id, std::uint32_t attempt_index) {
+  while (true) {
+    co_await sleep_for(context_.loop, get_freeze_timeout(attempt_index));
+    if (find_running_attempt(context_.state, directory_id) != attempt_index ||
+        !may_stay_narrow(context_.state, directory_id)) {
+      co_return;
+    }
+    pb::SetCommand command;
+    command.set_abort_widening(directory_id);
+    command.set_widening_attempt_index(attempt_index);
+    static_cast<void>(co_await context_.propose_for_slot(get_slot(directory_id), std::move(command)));
+  }
+}
+
+Task<Status> DirectoryWidener::pull_entries(const pb::SetRequest& request) {
+  pb::SetCommand command;
+  *command.mutable_request() = request;
+  pb::InstallEntries& install = *command.mutable_install_entries();
+  install.mutable_attachment()->set_directory_id(request.pull_entries());
+  install.mutable_attachment()->set_requested_at(context_.state.get_clock());
+
+  pb::SetRequest fetch;
+  fetch.mutable_fetch_directory()->set_directory_id(request.pull_entries());
+  *fetch.mutable_fetch_directory()->mutable_entry_slots() = request.slots();
+  SetReply reply = co_await context_.router.call_slot(get_slot(request.pull_entries()), std::move(fetch));
+  SHOAL_CO_TRY(reply.get_status());
+  install.set_replaces_earlier_copy(reply.response.widening_attempt_index() != 0);
+  if (reply.response.entries().empty() && !install.replaces_earlier_copy()) co_return {};
+  *install.mutable_entries() = std::move(*reply.response.mutable_entries());
+  command.mutable_request()->set_clock(reply.response.clock());
+  co_return to_status((co_await context_.propose(command)).outcome());
+}
+
+}  // namespace shoal

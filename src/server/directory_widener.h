@@ -1,0 +1,55 @@
+// The leader's part in widening (see namespace/wide_directories.h). It widens its own directories once they
+// are large or many sessions add entries at once, and copies this set's share of other sets' directories.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "server/leader_context.h"
+#include "server/lease_manager.h"
+
+namespace shoal {
+
+class DirectoryWidener {
+ public:
+  // A narrow directory is widened once this many sessions wait for an insertion into it.
+  static constexpr std::size_t kContendingSessionCount = 32;
+
+  // While it exists, its request's session waits for an insertion, if the request makes one.
+  class PendingInsertion {
+   public:
+    PendingInsertion(DirectoryWidener& widener, const pb::SetRequest& request);
+    PendingInsertion(const PendingInsertion&) = delete;
+    PendingInsertion& operator=(const PendingInsertion&) = delete;
+    ~PendingInsertion();
+
+   private:
+    DirectoryWidener& widener_;
+    InodeId directory_id_;  // 0 if the request inserts nothing into a narrow directory.
+    std::uint64_t session_id_;
+  };
+
+  DirectoryWidener(LeaderContext& context, LeaseManager& leases) : context_(context), leases_(leases) {}
+
+  // Starts the widenings that the state calls for. Cheap if there are none.
+  void start_pending_widenings();
+
+  Task<Status> pull_entries(const pb::SetRequest& request);
+
+ private:
+  void start_widening(InodeId directory_id);
+  Task<> widen_directory(InodeId directory_id);
+  Task<Status> run_attempt(InodeId directory_id);
+  Task<Status> freeze_directory(InodeId directory_id);
+  Task<Status> revoke_entry_leases(InodeId directory_id);
+  Task<> abort_after_timeout(InodeId directory_id, std::uint32_t attempt_index);
+
+  LeaderContext& context_;
+  LeaseManager& leases_;
+  absl::btree_set<InodeId> active_widenings_;
+  // By directory and then by session.
+  absl::btree_map<InodeId, absl::btree_map<std::uint64_t, std::uint32_t>> pending_insertion_counts_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal
