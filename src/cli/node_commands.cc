@@ -61,6 +61,7 @@ Status run_node(const NodeSettings& settings, Options options) {
   options.address = settings.advertise;
   options.config_addresses = settings.config_servers;
   options.on_fatal_error = exit_on_storage_failure;
+  options.replica.sample_loop_usage = [&loop] { return sample_loop_usage(loop); };
   SHOAL_ASSIGN(const auto server, Server::open(loop, *disk, *index_factory, transport, std::move(options)));
   const auto collect_metrics = [&server](MetricSnapshot& snapshot) {
     collect_node_metrics(*server, snapshot);

@@ -22,9 +22,9 @@ AppendScheduler::AppendScheduler(Node& node, Quorum& quorum)
         node_.engine.request_sync();
       }) {}
 
-void AppendScheduler::release(LogIndex last_index, bool is_bulk) {
+void AppendScheduler::release(LogIndex last_index, bool needs_all_members) {
   last_index_ = last_index;
-  has_bulk_ |= is_bulk;
+  needs_all_members_ |= needs_all_members;
   send_call_.schedule();
 }
 
@@ -36,7 +36,7 @@ void AppendScheduler::send_to_majority() {
     if (member.is_voter && member.is_available()) voters.push_back(&member.replicator);
   }
   const std::size_t needed_count = voter_count / 2;
-  if (std::exchange(has_bulk_, false) || voters.size() <= needed_count ||
+  if (std::exchange(needs_all_members_, false) || voters.size() <= needed_count ||
       node_.options.minority_delay == 0s) {
     return send_to_all();
   }

@@ -15,8 +15,8 @@ class AppendScheduler {
  public:
   AppendScheduler(Node& node, Quorum& quorum);
 
-  // With `is_bulk`, no member waits.
-  void release(LogIndex last_index, bool is_bulk);
+  // With `needs_all_members`, no member waits.
+  void release(LogIndex last_index, bool needs_all_members);
 
  private:
   void send_to_majority();
@@ -27,7 +27,7 @@ class AppendScheduler {
   Quorum& quorum_;
   LogIndex last_index_ = 0;
   LogIndex last_index_sent_to_all_ = 0;
-  bool has_bulk_ = false;
+  bool needs_all_members_ = false;
   int tick_count_ = 0;  // 0 while no entry is withheld.
   Timer timer_;
   ScheduledCall send_call_;

@@ -32,10 +32,13 @@ void Election::start(bool is_new_disk) {
 
 void Election::wait_for_leader() {
   campaign_.cancel_all();
+  heartbeat_connection_id_ = 0;
+  timer_.set_leader_disconnected(false);
   timer_.postpone();
 }
 
-void Election::handle_leader_message(bool is_idle) {
+void Election::handle_leader_message(const wire::Envelope& envelope, ConnectionId connection_id) {
+  const bool is_idle = envelope.heartbeat().is_idle();
   const MonotonicTime now = node_.loop.now();
   const Duration lateness = now - next_contact_time_;
   next_contact_time_ = std::max(next_contact_time_, now + node_.options.get_heartbeat_interval(is_idle));
@@ -45,7 +48,20 @@ void Election::handle_leader_message(bool is_idle) {
   }
   failed_campaign_count_ = 0;
   campaign_.cancel_all();
-  timer_.renew_promise(node_.options.get_promise_duration(is_idle));
+  // Only a heartbeat ends a disconnect: a dead leader's appends may still arrive over their own connection.
+  if (envelope.has_heartbeat()) {
+    heartbeat_connection_id_ = connection_id;
+    timer_.set_leader_disconnected(false);
+    timer_.renew_promise(node_.options.get_promise_duration(is_idle));
+  }
+  timer_.record_contact(node_.options.get_leader_timeout(is_idle));
+}
+
+// If the leader lives, its next heartbeat normally comes before the promise ends. If not, the pre-vote fails.
+void Election::handle_disconnect(ConnectionId connection_id) {
+  if (connection_id != heartbeat_connection_id_ || node_.leader) return;
+  timer_.set_leader_disconnected(true);
+  campaign_soon();
 }
 
 void Election::handle_stale_heartbeat(Term term) {
@@ -105,9 +121,9 @@ Task<> Election::run_campaign(bool is_transfer) {
     }
   }
   if (greatest_reply_term_ > node_.get_term()) node_.enter_term(greatest_reply_term_, 0);
-  timer_.set_delay(
-      node_.options.heartbeat_interval *
-      std::min(++failed_campaign_count_ / kFailuresPerBackoffInterval, kMaxBackoffIntervalCount));
+  if (++failed_campaign_count_ >= kFailuresPerBackoffInterval) timer_.set_leader_disconnected(false);
+  timer_.set_delay(node_.options.heartbeat_interval *
+                   std::min(failed_campaign_count_ / kFailuresPerBackoffInterval, kMaxBackoffIntervalCount));
 }
 
 Task<std::optional<Ballot>> Election::win_term(ElectionRule rule, bool is_transfer) {
@@ -184,7 +200,7 @@ Task<> Election::request_vote(pb::RaftMember member, Round& round) {
 void Election::handle_vote_request(const wire::Envelope& envelope, ReplyPath path) {
   const wire::VoteRequest& request = envelope.vote_request();
   node_.rejoin.add_marks(request.marks());
-  const bool has_leader = node_.leader || (timer_.is_promise_active() && !request.is_transfer());
+  const bool has_leader = node_.leader || (timer_.is_leader_presumed_alive() && !request.is_transfer());
   if (!has_leader && !request.is_pre_vote() && envelope.term() >= node_.get_term()) {
     if (request.is_transfer()) false_alarm_term_ = envelope.term() - 1;
     if (can_grant(envelope)) {

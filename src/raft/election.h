@@ -22,7 +22,8 @@ class Election {
   void disable_campaigns() { is_campaigning_enabled_ = false; }
 
   // Call for every message from the current term's leader.
-  void handle_leader_message(bool is_idle);
+  void handle_leader_message(const wire::Envelope& envelope, ConnectionId connection_id);
+  void handle_disconnect(ConnectionId connection_id);
   // Call for a heartbeat from the leader of an earlier term.
   void handle_stale_heartbeat(Term term);
   void handle_vote_request(const wire::Envelope& envelope, ReplyPath path);
@@ -48,6 +49,7 @@ class Election {
   bool is_campaigning_enabled_ = true;
   int failed_campaign_count_ = 0;
   std::uint64_t election_count_ = 0;
+  ConnectionId heartbeat_connection_id_ = 0;  // Of the last heartbeat.
   Term contact_term_ = 0;
   MonotonicTime next_contact_time_;
   // Stale heartbeats up to this term are already counted, or were merely in flight during a transfer.

@@ -9,17 +9,29 @@ constexpr Duration kAllowanceHalfLife = 10s;
 // With the default timeouts, failover stays under 1 s unless leaders were repeatedly replaced in error.
 constexpr Duration kMaxStallAllowance = 400ms;
 constexpr Duration kMaxAllowance = 3200ms;
+constexpr int kDisconnectJitterDivisor = 10;
 
 }  // namespace
 
 void ElectionTimer::renew_promise(Duration duration) {
   promise_expiry_ = std::max(promise_expiry_, loop_.now() + duration);
-  set_delay(duration + get_allowance());
 }
 
+void ElectionTimer::record_contact(Duration timeout) {
+  contact_expiry_ = std::max(contact_expiry_, loop_.now() + timeout);
+  set_delay(is_leader_disconnected_ ? Duration::zero() : timeout + get_allowance());
+}
+
+MonotonicTime ElectionTimer::get_presumed_expiry() const {
+  return is_leader_disconnected_ ? promise_expiry_ : std::max(promise_expiry_, contact_expiry_);
+}
+
+bool ElectionTimer::is_leader_presumed_alive() const { return loop_.now() < get_presumed_expiry(); }
+
 void ElectionTimer::set_delay(Duration delay) {
-  deadline_ = std::max(loop_.now() + delay, promise_expiry_) + jitter_;
-  is_extended_ = false;
+  deadline_ = std::max(loop_.now() + delay, get_presumed_expiry()) +
+              (is_leader_disconnected_ ? jitter_ / kDisconnectJitterDivisor : jitter_);
+  is_extended_ = is_leader_disconnected_;
   if (deadline_ < armed_time_) arm();
 }
 

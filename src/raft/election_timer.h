@@ -18,11 +18,15 @@ class ElectionTimer {
         jitter_(generate_jitter(loop, options.heartbeat_interval)),
         timer_(loop) {}
 
-  // Promises to grant no vote for `duration`, and postpones the timeout.
+  // Promises to grant no vote for `duration`, whatever happens.
   void renew_promise(Duration duration);
-  [[nodiscard]] bool is_promise_active() const { return loop_.now() < promise_expiry_; }
+  // Assumes for `timeout` that the leader is alive, and postpones the deadline.
+  void record_contact(Duration timeout);
+  // While the leader is disconnected, only the promise delays a campaign, and the jitter is short.
+  void set_leader_disconnected(bool is_disconnected) { is_leader_disconnected_ = is_disconnected; }
+  [[nodiscard]] bool is_leader_presumed_alive() const;
 
-  // Each replaces the deadline, and adds jitter to it. No deadline is before the end of the promise.
+  // Each replaces the deadline, and adds jitter to it. None is within the leader's presumed life.
   void postpone() { set_delay(get_timeout()); }
   void set_delay(Duration delay);
   void cancel();
@@ -34,6 +38,7 @@ class ElectionTimer {
   [[nodiscard]] Duration get_timeout() const { return options_.election_timeout + get_allowance(); }
 
  private:
+  [[nodiscard]] MonotonicTime get_presumed_expiry() const;
   void arm();
   void handle_expiry();
   [[nodiscard]] Duration get_allowance() const;
@@ -44,6 +49,8 @@ class ElectionTimer {
   Callback on_timeout_;
   Duration jitter_;  // Drawn again at each timeout.
   MonotonicTime promise_expiry_ = MonotonicTime::min();
+  MonotonicTime contact_expiry_ = MonotonicTime::min();
+  bool is_leader_disconnected_ = false;
   MonotonicTime deadline_;
   // A later deadline does not restart the timer, which checks the deadline when it fires.
   MonotonicTime armed_time_ = MonotonicTime::max();

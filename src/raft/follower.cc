@@ -73,6 +73,9 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   reply.set_is_rebuilding(node_.rebuild.is_running());
   // A rebuild that fills the disk frees the old state itself, and must not make the group refuse writes.
   reply.set_is_out_of_space(node_.engine.get_space().is_out_of_space && !node_.rebuild.is_running());
+  if (!heartbeat.is_idle()) node_.load_meter.add_sample();
+  if (const std::optional<wire::Load> load = node_.load_meter.get_reported_load())
+    *reply.mutable_load() = *load;
   *reply.mutable_mark() = node_.rejoin.get_own_mark();
   node_.messenger.reply(std::move(path), std::move(packet));
   advance_commit_index(heartbeat.commit_index());

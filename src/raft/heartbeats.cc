@@ -33,9 +33,8 @@ void Heartbeats::send_round() {
   *common.mutable_leader() = node_.get_known_leader();
   common.set_round(++round_);
   common.set_is_idle(is_idle());
-  // The followers' promises start later than now, and are measured on their clocks.
-  const Duration lease_duration =
-      node_.options.get_promise_duration(is_idle()) * 100 / (100 + 2 * kMaxClockRateErrorPercent);
+  // The followers' promises start later than now.
+  const Duration lease_duration = node_.options.get_lease_duration(is_idle());
   common.set_lease_expiry_ns((node_.loop.now() + lease_duration).time_since_epoch().count());
   common.set_commit_index(node_.applier.get_commit_index());
   set_retention(common);
@@ -88,6 +87,7 @@ void Heartbeats::handle_reply(RemoteMember& member, const wire::HeartbeatReply& 
   contact.applied_index = reply.applied_index();
   contact.is_rebuilding = reply.is_rebuilding();
   contact.is_out_of_space = reply.is_out_of_space();
+  contact.load = reply.load();
   node_.rejoin.add_mark(reply.mark());
 
   const std::optional<LogIndex> rebuild_index = member.replicator.get_rebuild_index();

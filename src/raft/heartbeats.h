@@ -12,6 +12,7 @@ class Heartbeats {
  public:
   Heartbeats(Node& node, Quorum& quorum);
 
+  [[nodiscard]] bool is_idle() const { return quiet_tick_count_ == kMinIdleTickCount; }
   [[nodiscard]] Duration get_interval() const;
   // Call once per interval. Returns false once no majority has replied for quorum_timeout.
   [[nodiscard]] bool handle_tick();
@@ -36,7 +37,7 @@ class Heartbeats {
   static constexpr int kMinIdleTickCount = 20;
 
   [[nodiscard]] bool is_quiet() const;
-  [[nodiscard]] bool is_idle() const { return quiet_tick_count_ == kMinIdleTickCount; }
+
   void send_round();
   void add_rebuild_order(const RemoteMember& member, wire::Heartbeat& heartbeat) const;
   void set_retention(wire::Heartbeat& heartbeat);

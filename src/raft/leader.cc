@@ -17,6 +17,7 @@ Leader::Leader(Node& node)
 void Leader::start(const Ballot& ballot) {
   append_membership(node_.memberships.get_latest());
   quorum_.confirm_voters(ballot, first_index_);
+  node_.load_meter.restart_window();
   handle_tick();
 }
 
@@ -27,7 +28,7 @@ void Leader::stop() {
 }
 
 void Leader::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise) {
-  if (!is_serving_ || is_transferring_) {
+  if (!is_serving_) {
     promise.set_value(ErrorCode::kNotLeader);
     return;
   }
@@ -45,6 +46,7 @@ void Leader::handle_tick() {
     member.replicator.handle_tick(member.is_silent());
   }
   check_disk();
+  check_load();
   converge_membership();
   previous_tick_commit_index_ = node_.applier.get_commit_index();
   tick_timer_.start(heartbeats_.get_interval(), [this] { handle_tick(); });
@@ -104,63 +106,6 @@ void Leader::handle_applied_entry(const LogEntry& entry, std::any result) {
   if (entry.index == first_index_) {
     is_serving_ = true;
     node_.state_machine.start_leading();
-  }
-}
-
-// A disk counts as hung only if a follower's is several times faster, so that a slow disk that the members
-// share causes no handover.
-void Leader::check_disk() {
-  constexpr int kMinSlowdownFactor = 4;
-  const LogIndex durable_index = node_.engine.get_durable_index();
-  if (durable_index >= proposals_.get_released_index()) return;
-  const RemoteMember* successor = select_successor();
-  if (successor == nullptr || successor->replicator.get_match_index() <= durable_index) {
-    disk_lag_ -= kMinSlowdownFactor * node_.options.heartbeat_interval;
-    return;
-  }
-  disk_lag_ += node_.options.heartbeat_interval;
-  if (disk_lag_ < node_.options.disk_timeout) return;
-  if (!is_transferring_) {
-    node_.loop.get_logger().warn("raft: the disk does not complete writes, handing over: durable_index={}",
-                                 durable_index);
-    start_transfer();
-  }
-  if (successor->replicator.get_match_index() == node_.engine.get_last_index()) {
-    node_.resign(successor->replicator.get_member());
-  }
-}
-
-const RemoteMember* Leader::select_successor() const {
-  const RemoteMember* successor = nullptr;
-  for (const auto& [id, member] : quorum_.get_members()) {
-    if (!member.is_voter || !member.is_available()) continue;
-    if (successor == nullptr || member.replicator.get_match_index() > successor->replicator.get_match_index())
-      successor = &member;
-  }
-  return successor;
-}
-
-bool Leader::start_transfer() {
-  if (select_successor() == nullptr) return false;
-  if (std::exchange(is_transferring_, true)) return true;
-  proposals_.fail_queued();
-  proposals_.flush();
-  // A fresh reply shows that the successor has not died since it acknowledged the last entry.
-  transfer_round_ = heartbeats_.get_round() + 1;
-  heartbeats_.request_round();
-  transfer_timer_.start(node_.options.election_timeout, [this] { is_transferring_ = false; });
-  return true;
-}
-
-void Leader::continue_transfer() {
-  const LogIndex last_index = node_.engine.get_last_index();
-  if (!is_transferring_ || node_.applier.get_applied_index() != last_index) return;
-  for (const auto& [id, member] : quorum_.get_members()) {
-    if (member.is_voter && member.is_available() && member.contact.acknowledged_round >= transfer_round_ &&
-        member.replicator.get_match_index() == last_index) {
-      node_.resign(member.replicator.get_member());
-      return;
-    }
   }
 }
 

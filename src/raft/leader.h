@@ -3,6 +3,7 @@
 #pragma once
 
 #include "raft/heartbeats.h"
+#include "raft/leader_placement.h"
 #include "raft/membership_plan.h"
 #include "raft/proposals.h"
 #include "runtime/async.h"
@@ -25,9 +26,9 @@ class Leader {
   void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise);
   void flush_deferred() { proposals_.flush(); }
 
-  // Refuses new proposals, and steps down in favour of a voter once that has the whole log. Resumes if none
-  // has it within election_timeout. Returns false if no voter is available.
-  bool start_transfer();
+  // Holds new proposals back, and steps down in favour of `successor_id`, or of any voter for 0, once that
+  // has the whole log. Resumes if it has not within election_timeout. Returns false if no voter is available.
+  bool start_transfer(MemberId successor_id = 0);
 
   void handle_reply(const wire::Envelope& reply);
   // Another disk has answered at the address of `member_id`.
@@ -45,7 +46,12 @@ class Leader {
 
   [[nodiscard]] const RemoteMember* select_successor() const;
   void continue_transfer();
+  void abandon_transfer();
+  void check_load();
+  Task<> hand_over_to(MemberId successor_id);
 
+  // Available, and close to the end of the log.
+  [[nodiscard]] bool is_caught_up(const RemoteMember& member) const;
   [[nodiscard]] bool can_change_membership() const;
   [[nodiscard]] MemberHealth assess_members() const;
   void converge_membership();
@@ -56,8 +62,10 @@ class Leader {
   Quorum quorum_;
   Heartbeats heartbeats_;
   Proposals proposals_;
+  LeaderPlacement placement_;
   bool is_serving_ = false;
   bool is_transferring_ = false;
+  MemberId successor_id_ = 0;
   std::uint64_t transfer_round_ = 0;
   LogIndex previous_tick_commit_index_ = 0;
   Duration disk_lag_{};  // Since the last local sync; negative while the followers are as slow.
@@ -66,6 +74,7 @@ class Leader {
   Timer tick_timer_;
   Timer transfer_timer_;
   ScheduledCall membership_call_;
+  TaskScope handover_;
 };
 
 }  // namespace shoal::raft

@@ -10,12 +10,16 @@ bool Leader::can_change_membership() const {
          node_.memberships.get_latest().index() <= node_.applier.get_applied_index();
 }
 
+bool Leader::is_caught_up(const RemoteMember& member) const {
+  return member.is_available() && member.replicator.get_match_index() >= previous_tick_commit_index_;
+}
+
 MemberHealth Leader::assess_members() const {
   MemberHealth health{.available_ids = {node_.get_id()}};
   for (const auto& [id, member] : quorum_.get_members()) {
     if (!member.is_available()) continue;
     health.available_ids.insert(id);
-    if (member.replicator.get_match_index() >= previous_tick_commit_index_) health.caught_up_ids.insert(id);
+    if (is_caught_up(member)) health.caught_up_ids.insert(id);
   }
   return health;
 }

@@ -23,11 +23,13 @@ Node::Node(Transport& node_transport, StorageEngine& node_engine, StateMachine& 
       rebuild(*this),
       checkpoint_server(*this),
       comparison(*this),
+      load_meter(loop, options),
       resignation_call_(loop, [this] { finish_resignation(); }),
       status_call_(loop, options.on_status_change ? Callback(options.on_status_change) : Callback([] {})) {}
 
 Node::~Node() {
   transport.set_handler(Service::kRaft, {});
+  transport.set_disconnect_handler({});
   engine.set_callbacks({
       .on_durable = [] {},
       .on_fatal_error = [](const Error&) {},
@@ -54,6 +56,8 @@ void Node::start() {
   transport.set_handler(Service::kRaft, [this](const Peer& peer, Message message, Responder responder) {
     handle_message(peer, std::move(message), std::move(responder));
   });
+  transport.set_disconnect_handler(
+      [this](ConnectionId connection_id) { election.handle_disconnect(connection_id); });
   spawn(recover());
 }
 
@@ -148,7 +152,7 @@ void Node::handle_leader_message(Packet packet, ReplyPath path) {
     metadata.edit().set_group_id(envelope.group_id());
     enter_term(envelope.term(), envelope.sender_id());
   }
-  election.handle_leader_message(envelope.heartbeat().is_idle());
+  election.handle_leader_message(envelope, path.connection_id);
   if (envelope.has_heartbeat()) {
     follower.handle_heartbeat(envelope.heartbeat(), std::move(path));
   } else {

@@ -8,6 +8,7 @@
 #include "raft/election.h"
 #include "raft/follower.h"
 #include "raft/leader.h"
+#include "raft/load_meter.h"
 #include "raft/metadata_store.h"
 #include "raft/rebuild.h"
 #include "raft/rejoin.h"
@@ -71,6 +72,7 @@ class Node {
   Rebuild rebuild;
   CheckpointServer checkpoint_server;
   Comparison comparison;
+  LoadMeter load_meter;
   std::unique_ptr<Leader> leader;  // Null unless this replica leads the current term.
 
  private:

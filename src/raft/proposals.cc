@@ -36,8 +36,25 @@ void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promis
     return;
   }
   pending_bytes_ += byte_count;
-  Proposal proposal{std::move(promise), byte_count, std::move(entry)};
-  if (is_bulk) {
+  admit_proposal({std::move(promise), byte_count, std::move(entry), urgency});
+}
+
+void Proposals::pause() {
+  is_paused_ = true;
+  released_index_ = node_.engine.get_last_index();
+  append_scheduler_.release(released_index_, /*needs_all_members=*/true);
+}
+
+void Proposals::resume() {
+  is_paused_ = false;
+  admit_bulk_proposals();
+  for (Proposal& proposal : std::exchange(paused_, {})) admit_proposal(std::move(proposal));
+}
+
+void Proposals::admit_proposal(Proposal proposal) {
+  if (is_paused_) return paused_.push_back(std::move(proposal));
+  const Urgency urgency = proposal.urgency;
+  if (proposal.byte_count >= kMinBulkBytes) {
     queued_bulk_.push_back(std::move(proposal));
     admit_bulk_proposals();
     return;
@@ -72,7 +89,7 @@ void Proposals::append_proposal(Proposal proposal) {
 }
 
 void Proposals::admit_bulk_proposals() {
-  while (!queued_bulk_.empty() &&
+  while (!is_paused_ && !queued_bulk_.empty() &&
          appended_bulk_bytes_ <
              (narrow_admission_count_ > 0 ? kNarrowBulkWindowBytes : kWideBulkWindowBytes)) {
     narrow_admission_count_ = std::max(narrow_admission_count_ - 1, 0);
@@ -100,16 +117,11 @@ void Proposals::handle_applied_entry(LogIndex index, std::any result) {
   admit_bulk_proposals();
 }
 
-void Proposals::fail_queued() {
-  for (const Proposal& proposal : queued_bulk_) {
-    proposal.promise.set_value(ErrorCode::kNotLeader);
-    pending_bytes_ -= proposal.byte_count;
-  }
-  queued_bulk_.clear();
-}
-
 void Proposals::fail_all() {
-  fail_queued();
+  for (std::deque<Proposal>* queue : {&queued_bulk_, &paused_}) {
+    for (const Proposal& proposal : std::exchange(*queue, {}))
+      proposal.promise.set_value(ErrorCode::kNotLeader);
+  }
   for (const Proposal& proposal : appended_) {
     proposal.promise.set_value(
         make_error(ErrorCode::kUnavailable, "leadership ended before index={} was applied", proposal.index));

@@ -25,9 +25,10 @@ class Proposals {
   void flush();
   void handle_applied_entry(LogIndex index, std::any result);
 
-  // Fails the bulk proposals that are not appended yet with kNotLeader.
-  void fail_queued();
-  // Also fails the appended proposals, with kUnavailable.
+  // Sends every member the whole log at once, and appends no proposal until resume() is called.
+  void pause();
+  void resume();
+  // Fails the appended proposals with kUnavailable, and the others with kNotLeader.
   void fail_all();
 
   // No follower has been sent a later entry.
@@ -38,18 +39,22 @@ class Proposals {
     Promise<Result<std::any>> promise;
     std::uint64_t byte_count;
     std::shared_ptr<LogEntry> entry;  // Null once appended.
+    Urgency urgency;
     LogIndex index = 0;
   };
 
   LogIndex append_entry(std::shared_ptr<LogEntry> entry);
+  void admit_proposal(Proposal proposal);
   void append_proposal(Proposal proposal);
   void admit_bulk_proposals();
 
   Node& node_;
   LogIndex released_index_;
+  bool is_paused_ = false;
+  std::deque<Proposal> paused_;
   std::deque<Proposal> queued_bulk_;
   std::deque<Proposal> appended_;
-  std::uint64_t pending_bytes_ = 0;  // Of both queues.
+  std::uint64_t pending_bytes_ = 0;  // Of all queues.
   std::uint64_t appended_bulk_bytes_ = 0;
   // Admissions of bulk entries for which the narrow window still applies.
   int narrow_admission_count_ = 0;

@@ -25,6 +25,7 @@ struct Contact {
   LogIndex applied_index = 0;
   bool is_rebuilding = false;
   bool is_out_of_space = false;
+  wire::Load load;
 
   [[nodiscard]] bool is_counted() const { return !is_rejoining || is_term_confirmed; }
 };

@@ -31,7 +31,8 @@ class Replica final : public ReplicatedLog {
 
   // Calls load_state and registers the handler of Service::kRaft. Call it once, before any other method.
   void start(StateMachine& state_machine);
-  // Hands leadership over, if this replica leads, and never campaigns again. Takes at most 1 s.
+  // Hands leadership over, if this replica leads, and never campaigns again. Takes at most 1 s after
+  // StateMachine::prepare_handover.
   Task<> prepare_to_stop();
 
   // Returns once the id is durable and may be published.

@@ -6,15 +6,20 @@
 
 #include "common/error.h"
 #include "common/units.h"
+#include "runtime/loop_usage.h"
 
 namespace shoal {
 
 struct ReplicaOptions {
   Duration heartbeat_interval = 100ms;
   // A follower refuses votes for this long after it has heard from a leader, and then starts an election.
+  // If the leader's connection closes, it waits only for the end of the leader's lease.
   Duration election_timeout = 300ms;
   // The interval of a group that has logged nothing for 2 s. It is also added to election_timeout then.
   Duration idle_heartbeat_interval = 300ms;
+  // A lease outlasts the heartbeat interval by this much. It bounds the failover after a crash. Reads wait
+  // for a heartbeat round while one is later than this.
+  Duration lease_margin = 30ms;
   // A leader steps down when a majority has been silent for this long.
   Duration quorum_timeout = 1s;
   // A leader hands over when a follower has synced entries that its own disk has not for this long.
@@ -34,6 +39,9 @@ struct ReplicaOptions {
   // The leader replaces a member by itself when an empty disk answers at the member's address.
   bool replace_empty_disks = false;
 
+  // Returns the counters of the event loop's thread. If it is empty, load never moves the leadership.
+  std::function<LoopUsage()> sample_loop_usage;
+
   // Posted to the event loop after a change of role, leader, membership or rejoin state. It may destroy
   // the replica, for instance to erase the data directory once the role is REMOVED.
   std::function<void()> on_status_change;
@@ -45,7 +53,14 @@ struct ReplicaOptions {
   [[nodiscard]] Duration get_heartbeat_interval(bool is_idle) const {
     return is_idle ? idle_heartbeat_interval : heartbeat_interval;
   }
+  [[nodiscard]] Duration get_lease_duration(bool is_idle) const {
+    return get_heartbeat_interval(is_idle) + lease_margin;
+  }
+  // After a heartbeat a follower grants no vote for this long, by when the lease has ended on every clock.
   [[nodiscard]] Duration get_promise_duration(bool is_idle) const {
+    return get_lease_duration(is_idle) * (100 + 2 * kMaxClockRateErrorPercent) / 100;
+  }
+  [[nodiscard]] Duration get_leader_timeout(bool is_idle) const {
     return election_timeout + (is_idle ? idle_heartbeat_interval : Duration::zero());
   }
 };

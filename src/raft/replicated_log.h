@@ -27,6 +27,10 @@ class StateMachine {
   virtual void start_leading() = 0;
   // Called when it no longer leads, before any entry of a later term is applied.
   virtual void stop_leading() = 0;
+  // Precedes a planned handover, and returns in a bounded time. Its task may outlive the leadership.
+  virtual Task<> prepare_handover() { co_return; }
+  // The replica goes on leading after all.
+  virtual void cancel_handover() {}
 };
 
 enum class Urgency : std::uint8_t {

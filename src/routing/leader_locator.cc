@@ -139,7 +139,7 @@ Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address addres
   pb::SetRequest request;
   request.set_set_id(set_id);
   request.set_layout_version(layout_.get_version());
-  request.mutable_ping();
+  request.mutable_ping()->set_waits_for_leadership(true);
   const MonotonicTime send_time = loop_.now();
   const Result<Message> reply = co_await transport_.call(address, Channel::kDefault, Service::kSet,
                                                          encode_message(request), kProbeTimeout);

@@ -51,6 +51,7 @@ void Listener::remove_link(ConnectionId connection_id, const Address& remote_add
     context_.loop.get_logger().debug(message);
   }
   links_.erase(connection_id);
+  if (context_.on_disconnect) context_.on_disconnect(connection_id);
 }
 
 void Listener::accept_connections() {

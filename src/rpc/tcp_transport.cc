@@ -71,6 +71,10 @@ void TcpTransport::set_handler(Service service, Handler handler) {
   }
 }
 
+void TcpTransport::set_disconnect_handler(DisconnectHandler handler) {
+  state_->context.on_disconnect = std::move(handler);
+}
+
 EventLoop& TcpTransport::get_loop() { return state_->context.loop; }
 
 }  // namespace shoal

@@ -45,6 +45,7 @@ class TcpTransport final : public Transport {
   void send(const Address& address, Channel channel, Service service, Message message) override;
   void push(ConnectionId connection_id, Service service, Message message) override;
   void set_handler(Service service, Handler handler) override;
+  void set_disconnect_handler(DisconnectHandler handler) override;
   EventLoop& get_loop() override;
 
  private:

@@ -51,6 +51,7 @@ struct Message {
 // it uncalled makes the call fail with kUnavailable. It is empty for a one-way message.
 using Responder = absl::AnyInvocable<void(Message)>;
 using Handler = absl::AnyInvocable<void(const Peer&, Message, Responder)>;
+using DisconnectHandler = absl::AnyInvocable<void(ConnectionId)>;
 
 class Transport {
  public:
@@ -69,6 +70,9 @@ class Transport {
 
   // An empty `handler` unregisters. Calls to a service without a handler fail with kUnavailable.
   virtual void set_handler(Service service, Handler handler) = 0;
+  // `handler`, unless empty, is told of each connection that a peer opened and that has closed. That suggests
+  // that the peer's process has ended, and proves nothing.
+  virtual void set_disconnect_handler(DisconnectHandler handler) = 0;
 
   virtual EventLoop& get_loop() = 0;
 

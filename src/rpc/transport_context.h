@@ -27,6 +27,7 @@ struct TransportContext {
   const TlsContext tls_context;
   const TcpTransportOptions options;
   absl::flat_hash_map<Service, std::shared_ptr<Handler>> handlers;
+  DisconnectHandler on_disconnect;
   ConnectionId last_connection_id = 0;
 
   // Scratch space for ciphertext, which a connection uses only during one callback.

@@ -259,6 +259,8 @@ void AsioEventLoop::add_expected_completions(int count) {
   implementation_->expected_completion_count += count;
 }
 
+Duration AsioEventLoop::get_wait_time() const { return implementation_->spin_policy.get_total_wait(); }
+
 MonotonicTime AsioEventLoop::now() const { return std::chrono::steady_clock::now(); }
 
 std::uint64_t AsioEventLoop::get_wall_time_ns() const {

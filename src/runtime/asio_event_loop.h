@@ -53,6 +53,8 @@ class AsioEventLoop final : public EventLoop {
   void set_spin_options(SpinOptions options);
   // Call with 1 when a disk write starts and with -1 when it ends. The loop spins longer in between.
   void add_expected_completions(int count);
+  // The total time in which the loop had nothing to do.
+  [[nodiscard]] Duration get_wait_time() const;
 
   [[nodiscard]] MonotonicTime now() const override;
   [[nodiscard]] std::uint64_t get_wall_time_ns() const override;

@@ -47,6 +47,7 @@ Duration SpinPolicy::get_spin_duration(MonotonicTime time, bool is_completion_ex
 }
 
 void SpinPolicy::record_wait(MonotonicTime start_time, MonotonicTime end_time) {
+  total_wait_ += end_time - start_time;
   add_sample(mean_work_, start_time - std::exchange(wait_end_time_, end_time));
   add_sample(mean_wait_, end_time - start_time);
 }

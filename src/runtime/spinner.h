@@ -30,12 +30,14 @@ class SpinPolicy {
   // `is_completion_expected`: a disk write is in flight, which justifies a longer spin at any event rate.
   [[nodiscard]] Duration get_spin_duration(MonotonicTime time, bool is_completion_expected) const;
   void record_wait(MonotonicTime start_time, MonotonicTime end_time);
+  [[nodiscard]] Duration get_total_wait() const { return total_wait_; }
   // Another thread ran on this core from `start_time` to `end_time`. Suspends spinning for a while.
   void record_contention(MonotonicTime start_time, MonotonicTime end_time);
 
  private:
   SpinOptions options_;
   MonotonicTime wait_end_time_;
+  Duration total_wait_ = 0s;
   // Moving averages.
   Duration mean_wait_ = 1s;
   Duration mean_work_ = 0s;

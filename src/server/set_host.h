@@ -24,10 +24,6 @@ class SetHost final : public StateMachine {
     return true;
   }
 
-  Task<> prepare_to_stop() {
-    if (service_) co_await service_->prepare_to_stop();
-  }
-
   [[nodiscard]] SetStatistics get_statistics() const {
     return service_ ? service_->get_statistics() : SetStatistics();
   }
@@ -40,6 +36,8 @@ class SetHost final : public StateMachine {
   }
   void start_leading() override { get_service().start_leading(); }
   void stop_leading() override { get_service().stop_leading(); }
+  Task<> prepare_handover() override { return get_service().prepare_handover(); }
+  void cancel_handover() override { get_service().cancel_handover(); }
 
  private:
   SetService& get_service() {

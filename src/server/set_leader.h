@@ -22,6 +22,7 @@ class SetLeader {
                         SetReply& reply);
   void handle_applied_command();
   Task<bool> drain_leases() { return leases_.drain(kAllSlots); }
+  void resume_lease_grants() { leases_.resume_grants(); }
 
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return move_sender_.get_exported_bytes(); }
 

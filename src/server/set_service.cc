@@ -13,6 +13,7 @@ namespace shoal {
 namespace {
 
 constexpr Duration kLeaseDrainTimeout = 500ms;
+constexpr Duration kMaxProbeWait = 250ms;
 
 class ReplicaSetService final : public SetService {
  public:
@@ -42,7 +43,11 @@ class ReplicaSetService final : public SetService {
     return result;
   }
 
-  void start_leading() override { leader_.emplace(machine_, log_, transport_, layout_); }
+  void start_leading() override {
+    leader_.emplace(machine_, log_, transport_, layout_);
+    is_handing_over_ = false;
+    leading_started_.notify_all();
+  }
 
   void stop_leading() override {
     request_tasks_.cancel_all();
@@ -50,14 +55,20 @@ class ReplicaSetService final : public SetService {
     leader_.reset();
   }
 
-  Task<> prepare_to_stop() override {
+  // Recalls the read leases, so that the next leader need not wait them out.
+  Task<> prepare_handover() override {
     if (!leader_) co_return;
+    is_handing_over_ = true;
     // The recalls end with the term, which this task can outlive.
     const Promise<bool> finished(transport_.get_loop());
     Timer timer(transport_.get_loop());
     timer.start(kLeaseDrainTimeout, [finished] { finished.set_value(false); });
     request_tasks_.spawn(drain_leases(finished));
     co_await finished.get_future();
+  }
+
+  void cancel_handover() override {
+    if (std::exchange(is_handing_over_, false) && leader_) leader_->resume_lease_grants();
   }
 
   [[nodiscard]] SetStatistics get_statistics() const override {
@@ -92,7 +103,8 @@ class ReplicaSetService final : public SetService {
   }
 
   Task<> drain_leases(Promise<bool> finished) {
-    while (co_await leader_->drain_leases()) co_await sleep_for(transport_.get_loop(), 1ms);
+    while (is_handing_over_ && co_await leader_->drain_leases())
+      co_await sleep_for(transport_.get_loop(), 1ms);
     finished.set_value(true);
   }
 
@@ -109,6 +121,7 @@ class ReplicaSetService final : public SetService {
     if (status)
       status =
           validate_request(*request, message.payloads, peer.role, transport_.get_loop().get_wall_time_ns());
+    if (status && should_hold_probe(*request)) co_await leading_started_.wait_for(kMaxProbeWait);
     if (status) status = check_recipient(*request);
     if (!status) co_return send_refusal(context, *request, status);
 
@@ -120,6 +133,12 @@ class ReplicaSetService final : public SetService {
     co_await leader_->handle_request(peer.connection_id, *request, std::move(message.payloads), reply);
     send_reply(context, reply);
     request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
+  }
+
+  // A held probe tells a client of a new leader the moment that it serves, without polling.
+  [[nodiscard]] bool should_hold_probe(const pb::SetRequest& request) const {
+    return !leader_ && request.ping().waits_for_leadership() &&
+           request.layout_version() >= layout_.get_version();
   }
 
   // Fails unless this replica can serve `request` now.
@@ -178,6 +197,8 @@ class ReplicaSetService final : public SetService {
   std::map<int, DurationHistogram> request_latencies_;
   std::uint64_t stale_layout_count_ = 0;
   std::uint64_t exported_bytes_ = 0;
+  bool is_handing_over_ = false;
+  Notifier leading_started_{transport_.get_loop()};
   std::optional<SetLeader> leader_;
   TaskScope request_tasks_;
   TaskScope blob_read_tasks_;  // They do not depend on leadership.

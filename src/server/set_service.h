@@ -29,9 +29,6 @@ class SetService : public StateMachine {
   static std::unique_ptr<SetService> create(SetId set_id, Transport& transport, VolumeLayout& layout,
                                             Store& store, ReplicatedLog& log);
 
-  // Recalls the read leases, so that the next leader need not wait them out. Returns within half a second.
-  virtual Task<> prepare_to_stop() = 0;
-
   [[nodiscard]] virtual SetStatistics get_statistics() const = 0;
 };
 

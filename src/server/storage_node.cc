@@ -57,7 +57,6 @@ void StorageNode::request_heartbeat() {
 
 Task<> StorageNode::prepare_to_stop() {
   node_service_.mark_stopping();
-  co_await set_host_.prepare_to_stop();
   co_await replica_.prepare_to_stop();
   // After a failure, the next start replays the log instead.
   static_cast<void>(co_await engine_->flush_applied_state());

@@ -359,6 +359,12 @@ void run_failover(Simulation& simulation) {
   expect_true(stall < 1s, "failover took {} ms of virtual time", stall / 1ms);
 }
 
+// The lease of the killed leader bounds the stall, and clients add no polling interval to it.
+void run_killed_leader(Simulation& simulation) {
+  const Duration stall = measure_stall(simulation, [](Node& leader) { leader.machine.crash(); });
+  expect_true(stall < 200ms, "failover after a kill took {} ms of virtual time", stall / 1ms);
+}
+
 void run_planned_stop(Simulation& simulation) {
   const Duration stall = measure_stall(simulation, [](Node& leader) { Cluster::stop_node(leader, [] {}); });
   expect_true(stall < 50ms, "a planned stop stalled for {} ms of virtual time", stall / 1ms);
@@ -414,6 +420,7 @@ std::vector<Scenario> list_outage_scenarios() {
           {"discard-beside-lost-disk", run_discard_beside_lost_disk},
           {"full-disk", run_full_disk},
           {"failover", run_failover},
+          {"killed-leader", run_killed_leader},
           {"planned-stop", run_planned_stop},
           {"concurrent-changes", run_concurrent_changes},
           {"open-unlinked-file", run_open_unlinked_file}};

@@ -37,11 +37,12 @@ struct Connection {
   Duration last_arrival_at_server{0};
 };
 
-enum class PacketType : std::uint8_t { kRequest, kOneWay, kReply, kRefusal, kPush, kReset };
+// kReset tells the client that the connection has failed, and kClose the server.
+enum class PacketType : std::uint8_t { kRequest, kOneWay, kReply, kRefusal, kPush, kReset, kClose };
 
 struct Packet {
   [[nodiscard]] bool is_to_server() const {
-    return type == PacketType::kRequest || type == PacketType::kOneWay;
+    return type == PacketType::kRequest || type == PacketType::kOneWay || type == PacketType::kClose;
   }
   [[nodiscard]] const Address& get_source() const;
   [[nodiscard]] const Address& get_destination() const;

@@ -69,9 +69,15 @@ void SimulatedTransport::close(bool resets_connections) {
   for (const auto& [connection_id, connection] : std::exchange(accepted_connections_, {})) {
     if (resets_connections) network_.send_packet({.type = PacketType::kReset, .connection = connection});
   }
+  for (const auto& [address, connections] : std::exchange(opened_connections_, {})) {
+    for (const std::shared_ptr<Connection>& connection : connections) {
+      if (resets_connections && connection)
+        network_.send_packet({.type = PacketType::kClose, .connection = connection});
+    }
+  }
+  on_disconnect_ = nullptr;
   std::exchange(handlers_, {});
   std::exchange(calls_, {});
-  opened_connections_.clear();
 }
 
 std::shared_ptr<Connection> SimulatedTransport::get_connection(const Address& address, Channel channel) {
@@ -103,6 +109,9 @@ void SimulatedTransport::handle_packet(Packet packet) {
     case PacketType::kReset:
       fail_connection(*packet.connection);
       break;
+    case PacketType::kClose:
+      if (on_disconnect_) on_disconnect_(packet.connection->id);
+      break;
   }
 }
 
@@ -126,7 +135,8 @@ void SimulatedTransport::finish_call(std::uint64_t call_id, Result<Message> resu
 void SimulatedTransport::fail_connection(const Connection& connection) {
   auto& current =
       opened_connections_[connection.server_address].at(static_cast<std::size_t>(connection.channel));
-  if (current.get() == &connection) current = nullptr;
+  if (current.get() == &connection)
+    send_packet({.type = PacketType::kClose, .connection = std::move(current)});
   std::vector<std::uint64_t> call_ids;
   for (const auto& [call_id, call] : calls_) {
     if (call.connection_id == connection.id) call_ids.push_back(call_id);

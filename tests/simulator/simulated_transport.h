@@ -18,6 +18,7 @@ class SimulatedTransport final : public Transport {
   void send(const Address& address, Channel channel, Service service, Message message) override;
   void push(ConnectionId connection_id, Service service, Message message) override;
   void set_handler(Service service, Handler handler) override;
+  void set_disconnect_handler(DisconnectHandler handler) override { on_disconnect_ = std::move(handler); }
   EventLoop& get_loop() override { return loop_; }
 
   [[nodiscard]] const Address& get_address() const { return address_; }
@@ -46,9 +47,9 @@ class SimulatedTransport final : public Transport {
   Role role_;
   std::uint64_t last_call_id_ = 0;
   absl::btree_map<Service, std::shared_ptr<Handler>> handlers_;
+  DisconnectHandler on_disconnect_;
   absl::btree_map<std::uint64_t, PendingCall> calls_;
-  absl::flat_hash_map<Address, std::array<std::shared_ptr<Connection>, 3>>
-      opened_connections_;  // By Channel.
+  absl::btree_map<Address, std::array<std::shared_ptr<Connection>, 3>> opened_connections_;  // By Channel.
   absl::btree_map<ConnectionId, std::shared_ptr<Connection>> accepted_connections_;
 };
 

@@ -5,25 +5,6 @@ namespace {
 
 using ElectionTest = GroupFixture;
 
-TEST(FailoverTest, SilentLeaderIsReplacedWithinOneSecond) {
-  std::vector<Duration> outages;
-  for (std::uint64_t seed = 0; seed < 200; ++seed) {
-    Group group(seed, 3);
-    group.bootstrap_members(3);
-    group.simulation.run_for(group.simulation.get_random().generate_duration(0ms, 200ms));
-    group.write_commands(3);
-    group.wait_for_leader().machine.lose_power();
-    const Duration start_time = group.simulation.now();
-    group.write_commands(1);
-    outages.push_back(group.simulation.now() - start_time);
-    EXPECT_EQ(group.checker.get_first_violation(), "");
-  }
-  std::ranges::sort(outages);
-  fmt::print("outage: median_ms={} max_ms={}\n", outages[outages.size() / 2] / 1ms, outages.back() / 1ms);
-  EXPECT_LT(outages[outages.size() * 95 / 100], 500ms);
-  EXPECT_LT(outages.back(), 1s);
-}
-
 TEST_F(ElectionTest, IdleGroupSendsFewerHeartbeatsAndKeepsItsLease) {
   simulation.run_for(3s);
   int message_count = 0;

@@ -21,7 +21,7 @@ Group::Group(std::uint64_t seed, int server_count) : simulation(seed) {
   storage_options.scrub_bytes_per_second = 0;
   replica_options.rebuild_batch_bytes = 4 * kKiB;
   for (int index = 0; index < server_count; ++index) {
-    servers.push_back({simulation.add_machine(fmt::format("server-{}:1", index))});
+    servers.push_back({.machine = simulation.add_machine(fmt::format("server-{}:1", index))});
   }
 }
 
@@ -31,6 +31,7 @@ void Group::start(Server& server) {
                                                       process.get_index_factory(), storage_options));
   server.state_machine = &process.emplace<KeyValueMachine>(*server.engine, checker);
   ReplicaOptions options = replica_options;
+  options.sample_loop_usage = server.sample_loop_usage;
   options.on_fatal_error = [&server](const Error&) { server.machine.exit_process(); };
   server.replica = &process.emplace<Replica>(process.get_transport(), *server.engine, std::move(options));
   server.replica->start(*server.state_machine);

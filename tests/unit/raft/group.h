@@ -20,6 +20,7 @@ struct Server {
   KeyValueMachine* state_machine = nullptr;
   Replica* replica = nullptr;
   std::uint64_t member_id = 0;  // Of the latest start.
+  std::function<LoopUsage()> sample_loop_usage;
 
   [[nodiscard]] bool is_running() const { return machine.is_running(); }
   [[nodiscard]] const Address& get_address() const { return machine.get_address(); }

@@ -19,6 +19,7 @@ class ForeignServerTransport final : public Transport {
             Message /*message*/) override {}
   void push(ConnectionId /*connection_id*/, Service /*service*/, Message /*message*/) override {}
   void set_handler(Service /*service*/, Handler /*handler*/) override {}
+  void set_disconnect_handler(DisconnectHandler /*handler*/) override {}
   EventLoop& get_loop() override { return loop_; }
 
  private:

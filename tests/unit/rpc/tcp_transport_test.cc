@@ -66,6 +66,18 @@ TEST_F(TcpTransportTest, EachChannelHasOneConnection) {
   EXPECT_EQ(connection_ids.size(), 3);
 }
 
+TEST_F(TcpTransportTest, ReportsTheEndOfAnAcceptedConnection) {
+  const Promise<ConnectionId> closed_id(loop_);
+  server_->set_disconnect_handler(
+      [closed_id](ConnectionId connection_id) { closed_id.set_value(connection_id); });
+  client_->send(address_, Channel::kDefault, Service::kNode, {});
+  ASSERT_TRUE(wait_until_received(1));
+  EXPECT_FALSE(closed_id.has_value());
+  client_.reset();
+  const auto wait_for_close = [&]() -> Task<ConnectionId> { co_return co_await closed_id.get_future(); };
+  EXPECT_EQ(loop_.run_until_complete(wait_for_close()), received_[0].peer.connection_id);
+}
+
 TEST_F(TcpTransportTest, ResolvesHostNames) {
   address_ = format_address({"localhost", parse_address(address_)->port});
   EXPECT_THAT(call_echo(), IsOk());
