@@ -34,18 +34,20 @@ foreach(pair
     FenceChunkBeforeRead:late-buffered-write
     FenceWideningInstall:late-widening-copy
     FlushIndexBeforeSegmentDeletion:power-loss-after-reclaim
+    KeepCommitDecisionUntilResolved:late-parallel-resolution
     KeepCommitDecisionUntilResolved:late-resolution
     LockAncestors:crossing-moves
     MoveIdCounter:random
     RaiseClockBeforeListing:listing-with-lagging-clock
     RebuildFromOneIndex:rebuild-under-load
     RecordAbortDecision:late-commit
+    RecordAbortDecision:late-parallel-commit
     RefuseDuplicateImport:repeated-import
     StopServingAtHandoff:random
     WaitOutPreviousLeases:cut-off-reader)
   string(REPLACE ":" ";" pair ${pair})
   list(GET pair 0 rule)
   list(GET pair 1 scenario)
-  add_test(NAME Simulation.without.${rule}
+  add_test(NAME Simulation.without.${rule}.${scenario}
            COMMAND shoal_simulate --scenario ${scenario} --seeds 1..400 --disable-rule ${rule} --expect-failure)
 endforeach()

@@ -30,14 +30,28 @@ Operation prepare_rename(TestBed& test_bed) {
   return {.type = kRename, .location = source, .destination = test_bed.find_name_on_set(kRootInodeId, 2)};
 }
 
-// A commit arrives after a participant has recovered the transaction.
+// A client that has looked the source up commits in parallel.
+ClientConnection connect_renamer(TestBed& test_bed, const Operation& rename, bool is_parallel) {
+  const ClientConnection renamer = test_bed.connect_client("renamer");
+  if (is_parallel)
+    test_bed.wait_for_return(
+        test_bed.start_operation(renamer, {.type = kLookup, .location = rename.location}));
+  return renamer;
+}
+
+// The request that would commit a transaction arrives after a participant has recovered it.
+template <bool kIsParallel>
 void run_late_commit(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
   const Operation rename = prepare_rename(test_bed);
-  const ClientConnection renamer = test_bed.connect_client("renamer");
-  PacketGate gate(simulation, is_commit);
+  const ClientConnection renamer = connect_renamer(test_bed, rename, kIsParallel);
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return kIsParallel ? packet.is_request(Request::kPrepare) && packet.request.set_id() == 2
+                       : is_commit(packet);
+  });
   const Operation& record = test_bed.start_operation(renamer, rename);
   gate.expect_packet();
+  simulation.run_for(10ms);
   test_bed.expect_success({.type = kLookup, .location = rename.location});
   gate.release();
   test_bed.wait_for_return(record);
@@ -45,14 +59,17 @@ void run_late_commit(Simulation& simulation) {
 }
 
 // A participant learns of a commit only long after it.
+template <bool kIsParallel>
 void run_late_resolution(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
   const Operation rename = prepare_rename(test_bed);
-  const ClientConnection renamer = test_bed.connect_client("renamer");
+  const ClientConnection renamer = connect_renamer(test_bed, rename, kIsParallel);
   PacketGate gate(simulation, [](const SetPacket& packet) {
-    return packet.is_request(Request::kResolve) || packet.is_request(Request::kRecoverTransaction);
+    return (packet.is_request(Request::kResolve) && packet.request.set_id() == 1) ||
+           packet.is_request(Request::kRecoverTransaction);
   });
   test_bed.wait_for_return(test_bed.start_operation(renamer, rename));
+  simulation.run_for(10ms);
   renamer.machine.crash();
   simulation.run_for(1min);
   test_bed.get_cluster().find_leader(2)->machine.crash();
@@ -229,9 +246,10 @@ void run_deposed_leader_and_rollback(Simulation& simulation) {
 }  // namespace
 
 std::vector<Scenario> list_race_scenarios() {
-  return {{"late-commit", run_late_commit},
-          {"late-resolution", run_late_resolution},
-
+  return {{"late-commit", run_late_commit<false>},
+          {"late-parallel-commit", run_late_commit<true>},
+          {"late-resolution", run_late_resolution<false>},
+          {"late-parallel-resolution", run_late_resolution<true>},
           {"late-attachment", run_late_attachment},
           {"repeated-import", run_repeated_import},
           {"opposite-renames", run_opposite_renames},

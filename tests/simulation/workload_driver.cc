@@ -119,9 +119,20 @@ Task<> WorkloadDriver::run_lock_operation(Client& client) {
 Task<> WorkloadDriver::run_namespace_operation(WorkerRole role, OperationExecutor& executor) {
   if (executor.get_unsynced_count() >= kMaxUnsyncedCount || simulation_.get_random().generate_bool(0.05))
     co_await close_file(executor);
-  const Operation& record = *co_await executor.execute(
-      role == WorkerRole::kReader ? namespace_workload_.generate_hot_read()
-                                  : namespace_workload_.generate_operation(executor.get_open_inode_id()));
+  Operation operation = role == WorkerRole::kReader
+                            ? namespace_workload_.generate_hot_read()
+                            : namespace_workload_.generate_operation(executor.get_open_inode_id());
+  // As the kernel does. The client then knows the inode, and commits in parallel.
+  const bool removes_name = operation.type == OperationType::kRename ||
+                            operation.type == OperationType::kUnlink ||
+                            operation.type == OperationType::kRemoveDirectory;
+  if (removes_name && simulation_.get_random().generate_bool())
+    co_await execute_operation(executor, {.type = OperationType::kLookup, .location = operation.location});
+  co_await execute_operation(executor, std::move(operation));
+}
+
+Task<> WorkloadDriver::execute_operation(OperationExecutor& executor, Operation operation) {
+  const Operation& record = *co_await executor.execute(std::move(operation));
   namespace_workload_.observe_result(record);
   const bool is_fault = record.code == ErrorCode::kTimeout || record.code == ErrorCode::kNoSpace ||
                         record.code == ErrorCode::kIo;
