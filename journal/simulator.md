@@ -30,6 +30,11 @@ The budget is 1 million configurations; exceeding it fails the seed.
 | Namespace and each file separately | 0 of 4,500; then 3 of 600 once clients kept files open |
 | Best-first, with a penalty for unlikely steps | Those three passed, in 0.9 to 7.5 s, and two other histories failed |
 | Unread bytes masked, and stricter models tried first | 0 of 33,000; the same three in under 0.3 s |
+| The same, over 100,000 seeds | 2 of 100,000 |
+| No repeated writes; an unsynced write takes effect during its call or never; a lookahead after 20,000 states | Those two in under 0.3 s each |
+
+The lookahead drops a state if a later read needs a byte, or a later `stat` a size, that the state lacks and no remaining
+operation can supply.
 
 ## Bugs that it found
 
@@ -57,9 +62,8 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
 - **The first model of a striped write was stricter than the system.** A write whose data epoch changes (by a
   truncation, an append or a write lease) writes its chunks again, so a concurrent reader can see it, then another
   write, then it again, or only its part below a truncation. What remains after it returns is a serial order for
-  each chunk. Preventing this needs readers that fence chunks, which makes a read a commit. The model allows the
-  repetition only for such writes, and the guarantees say that a write beyond the first chunk is not atomic until
-  it returns.
+  each chunk. We widened the model and the guarantees, which was the wrong way round: the system is now fixed
+  ([chunk-writes.md](chunk-writes.md)).
 - **A snapshot of an earlier member.** Seeds with snapshots disable the rejoin grace period, which the erasure of
   such a disk then needs. Snapshots are now restored only under the same member id.
 - **Convergence judged by `status`.** It lags: a destroyed server was still reported healthy. The check now also
@@ -73,9 +77,9 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
 |---|---|---|---|
 | 88cd2a6 | 2831, 92110 | A client whose set was drained while its leader was silent stalled for 27 to 45 s, and lost its write lease | Fixed in 73ba391 |
 | 88cd2a6 | 54862, 89306 | A buffered write across chunks was saved as two runs, and only its head survived a full disk or a fence | Fixed in 12267ba. We first widened the model for 89306, and withdrew that when 54862 showed a broken append |
-| 88cd2a6 | 11632 | The search exceeded its budget | Never decided. It passes on 12267ba, perhaps only because its schedule changed |
-| 12267ba | 54944, 99908 | A write beyond the first chunk that has not returned is partly overwritten by another client's earlier, buffered write, and a read sees that before the write is repeated | **Open.** By our reading this is the documented partial visibility, but the model lacks the case. 99908 needs a larger search budget to be rejected |
-| 12267ba | 57315 | The search exceeded its budget | **Open**, not examined |
+| 88cd2a6 | 11632 | The search exceeded its budget | Decided with the lookahead: two buffered writes took effect although their `fsync` reported `ENOSPC`. That is allowed, and the model now has the case |
+| 12267ba | 54944, 99908 | A write beyond the first chunk that has not returned is partly overwritten by another client's earlier, buffered write, and a read sees that before the write is repeated | A wrong answer, which we first read as the documented partial visibility. Fixed in a7c3506 ([chunk-writes.md](chunk-writes.md)) |
+| 12267ba | 57315 | The search exceeded its budget | That file, with 10 unsynced writes, is linearizable. The stricter model rejects another file of the seed, for the bug above |
 | 12267ba | 37752 | One member was wiped while a second lagged and had a full disk. The second discarded its state to make room for a rebuild, which counts as data loss, and the leader stepped down before it had rejoined | Fixed: the member keeps its vote ([raft.md](raft.md#discarding-a-state-without-losing-the-vote)) |
 
 The directed scenarios passed 48 seeds each on 88cd2a6.
