@@ -27,6 +27,15 @@ std::string describe_problems(const pb::ClusterStatus& status) {
   return text;
 }
 
+std::function<LoopUsage()> make_usage_sampler(const Node& node, EventLoop& loop) {
+  return [&node, &loop, usage = LoopUsage(), sample_time = loop.now()]() mutable {
+    (node.is_saturated ? usage.cpu_time : usage.wait_time) += loop.now() - sample_time;
+    sample_time = loop.now();
+    usage.probe_time = node.is_saturated ? 20us : 10us;
+    return usage;
+  };
+}
+
 Task<> stop_server(Node& node, Callback on_stopped) {
   co_await (node.is_config_server ? node.config_server->prepare_to_stop()
                                   : node.storage_server->prepare_to_stop());
@@ -46,6 +55,8 @@ ClusterOptions ClusterOptions::generate(simulator::Random& random) {
   options.storage.min_segment_bytes = random.choose_value({32 * kKiB, 256 * kKiB});
   options.storage.max_segment_bytes = options.storage.min_segment_bytes * random.choose_value({1, 4});
   options.storage.max_inline_blob_bytes = random.choose_value({0, 16, 512});
+  // Most writes have a few bytes, and would otherwise never stay in the log.
+  options.storage.max_inline_blob_bytes = random.choose_value({0, 12, 512});
   options.storage.index_flush_log_bytes = random.choose_value({16 * kKiB, 256 * kKiB, 4 * kMiB});
   options.storage.max_retained_log_bytes = random.choose_value({32 * kKiB, 512 * kKiB, 64 * kMiB});
   options.storage.reclaim_interval = random.choose_value({200ms, 1000ms});
@@ -153,6 +164,7 @@ Status Cluster::open_server(Node& node) {
     options.config_addresses = config_addresses_;
     options.storage = options_.storage;
     options.replica = options_.replica;
+    options.replica.sample_loop_usage = make_usage_sampler(node, process.get_loop());
     options.on_fatal_error = [this, &node](const Error& error) { handle_fatal_error(node, error); };
     SHOAL_ASSIGN(auto opened,
                  Server::open(process.get_loop(), process.get_disk(), process.get_index_factory(),

@@ -22,6 +22,7 @@ constexpr std::array kFaultNames = {"crash",
                                     "one-way partition",
                                     "unreliable network",
                                     "clock jump",
+                                    "saturated core",
                                     "slow disk",
                                     "failed sync",
                                     "full disk",
@@ -130,6 +131,9 @@ void FaultInjector::inject_node_fault(FaultType fault, Node& node) {
       return stop_process(node);
     case kPause:
       return pause_process(node.machine);
+    case kSaturatedCore:
+      node.is_saturated = true;
+      return schedule_recovery([&node] { node.is_saturated = false; });
     case kSlowDisk:
       disk.stall_probability = random_.choose_value({0.02, 0.5});
       return schedule_recovery([&disk] { disk.stall_probability = 0; });

@@ -26,6 +26,7 @@ enum class FaultType : std::uint8_t {
   kOneWayPartition,
   kUnreliableNetwork,
   kClockJump,
+  kSaturatedCore,
   kSlowDisk,
   kFailedSync,
   kFullDisk,
