@@ -172,19 +172,29 @@ class AsioEventLoop::Implementation {
 
  private:
   void wait_for_events() {
-    if (queues.posted.empty() && queues.deferred.empty() &&
-        timers.get_earliest_deadline() > std::chrono::steady_clock::now()) {
-      arm_wakeup_timer();
+    if (queues.posted.empty() && queues.deferred.empty() && !has_expired_timer()) {
       spin_then_block(
-          spin_policy, expected_completion_count > 0, [this] { return context.poll() > 0; },
-          [this] { context.run_one(); });
+          spin_policy, expected_completion_count > 0,
+          [this] { return context.poll() > 0 || has_expired_timer(); }, [this] { block_until_event(); });
     }
     context.poll();
   }
 
+  [[nodiscard]] bool has_expired_timer() const {
+    return timers.get_earliest_deadline() < std::chrono::steady_clock::now();
+  }
+
+  // Moving the kernel timer exits a virtual machine, so a loop that has input does not do it.
+  void block_until_event() {
+    if (timers.get_earliest_deadline() < wakeup_time_) {
+      if (context.poll() > 0) return;
+      arm_wakeup_timer();
+    }
+    context.run_one();
+  }
+
   // The kernel timer is only ever moved to an earlier time, so a cancelled timer costs at most one wakeup.
   void arm_wakeup_timer() {
-    if (timers.get_earliest_deadline() >= wakeup_time_) return;
     wakeup_time_ = timers.get_earliest_deadline();
     wakeup_timer_.expires_at(wakeup_time_);
     wakeup_timer_.async_wait([this](error_code error) {

@@ -14,9 +14,11 @@ constexpr Duration kMaxPause = 1s;
 constexpr int kAveragedSampleCount = 32;
 // Lets a burst that follows a long idle period start spinning within about a hundred events.
 constexpr Duration kMaxSample = 20ms;
-// Multiples of SpinOptions::max_duration.
-constexpr int kMaxMeanWaitFactor = 8;
-constexpr int kCompletionSpinFactor = 3;
+// Relative to SpinOptions::max_duration.
+constexpr int kMaxMeanWaitFactor = 2;
+constexpr int kShortSpinDivisor = 4;
+// A long spin must catch this share of the events that a short one misses.
+constexpr double kMinLongSpinHitRate = 0.6;
 
 MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
 
@@ -42,15 +44,22 @@ bool spin(SpinPolicy& policy, MonotonicTime start_time, Duration timeout, absl::
 
 Duration SpinPolicy::get_spin_duration(MonotonicTime time, bool is_completion_expected) const {
   if (mean_work_ > options_.max_mean_work || time < resume_time_) return 0s;
-  if (is_completion_expected) return kCompletionSpinFactor * options_.max_duration;
-  return mean_wait_ <= kMaxMeanWaitFactor * options_.max_duration ? options_.max_duration : 0s;
+  if (is_completion_expected) return options_.max_duration;
+  if (mean_wait_ > kMaxMeanWaitFactor * options_.max_duration) return 0s;
+  return long_spin_hit_rate_ >= kMinLongSpinHitRate ? options_.max_duration : get_short_spin_duration();
 }
 
 void SpinPolicy::record_wait(MonotonicTime start_time, MonotonicTime end_time) {
   total_wait_ += end_time - start_time;
   add_sample(mean_work_, start_time - std::exchange(wait_end_time_, end_time));
-  add_sample(mean_wait_, end_time - start_time);
+  const Duration wait_duration = end_time - start_time;
+  add_sample(mean_wait_, wait_duration);
+  if (wait_duration <= get_short_spin_duration()) return;
+  const double hit_count = wait_duration <= options_.max_duration ? 1 : 0;
+  long_spin_hit_rate_ += (hit_count - long_spin_hit_rate_) / kAveragedSampleCount;
 }
+
+Duration SpinPolicy::get_short_spin_duration() const { return options_.max_duration / kShortSpinDivisor; }
 
 // The pause doubles while contention takes more than a tenth of the time after it.
 void SpinPolicy::record_contention(MonotonicTime start_time, MonotonicTime end_time) {

@@ -11,7 +11,7 @@
 namespace shoal {
 
 struct SpinOptions {
-  Duration max_duration = 200us;  // 0 turns spinning off.
+  Duration max_duration = 800us;  // 0 turns spinning off.
   // A wakeup takes about 50 us. A thread with more mean work than this between two waits does not spin to
   // save it.
   Duration max_mean_work = 50us;
@@ -27,7 +27,7 @@ class SpinPolicy {
  public:
   explicit SpinPolicy(SpinOptions options = {}) : options_(options) {}
 
-  // `is_completion_expected`: a disk write is in flight, which justifies a longer spin at any event rate.
+  // `is_completion_expected`: a disk write is in flight, which justifies max_duration at any event rate.
   [[nodiscard]] Duration get_spin_duration(MonotonicTime time, bool is_completion_expected) const;
   void record_wait(MonotonicTime start_time, MonotonicTime end_time);
   [[nodiscard]] Duration get_total_wait() const { return total_wait_; }
@@ -35,12 +35,15 @@ class SpinPolicy {
   void record_contention(MonotonicTime start_time, MonotonicTime end_time);
 
  private:
+  [[nodiscard]] Duration get_short_spin_duration() const;
+
   SpinOptions options_;
   MonotonicTime wait_end_time_;
   Duration total_wait_ = 0s;
   // Moving averages.
   Duration mean_wait_ = 1s;
   Duration mean_work_ = 0s;
+  double long_spin_hit_rate_ = 0;  // Of the waits that outlast a short spin.
   MonotonicTime resume_time_;
   Duration pause_duration_ = 0s;
 };

@@ -28,9 +28,14 @@ TEST_F(SpinPolicyTest, SpinsWhileEventsAreFrequent) {
   EXPECT_EQ(policy_.get_spin_duration(time_, false), 0s);
 }
 
-TEST_F(SpinPolicyTest, SpinsLongerForAnExpectedCompletionAtAnyEventRate) {
+TEST_F(SpinPolicyTest, SpinsForAnExpectedCompletionAtAnyEventRate) {
   record_events(20us, 10ms);
-  EXPECT_GT(policy_.get_spin_duration(time_, true), kMaxDuration);
+  EXPECT_EQ(policy_.get_spin_duration(time_, true), kMaxDuration);
+}
+
+TEST_F(SpinPolicyTest, SpinsBrieflyIfALongSpinWouldMissTheEvent) {
+  record_events(20us, kMaxDuration * 3 / 2);
+  EXPECT_EQ(policy_.get_spin_duration(time_, false), kMaxDuration / 4);
 }
 
 TEST_F(SpinPolicyTest, BusyThreadDoesNotSpin) {
