@@ -174,7 +174,7 @@ class AsioEventLoop::Implementation {
   void wait_for_events() {
     if (queues.posted.empty() && queues.deferred.empty() && !has_expired_timer()) {
       spin_then_block(
-          spin_policy, expected_completion_count > 0,
+          spin_policy, machine_load_, expected_completion_count > 0,
           [this] { return context.poll() > 0 || has_expired_timer(); }, [this] { block_until_event(); });
     }
     context.poll();
@@ -221,6 +221,7 @@ class AsioEventLoop::Implementation {
   }
 
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{context.get_executor()};
+  MachineLoad machine_load_;
   asio::steady_timer wakeup_timer_{context};
   MonotonicTime wakeup_time_ = MonotonicTime::max();
   std::optional<asio::signal_set> signals_;

@@ -18,7 +18,7 @@ constexpr Duration kMaxSample = 20ms;
 constexpr int kMaxMeanWaitFactor = 2;
 constexpr int kShortSpinDivisor = 4;
 // A long spin must catch this share of the events that a short one misses.
-constexpr double kMinLongSpinHitRate = 0.6;
+constexpr double kMinLongSpinHitRate = 0.35;
 
 MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
 
@@ -50,9 +50,9 @@ Duration SpinPolicy::get_spin_duration(MonotonicTime time, bool is_completion_ex
 }
 
 void SpinPolicy::record_wait(MonotonicTime start_time, MonotonicTime end_time) {
-  total_wait_ += end_time - start_time;
-  add_sample(mean_work_, start_time - std::exchange(wait_end_time_, end_time));
   const Duration wait_duration = end_time - start_time;
+  total_wait_ += wait_duration;
+  add_sample(mean_work_, start_time - std::exchange(wait_end_time_, end_time));
   add_sample(mean_wait_, wait_duration);
   if (wait_duration <= get_short_spin_duration()) return;
   const double hit_count = wait_duration <= options_.max_duration ? 1 : 0;
@@ -69,10 +69,11 @@ void SpinPolicy::record_contention(MonotonicTime start_time, MonotonicTime end_t
   resume_time_ = end_time + pause_duration_;
 }
 
-void spin_then_block(SpinPolicy& policy, bool is_completion_expected, absl::FunctionRef<bool()> poll,
-                     absl::FunctionRef<void()> block) {
+void spin_then_block(SpinPolicy& policy, MachineLoad& load, bool is_completion_expected,
+                     absl::FunctionRef<bool()> poll, absl::FunctionRef<void()> block) {
   const MonotonicTime start_time = get_time();
-  if (!spin(policy, start_time, policy.get_spin_duration(start_time, is_completion_expected), poll)) block();
+  const Duration timeout = policy.get_spin_duration(start_time, is_completion_expected);
+  if (timeout == 0s || !load.has_spare_core(start_time) || !spin(policy, start_time, timeout, poll)) block();
   policy.record_wait(start_time, get_time());
 }
 

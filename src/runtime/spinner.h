@@ -1,12 +1,13 @@
 // Busy waiting, which trades CPU time for the latency of waking a thread (journal/commit.md).
-// A thread spins only while an event is likely to come soon, it has little work for each event, and no other
-// thread competes for its core. An idle process, one that is batching under load, and a crowded machine
-// therefore pay almost nothing.
+// A thread spins only while an event is likely to come soon, it has little work for each event, the machine
+// has spare cores, and no other thread competes for its core. An idle process, one that is batching under
+// load, and a crowded machine therefore pay almost nothing.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include "common/units.h"
+#include "runtime/machine_load.h"
 
 namespace shoal {
 
@@ -49,7 +50,7 @@ class SpinPolicy {
 };
 
 // Returns once `poll` has returned true, or else after calling `block`.
-void spin_then_block(SpinPolicy& policy, bool is_completion_expected, absl::FunctionRef<bool()> poll,
-                     absl::FunctionRef<void()> block);
+void spin_then_block(SpinPolicy& policy, MachineLoad& load, bool is_completion_expected,
+                     absl::FunctionRef<bool()> poll, absl::FunctionRef<void()> block);
 
 }  // namespace shoal

@@ -9,9 +9,10 @@ namespace {
 
 // A sync of blocks that were written before needs no extent update, which lowers its latency. Writing them
 // twice only pays while frames are small (journal/storage.md).
-constexpr std::uint64_t kMaxZeroFillFrameBytes = 32 * kKiB;
+constexpr std::uint64_t kMaxZeroFillFrameBytes = 16 * kKiB;
 constexpr std::uint64_t kMaxZeroFillSegmentBytes = 32 * kMiB;
-constexpr std::uint64_t kZeroFillWriteBytes = 512 * kKiB;
+// A commit can wait behind one of these writes in the device.
+constexpr std::uint64_t kZeroFillWriteBytes = 128 * kKiB;
 
 constexpr std::uint64_t kIntervalsPerSegment = 4;
 constexpr std::uint64_t kMinSegmentsPerDisk = 64;

@@ -13,6 +13,8 @@ constexpr std::uint64_t kCachedEntryOverheadBytes = 512;
 // Fractions of StorageOptions::memory_bytes. Unapplied entries are about to be read, so they stay longer.
 constexpr std::uint64_t kAppliedCacheDivisor = 4;
 constexpr std::uint64_t kUnappliedCacheDivisor = 2;
+// Bounds the time for which one call of evict_entries blocks the event loop, to about 1 ms.
+constexpr std::size_t kMaxAppliedCachedEntryCount = 4096;
 constexpr Duration kBacklogPollInterval = 1ms;
 
 std::uint64_t get_cache_charge(const LogEntry& entry) {
@@ -103,7 +105,11 @@ void SegmentedLog::evict_entries() {
     const bool is_applied = first_cached_index_ <= directory_.get_applied_index();
     const std::uint64_t limit =
         context_.options.memory_bytes / (is_applied ? kAppliedCacheDivisor : kUnappliedCacheDivisor);
-    if (cached_bytes_ <= limit && first_cached_index_ >= directory_.get_first_index()) break;
+    const bool has_too_many_entries =
+        first_cached_index_ + kMaxAppliedCachedEntryCount <= directory_.get_applied_index();
+    if (cached_bytes_ <= limit && !has_too_many_entries &&
+        first_cached_index_ >= directory_.get_first_index())
+      break;
     cached_bytes_ -= get_cache_charge(*cache_.front());
     cache_.pop_front();
     ++first_cached_index_;

@@ -35,6 +35,20 @@ TEST_F(EngineLogTest, StoresAnEntryLargerThanASegmentWithThousandsOfPayloads) {
   EXPECT_TRUE(engine_.read_state() == model_);
 }
 
+TEST_F(EngineLogTest, BoundsTheCountOfCachedAppliedEntries) {
+  constexpr LogIndex kEntryCount = 5000;
+  EngineFixture engine(simulation_, "default-options", {});
+  for (LogIndex index = 1; index <= kEntryCount; ++index)
+    engine->append(make_entry(index, 1, {{"key", "value"}}));
+  engine.sync();
+  EXPECT_NE(engine->find_cached_entry(1), nullptr);
+  engine.apply_until(kEntryCount);
+  engine.commit({{"key", "value"}});
+  EXPECT_EQ(engine->find_cached_entry(1), nullptr);
+  EXPECT_NE(engine->find_cached_entry(kEntryCount), nullptr);
+  EXPECT_EQ(simulation_.run_task(engine->read_entries(1, 1))->front()->index, 1U);
+}
+
 TEST_F(EngineLogTest, KeepsRetainedEntriesAcrossARestart) {
   for (LogIndex index = 1; index <= 100; ++index) {
     engine_.commit({{"", generate(5000)}}, 1 + index / 10);
