@@ -23,7 +23,9 @@ Session::Session(Transport& transport, RouterOptions options)
       content(transport.get_loop()),
       wide_directories_(kWideDirectoryCacheSize),
       hints_(kHintCacheSize),
-      recalls_(transport, id, [this](const pb::Recall& recall) { handle_recall(recall); }) {}
+      recalls_(transport, id, [this](const pb::Recall& recall) { handle_recall(recall); }) {
+  router.enable_standby_connections();
+}
 
 Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
   if (free_lanes_.empty()) free_lanes_.push_back(lane_count_++);

@@ -20,6 +20,11 @@ constexpr Duration kLeaderWaitTimeout = 250ms;
 constexpr Duration kLayoutFetchTimeout = 2s;
 // The set's members may all have been replaced, or the set removed, so a long search refetches the layout.
 constexpr int kRoundsPerLayoutFetch = 8;
+// A short-lived client opens no standby connection, and clients that start together do not open them
+// together.
+constexpr Duration kMinStandbyDelay = 3s;
+constexpr std::size_t kStandbyDelaySpreadMs = 5000;
+constexpr Duration kStandbyRefreshInterval = 30s;
 
 }  // namespace
 
@@ -72,7 +77,22 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   state.last_progress = loop_.now();
   state.round_trip_time = std::min(state.round_trip_time, state.last_progress - send_time);
   state.may_follow_hint = true;
+  if (keeps_standby_connections_) refresh_standby_connections(set_id, state);
   co_return {};
+}
+
+void LeaderLocator::refresh_standby_connections(SetId set_id, SetState& state) {
+  const MonotonicTime now = state.last_progress;
+  if (!state.next_standby_time) {
+    // The seed index is random.
+    state.next_standby_time = now + kMinStandbyDelay + 1ms * (next_seed_index_ % kStandbyDelaySpreadMs);
+  }
+  if (now < *state.next_standby_time) return;
+  state.next_standby_time = now + kStandbyRefreshInterval;
+  if (const pb::ReplicaSet* replica_set = layout_.find_set(set_id)) {
+    for (const pb::ServerEndpoint& server : replica_set->servers())
+      transport_.prepare_connection(server.address(), Channel::kDefault);
+  }
 }
 
 Task<> LeaderLocator::wait_for_leader(SetId set_id, SetState& state) {

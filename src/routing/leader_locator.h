@@ -5,6 +5,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -23,6 +24,10 @@ class LeaderLocator {
   // answer, and with kNotLeader, after a delay where one is due, if the next attempt may follow at once.
   Task<Status> call_leader(SetId set_id, Channel channel, Message request, Duration timeout,
                            pb::SetResponse& response, std::vector<Bytes>& payloads);
+
+  // From now on, keeps idle connections to all members of the sets in continued use, so that a new leader
+  // does not face a handshake from every client at once.
+  void enable_standby_connections() { keeps_standby_connections_ = true; }
 
   // Asks one server, a different one each time, for the layout.
   Task<Result<pb::VolumeUsage>> fetch_layout_once();
@@ -43,6 +48,7 @@ class LeaderLocator {
     bool is_watched = false;
     MonotonicTime last_progress;
     MonotonicTime last_demand;
+    std::optional<MonotonicTime> next_standby_time;
     Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
     std::set<Address> probed_addresses;  // Those with a probe in flight.
@@ -59,6 +65,7 @@ class LeaderLocator {
   void start_probe(SetId set_id, SetState& state, const Address& address);
   Task<> probe_server(SetId set_id, SetState& state, Address address);
   Task<> watch_for_silence(SetId set_id, SetState& state);
+  void refresh_standby_connections(SetId set_id, SetState& state);
   Address choose_layout_source();
 
   Transport& transport_;
@@ -67,6 +74,7 @@ class LeaderLocator {
   std::vector<Address> seed_addresses_;
   std::size_t layout_fetch_count_ = 0;
   std::size_t next_seed_index_;
+  bool keeps_standby_connections_ = false;
   std::map<SetId, SetState> states_;
   TaskScope tasks_;
 };

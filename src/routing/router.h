@@ -84,6 +84,8 @@ class Router {
 
   [[nodiscard]] const VolumeLayout& get_layout() const { return layout_; }
   [[nodiscard]] const RouterStatistics& get_statistics() const { return statistics_; }
+  void enable_standby_connections() { locator_.enable_standby_connections(); }
+
   [[nodiscard]] const RouterOptions& get_options() const { return options_; }
   [[nodiscard]] Duration get_request_timeout() const { return options_.request_timeout; }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }

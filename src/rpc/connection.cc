@@ -88,6 +88,7 @@ void Connection::finish_connect() {
   if (const Status status = get_connect_status(socket_); !status) return fail(status.error());
   wait_for_handshake();
   session_ = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kConnecting);
+  if (context_.session_ticket) session_->offer_ticket(*context_.session_ticket);
   start_handshake_step({});
 }
 
@@ -122,6 +123,10 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
   set_silence_timeout(socket_, kEstablishedSilenceTimeout);
   state_ = State::kEstablished;
   setup_timer_.cancel();
+  if (const std::optional<SessionTicket> ticket = session_->issue_ticket()) {
+    send_queue_.append_frame(
+        {FrameKind::kOneWay, Service::kTicket, 0, {.body = Bytes(encode_ticket(*ticket))}});
+  }
   if (!send_queue_.empty()) schedule_flush();
   observer_->handle_established(session_->get_peer_role());
   if (const Status status = receive_ciphertext(step.input); !status) fail(status.error());

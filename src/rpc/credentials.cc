@@ -109,7 +109,8 @@ Result<TlsContext> TlsContext::parse_credential(std::string_view credential_pem)
   if (!context || !configure_context(context.get(), chain)) {
     return make_openssl_error(ErrorCode::kInvalidArgument, "configure TLS");
   }
-  return TlsContext(std::move(context), role);
+  SHOAL_ASSIGN(TicketIssuer ticket_issuer, TicketIssuer::create(*chain.key));
+  return TlsContext(std::move(context), std::move(ticket_issuer), role);
 }
 
 }  // namespace shoal

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/result.h"
+#include "rpc/session_ticket.h"
 #include "rpc/transport.h"
 
 struct ssl_ctx_st;
@@ -38,12 +39,17 @@ class TlsContext {
   static Result<TlsContext> parse_credential(std::string_view credential_pem);
 
   [[nodiscard]] Role get_role() const { return role_; }
+  [[nodiscard]] const TicketIssuer& get_ticket_issuer() const { return *ticket_issuer_; }
   [[nodiscard]] ssl_ctx_st* get_native_handle() const { return context_.get(); }
 
  private:
-  TlsContext(std::shared_ptr<ssl_ctx_st> context, Role role) : context_(std::move(context)), role_(role) {}
+  TlsContext(std::shared_ptr<ssl_ctx_st> context, TicketIssuer ticket_issuer, Role role)
+      : context_(std::move(context)),
+        ticket_issuer_(std::make_shared<TicketIssuer>(std::move(ticket_issuer))),
+        role_(role) {}
 
   std::shared_ptr<ssl_ctx_st> context_;
+  std::shared_ptr<const TicketIssuer> ticket_issuer_;
   Role role_;
 };
 

@@ -29,6 +29,10 @@ void OutboundLink::send(Service service, Message message) {
   }
 }
 
+void OutboundLink::prepare_connection() {
+  if (!connection_) send_frame({.kind = FrameKind::kKeepalive});
+}
+
 Status OutboundLink::check_can_send(const Message& message) const {
   if (connection_ && connection_->get_unsent_size() >= context_.options.max_queued_bytes) {
     return make_error(ErrorCode::kUnavailable, "{}: send queue is full: unsent_size={}", address_,
@@ -73,6 +77,10 @@ void OutboundLink::handle_frame(Frame frame) {
           make_error(ErrorCode::kUnavailable, "{}: service {} is not running or dropped the request",
                      address_, static_cast<int>(frame.service)));
     case FrameKind::kOneWay:
+      if (frame.service == Service::kTicket) {
+        context_.session_ticket = decode_ticket(frame.message.body.view());
+        return;
+      }
       return context_.dispatch_message(frame.service, Peer(peer_), std::move(frame.message), nullptr);
     case FrameKind::kRequest:
       return connection_->fail({ErrorCode::kUnavailable, "received a request on an outbound connection"});

@@ -16,6 +16,7 @@ class OutboundLink final : private ConnectionObserver {
 
   void start_call(Service service, Message request, Duration timeout, Promise<Result<Message>> reply);
   void send(Service service, Message message);
+  void prepare_connection();
 
  private:
   void handle_established(Role peer_role) override;

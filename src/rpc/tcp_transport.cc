@@ -63,6 +63,10 @@ void TcpTransport::push(ConnectionId connection_id, Service service, Message mes
   if (state_->listener) state_->listener->push(connection_id, service, std::move(message));
 }
 
+void TcpTransport::prepare_connection(const Address& address, Channel channel) {
+  state_->get_link(address, channel).prepare_connection();
+}
+
 void TcpTransport::set_handler(Service service, Handler handler) {
   if (handler) {
     state_->context.handlers[service] = std::make_shared<Handler>(std::move(handler));

@@ -44,6 +44,7 @@ class TcpTransport final : public Transport {
                   Promise<Result<Message>> reply) override;
   void send(const Address& address, Channel channel, Service service, Message message) override;
   void push(ConnectionId connection_id, Service service, Message message) override;
+  void prepare_connection(const Address& address, Channel channel) override;
   void set_handler(Service service, Handler handler) override;
   void set_disconnect_handler(DisconnectHandler handler) override;
   EventLoop& get_loop() override;

@@ -2,6 +2,8 @@
 
 #include <openssl/err.h>
 
+#include <array>
+
 namespace shoal {
 namespace {
 
@@ -13,16 +15,45 @@ bool is_credential_failure(int reason) {
          reason == SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE;
 }
 
+// OpenSSL accepts a pre-shared key in place of a certificate only within a named context.
+constexpr std::array<unsigned char, 5> kSessionIdContext = {'s', 'h', 'o', 'a', 'l'};
+
+// Returns a session that holds a pre-shared key, and the role of a peer that proves that it has the key.
+SSL_SESSION* create_ticket_session(SSL* ssl, std::string_view key, Role peer_role) {
+  constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
+  SSL_SESSION* session = SSL_SESSION_new();
+  SHOAL_CHECK(
+      session != nullptr &&
+          SSL_SESSION_set1_master_key(session, reinterpret_cast<const unsigned char*>(key.data()),
+                                      key.size()) == 1 &&
+          SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
+          SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1 &&
+          SSL_SESSION_set1_id_context(session, kSessionIdContext.data(), kSessionIdContext.size()) == 1 &&
+          SSL_SESSION_set1_ticket_appdata(session, &peer_role, sizeof peer_role) == 1,
+      "out of memory");
+  return session;
+}
+
+Role get_ticket_role(SSL_SESSION* session) {
+  void* role = nullptr;
+  std::size_t size = 0;
+  SHOAL_CHECK(SSL_SESSION_get0_ticket_appdata(session, &role, &size) == 1 && size == sizeof(Role));
+  return *static_cast<const Role*>(role);
+}
+
 }  // namespace
 
 TlsSession::TlsSession(const TlsContext& context, TlsSide side, std::uint64_t records_per_key)
-    : ssl_(SSL_new(context.get_native_handle())), records_per_key_(records_per_key) {
+    : context_(context), ssl_(SSL_new(context.get_native_handle())), records_per_key_(records_per_key) {
   static const BIO_METHOD* const kBioMethod = create_bio_method();
   BIO* bio = BIO_new(kBioMethod);
   SHOAL_CHECK(ssl_ && bio != nullptr, "out of memory");
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
+  SSL_set_app_data(ssl_.get(), this);
+  SSL_set_session_id_context(ssl_.get(), kSessionIdContext.data(), kSessionIdContext.size());
+  SSL_set_psk_find_session_callback(ssl_.get(), find_ticket);
   (side == TlsSide::kConnecting ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
 }
 
@@ -51,6 +82,30 @@ BIO_METHOD* TlsSession::create_bio_method() {
   return method;
 }
 
+void TlsSession::offer_ticket(SessionTicket ticket) {
+  offered_ticket_ = std::move(ticket);
+  SSL_set_psk_use_session_callback(ssl_.get(), use_ticket);
+}
+
+// Tickets arrive only from servers, so a peer that can derive the key has a server's private key.
+int TlsSession::use_ticket(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity,
+                           std::size_t* identity_size, SSL_SESSION** session) {
+  const SessionTicket& ticket = *static_cast<TlsSession*>(SSL_get_app_data(ssl))->offered_ticket_;
+  *identity = reinterpret_cast<const unsigned char*>(ticket.identity.data());
+  *identity_size = ticket.identity.size();
+  *session = create_ticket_session(ssl, ticket.key, Role::kServer);
+  return 1;
+}
+
+int TlsSession::find_ticket(SSL* ssl, const unsigned char* identity, std::size_t identity_size,
+                            SSL_SESSION** session) {
+  const TicketIssuer& issuer = static_cast<TlsSession*>(SSL_get_app_data(ssl))->context_.get_ticket_issuer();
+  const std::optional<SessionTicket> ticket =
+      issuer.derive_ticket({reinterpret_cast<const char*>(identity), identity_size});
+  *session = ticket ? create_ticket_session(ssl, ticket->key, ticket->role) : nullptr;
+  return 1;
+}
+
 Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string& output) {
   input_ = &input;
   output_ = &output;
@@ -60,7 +115,13 @@ Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string&
 }
 
 Role TlsSession::get_peer_role() const {
+  if (has_used_ticket()) return get_ticket_role(SSL_get0_session(ssl_.get()));
   return *parse_role(get_common_name(*SSL_get0_peer_certificate(ssl_.get())));
+}
+
+std::optional<SessionTicket> TlsSession::issue_ticket() const {
+  if (SSL_is_server(ssl_.get()) != 1 || has_used_ticket()) return std::nullopt;
+  return context_.get_ticket_issuer().issue_ticket(get_peer_role());
 }
 
 Result<std::string_view> TlsSession::decrypt_record(std::string_view& input,
@@ -90,7 +151,7 @@ Status TlsSession::encrypt(std::string_view plaintext, std::string& output) {
 
 Status TlsSession::check_failure(int result) const {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return {};
-  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK && !has_used_ticket()) {
     ERR_clear_error();
     return make_error(ErrorCode::kAccessDenied, "the peer's certificate {} ({})",
                       verdict == X509_V_ERR_INVALID_PURPOSE ? "does not have the required role"

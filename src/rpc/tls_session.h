@@ -6,6 +6,7 @@
 
 #include <openssl/ssl.h>
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -28,11 +29,16 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
+  // For the connecting side, before the handshake. A peer that did not issue `ticket` asks for the
+  // certificate.
+  void offer_ticket(SessionTicket ticket);
   // Returns true when the handshake is complete. After an error, `output` may hold an alert.
   Result<bool> advance_handshake(std::string_view& input, std::string& output);
 
   // The remaining functions require a complete handshake.
   [[nodiscard]] Role get_peer_role() const;
+  // Returns a ticket for the peer, on the accepting side of a handshake that checked its certificate.
+  [[nodiscard]] std::optional<SessionTicket> issue_ticket() const;
   // Decrypts at most one record into `buffer`. Returns an empty view only if `input` is exhausted.
   Result<std::string_view> decrypt_record(std::string_view& input, std::span<char, kMaxTlsRecordSize> buffer);
   // `plaintext` is not empty.
@@ -40,10 +46,18 @@ class TlsSession {
 
  private:
   static BIO_METHOD* create_bio_method();
+  // OpenSSL's callbacks for a pre-shared key, on the connecting and on the accepting side.
+  static int use_ticket(SSL* ssl, const EVP_MD* digest, const unsigned char** identity,
+                        std::size_t* identity_size, SSL_SESSION** session);
+  static int find_ticket(SSL* ssl, const unsigned char* identity, std::size_t identity_size,
+                         SSL_SESSION** session);
+  [[nodiscard]] bool has_used_ticket() const { return SSL_session_reused(ssl_.get()) == 1; }
   // Returns success if OpenSSL only needs more input.
   Status check_failure(int result) const;
 
+  const TlsContext context_;
   std::unique_ptr<SSL, OpenSslDeleter<SSL_free>> ssl_;
+  std::optional<SessionTicket> offered_ticket_;
   // The arguments of the call in progress, for the BIO callbacks. No buffer is kept between calls.
   std::string_view* input_ = nullptr;
   std::string* output_ = nullptr;

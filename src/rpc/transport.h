@@ -29,6 +29,7 @@ enum class Service : std::uint8_t {
   kNode = 4,    // Control requests to one storage server, whatever its role.
   kClient = 5,  // Messages pushed to a client.
   kLayout = 6,  // Layout requests to any storage server.
+  kTicket = 7,  // A session ticket, which the transport sends and consumes itself.
 };
 
 // Each channel to an address is a separate connection, so bulk data does not delay small messages.
@@ -67,6 +68,9 @@ class Transport {
   virtual void send(const Address& address, Channel channel, Service service, Message message) = 0;
   // Sends a one-way message over a connection that the peer opened, or drops it if that has closed.
   virtual void push(ConnectionId connection_id, Service service, Message message) = 0;
+
+  // A hint that calls may follow: a transport that has connections opens this one if it is closed.
+  virtual void prepare_connection(const Address& /*address*/, Channel /*channel*/) {}
 
   // An empty `handler` unregisters. Calls to a service without a handler fail with kUnavailable.
   virtual void set_handler(Service service, Handler handler) = 0;

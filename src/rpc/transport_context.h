@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "rpc/tcp_transport.h"
@@ -29,6 +30,8 @@ struct TransportContext {
   absl::flat_hash_map<Service, std::shared_ptr<Handler>> handlers;
   DisconnectHandler on_disconnect;
   ConnectionId last_connection_id = 0;
+  // From the last server that checked this side's certificate. New connections offer it.
+  std::optional<SessionTicket> session_ticket;
 
   // Scratch space for ciphertext, which a connection uses only during one callback.
   const std::unique_ptr<char[]> receive_buffer = std::make_unique_for_overwrite<char[]>(kIoBatchSize);

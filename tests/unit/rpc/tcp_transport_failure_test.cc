@@ -63,13 +63,17 @@ TEST_F(TcpTransportTest, CallsFailWhileTheServerIsDownAndSucceedAfterItsRestart)
 }
 
 TEST_F(TcpTransportTest, OnlyAClosureBeforeTheFirstFrameSuggestsAnotherWireVersion) {
-  const auto close_during_call = [this] {
+  const TlsContext context = authority_.issue_context(Role::kServer);
+  start_server(context);
+  const auto close_during_call = [&] {
     const Reply reply = start_call(Service::kNode);
     const std::size_t expected_count = received_.size() + 1;
     EXPECT_TRUE(wait_until_received(expected_count));
-    start_server();
+    start_server(context);
     return wait_for_reply(reply).error().message;
   };
+  // The first frame of the first connection is a ticket. Later connections receive none.
+  EXPECT_THAT(close_during_call(), testing::EndsWith("closed by the peer"));
   EXPECT_THAT(close_during_call(), testing::HasSubstr("wire version"));
   ASSERT_THAT(call_echo(), IsOk());
   EXPECT_THAT(close_during_call(), testing::EndsWith("closed by the peer"));

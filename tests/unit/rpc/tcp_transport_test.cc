@@ -3,7 +3,9 @@
 
 #include <set>
 
+#include <openssl/ssl.h>
 #include "rpc/address.h"
+
 #include "unit/rpc/tcp_transport_fixture.h"
 
 namespace shoal {
@@ -76,6 +78,22 @@ TEST_F(TcpTransportTest, ReportsTheEndOfAnAcceptedConnection) {
   client_.reset();
   const auto wait_for_close = [&]() -> Task<ConnectionId> { co_return co_await closed_id.get_future(); };
   EXPECT_EQ(loop_.run_until_complete(wait_for_close()), received_[0].peer.connection_id);
+}
+
+TEST_F(TcpTransportTest, ReconnectsWithATicketInsteadOfTheCertificate) {
+  const std::string server_pem = authority_.issue_pem(Role::kServer);
+  start_server(*TlsContext::parse_credential(server_pem));
+  client_->prepare_connection(address_, Channel::kDefault);
+  ASSERT_THAT(call_echo(), IsOk());
+  const TlsContext context = *TlsContext::parse_credential(server_pem);
+  SSL_CTX_set_cert_verify_callback(
+      context.get_native_handle(), [](X509_STORE_CTX*, void*) { return 0; }, nullptr);
+  start_server(context);
+  client_->send(address_, Channel::kBulk, Service::kNode, {});
+  ASSERT_TRUE(wait_until_received(1));
+  EXPECT_EQ(received_[0].peer.role, Role::kClient);
+  start_client();
+  EXPECT_FALSE(call_echo());
 }
 
 TEST_F(TcpTransportTest, ResolvesHostNames) {

@@ -72,6 +72,73 @@ TEST_F(TlsSessionTest, RejectsAClientWithoutACertificate) {
               IsError(ErrorCode::kAccessDenied, "did not return a certificate"));
 }
 
+class SessionTicketTest : public ::testing::Test {
+ protected:
+  SessionTicket obtain_ticket(Role role) {
+    TlsSession client(authority_.issue_context(role), TlsSide::kConnecting);
+    TlsSession server(load_server_context(), TlsSide::kAccepting);
+    SHOAL_CHECK(run_handshake(client, server) && !client.issue_ticket());
+    return *decode_ticket(encode_ticket(*server.issue_ticket()));
+  }
+
+  // Each call stands for another process with the same credential.
+  [[nodiscard]] TlsContext load_server_context() const { return *TlsContext::parse_credential(server_pem_); }
+
+  TestAuthority authority_;
+  std::string server_pem_ = authority_.issue_pem(Role::kServer);
+  // No server accepts its certificate, so only a ticket can complete its handshake.
+  TlsSession client_{TestAuthority().issue_context(Role::kAdministrator), TlsSide::kConnecting};
+  TlsSession server_{load_server_context(), TlsSide::kAccepting};
+};
+
+TEST_F(SessionTicketTest, ProvesTheRoleToEveryServerWithTheIssuersCredential) {
+  client_.offer_ticket(obtain_ticket(Role::kRootSquashClient));
+  ASSERT_THAT(run_handshake(client_, server_), IsOk());
+  EXPECT_EQ(client_.get_peer_role(), Role::kServer);
+  EXPECT_EQ(server_.get_peer_role(), Role::kRootSquashClient);
+  EXPECT_FALSE(server_.issue_ticket());
+  std::string ciphertext;
+  ASSERT_THAT(client_.encrypt("plaintext", ciphertext), IsOk());
+  EXPECT_EQ(*decrypt_all(server_, ciphertext), "plaintext");
+  EXPECT_THAT(decrypt_all(server_, ciphertext), IsError(ErrorCode::kUnavailable, "bad record mac"));
+}
+
+TEST_F(SessionTicketTest, RejectsAnIdentityWithAnotherTicketsKey) {
+  SessionTicket ticket = obtain_ticket(Role::kAdministrator);
+  ticket.key = obtain_ticket(Role::kReadOnlyClient).key;
+  client_.offer_ticket(ticket);
+  EXPECT_THAT(run_handshake(client_, server_), IsError(ErrorCode::kUnavailable, "binder does not verify"));
+}
+
+TEST_F(SessionTicketTest, EveryByteOfTheIdentityIsAuthenticated) {
+  const TlsContext context = load_server_context();
+  const SessionTicket ticket = obtain_ticket(Role::kClient);
+  EXPECT_EQ(context.get_ticket_issuer().derive_ticket(ticket.identity)->key, ticket.key);
+  for (std::size_t index = 0; index < ticket.identity.size(); ++index) {
+    std::string identity = ticket.identity;
+    identity[index] ^= 1;
+    EXPECT_NE(context.get_ticket_issuer().derive_ticket(identity).value_or(SessionTicket()).key, ticket.key);
+    EXPECT_FALSE(context.get_ticket_issuer().derive_ticket(identity.substr(0, index)));
+  }
+  EXPECT_FALSE(decode_ticket(ticket.identity));
+}
+
+TEST_F(SessionTicketTest, ServerWithAnotherCredentialChecksTheCertificate) {
+  TlsSession client(authority_.issue_context(Role::kReadOnlyClient), TlsSide::kConnecting);
+  TlsSession server(authority_.issue_context(Role::kServer), TlsSide::kAccepting);
+  client.offer_ticket(obtain_ticket(Role::kAdministrator));
+  ASSERT_THAT(run_handshake(client, server), IsOk());
+  EXPECT_EQ(server.get_peer_role(), Role::kReadOnlyClient);
+  EXPECT_TRUE(server.issue_ticket());
+}
+
+TEST_F(SessionTicketTest, ClientWithATicketRejectsAServerOfAnotherCluster) {
+  TlsSession client(authority_.issue_context(Role::kClient), TlsSide::kConnecting);
+  TlsSession server(TestAuthority().issue_context(Role::kServer), TlsSide::kAccepting);
+  client.offer_ticket(obtain_ticket(Role::kClient));
+  EXPECT_THAT(run_handshake(client, server), IsError(ErrorCode::kAccessDenied, "not from this credential"));
+}
+
 TEST_F(TlsSessionTest, RejectsTls12) {
   SSL_CTX* context = client_context_.get_native_handle();
   ASSERT_EQ(SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION), 1);
