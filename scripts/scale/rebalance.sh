@@ -1,22 +1,41 @@
 # shellcheck shell=bash disable=SC2154
 # How much data growth moves, how even the sets end, and a rebalance that races a growing directory.
-parameters=([servers]=30 [added_servers]=3 [files]=400000 [directories]=1000 [layout]=narrow-first)
+parameters=([servers]=30 [added_servers]=3 [files]=400000 [directories]=1000 [layout]=narrow-first [idle_seconds]=45)
+
+# Usage: get_max_deviation FIELD, a field of the status of a set.
+get_max_deviation() {
+  query_status "[.replica_sets[].$1] | (add / length) as \$mean | map(. / \$mean - 1 | fabs) | max"
+}
+
+count_exported_bytes() {
+  query_counters '[.servers[].exported_bytes] | add'
+}
+
+# The controller levels uneven sets after 30 s. With idle_seconds=0, the growth starts from uneven sets.
+measure_leveling() {
+  report_figure stored_bytes_max_deviation_after_filling "$(get_max_deviation stored_bytes)"
+  sleep "${parameters[idle_seconds]}"
+  wait_for_rebalance
+  report_figure stored_bytes_max_deviation_before_growth "$(get_max_deviation stored_bytes)"
+  report_figure leveled_over_stored_bytes "$(count_exported_bytes) / $(query_status '[.replica_sets[].stored_bytes] | add')"
+}
 
 measure_moved_data() {
-  run_load fill create --clients 1000 --count "${parameters[files]}" --directories "${parameters[directories]}"
   local old_set_count=$((parameters[servers] / 3)) added_set_count=$((parameters[added_servers] / 3))
+  local leveled_bytes leveling_batch_count
+  leveled_bytes=$(count_exported_bytes)
+  leveling_batch_count=$(count_imported_batches "$old_set_count")
   grow_cluster "${parameters[added_servers]}"
   wait_for_rebalance
   run_fsck
   # The numerator includes metadata and the denominator does not, so this is an upper bound.
-  report_figure moved_over_minimum "$(query_counters '[.servers[].exported_bytes] | add') /
+  report_figure moved_over_minimum "($(count_exported_bytes) - $leveled_bytes) /
     ($(jq .data_bytes fsck.json) * $added_set_count / ($old_set_count + $added_set_count))" '<= 1.1'
-  report_figure batches_between_old_sets "$(count_imported_batches "$old_set_count")" '== 0'
+  report_figure batches_between_old_sets "$(count_imported_batches "$old_set_count") - $leveling_batch_count" '== 0'
   sleep 5 # The sources delete their copies after the rebalance has ended.
   local field
   for field in slot_count stored_bytes; do
-    report_figure "${field}_max_deviation" \
-      "$(query_status "[.replica_sets[].$field] | (add / length) as \$mean | map(. / \$mean - 1 | fabs) | max")" '<= 0.05'
+    report_figure "${field}_max_deviation" "$(get_max_deviation "$field")" '<= 0.05'
   done
 }
 
@@ -41,6 +60,8 @@ measure_rebalance_under_load() {
 
 run_experiment() {
   start_cluster "${parameters[servers]}"
+  run_load fill create --clients 1000 --count "${parameters[files]}" --directories "${parameters[directories]}"
+  measure_leveling
   measure_moved_data
   measure_rebalance_under_load
 }

@@ -148,12 +148,16 @@ std::optional<std::uint64_t> Configuration::find_request_version(std::uint64_t r
   return position->version();
 }
 
-std::vector<SetShare> Configuration::compute_shares() const {
+SlotMap Configuration::compute_future_slot_map() const {
   SlotMap slot_map = layout_.get_slot_map();
   for (const auto& [source_id, move] : moves_) {
     slot_map.merge(SlotSet(move.slots()), {move.destination().id(), move.epoch(), 0});
   }
-  std::map<SetId, SlotSet> slots_by_owner = slot_map.group_by_owner(kAllSlots);
+  return slot_map;
+}
+
+std::vector<SetShare> Configuration::compute_shares() const {
+  std::map<SetId, SlotSet> slots_by_owner = compute_future_slot_map().group_by_owner(kAllSlots);
   std::vector<SetShare> shares;
   for (const auto& [set_id, set] : sets_) {
     if (is_removed(set)) continue;

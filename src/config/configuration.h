@@ -63,6 +63,8 @@ class Configuration {
   // Returns the version that a recent administrative request created.
   [[nodiscard]] std::optional<std::uint64_t> find_request_version(std::uint64_t request_id) const;
 
+  // Returns the owners of the slots after the recorded moves.
+  [[nodiscard]] SlotMap compute_future_slot_map() const;
   // Returns the sets that are not removed, with the slots that they will own after the recorded moves.
   [[nodiscard]] std::vector<SetShare> compute_shares() const;
   // Returns the moves that balance the volume after the recorded ones.

@@ -46,7 +46,7 @@ Controller::Controller(Transport& transport, Replica& replica, ConfigStore& stor
       options_(options),
       monitor_(loop_, configuration_, options.liveness_timeout),
       updater_(transport, store, monitor_),
-      rebalancer_(transport, store, monitor_, [this] { request_pass(); }),
+      rebalancer_(transport, store, monitor_, options.leveling_delay, [this] { request_pass(); }),
       pass_requested_(loop_) {
   tasks_.spawn(run_passes());
   tasks_.spawn(store_high_water_marks_periodically());

@@ -10,6 +10,8 @@ struct ControllerOptions {
   Duration liveness_timeout = 5s;
   // A dead member is replaced from the spares after this long. It should exceed the time of a reboot.
   Duration replacement_delay = 10min;
+  // Heavy slots are moved once a set's bytes have been far from its share for this long.
+  Duration leveling_delay = 30s;
   // The minimum time between two changes by the controller. Everything that is due goes into one change.
   Duration batch_interval = 50ms;
   // The period at which the servers' high-water marks are logged, if any has advanced.

@@ -15,13 +15,17 @@ constexpr int kMaxMoveCountPerDestination = 2;
 }  // namespace
 
 Rebalancer::Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor,
-                       std::function<void()> on_progress)
+                       Duration leveling_delay, std::function<void()> on_progress)
     : loop_(transport.get_loop()),
       store_(store),
       configuration_(store.get_configuration()),
       monitor_(monitor),
       on_progress_(std::move(on_progress)),
-      router_(transport, routing_layout_, {.request_timeout = kRequestTimeout}) {}
+      router_(transport, routing_layout_, {.request_timeout = kRequestTimeout}),
+      survey_(
+          loop_, monitor, leveling_delay,
+          [this](SetId set_id, pb::SetRequest request) { return call_set(set_id, std::move(request)); },
+          on_progress_) {}
 
 Task<Status> Rebalancer::run_pass() {
   const std::vector<SetId> finished_set_ids = std::exchange(finished_set_ids_, {});
@@ -62,8 +66,21 @@ void Rebalancer::plan_completion(SetId set_id, pb::ConfigurationChange& change) 
   }
 }
 
-void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) const {
+void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) {
   if (configuration_.get_volume().rebalance().is_paused()) return;
+  const std::vector<pb::PlannedMove> planned_moves = configuration_.plan_remaining_moves();
+  const bool is_rebalancing = !planned_moves.empty() || !configuration_.get_moves().empty();
+  survey_.update(is_rebalancing);
+  if (survey_.delays_moves()) return;
+  if (is_rebalancing) {
+    plan_balancing_moves(planned_moves, change);
+  } else if (survey_.is_leveling()) {
+    plan_leveling_moves(change);
+  }
+}
+
+void Rebalancer::plan_balancing_moves(std::span<const pb::PlannedMove> planned_moves,
+                                      pb::ConfigurationChange& change) const {
   // A set that is receiving slots cannot pass them on yet.
   std::set<SetId> busy_source_ids;
   std::map<SetId, int> incoming_move_counts;
@@ -71,9 +88,13 @@ void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) const {
     busy_source_ids.insert({source_id, move.destination().id()});
     ++incoming_move_counts[move.destination().id()];
   }
-  const VolumeLayout& layout = configuration_.get_layout();
-  const std::map<SetId, SlotSet> slots_by_owner = layout.get_slot_map().group_by_owner(kAllSlots);
-  for (const pb::PlannedMove& planned : configuration_.plan_remaining_moves()) {
+  const SlotMap& slot_map = configuration_.get_layout().get_slot_map();
+  const std::map<SetId, SlotSet> slots_by_owner = slot_map.group_by_owner(kAllSlots);
+  std::optional<UsagePlanner> usage_planner;
+  if (const SlotUsage* usage = survey_.find_usage()) {
+    usage_planner.emplace(*usage, configuration_.compute_future_slot_map(), configuration_.compute_shares());
+  }
+  for (const pb::PlannedMove& planned : planned_moves) {
     const SetId source_id = planned.source_set_id();
     int& incoming_move_count = incoming_move_counts[planned.destination_set_id()];
     if (incoming_move_count >= kMaxMoveCountPerDestination || !can_start_move(source_id) ||
@@ -81,14 +102,31 @@ void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) const {
       continue;
     }
     ++incoming_move_count;
-    pb::Move& move = *change.add_moves();
-    move.set_epoch(change.version());
-    move.set_source_set_id(source_id);
-    *move.mutable_destination() = *layout.find_set(planned.destination_set_id());
-    *move.mutable_slots() =
-        select_slots(layout.get_slot_map(), slots_by_owner.at(source_id), planned.slot_count())
-            .to_slot_list();
+    add_move(source_id, planned.destination_set_id(),
+             usage_planner ? usage_planner->assign_slots(planned)
+                           : select_slots(slot_map, slots_by_owner.at(source_id), planned.slot_count()),
+             change);
   }
+}
+
+void Rebalancer::plan_leveling_moves(pb::ConfigurationChange& change) {
+  const UsagePlanner planner(*survey_.find_usage(), configuration_.compute_future_slot_map(),
+                             configuration_.compute_shares());
+  for (const LevelingMove& move : planner.plan_leveling_moves()) {
+    if (can_start_move(move.source_set_id) && can_start_move(move.destination_set_id)) {
+      add_move(move.source_set_id, move.destination_set_id, move.slots, change);
+    }
+  }
+  survey_.finish_leveling_round(!change.moves().empty());
+}
+
+void Rebalancer::add_move(SetId source_id, SetId destination_id, const SlotSet& slots,
+                          pb::ConfigurationChange& change) const {
+  pb::Move& move = *change.add_moves();
+  move.set_epoch(change.version());
+  move.set_source_set_id(source_id);
+  *move.mutable_destination() = *configuration_.get_layout().find_set(destination_id);
+  *move.mutable_slots() = slots.to_slot_list();
 }
 
 void Rebalancer::start_operations() {

@@ -8,6 +8,7 @@
 
 #include "config/config_store.h"
 #include "config/server_monitor.h"
+#include "config/usage_survey.h"
 #include "routing/router.h"
 
 namespace shoal {
@@ -15,7 +16,7 @@ namespace shoal {
 class Rebalancer {
  public:
   // `on_progress` asks for a call of run_pass.
-  Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor,
+  Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor, Duration leveling_delay,
              std::function<void()> on_progress);
 
   // Records what has finished, records the next moves, and starts what is due. One call at a time.
@@ -34,7 +35,12 @@ class Rebalancer {
   };
 
   void plan_completion(SetId set_id, pb::ConfigurationChange& change) const;
-  void plan_next_moves(pb::ConfigurationChange& change) const;
+  void plan_next_moves(pb::ConfigurationChange& change);
+  void plan_balancing_moves(std::span<const pb::PlannedMove> planned_moves,
+                            pb::ConfigurationChange& change) const;
+  void plan_leveling_moves(pb::ConfigurationChange& change);
+  void add_move(SetId source_id, SetId destination_id, const SlotSet& slots,
+                pb::ConfigurationChange& change) const;
   void start_operations();
   Task<> run_operation(SetId set_id, Operation operation);
   // Each makes one attempt, and returns true if the operation has succeeded.
@@ -57,6 +63,7 @@ class Rebalancer {
   std::function<void()> on_progress_;
   VolumeLayout routing_layout_;  // A copy, because the router merges replies into it.
   Router router_;
+  UsageSurvey survey_;
   std::map<SetId, Operation> operations_;
   std::vector<SetId> finished_set_ids_;
   TaskScope tasks_;

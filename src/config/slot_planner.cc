@@ -50,13 +50,18 @@ std::vector<pb::PlannedMove> plan_moves(std::span<const SetShare> shares) {
   return moves;
 }
 
-SlotSet select_slots(const SlotMap& slot_map, const SlotSet& owned_slots, std::uint32_t slot_count) {
+std::vector<Interval> sort_intervals_by_length(const SlotMap& slot_map, const SlotSet& slots) {
   std::vector<Interval> intervals;
-  slot_map.visit(owned_slots, [&](Interval interval, const SlotOwner&) { intervals.push_back(interval); });
-  std::ranges::sort(intervals, {},
-                    [](Interval slots) { return std::tuple(slots.end - slots.begin, slots.begin); });
+  slot_map.visit(slots, [&](Interval interval, const SlotOwner&) { intervals.push_back(interval); });
+  std::ranges::sort(intervals, {}, [](Interval interval) {
+    return std::tuple(interval.end - interval.begin, interval.begin);
+  });
+  return intervals;
+}
+
+SlotSet select_slots(const SlotMap& slot_map, const SlotSet& owned_slots, std::uint32_t slot_count) {
   SlotSet selected;
-  for (const Interval& interval : intervals) {
+  for (const Interval& interval : sort_intervals_by_length(slot_map, owned_slots)) {
     const std::uint32_t length = std::min(slot_count, interval.end - interval.begin);
     selected.add({interval.end - length, interval.end});
     slot_count -= length;

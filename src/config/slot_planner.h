@@ -24,6 +24,9 @@ std::vector<std::uint32_t> compute_target_counts(std::span<const SetShare> share
 // after any of them have been made gives the same targets. Requires that the slot counts sum to kSlotCount.
 std::vector<pb::PlannedMove> plan_moves(std::span<const SetShare> shares);
 
+// Returns the intervals of `slot_map` within `slots`, the shortest first.
+std::vector<Interval> sort_intervals_by_length(const SlotMap& slot_map, const SlotSet& slots);
+
 // Chooses `slot_count` of `owned_slots`: the shortest intervals of `slot_map`, of which at most one is split.
 SlotSet select_slots(const SlotMap& slot_map, const SlotSet& owned_slots, std::uint32_t slot_count);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/protocol_limits.h"
+#include "migration/usage_scan.h"
 #include "namespace/entries.h"
 #include "namespace/file_data.h"
 #include "namespace/file_locks.h"
@@ -138,6 +139,9 @@ Status read_state(SetState& state, const MoveState& moves, const pb::SetRequest&
       return check_undecided(state, request.check_undecided());
     case pb::SetRequest::kScanRecords:
       scan_records(state, request.scan_records(), response);
+      return {};
+    case pb::SetRequest::kScanUsage:
+      *response.mutable_usage_page() = scan_usage(state, request.scan_usage());
       return {};
     case pb::SetRequest::kDescribeSet:
       describe_set(state, moves, *response.mutable_description());

@@ -31,7 +31,7 @@ Status authorize(const Request& request, Role role) {
   if (role == Role::kServer) return {};
   if (request.has_fetch_directory() || request.has_recover_transaction() || request.has_pull_entries() ||
       request.has_touch_directories() || request.has_trim_chunks() || request.has_initialize_set() ||
-      request.has_run_move() || request.has_import_batch()) {
+      request.has_run_move() || request.has_import_batch() || request.has_scan_usage()) {
     return Error{ErrorCode::kAccessDenied, "the request needs a server credential"};
   }
   if (role != Role::kAdministrator && (request.has_scan_records() || request.has_describe_set())) {

@@ -88,6 +88,25 @@ class ControlPlaneTest : public testing::TestWithParam<std::uint64_t> {
     cluster_.expect_clean_fsck();
   }
 
+  // Stores 512 KiB on `set_id` in each of `directory_count` new directories, whether they are narrow or wide.
+  void fill_set(SetId set_id, int directory_count) {
+    while (directory_count > 0) {
+      const InodeId directory_id = test_bed_.create_unrecorded_directory();
+      if (test_bed_.find_owner(get_slot(directory_id)) != set_id) continue;
+      --directory_count;
+      ASSERT_TRUE(simulation_.run_task(test_bed_.get_client().create(
+          test_bed_.find_name_on_set(directory_id, set_id),
+          {.mode = S_IFREG | 0644, .content = Bytes(std::string(512 * kKiB, 'x'))})));
+    }
+    simulation_.run_for(2s);
+  }
+
+  void expect_stored_bytes_within(std::uint64_t max_difference) {
+    const pb::ClusterStatus status = cluster_.fetch_status();
+    const auto [emptiest, fullest] = std::ranges::minmax(status.sets(), {}, &pb::SetStatus::stored_bytes);
+    EXPECT_LE(fullest.stored_bytes() - emptiest.stored_bytes(), max_difference);
+  }
+
   Simulation simulation_{GetParam()};
   TestBed test_bed_{simulation_, make_options()};
   Cluster& cluster_ = test_bed_.get_cluster();
@@ -109,6 +128,28 @@ TEST_P(ControlPlaneTest, GrowthMovesSlotsOnlyToTheNewSetsAcrossLeaderCrashes) {
     const SlotOwner& owner = layout.get_slot_map().find_owner(slot);
     ASSERT_TRUE(owner.set_id > 3 || owner == old_layout.get_slot_map().find_owner(slot)) << slot;
   }
+}
+
+TEST_P(ControlPlaneTest, UnevenBytesAreLeveledAfterTheDelayAndThenNothingMoves) {
+  fill_set(1, 18);
+  const std::uint64_t layout_version = fetch_layout().get_version();
+  simulation_.run_for(10s);
+  EXPECT_EQ(fetch_layout().get_version(), layout_version);
+  simulation_.run_for(60s);
+  expect_stored_bytes_within(kMiB);
+  const std::uint64_t level_layout_version = fetch_layout().get_version();
+  simulation_.run_for(100s);
+  EXPECT_EQ(fetch_layout().get_version(), level_layout_version);
+  expect_balanced_and_intact(3);
+}
+
+TEST_P(ControlPlaneTest, GrowthTakesTheBytesOfTheFullestSet) {
+  for (const SetId set_id : {1, 1, 2, 3}) fill_set(set_id, 6);
+  ASSERT_TRUE(simulation_.run_task(cluster_.add_servers(1, 0)));
+  cluster_.wait_until_healthy();
+  simulation_.run_for(5s);
+  expect_stored_bytes_within(3 * kMiB / 2);
+  expect_balanced_and_intact(4);
 }
 
 TEST_P(ControlPlaneTest, DryRunReturnsThePlanAndChangesNothing) {

@@ -43,7 +43,7 @@ TEST(RequestValidation, OnlyServersSendInternalRequests) {
   TestSet set;
   for (const char* text :
        {"fetch_directory {}", "recover_transaction {}", "pull_entries: 1", "touch_directories {}",
-        "trim_chunks {}", "initialize_set {}", "run_move {}", "import_batch {}"}) {
+        "trim_chunks {}", "initialize_set {}", "run_move {}", "import_batch {}", "scan_usage: ''"}) {
     for (const Role role :
          {Role::kReadOnlyClient, Role::kRootSquashClient, Role::kClient, Role::kAdministrator}) {
       EXPECT_EQ(set.call(parse_request(text), {}, role).get_code(), ErrorCode::kAccessDenied) << text;
