@@ -7,6 +7,8 @@ namespace {
 
 constexpr int kMaxBatchEntryCount = 1024;
 constexpr std::uint64_t kReadBytes = 256 * kKiB;
+// Well below the election timeout, since heartbeats wait meanwhile.
+constexpr Duration kMaxBatchDuration = 50ms;
 
 }  // namespace
 
@@ -47,9 +49,15 @@ void Applier::apply_entries() {
   }
 }
 
+// A backlog gets as much time as the rest of the loop's iteration took. With a fixed batch, the requests of
+// an overloaded leader's clients would take all of its time, and none would finish.
 Task<> Applier::continue_later() {
+  MonotonicTime deadline;
   while (has_applicable_entry()) {
-    co_await sleep_for(node_.loop, Duration::zero());
+    if (const MonotonicTime yield_time = node_.loop.now(); yield_time >= deadline) {
+      co_await sleep_for(node_.loop, Duration::zero());
+      deadline = node_.loop.now() + std::min<Duration>(node_.loop.now() - yield_time, kMaxBatchDuration);
+    }
     const auto entries = co_await node_.engine.read_entries(get_applied_index() + 1, kReadBytes);
     if (!entries) {
       // kOutOfRange reports a concurrent truncation of later entries.

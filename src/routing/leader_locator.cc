@@ -13,6 +13,8 @@ constexpr Duration kProbeTimeout = 2s;
 // An overloaded leader is silent too, and probes from thousands of clients would keep its set overloaded.
 // So the silence limit grows with the round-trip time, and a search slows down as it goes on.
 constexpr int kSilenceLimitInRoundTrips = 4;
+// It also grows with the time for which a leader has answered only probes, up to this.
+constexpr Duration kMaxProbeInterval = 1s;
 constexpr Duration kFastSearchDuration = 600ms;
 constexpr int kSlowSearchDelayDivisor = 2;
 constexpr Duration kMaxSlowSearchDelay = 1s;
@@ -54,7 +56,7 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   Attempt attempt(loop_, state.leader);
   const Address& address = attempt.address;
   const MonotonicTime send_time = loop_.now();
-  if (state.attempts.empty()) state.last_progress = send_time;
+  if (state.attempts.empty()) state.last_progress = state.last_reply = send_time;
   state.attempts.push_back(attempt);
   if (!state.is_watched) tasks_.spawn(watch_for_silence(set_id, state));
   transport_.start_call(address, channel, Service::kSet, std::move(request), timeout, attempt.reply);
@@ -74,7 +76,7 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
     handle_failure(state, address, response.leader_address());
     co_return ErrorCode::kUnavailable;
   }
-  state.last_progress = loop_.now();
+  state.last_progress = state.last_reply = loop_.now();
   state.round_trip_time = std::min(state.round_trip_time, state.last_progress - send_time);
   state.may_follow_hint = true;
   if (keeps_standby_connections_) refresh_standby_connections(set_id, state);
@@ -181,8 +183,10 @@ Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
   state.is_watched = true;
   while (!state.attempts.empty()) {
     co_await sleep_for(loop_, kSilenceLimit / 2);
+    const Duration probe_interval = std::min(state.last_progress - state.last_reply, kMaxProbeInterval);
     const Duration silence_limit =
-        std::clamp(kSilenceLimitInRoundTrips * state.round_trip_time, kSilenceLimit, kProbeTimeout);
+        std::clamp(std::max(kSilenceLimitInRoundTrips * state.round_trip_time, probe_interval), kSilenceLimit,
+                   kProbeTimeout);
     if (!state.attempts.empty() && loop_.now() - state.last_progress >= silence_limit) {
       start_search(set_id, state);
     }

@@ -46,7 +46,8 @@ class LeaderLocator {
     bool may_follow_hint = true;  // Two servers may name each other; only a search breaks that cycle.
     bool is_searching = false;
     bool is_watched = false;
-    MonotonicTime last_progress;
+    MonotonicTime last_reply;     // To an attempt, or the start of the first one in flight.
+    MonotonicTime last_progress;  // The same, or the leader's last answer to a probe.
     MonotonicTime last_demand;
     std::optional<MonotonicTime> next_standby_time;
     Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.

@@ -11,6 +11,10 @@ namespace {
 // A lost message costs one attempt timeout. A silent leader is noticed much earlier by LeaderLocator.
 constexpr Duration kFirstAttemptTimeout = 3s;
 constexpr Duration kMaxAttemptTimeout = 30s;
+// A leader that keeps refusing is overloaded, and each repeated request takes time from those it has
+// accepted.
+constexpr Duration kFirstOverloadDelay = 20ms;
+constexpr Duration kMaxOverloadDelay = 4s;
 constexpr std::size_t kBulkThreshold = 64 * kKiB;
 
 Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
@@ -72,6 +76,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
   const Channel channel = choose_channel(request, payloads);
   Duration attempt_timeout = kFirstAttemptTimeout;
   Backoff backoff(loop_, 1ms, 100ms);
+  Backoff overload_backoff(loop_, kFirstOverloadDelay, kMaxOverloadDelay);
   for (int refusal_count = 0;;) {
     const Duration remaining_time = start_time + options_.request_timeout - loop_.now();
     if (remaining_time <= 0s) {
@@ -112,7 +117,8 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
         if (!delivery) co_return make_reply(delivery.error());
         co_return reply;
     }
-    if (++refusal_count > 1) co_await backoff.wait();
+    const bool is_overloaded = delivery && reply.get_code() == ErrorCode::kUnavailable;
+    if (++refusal_count > 1) co_await (is_overloaded ? overload_backoff : backoff).wait();
   }
 }
 
