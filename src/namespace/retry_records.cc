@@ -15,9 +15,11 @@ std::string make_retry_key(const pb::RetryId& retry_id) {
   return make_key(Table::kRetry, retry_id.session_id(), retry_id.lane());
 }
 
-// Returns 0 if the lane has no record. Parses only the varints that precede the outcome, which only a
-// repeated request needs.
-std::uint64_t find_last_sequence(SetState& state, std::string_view key) {
+// Returns 0 if the lane has no record, and may do so if its record precedes `sequence`. Parses only the
+// varints that precede the outcome, which only a repeated request needs.
+std::uint64_t find_last_sequence(SetState& state, const std::string& key, std::uint64_t sequence) {
+  const std::uint64_t* bound = state.retry_sequence_bounds.find(key);
+  if (bound != nullptr && *bound < sequence) return 0;
   const std::optional<std::string_view> value = state.store.find(key);
   if (!value) return 0;
   google::protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(value->data()),
@@ -35,14 +37,15 @@ std::uint64_t find_last_sequence(SetState& state, std::string_view key) {
 }  // namespace
 
 bool has_run(SetState& state, const pb::SetRequest& request) {
-  return find_last_sequence(state, make_retry_key(request.retry_id())) >= request.retry_id().sequence();
+  const pb::RetryId& retry_id = request.retry_id();
+  return find_last_sequence(state, make_retry_key(retry_id), retry_id.sequence()) >= retry_id.sequence();
 }
 
 void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
               absl::FunctionRef<Status()> mutate) {
   const pb::RetryId& retry_id = request.retry_id();
   const std::string key = make_retry_key(retry_id);
-  const std::uint64_t last_sequence = find_last_sequence(state, key);
+  const std::uint64_t last_sequence = find_last_sequence(state, key, retry_id.sequence());
   if (last_sequence == retry_id.sequence() && is_enforced(SafetyRule::kCheckRetryRecord)) {
     outcome = get_record<pb::RetryRecord>(state.store, key).value_or(pb::RetryRecord()).outcome();
     return;
@@ -60,6 +63,7 @@ void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outco
   record.unsafe_arena_set_allocated_outcome(&outcome);
   put_record(state.store, key, record);
   record.unsafe_arena_release_outcome();
+  state.retry_sequence_bounds[key] = retry_id.sequence();
 }
 
 void import_retry_record(SetState& state, std::string_view key, std::string_view value) {
@@ -67,6 +71,7 @@ void import_retry_record(SetState& state, std::string_view key, std::string_view
   const std::optional<pb::RetryRecord> existing = get_record<pb::RetryRecord>(state.store, key);
   if (existing && existing->sequence() > record.sequence()) return;
   record.set_recorded_at(std::max(record.recorded_at(), state.get_clock()));
+  state.retry_sequence_bounds.erase(std::string(key));
   put_record(state.store, key, record);
 }
 

@@ -31,6 +31,7 @@ void SetState::load() {
   slot_map_ = {};
   for (const pb::SlotAssignment& assignment : identity_.assignments()) slot_map_.merge(assignment);
   pins.load();
+  retry_sequence_bounds = decltype(retry_sequence_bounds)(kRetrySequenceCacheSize);
   directory_versions.reset(get_clock());
   load_slot_records();
 }

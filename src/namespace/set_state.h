@@ -6,6 +6,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "common/generation_cache.h"
 #include "layout/slot_map.h"
 #include "namespace/directory_versions.h"
 #include "namespace/lease_marks.h"
@@ -17,6 +18,8 @@ namespace shoal {
 
 class SetState {
  public:
+  static constexpr std::size_t kRetrySequenceCacheSize = 50000;
+
   SetState(SetId set_id, Store& backing_store);
 
   void load();
@@ -51,6 +54,10 @@ class SetState {
   LeaseMarks leases;
   DirectoryVersions directory_versions;
   absl::btree_map<InodeId, pb::Widening> widening_directories;
+
+  // By retry key: at least the sequence of that record, if it exists. It saves reads and changes no result. A
+  // set of a large cluster sees each lane too rarely for its record to stay in the store's write buffer.
+  GenerationCache<std::string, std::uint64_t> retry_sequence_bounds{kRetrySequenceCacheSize};
 
   // Hints for the leader. They are not saved, and replicas may differ in them.
   absl::btree_set<InodeId> widening_candidates;

@@ -2,6 +2,7 @@
 #include <rapidcheck.h>
 
 #include "migration/export_batch.h"
+#include "namespace/retry_records.h"
 #include "test_set/test_set.h"
 
 namespace shoal {
@@ -50,6 +51,28 @@ struct TestMove {
   pb::MoveStatus status;
   std::vector<Import> imports;
 };
+
+TEST(Move, RequestThatRanAtTheSourceDoesNotRunAtADestinationThatKnowsAnEarlierOneOfItsLane) {
+  TestMove move;
+  pb::SetRequest request = parse_request("retry_id { session_id: 7 sequence: 1 }");
+  int run_count = 0;
+  const auto run = [&](TestSet& set, std::uint64_t sequence) {
+    request.mutable_retry_id()->set_sequence(sequence);
+    pb::Outcome outcome;
+    run_once(set.get_state(), request, outcome, [&] {
+      ++run_count;
+      return Status();
+    });
+  };
+  run(move.destination, 1);
+  run(move.source, 2);
+  move.begin();
+  move.finish();
+  run(move.destination, 2);
+  EXPECT_EQ(run_count, 2);
+  run(move.destination, 3);
+  EXPECT_EQ(run_count, 3);
+}
 
 TEST(Move, DestinationGetsEveryWriteDespiteRestartsAndRepeatedBatches) {
   EXPECT_TRUE(rc::check([] {
