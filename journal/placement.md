@@ -61,5 +61,30 @@ fetch it once and then receive deltas.
 Intervals with different epochs are not merged even if they have one owner, because the epoch is what refuses a
 stale request. The table therefore does not shrink when a set is drained. Nothing compacts it.
 
-Slots are balanced, not bytes. That is even only as far as hashing spreads the data: narrow directories and
-files that were renamed out of one stay in one slot.
+## Even bytes
+
+Even slot counts gave uneven bytes: with 400,000 files in 1,000 directories of skewed size, one of 11 sets ended 46% from
+the mean. Half of the files are in the home slots of narrow directories.
+
+| Option | Outcome |
+|---|---|
+| A lower widening threshold | Not built. At 256 files the standard deviation of a set is still about 4% (computed), and small directories lose their speed |
+| Uneven slot counts | Not built. Slots carry the requests of wide directories, and the exact targets are what makes planning stateless |
+| A byte counter for each slot in the replicated state | Not built. It adds a write to every mutation and a format version, for a figure that is needed once a month. The sets scan their blob keys on request instead |
+| Choose the slots of a growth by their bytes | Built. Not enough alone: an old set that has too little can only lose more |
+| Also exchange heavy slots for light ones between rebalances | Built |
+
+From `build/bin/config_test --gtest_filter='*LevelSetsEnd*'`: the production planner on generated usage, 40,000 files a
+set, growing by 10%. Deviations are those of the worst set.
+
+| Sets, seeds | At first | After a growth without leveling | Bytes that leveling moves | After leveling | After the growth that follows | Growth moves, over the minimum | Intervals |
+|---|---|---|---|---|---|---|---|
+| 10, eight | 13% to 27% | 10% to 25% | 2.4% to 7.2% | 1.1% to 2.9% | 0.4% to 1.0% | 1.00 to 1.01 | 95 to 138 |
+| 133, two | 25%, 29% | 23%, 24% | 4.0%, 4.1% | 2.6%, 3.0% | 1.4% | 1.00 | 1,065, 1,103 |
+
+The price is that leveling moves data between old sets, outside any growth, and that the layout has four times the
+intervals (278 without it at 146 sets). A volume whose slots are uniform pays neither: it has no heavy slot, and its
+moves are those of the table above. Leveling moves heavy slots one way, and the ordinary planner then restores the
+counts with light ones, so no second mechanism keeps them exact.
+
+One slot of more than about 5% of a set's share defeats both: it is as uneven wherever it goes.

@@ -79,6 +79,31 @@ Our first guess for the slow runs, TCP's retransmission backoff, was wrong: the 
 silent sockets stopped counting, which fits sockets abandoned in an overflowing accept queue holding the limit until their timeout.
 That fix in turn let every socket that was already accepted start its handshake at once, hence the queue.
 
+## Cheaper handshakes
+
+A standalone program ran both sides of a handshake in memory, with the production settings. CPU time of the server's side:
+
+| Variant | One thread, range of the runs | Four threads |
+|---|---|---|
+| Certificates | 600 to 860 µs | 1,210 to 1,460 µs |
+| A provider that offers only the EC decoder and key types | 470 to 880 µs | 640 to 940 µs |
+| The same without checking the certificate's signature, as a cache would | 390 to 660 µs | 690 to 740 µs |
+| An external pre-shared key with X25519 | 200 to 330 µs | 395 µs |
+
+OpenSSL 3.0 builds a decoder from all of its algorithms for each certificate, under locks that threads contend for. Filtering the
+provider removes only part of that, and was not kept. OpenSSL's own tickets were not tried: they contain the certificate, so the server
+decodes it again, and a follower could not read its leader's tickets without shared keys anyway.
+
+Kept: tickets that are pre-shared keys ([security](../docs/security.md#tickets)). `transport_benchmark connections`, alternating:
+
+| | Time to connect 12,000 | Server CPU for each | Failed attempts |
+|---|---|---|---|
+| Certificates | 8.4, 6.7, 7.8 s | 1,342, 1,113, 1,204 µs | 3,942, 109, 800 |
+| Tickets | 3.4, 3.3, 3.2 s | 475, 481, 451 µs | 0 |
+
+That is still seconds if every client needs the new leader at once, so clients also keep standby connections to the followers. They cost a
+follower the memory that it would need as a leader. Leaders open none to each other, which would triple their mesh.
+
 ## Detecting a silent peer
 
 After a partition or a power loss, TCP retransmits with growing delays and reports nothing for minutes. `TCP_USER_TIMEOUT` alone would

@@ -4,7 +4,7 @@ parameters=([servers]=12 [added_servers]=3 [lookups]=200000)
 
 # Omits the requests that servers and the controller send for moves and for directory times.
 count_client_requests() {
-  query_counters '.request_counts | del(.import_batch, .run_move, .initialize_set, .touch_directories) | add'
+  query_counters '.request_counts | del(.import_batch, .run_move, .scan_usage, .initialize_set, .touch_directories) | add'
 }
 
 count_refusals() {

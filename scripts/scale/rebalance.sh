@@ -13,6 +13,7 @@ count_exported_bytes() {
 
 # The controller levels uneven sets after 30 s. With idle_seconds=0, the growth starts from uneven sets.
 measure_leveling() {
+  sleep 2 # For the next heartbeats.
   report_figure stored_bytes_max_deviation_after_filling "$(get_max_deviation stored_bytes)"
   sleep "${parameters[idle_seconds]}"
   wait_for_rebalance
@@ -27,16 +28,17 @@ measure_moved_data() {
   leveling_batch_count=$(count_imported_batches "$old_set_count")
   grow_cluster "${parameters[added_servers]}"
   wait_for_rebalance
-  run_fsck
   # The numerator includes metadata and the denominator does not, so this is an upper bound.
   report_figure moved_over_minimum "($(count_exported_bytes) - $leveled_bytes) /
-    ($(jq .data_bytes fsck.json) * $added_set_count / ($old_set_count + $added_set_count))" '<= 1.1'
+    (${parameters[files]} * 4096 * $added_set_count / ($old_set_count + $added_set_count))" '<= 1.1'
   report_figure batches_between_old_sets "$(count_imported_batches "$old_set_count") - $leveling_batch_count" '== 0'
   sleep 5 # The sources delete their copies after the rebalance has ended.
   local field
   for field in slot_count stored_bytes; do
     report_figure "${field}_max_deviation" "$(get_max_deviation "$field")" '<= 0.05'
   done
+  run_load verify verify --record fill.record --clients 1000
+  run_fsck
 }
 
 measure_rebalance_under_load() {
@@ -60,7 +62,8 @@ measure_rebalance_under_load() {
 
 run_experiment() {
   start_cluster "${parameters[servers]}"
-  run_load fill create --clients 1000 --count "${parameters[files]}" --directories "${parameters[directories]}"
+  run_load fill create --clients 1000 --count "${parameters[files]}" --directories "${parameters[directories]}" \
+    --record fill.record --defer-verification
   measure_leveling
   measure_moved_data
   measure_rebalance_under_load
