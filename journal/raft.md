@@ -95,3 +95,15 @@ beside it stopped the group for good (simulator seed 37752): the third member ha
 A vote never needed the entries, only the position of the last one, and the member has forgotten neither its term nor
 its vote. It cannot lead until its real log has passed that position. The position blocks no useful candidate: the
 discard requires a committed entry beyond the log's end, and the majority that committed it is more recent.
+
+## Four voters
+
+Promote-then-remove left a window: with the old voter dead and the new one lost too, two of four were no majority,
+although both held everything. Removing first had failed (above). The promotion is now a joint consensus of the old three
+and the new three. That adds one quorum to "any three of four": the two members that stay.
+
+- It is still one entry to promote and one to remove, and every quorum contains a majority of the old and of the new
+  voters, so the arguments for rejoin and for unanimous elections carry over.
+- Only one of the two swapped voters may be removed next. Without a member that stays, the two swapped ones would be a
+  majority that misses the new quorum. If the desired members change so, the leader first logs plain four voters.
+- A swapped voter can now rejoin without the candidate that it voted for, so such elections repeat their vote round.

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "common/escape.h"
 #include "layout/outcome.h"
 #include "rpc/message_codec.h"
 #include "runtime/async.h"
@@ -70,6 +71,18 @@ Task<Result<std::string>> AdminClient::export_backup() {
   pb::ConfigRequest request;
   request.mutable_export_backup();
   SHOAL_CO_ASSIGN(pb::ConfigResponse response, co_await call(std::move(request)));
+  co_return std::move(*response.mutable_backup());
+}
+
+Task<Result<std::string>> AdminClient::export_backup_from(Address address) {
+  if (std::ranges::count(config_addresses_, address) == 0) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} is not one of the configuration servers: {}",
+                         escape_name(address), fmt::join(config_addresses_, ", "));
+  }
+  AdminClient member(transport_, {std::move(address)}, timeout_);
+  pb::ConfigRequest request;
+  request.mutable_export_backup()->set_is_local(true);
+  SHOAL_CO_ASSIGN(pb::ConfigResponse response, co_await member.call(std::move(request)));
   co_return std::move(*response.mutable_backup());
 }
 

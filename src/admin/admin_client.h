@@ -23,6 +23,8 @@ class AdminClient {
   Task<Result<pb::ClusterStatus>> get_status();
   // Fails with kNotFound if the store has no volume, so that an erased store never replaces a good backup.
   Task<Result<std::string>> export_backup();
+  // Asks only the member at `address`, which needs no majority. Its configuration may be old.
+  Task<Result<std::string>> export_backup_from(Address address);
   // The layout that the store has recorded.
   Task<Result<VolumeLayout>> fetch_layout();
 

@@ -5,6 +5,7 @@
 
 #include "cli/credential_file.h"
 #include "cli/output.h"
+#include "cli/revival_output.h"
 #include "rpc/tcp_transport.h"
 
 namespace shoal {
@@ -37,10 +38,11 @@ std::vector<std::string> get_member_names(const pb::SetRecord& set) {
   return names;
 }
 
-void print_plan_json(const pb::ConfigResponse& response, bool is_dry_run) {
+void print_plan_json(const pb::ConfigRequest& request, const pb::ConfigResponse& response) {
   Json sets = Json::array();
   for (const pb::SetRecord& set : response.plan().sets()) {
     sets.push_back({{"id", set.id()}, {"servers", get_member_names(set)}, {"draining", set.is_draining()}});
+    if (request.has_revive_set()) sets.back()["revival"] = describe_revival(set.revival());
   }
   Json moves = Json::array();
   for (const pb::PlannedMove& move : response.plan().moves()) {
@@ -48,7 +50,7 @@ void print_plan_json(const pb::ConfigResponse& response, bool is_dry_run) {
                      {"destination_set_id", move.destination_set_id()},
                      {"slot_count", move.slot_count()}});
   }
-  print_json({{"dry_run", is_dry_run},
+  print_json({{"dry_run", request.dry_run()},
               {"config_version", response.config_version()},
               {"replica_sets", sets},
               {"spares", response.plan().spare_names()},
@@ -56,18 +58,19 @@ void print_plan_json(const pb::ConfigResponse& response, bool is_dry_run) {
               {"moved_slot_count", response.plan().moved_slot_count()}});
 }
 
-void print_plan_text(const pb::ConfigResponse& response, bool is_dry_run) {
+void print_plan_text(const pb::ConfigRequest& request, const pb::ConfigResponse& response) {
   const pb::ChangePlan& plan = response.plan();
   for (const pb::SetRecord& set : plan.sets()) {
     fmt::print("Replica set {}{}: {}\n", set.id(), set.is_draining() ? " (draining)" : "",
                fmt::join(get_member_names(set), ", "));
+    if (request.has_revive_set()) print_revival(set.revival());
   }
   if (!plan.spare_names().empty()) fmt::print("Spares: {}\n", fmt::join(plan.spare_names(), ", "));
   if (plan.moved_slot_count() > 0) {
     fmt::print("Rebalance: {} slots ({:.1f}% of the volume) in {} moves\n", plan.moved_slot_count(),
                100.0 * plan.moved_slot_count() / kSlotCount, plan.moves_size());
   }
-  if (is_dry_run) {
+  if (request.dry_run()) {
     fmt::print("Dry run: nothing was changed. To apply exactly this plan, pass --expected-version {}.\n",
                response.config_version());
   } else {
@@ -99,7 +102,7 @@ CLI::App& add_change_command(CLI::App& parent, const std::string& name, const st
   CLI::App& command = add_admin_command(
       parent, name, summary, examples, [request](const AdminContext& context) -> Task<Status> {
         SHOAL_CO_ASSIGN(const pb::ConfigResponse response, co_await context.client.call(*request));
-        (context.prints_json ? print_plan_json : print_plan_text)(response, request->dry_run());
+        (context.prints_json ? print_plan_json : print_plan_text)(*request, response);
         co_return {};
       });
   command.add_flag_callback(

@@ -7,9 +7,11 @@
 namespace shoal {
 namespace {
 
-Task<Status> write_backup(const AdminContext& context, std::filesystem::path path,
-                          ExistingFile existing_file) {
-  SHOAL_CO_ASSIGN(const std::string backup, co_await context.client.export_backup());
+Task<Status> write_backup(const AdminContext& context, std::filesystem::path path, ExistingFile existing_file,
+                          Address source) {
+  Task<Result<std::string>> download =
+      source.empty() ? context.client.export_backup() : context.client.export_backup_from(source);
+  SHOAL_CO_ASSIGN(const std::string backup, co_await std::move(download));
   SHOAL_CO_TRY(write_whole_file(path, backup, 0600, existing_file));
   if (context.prints_json) {
     print_json({{"path", path.string()}, {"size", backup.size()}});
@@ -40,16 +42,24 @@ void add_backup_commands(CLI::App& parent) {
   struct Options {
     std::filesystem::path path;
     bool overwrites = false;
+    Address source;
   };
   const auto options = std::make_shared<Options>();
   CLI::App& backup = add_admin_command(
       parent, "backup", "Write the configuration store's content to a file",
-      {"shoal backup --config admin.toml configuration.backup"}, [options](const AdminContext& context) {
+      {"shoal backup --config admin.toml configuration.backup",
+       "shoal backup --config admin.toml --from config1:7000 survivor.backup"},
+      [options](const AdminContext& context) {
         return write_backup(context, options->path,
-                            options->overwrites ? ExistingFile::kReplace : ExistingFile::kRefuse);
+                            options->overwrites ? ExistingFile::kReplace : ExistingFile::kRefuse,
+                            options->source);
       });
   backup.add_option("FILE", options->path, "Output file")->required();
   backup.add_flag("--overwrite", options->overwrites, "Replace FILE if it exists");
+  backup
+      .add_option("--from", options->source,
+                  "Read this configuration server alone, after the others are lost")
+      ->type_name("ADDRESS");
 
   add_admin_command(parent, "restore", "Load a backup into a configuration store that has no volume",
                     {"shoal restore --config admin.toml configuration.backup"},

@@ -88,6 +88,31 @@ void add_drain_set_command(CLI::App& parent) {
       "--cancel", [&drain] { drain.set_cancel(true); }, "Stop draining the set and give it back its share");
 }
 
+void add_revive_set_command(CLI::App& parent) {
+  const auto request = std::make_shared<pb::ConfigRequest>();
+  CLI::App& command = add_change_command(
+      parent, "revive-set", "Continue a replica set from its last disk; confirmed changes may be lost",
+      {"shoal revive-set --config admin.toml 4 --dry-run",
+       "shoal revive-set --config admin.toml 4 --lost host7 --lost host8 --accept-data-loss"},
+      request);
+  pb::ReviveSet& revive = *request->mutable_revive_set();
+  command
+      .add_option_function<SetId>(
+          "SET", [&revive](SetId set_id) { revive.set_set_id(set_id); }, "Replica set id")
+      ->required();
+  const auto set_names = [&revive](const std::vector<std::string>& names) {
+    revive.mutable_lost_server_names()->Assign(names.begin(), names.end());
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--lost", set_names, "A silent member that is off and whose disk will never return. Name each")
+      ->allow_extra_args(false)
+      ->type_name("SERVER");
+  command.add_flag_callback(
+      "--accept-data-loss", [&revive] { revive.set_accepts_data_loss(true); },
+      "Give up every change that the surviving disk lacks");
+}
+
 }  // namespace
 
 void add_membership_commands(CLI::App& parent) {
@@ -96,6 +121,7 @@ void add_membership_commands(CLI::App& parent) {
   add_replace_server_command(parent);
   add_remove_server_command(parent);
   add_drain_set_command(parent);
+  add_revive_set_command(parent);
 }
 
 }  // namespace shoal

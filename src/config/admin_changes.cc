@@ -4,6 +4,7 @@
 
 #include "common/escape.h"
 #include "config/set_formation.h"
+#include "config/set_revival.h"
 #include "config/stop_check.h"
 
 namespace shoal {
@@ -248,6 +249,8 @@ Status plan_admin_change(const ServerMonitor& monitor, const pb::ConfigRequest& 
   if (request.has_drain_set()) return planner.drain_set(request.drain_set());
   if (request.has_replace_server()) return planner.replace_server(request.replace_server());
   if (request.has_remove_server()) return planner.remove_server(request.remove_server());
+  if (request.has_revive_set())
+    return plan_set_revival(monitor, request.revive_set(), request.dry_run(), change);
   if (request.has_update_rebalance()) return planner.update_rebalance(request.update_rebalance());
   return Error{ErrorCode::kUnsupported, "unknown configuration request"};
 }

@@ -87,6 +87,8 @@ class ConfigNode {
 
   void handle_request(const Peer& peer, const Message& message, Responder responder) {
     Result<pb::ConfigRequest> request = decode_permitted_request(peer.role, message.body);
+    if (request && request->export_backup().is_local())
+      return tasks_.spawn(send_local_backup(std::move(responder)));
     if (request && controller_) {
       controller_->start_request(*std::move(request), peer.connection_id, std::move(responder));
       return;
@@ -97,6 +99,28 @@ class ConfigNode {
     responder(encode_message(response));
   }
 
+  Task<> send_local_backup(Responder responder) {
+    Result<std::string> backup = co_await export_local_backup();
+    pb::ConfigResponse response;
+    set_status(*response.mutable_outcome(), to_status(backup));
+    if (backup) response.set_backup(*std::move(backup));
+    responder(encode_message(response));
+  }
+
+  // Without a leader, a restarted member applies nothing, so the rest of its log is applied to a copy.
+  Task<Result<std::string>> export_local_backup() {
+    Configuration configuration = store_.get_configuration();
+    SHOAL_CO_ASSIGN(const std::vector<Bytes> commands, co_await replica_.read_unapplied_commands());
+    for (const Bytes& bytes : commands) {
+      SHOAL_CO_ASSIGN(const auto command, decode_body<pb::ConfigCommand>(bytes));
+      // A change that lost its compare-and-swap has no effect.
+      if (command.has_change()) static_cast<void>(configuration.apply_change(command.change()));
+    }
+    if (!configuration.has_volume())
+      co_return make_error(ErrorCode::kNotFound, "configuration server {} has no volume", options_.address);
+    co_return configuration.encode();
+  }
+
   Transport& transport_;
   ConfigServerOptions options_;
   std::unique_ptr<StorageEngine> engine_;
@@ -104,6 +128,7 @@ class ConfigNode {
   ConfigStore store_;
   std::optional<NodeService> node_service_;
   std::optional<Controller> controller_;  // Present while this server leads.
+  TaskScope tasks_;
 };
 
 // An old copy of the disk may belong to a member that has since been replaced. The server then erases it, and

@@ -118,6 +118,10 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
     }
     pb::ConfigurationChange planned = change;
     SHOAL_TRY(plan_admin_change(monitor_, request, loop_.generate_random() | 1U, planned));
+    if (request.has_revive_set()) {
+      planned.mutable_sets(0)->mutable_revival()->set_known_committed_index(
+          updater_.get_committed_index(*configuration_.find_set(planned.sets(0).id())));
+    }
     *response.mutable_plan() = describe_change(configuration_, planned);
     if (request.dry_run()) return {};
     change = std::move(planned);

@@ -54,6 +54,11 @@ class SetRepairPlanner {
     if (is_converged(set) || leader.converged_version() != set.membership_version()) return false;
     set.set_converged_version(set.membership_version());
     set.clear_departing_members();
+    if (set.has_revival()) {
+      const std::uint64_t revival_version = set.revival().version();
+      set.clear_revival();
+      set.mutable_revival()->set_version(revival_version);
+    }
     return true;
   }
 
@@ -161,9 +166,11 @@ pb::Assignment make_server_assignment(const Configuration& configuration, const 
   if (const pb::SetRecord* set = configuration.find_set_of_member(member_id)) {
     *assignment.mutable_set() = *set;
   } else if (const pb::SetRecord* former_set = configuration.find_set(heartbeat.replica().group_id())) {
+    const bool is_of_volume = heartbeat.volume_id() == configuration.get_volume().id();
+    assignment.set_is_revoked(former_set->has_revival() && is_of_volume);
     // A set that still has its founders has no former members.
     assignment.set_must_erase(former_set->membership_version() != 0 && is_converged(*former_set) &&
-                              heartbeat.volume_id() == configuration.get_volume().id());
+                              is_of_volume);
   }
   return assignment;
 }

@@ -100,6 +100,7 @@ const pb::Heartbeat* ServerMonitor::find_leader(const pb::ReplicaSet& replica_se
     const pb::Heartbeat* heartbeat = find_heartbeat(server.name());
     if (heartbeat == nullptr || heartbeat->replica().group_id() != replica_set.id()) continue;
     const pb::ReplicaStatus& replica = heartbeat->replica();
+    if (replica.role() == pb::ReplicaStatus::REVOKED) continue;
     max_term = std::max(max_term, replica.term());
     if (replica.role() == pb::ReplicaStatus::LEADER && replica.term() == max_term) leader = heartbeat;
   }

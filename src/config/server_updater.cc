@@ -95,6 +95,13 @@ pb::HighWaterMark ServerUpdater::get_high_water_mark(const pb::RaftMember& membe
   return mark;
 }
 
+std::uint64_t ServerUpdater::get_committed_index(const pb::SetRecord& set) const {
+  std::uint64_t index = 0;
+  for (const pb::RaftMember& member : set.members())
+    index = std::max(index, get_high_water_mark(member).committed_index());
+  return index;
+}
+
 Task<Status> ServerUpdater::store_high_water_marks() {
   pb::HighWaterMarkList marks;
   for (const auto& [set_id, set] : configuration_.get_sets()) {

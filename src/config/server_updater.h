@@ -22,6 +22,8 @@ class ServerUpdater {
   void refresh_usage();
   // Logs the high-water marks that have advanced, so that they survive a power loss of every machine.
   Task<Status> store_high_water_marks();
+  // Returns the greatest index that the marks of its members show as committed.
+  [[nodiscard]] std::uint64_t get_committed_index(const pb::SetRecord& set) const;
 
  private:
   Task<> push_layouts();

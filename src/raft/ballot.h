@@ -22,15 +22,15 @@ struct Ballot {
   int voter_count = 0;
   absl::btree_map<MemberId, Vote> granted_votes;
   int refusal_count = 0;
+  VoterSwap swap{};
 
   // A rejoined majority satisfies every rule.
   [[nodiscard]] bool satisfies(ElectionRule rule) const {
-    if (count_votes(wire::REJOINED) >= get_majority(voter_count)) return true;
+    if (has_quorum(wire::REJOINED)) return true;
     // Two voters may share only the rolled-back one with a majority of a membership that they have not seen.
     const wire::RejoinState min_state = voter_count == 2 ? wire::RESTARTED : wire::ROLLED_BACK;
     if (rule == ElectionRule::kUnanimous) return count_votes(min_state) == voter_count;
-    return rule == ElectionRule::kGraceMajority &&
-           count_votes(wire::GRACE_EXPIRED) >= get_majority(voter_count);
+    return rule == ElectionRule::kGraceMajority && has_quorum(wire::GRACE_EXPIRED);
   }
 
   // Returns the rule that a finished pre-vote allows. The grace rule requires that the others were silent.
@@ -41,9 +41,16 @@ struct Ballot {
     return std::nullopt;
   }
 
-  [[nodiscard]] int count_votes(wire::RejoinState min_state) const {
-    return static_cast<int>(std::ranges::count_if(
-        granted_votes, [min_state](const auto& vote) { return vote.second.rejoin_state >= min_state; }));
+  [[nodiscard]] bool has_quorum(wire::RejoinState min_state) const {
+    return std::ranges::all_of(swap, [&](MemberId excluded_id) {
+      return count_votes(min_state, excluded_id) >= get_majority(voter_count - (excluded_id == 0 ? 0 : 1));
+    });
+  }
+
+  [[nodiscard]] int count_votes(wire::RejoinState min_state, MemberId excluded_id = 0) const {
+    return static_cast<int>(std::ranges::count_if(granted_votes, [&](const auto& vote) {
+      return vote.first != excluded_id && vote.second.rejoin_state >= min_state;
+    }));
   }
 };
 

@@ -7,7 +7,7 @@ namespace {
 
 // A vote waits for the voter's disk.
 constexpr Duration kVoteTimeout = 3s;
-// With up to this many voters, a member cannot rejoin without the candidate that it voted for.
+// With up to this many voters and no swap, a member cannot rejoin without the candidate that it voted for.
 constexpr int kMaxSingleRoundVoterCount = 4;
 constexpr int kMinLearnerFailureCount = 16;
 constexpr int kMaxBackoffIntervalCount = 3;
@@ -136,7 +136,8 @@ Task<std::optional<Ballot>> Election::win_term(ElectionRule rule, bool is_transf
   if (!ballot.satisfies(rule)) co_return std::nullopt;
   // A voter may have lost its disk's recent state between two of these votes. A second round, answered by
   // the same incarnations, proves that all the votes were in force at one moment.
-  if (!ballot.satisfies(ElectionRule::kRejoinedMajority) || ballot.voter_count > kMaxSingleRoundVoterCount) {
+  if (!ballot.satisfies(ElectionRule::kRejoinedMajority) || ballot.voter_count > kMaxSingleRoundVoterCount ||
+      ballot.swap != VoterSwap()) {
     ballot = co_await run_round(request, rule, &ballot);
     if (!ballot.satisfies(rule)) co_return std::nullopt;
   }
@@ -158,6 +159,7 @@ Task<Ballot> Election::run_round(wire::VoteRequest request, ElectionRule rule,
   const wire::Membership& membership = node_.memberships.get_latest();
   const bool is_own_vote_counted = is_voter(membership, node_.get_id());
   round.ballot.voter_count = membership.voters_size();
+  round.ballot.swap = get_voter_swap(membership);
   TaskScope calls;
   for (const pb::RaftMember& voter : membership.voters()) {
     if (voter.id() != node_.get_id()) calls.spawn(request_vote(voter, round));

@@ -59,6 +59,16 @@ Result<std::vector<LogEntryPointer>> decode_entries(const wire::Append& append, 
   return entries;
 }
 
+Task<Status> visit_unapplied_entries(StorageEngine& engine, std::function<void(const LogEntry&)> visit) {
+  constexpr std::uint64_t kReadBytes = 4 * kMiB;
+  for (LogIndex index = engine.get_applied_position().index + 1; index <= engine.get_last_index();) {
+    SHOAL_CO_ASSIGN(const auto entries, co_await engine.read_entries(index, kReadBytes));
+    for (const LogEntryPointer& entry : entries) visit(*entry);
+    index += entries.size();
+  }
+  co_return Status();
+}
+
 LogPosition get_last_position(const StorageEngine& engine) {
   return {engine.get_term(engine.get_last_index()).value(), engine.get_last_index()};
 }

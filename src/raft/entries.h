@@ -1,6 +1,7 @@
 // Kinds of log entries, their encoding in an Append message, and searches in the log.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -46,6 +47,7 @@ struct LogPosition {
 };
 
 LogPosition get_last_position(const StorageEngine& engine);
+Task<Status> visit_unapplied_entries(StorageEngine& engine, std::function<void(const LogEntry&)> visit);
 // Returns the greatest index <= `max_index` whose term is known and <= `max_term`.
 std::optional<LogIndex> find_last_index(const StorageEngine& engine, LogIndex max_index, Term max_term);
 

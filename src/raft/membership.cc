@@ -9,8 +9,6 @@ namespace {
 constexpr std::size_t kMaxMemberCount = 7;
 constexpr std::size_t kMaxNameAndAddressLength = 512;
 
-constexpr std::uint64_t kScanBytes = 4 * kMiB;
-
 }  // namespace
 
 std::vector<pb::RaftMember> list_members(const wire::Membership& membership) {
@@ -45,22 +43,18 @@ void MembershipLog::reset(const wire::Membership& founding_membership) {
 }
 
 Task<Status> MembershipLog::scan_log() {
-  for (LogIndex index = engine_.get_applied_position().index + 1; index <= engine_.get_last_index();) {
-    SHOAL_CO_ASSIGN(const auto entries, co_await engine_.read_entries(index, kScanBytes));
-    for (const LogEntryPointer& entry : entries) {
-      if (get_kind(*entry) == EntryKind::kMembership) record_append(*entry);
-    }
-    index += entries.size();
-  }
-  co_return Status();
+  return visit_unapplied_entries(engine_, [this](const LogEntry& entry) {
+    if (get_kind(entry) == EntryKind::kMembership) record_append(entry);
+  });
 }
 
 void MembershipLog::record_append(const LogEntry& entry) {
+  forced_.reset();
   memberships_.push_back(*decode_body<wire::Membership>(entry.command));
 }
 
 void MembershipLog::record_truncation(LogIndex first_removed_index) {
-  while (get_latest().index() >= first_removed_index) memberships_.pop_back();
+  while (memberships_.back().index() >= first_removed_index) memberships_.pop_back();
 }
 
 void MembershipLog::record_apply(LogIndex index) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "raft/entries.h"
@@ -31,6 +33,12 @@ inline bool is_removed(const wire::Membership& membership, MemberId id) {
 }
 inline int get_majority(int voter_count) { return voter_count / 2 + 1; }
 
+// The voters that replace each other, or zeros. Each is left out of one of the two majorities of a quorum.
+using VoterSwap = std::array<MemberId, 2>;
+inline VoterSwap get_voter_swap(const wire::Membership& membership) {
+  return {membership.incoming_id(), membership.outgoing_id()};
+}
+
 // Voters first.
 std::vector<pb::RaftMember> list_members(const wire::Membership& membership);
 // Checks a list of founders or desired members.
@@ -51,8 +59,13 @@ class MembershipLog {
   void record_apply(LogIndex index);
 
   // The latest membership is the one in force. Both are empty on an empty disk.
-  [[nodiscard]] const wire::Membership& get_latest() const { return memberships_.back(); }
+  [[nodiscard]] const wire::Membership& get_latest() const {
+    return forced_ ? *forced_ : memberships_.back();
+  }
   [[nodiscard]] const wire::Membership& get_applied() const { return memberships_.front(); }
+
+  // Puts `membership` in force without an entry, until it is cleared or a membership entry is appended.
+  void set_forced(std::optional<wire::Membership> membership) { forced_ = std::move(membership); }
 
   // Keeps the owner's list if `version` is the greatest so far.
   void set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members);
@@ -64,6 +77,7 @@ class MembershipLog {
  private:
   StorageEngine& engine_;
   std::deque<wire::Membership> memberships_{1};
+  std::optional<wire::Membership> forced_;
   std::uint64_t desired_version_ = 0;
   std::vector<pb::RaftMember> desired_members_;
 };

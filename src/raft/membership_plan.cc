@@ -71,31 +71,65 @@ bool add_learner(wire::Membership& membership) {
   return false;
 }
 
-bool promote_learner(wire::Membership& membership, const MemberHealth& health) {
+bool is_swapping(const wire::Membership& membership) { return membership.incoming_id() != 0; }
+
+void end_swap(wire::Membership& membership) {
+  membership.clear_incoming_id();
+  membership.clear_outgoing_id();
+}
+
+// Prefers an unavailable voter, and takes the leader last. During a swap, only the removal of one of its two
+// voters leaves majorities that intersect every quorum. Returns null if there is none.
+const pb::RaftMember* select_undesired_voter(const wire::Membership& membership, MemberId leader_id,
+                                             const MemberHealth& health) {
+  const pb::RaftMember* selected = nullptr;
+  for (const pb::RaftMember& voter : membership.voters()) {
+    if (is_desired(membership, voter.id())) continue;
+    if (is_swapping(membership) && std::ranges::count(get_voter_swap(membership), voter.id()) == 0) continue;
+    if (!is_available(membership, health, voter)) return &voter;
+    if (selected == nullptr || selected->id() == leader_id) selected = &voter;
+  }
+  return selected;
+}
+
+// Returns 0 if none can be removed now.
+MemberId select_voter_to_remove(const wire::Membership& membership, MemberId leader_id,
+                                const MemberHealth& health) {
+  const pb::RaftMember* voter = select_undesired_voter(membership, leader_id, health);
+  if (voter == nullptr || membership.voters_size() <= membership.desired_members_size()) return 0;
+  const int remaining_count =
+      count_available_voters(membership, health) - (is_available(membership, health, *voter) ? 1 : 0);
+  return remaining_count >= get_majority(membership.voters_size() - 1) ? voter->id() : 0;
+}
+
+// The desired members have changed since the swap began, so that neither of its voters is to be removed.
+bool cancel_swap(wire::Membership& membership, const MemberHealth& health) {
+  if (count_available_voters(membership, health) < get_majority(membership.voters_size())) return false;
+  const bool has_surplus = membership.voters_size() > membership.desired_members_size();
+  if (has_surplus && !(is_desired(membership, membership.incoming_id()) &&
+                       is_desired(membership, membership.outgoing_id()))) {
+    return false;
+  }
+  end_swap(membership);
+  return true;
+}
+
+bool promote_learner(wire::Membership& membership, MemberId leader_id, const MemberHealth& health) {
   if (count_available_voters(membership, health) + 1 < get_majority(membership.voters_size() + 1))
     return false;
   for (const pb::RaftMember& learner : membership.learners()) {
     if (!health.caught_up_ids.contains(learner.id())) continue;
+    const pb::RaftMember* outgoing = select_undesired_voter(membership, leader_id, health);
+    if (outgoing != nullptr && membership.voters_size() == membership.desired_members_size() &&
+        membership.voters_size() % 2 == 1) {
+      membership.set_outgoing_id(outgoing->id());
+      membership.set_incoming_id(learner.id());
+    }
     *membership.add_voters() = learner;
     erase_member(*membership.mutable_learners(), learner.id());
     return true;
   }
   return false;
-}
-
-// Prefers an unavailable voter, and takes the leader last. Returns 0 if none can be removed now.
-MemberId select_voter_to_remove(const wire::Membership& membership, MemberId leader_id,
-                                const MemberHealth& health) {
-  if (membership.voters_size() <= membership.desired_members_size()) return 0;
-  const int available_count = count_available_voters(membership, health);
-  const int majority = get_majority(membership.voters_size() - 1);
-  MemberId selected_id = 0;
-  for (const pb::RaftMember& voter : membership.voters()) {
-    if (is_desired(membership, voter.id())) continue;
-    if (!is_available(membership, health, voter)) return available_count >= majority ? voter.id() : 0;
-    if (selected_id == 0 || selected_id == leader_id) selected_id = voter.id();
-  }
-  return available_count - 1 >= majority ? selected_id : 0;
 }
 
 bool record_convergence(wire::Membership& membership) {
@@ -117,10 +151,13 @@ MembershipStep plan_membership_step(wire::Membership& membership, MemberId leade
   if (const MemberId id = select_voter_to_remove(membership, leader_id, health); id != 0) {
     if (id == leader_id) return MembershipStep::kTransferLeadership;
     remove_member(membership, *membership.mutable_voters(), id);
+    end_swap(membership);
     return MembershipStep::kAppend;
   }
-  return promote_learner(membership, health) || record_convergence(membership) ? MembershipStep::kAppend
-                                                                               : MembershipStep::kNone;
+  const bool has_changed = is_swapping(membership) ? cancel_swap(membership, health)
+                                                   : promote_learner(membership, leader_id, health) ||
+                                                         record_convergence(membership);
+  return has_changed ? MembershipStep::kAppend : MembershipStep::kNone;
 }
 
 }  // namespace shoal::raft

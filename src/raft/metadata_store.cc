@@ -3,10 +3,9 @@
 namespace shoal::raft {
 namespace {
 
-// A record has the least version that describes it, so that an earlier release can open it where that is
-// safe.
-constexpr std::uint32_t kBaseFormatVersion = 1;
-constexpr std::uint32_t kMaxFormatVersion = 2;
+// Version 2 only adds fields.
+constexpr std::uint32_t kMinFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 
 }  // namespace
 
@@ -15,18 +14,18 @@ Status MetadataStore::load() {
   if (record.empty()) {
     metadata_.set_member_id(loop_.generate_random() | 1U);
     metadata_.set_disk_identity(engine_.get_recovery_report().disk_identity);
-  } else if (!metadata_.ParseFromString(record) || metadata_.format_version() < kBaseFormatVersion ||
-             metadata_.format_version() > kMaxFormatVersion) {
+  } else if (!metadata_.ParseFromString(record) || metadata_.format_version() < kMinFormatVersion ||
+             metadata_.format_version() > kFormatVersion) {
     return make_error(ErrorCode::kUnsupported,
                       "unsupported Raft metadata: format_version={} max_format_version={}",
-                      metadata_.format_version(), kMaxFormatVersion);
+                      metadata_.format_version(), kFormatVersion);
   }
   durable_term_ = metadata_.term();
   return {};
 }
 
 void MetadataStore::save() {
-  metadata_.set_format_version(metadata_.discarded_index() == 0 ? kBaseFormatVersion : kMaxFormatVersion);
+  metadata_.set_format_version(kFormatVersion);
   std::string record = metadata_.SerializeAsString();
   if (record == last_record_) return;
   last_record_ = std::move(record);

@@ -1,6 +1,7 @@
 #include "raft/node.h"
 
 #include "raft/blob_repair.h"
+#include "raft/revival.h"
 #include "rpc/message_codec.h"
 
 namespace shoal::raft {
@@ -80,7 +81,11 @@ void Node::handle_message(const Peer& peer, Message message, Responder responder
   Result<wire::Envelope> envelope = decode_body<wire::Envelope>(message.body);
   if (!envelope) return;
   ReplyPath path{peer.connection_id, envelope->sender_id(), std::move(responder)};
-  if (is_addressed_by(*envelope)) {
+  if (is_revoked(*this, envelope->sender_id())) {
+    Packet packet;
+    packet.envelope.mutable_removal_notice()->set_is_revocation(true);
+    messenger.reply(std::move(path), std::move(packet));
+  } else if (is_addressed_by(*envelope)) {
     dispatch({*std::move(envelope), std::move(message.payloads)}, std::move(path));
   } else if (path.responder) {
     messenger.reply(std::move(path), {});
@@ -152,6 +157,7 @@ void Node::handle_leader_message(Packet packet, ReplyPath path) {
     metadata.edit().set_group_id(envelope.group_id());
     enter_term(envelope.term(), envelope.sender_id());
   }
+  memberships.set_forced(std::nullopt);
   election.handle_leader_message(envelope, path.connection_id);
   if (envelope.has_heartbeat()) {
     follower.handle_heartbeat(envelope.heartbeat(), std::move(path));
@@ -165,6 +171,7 @@ void Node::handle_reply(MemberId member_id, const wire::Envelope& reply) {
     if (leader) leader->handle_other_disk(member_id, reply);
     return;
   }
+  if (reply.has_removal_notice()) return handle_removal_notice(reply.removal_notice());
   observe_term(reply.term());
   if (leader && reply.term() == get_term()) leader->handle_reply(reply);
 }
@@ -242,6 +249,14 @@ void Node::fail(const Error& error) {
   if (options.on_fatal_error) options.on_fatal_error(error);
 }
 
+void Node::revoke() {
+  if (!is_running()) return;
+  loop.get_logger().warn("raft: the group was revived without this member: group_id={}", get_group_id());
+  phase_ = Phase::kRevoked;
+  resign(std::nullopt);
+  notify_status_change();
+}
+
 Packet Node::create_removal_notice() const {
   Packet packet;
   packet.envelope.mutable_removal_notice()->set_index(memberships.get_applied().index());
@@ -250,6 +265,7 @@ Packet Node::create_removal_notice() const {
 }
 
 void Node::handle_removal_notice(const wire::RemovalNotice& notice) {
+  if (notice.is_revocation()) return revoke();
   // A later membership may have added this member again.
   const wire::Membership& latest = memberships.get_latest();
   if (!is_running() || std::pair(latest.term(), latest.index()) > std::pair(notice.term(), notice.index()))

@@ -17,7 +17,7 @@ namespace shoal::raft {
 
 class Node {
  public:
-  enum class Phase : std::uint8_t { kStarting, kRunning, kRemoved, kFailed };
+  enum class Phase : std::uint8_t { kStarting, kRunning, kRemoved, kRevoked, kFailed };
 
   Node(Transport& node_transport, StorageEngine& node_engine, StateMachine& node_state_machine,
        const ReplicaOptions& node_options);
@@ -48,6 +48,9 @@ class Node {
   void resign(std::optional<pb::RaftMember> successor);
   // Stops all activity for good.
   void fail(const Error& error);
+
+  // Stops all activity until the next start, because the group was revived without this replica.
+  void revoke();
 
   // Handles the reply to a message that the leader of this term sent to `member_id`.
   void handle_reply(MemberId member_id, const wire::Envelope& reply);

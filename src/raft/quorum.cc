@@ -7,7 +7,9 @@ namespace shoal::raft {
 
 void Quorum::update_members(LogIndex next_index) {
   const wire::Membership& membership = node_.memberships.get_latest();
-  is_leader_voter_ = is_voter(membership, node_.get_id());
+  leader_id_ = node_.get_id();
+  is_leader_voter_ = is_voter(membership, leader_id_);
+  swap_ = get_voter_swap(membership);
   std::erase_if(members_, [&](const auto& member) { return !is_member(membership, member.first); });
   for (const pb::RaftMember& member : list_members(membership)) {
     if (member.id() == node_.get_id()) continue;

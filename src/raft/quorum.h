@@ -63,20 +63,31 @@ class Quorum {
   [[nodiscard]] std::map<MemberId, RemoteMember>& get_members() { return members_; }
   [[nodiscard]] const std::map<MemberId, RemoteMember>& get_members() const { return members_; }
 
-  // Returns the greatest value that a majority of counted voters has reached, or `min_value`.
+  // Returns the greatest value that a quorum of counted voters has reached, or `min_value`.
   template <typename T, typename Getter>
   [[nodiscard]] T get_majority_value(T own_value, T min_value, Getter get_value) const {
+    const T value = get_majority_value_without(swap_[0], own_value, min_value, get_value);
+    if (swap_[1] == 0) return value;
+    return std::min(value, get_majority_value_without(swap_[1], own_value, min_value, get_value));
+  }
+
+ private:
+  template <typename T, typename Getter>
+  [[nodiscard]] T get_majority_value_without(MemberId excluded_id, T own_value, T min_value,
+                                             Getter get_value) const {
     absl::InlinedVector<T, 8> values;
-    if (is_leader_voter_) values.push_back(own_value);
+    if (is_leader_voter_ && leader_id_ != excluded_id) values.push_back(own_value);
     for (const auto& [id, member] : members_) {
-      if (member.is_voter) values.push_back(member.contact.is_counted() ? get_value(member) : min_value);
+      if (member.is_voter && id != excluded_id)
+        values.push_back(member.contact.is_counted() ? get_value(member) : min_value);
     }
     std::ranges::sort(values);
     return values[values.size() - get_majority(static_cast<int>(values.size()))];
   }
 
- private:
   Node& node_;
+  MemberId leader_id_ = 0;
+  VoterSwap swap_{};
   bool is_leader_voter_ = false;
   std::map<MemberId, RemoteMember> members_;
 };

@@ -2,6 +2,7 @@
 
 #include "raft/founding.h"
 #include "raft/node.h"
+#include "raft/revival.h"
 #include "raft/status.h"
 
 namespace shoal {
@@ -73,6 +74,21 @@ void Replica::set_desired_members(std::uint64_t version, std::vector<pb::RaftMem
     return;
   }
   node_->memberships.set_desired_members(version, std::move(members));
+}
+
+void Replica::revive_group(std::uint64_t version, std::vector<pb::RaftMember> members,
+                           std::vector<pb::RaftMember> revoked_members) {
+  node_->spawn(raft::revive_group(*node_, version, std::move(members), std::move(revoked_members)));
+}
+
+void Replica::revoke() { node_->revoke(); }
+
+Task<Result<std::vector<Bytes>>> Replica::read_unapplied_commands() {
+  std::vector<Bytes> commands;
+  SHOAL_CO_TRY(co_await raft::visit_unapplied_entries(engine_, [&commands](const LogEntry& entry) {
+    if (raft::get_kind(entry) == raft::EntryKind::kCommand) commands.push_back(entry.command);
+  }));
+  co_return commands;
 }
 
 pb::HighWaterMark Replica::get_high_water_mark() const { return node_->rejoin.get_own_mark(); }

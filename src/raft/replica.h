@@ -51,6 +51,16 @@ class Replica final : public ReplicatedLog {
   // leader logs and follows the greatest `version` that it has been given. Founding is version 0.
   void set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members);
 
+  // Continues the group from this replica's log alone, with `members`: this replica and empty disks.
+  // Committed entries that the log lacks are lost. Call it on one replica only, and repeat it until the group
+  // has converged; a `version` takes effect once. See raft/revival.h.
+  void revive_group(std::uint64_t version, std::vector<pb::RaftMember> members,
+                    std::vector<pb::RaftMember> revoked_members);
+  // Silences a member without which its group was revived.
+  void revoke();
+  // Returns the commands of the log that are not applied yet, whether or not they are committed.
+  Task<Result<std::vector<Bytes>>> read_unapplied_commands();
+
   // The mark for an external keeper to store; all zero while this replica is rejoining.
   [[nodiscard]] pb::HighWaterMark get_high_water_mark() const;
   // Reports a mark, of any member, that the keeper stored earlier.

@@ -7,6 +7,7 @@ namespace {
 
 pb::ReplicaStatus::Role get_role(const Node& node) {
   if (node.get_phase() == Node::Phase::kRemoved) return pb::ReplicaStatus::REMOVED;
+  if (node.get_phase() == Node::Phase::kRevoked) return pb::ReplicaStatus::REVOKED;
   if (node.get_group_id() == 0) return pb::ReplicaStatus::UNASSIGNED;
   if (node.leader) return pb::ReplicaStatus::LEADER;
   if (!is_voter(node.memberships.get_latest(), node.get_id())) return pb::ReplicaStatus::LEARNER;
@@ -46,6 +47,7 @@ pb::ReplicaStatus collect_status(const Node& node) {
   }
   status.set_converged_version(node.memberships.get_applied().converged_version());
   status.set_last_index(node.engine.get_last_index());
+  status.set_last_term(get_last_position(node.engine).term);
   status.set_commit_index(node.applier.get_commit_index());
   status.set_applied_index(node.applier.get_applied_index());
   status.set_is_rejoining(node.get_group_id() != 0 && node.rejoin.is_rejoining());

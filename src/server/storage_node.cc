@@ -42,6 +42,10 @@ void StorageNode::follow_set(const pb::SetRecord& set, bool may_found) {
   const std::vector<pb::RaftMember> members(set.members().begin(), set.members().end());
   const pb::ReplicaStatus status = replica_.get_status();
   if (status.group_id() == set.id()) {
+    if (const pb::Revival& revival = set.revival(); revival.survivor().id() == status.member_id()) {
+      replica_.revive_group(revival.version(), members,
+                            {revival.revoked_members().begin(), revival.revoked_members().end()});
+    }
     replica_.set_desired_members(set.membership_version(), members);
   } else if (may_found && set.membership_version() == 0 && !set.is_initialized()) {
     if (const Status founded = replica_.found_group(set.id(), members); !founded) {

@@ -83,6 +83,7 @@ class RunningStorageServer final : public StorageServer {
   void follow_assignment(const pb::Assignment& assignment) {
     *state_.mutable_assignment() = assignment;
     if (assignment.has_set()) node_->follow_set(assignment.set(), /*may_found=*/true);
+    if (assignment.is_revoked()) node_->revoke();
     if (assignment.must_erase()) start_erasing();
   }
 

@@ -1,4 +1,6 @@
 // Failures of servers, disks and the configuration store.
+#include <future>
+
 #include "cluster/cluster_fixture.h"
 
 namespace shoal {
@@ -95,6 +97,49 @@ TEST_F(RecoveryTest, RestoresTheStoreFromABackupThatPredatesGrowth) {
   ASSERT_THAT(cluster.run_admin({"restore", backup_path}), Succeeds());
   expect_intact_cluster();
   EXPECT_EQ(cluster.get_status().at("replica_sets").size(), 2);
+}
+
+TEST_F(RecoveryTest, RestoresTheStoreFromItsLastMember) {
+  ASSERT_NO_FATAL_FAILURE(start_with_files({"--servers", "3"}));
+  const nlohmann::json members = cluster.get_status().at("config_store").at("members");
+  const std::string survivor_address = members.at(0).at("address");
+  const std::string backup_path = cluster.get_path() / "backup";
+  cluster.kill_nodes({"config-2", "config-3"});
+  EXPECT_THAT(cluster.run_admin({"backup", backup_path, "--from", "unlisted"}),
+              FailsWith(1, "not one of the configuration servers"));
+  ASSERT_THAT(cluster.run_admin({"backup", backup_path, "--from", survivor_address}), Succeeds());
+
+  cluster.kill_nodes({"config-1"});
+  for (const std::string& name : config_servers) cluster.erase_data(name);
+  ASSERT_THAT(cluster.start(), Succeeds());
+  ASSERT_THAT(cluster.run_admin({"restore", backup_path}), Succeeds());
+  expect_intact_cluster();
+}
+
+TEST_F(RecoveryTest, RevivesASetFromItsLastDisk) {
+  ASSERT_NO_FATAL_FAILURE(start_with_files({"--servers", "3"}));
+  EXPECT_THAT(cluster.run_admin({"revive-set", "1", "--accept-data-loss"}), FailsWith(1, "has a leader"));
+  EXPECT_THAT(cluster.run_admin({"revive-set", "2", "--dry-run"}), FailsWith(1, "no such set"));
+  // The leader holds every acknowledged change.
+  const std::string survivor = get_leader(0);
+  std::vector<std::string> lost_names = get_members(0);
+  std::erase(lost_names, survivor);
+  cluster.kill_nodes(lost_names);
+  for (const std::string& name : lost_names) cluster.erase_data(name);
+  // It returns once the volume serves.
+  std::future<CommandResult> restart = std::async(std::launch::async, [this] { return cluster.start(); });
+  ASSERT_TRUE(cluster.wait_for_status([&](const nlohmann::json& /*status*/) {
+    return testing::Value(cluster.run_admin({"revive-set", "1", "--dry-run"}), Prints("Dry run"));
+  }));
+
+  const nlohmann::json plan = cluster.query_admin({"revive-set", "1", "--dry-run"});
+  EXPECT_EQ(plan.at("replica_sets").at(0).at("revival").at("survivor"), survivor);
+  EXPECT_THAT(cluster.run_admin({"revive-set", "1"}), FailsWith(1, "--accept-data-loss"));
+  EXPECT_THAT(cluster.run_admin({"revive-set", "1", "--lost", survivor, "--accept-data-loss"}),
+              FailsWith(1, "is not a silent member"));
+  ASSERT_THAT(cluster.run_admin({"revive-set", "1", "--accept-data-loss"}), Prints("is lost for good"));
+  EXPECT_THAT(restart.get(), Succeeds());
+  expect_intact_cluster();
 }
 
 TEST_F(RecoveryTest, FsckNamesAReplicaThatItCouldNotCompare) {

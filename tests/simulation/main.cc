@@ -41,7 +41,7 @@ std::map<std::string, std::vector<Scenario>> get_scenarios_by_name() {
   for (const auto& group :
        {list_outage_scenarios(), list_kill_point_scenarios(), list_race_scenarios(), list_lease_scenarios(),
         list_listing_scenarios(), list_lock_scenarios(), list_replica_read_scenarios(),
-        list_striped_write_scenarios(), list_widening_scenarios()}) {
+        list_revival_scenarios(), list_striped_write_scenarios(), list_widening_scenarios()}) {
     for (const Scenario& scenario : group) {
       scenarios[std::string(scenario.name)].push_back(scenario);
       scenarios["directed"].push_back(scenario);

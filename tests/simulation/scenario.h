@@ -20,6 +20,8 @@ void run_corrupt_requests(simulator::Simulation& simulation);
 
 // Machines, disks and the configuration store fail in ways that the promises name.
 std::vector<Scenario> list_outage_scenarios();
+// An administrator continues a set that has lost its majority.
+std::vector<Scenario> list_revival_scenarios();
 // Each party of an operation is killed at each of its steps.
 std::vector<Scenario> list_kill_point_scenarios();
 // A listing of a wide directory is a snapshot, with a pin and without.

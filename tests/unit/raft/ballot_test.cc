@@ -31,6 +31,19 @@ TEST(BallotTest, RolledBackVoteDoesNotCountAmongTwoVoters) {
   EXPECT_EQ(ballot.select_rule(), std::nullopt);
 }
 
+TEST(BallotTest, SwapNeedsAMajorityWithoutEachOfItsVoters) {
+  const auto has_quorum = [](std::initializer_list<MemberId> ids) {
+    Ballot ballot{.voter_count = 4, .swap = {3, 4}};
+    for (const MemberId id : ids) ballot.granted_votes[id].rejoin_state = wire::REJOINED;
+    return ballot.satisfies(ElectionRule::kRejoinedMajority);
+  };
+  EXPECT_TRUE(has_quorum({1, 2}));
+  EXPECT_TRUE(has_quorum({1, 3, 4}));
+  EXPECT_FALSE(has_quorum({1, 3}));
+  EXPECT_FALSE(has_quorum({2, 4}));
+  EXPECT_FALSE(has_quorum({3, 4}));
+}
+
 TEST(BallotTest, GraceMajorityRequiresThatTheThirdIsSilent) {
   EXPECT_EQ(select_rule({wire::REJOINED, wire::GRACE_EXPIRED}), ElectionRule::kGraceMajority);
   EXPECT_EQ(select_rule({wire::REJOINED, wire::GRACE_EXPIRED}, 1), std::nullopt);

@@ -32,6 +32,54 @@ TEST_F(MembershipTest, DeadMemberIsReplacedAndLearnsOfItLater) {
   EXPECT_TRUE(learns_of_removal(*first_follower));
 }
 
+class SwapTest : public MembershipTest {
+ protected:
+  // Returns when the leader has appended the promotion of the spare, in place of the first follower.
+  void start_swap() {
+    group.set_desired_members(1, {leader, second_follower, &spare});
+    ASSERT_TRUE(simulation.run_until([this] { return count_voters() == 4; }, 10s));
+  }
+  [[nodiscard]] std::int64_t count_voters() const {
+    return std::ranges::count_if(leader->get_status().members(), &pb::MemberStatus::is_voter);
+  }
+};
+
+TEST_F(SwapTest, OtherTwoContinueWhenBothSwappedVotersAreLost) {
+  first_follower->machine.lose_power();
+  start_swap();
+  spare.machine.lose_power();
+  group.write_commands(5);
+  EXPECT_EQ(count_voters(), 3);
+}
+
+TEST_F(SwapTest, OtherTwoElectALeaderAfterAPowerLossDuringTheSwap) {
+  first_follower->machine.lose_power();
+  start_swap();
+  spare.machine.lose_power();
+  const LogIndex swap_index = leader->engine->get_last_index();
+  ASSERT_TRUE(simulation.run_until([&] { return leader->engine->get_durable_index() >= swap_index; }, 1s));
+  for (Server* server : {leader, second_follower}) server->machine.lose_power();
+  for (Server* server : {leader, second_follower}) group.start(*server);
+  ASSERT_EQ(leader->engine->get_last_index(), swap_index);
+  ASSERT_TRUE(has_leader_within(20s));
+  group.write_commands(5);
+}
+
+TEST_F(SwapTest, LeaderAndIncomingVoterAloneCommitNothing) {
+  first_follower->machine.lose_power();
+  start_swap();
+  second_follower->machine.lose_power();
+  EXPECT_FALSE(simulation.run_task(group.write(*leader, 0)));
+  EXPECT_FALSE(has_leader_within(20s));
+}
+
+TEST_F(SwapTest, SwapIsCancelledWhenBothOfItsVotersBecomeDesired) {
+  start_swap();
+  group.set_desired_members(2, {leader, first_follower, &spare});
+  EXPECT_TRUE(converges_to(2));
+  EXPECT_TRUE(learns_of_removal(*second_follower));
+}
+
 TEST_F(MembershipTest, LeaderHandsOverBeforeItIsRemoved) {
   group.set_desired_members(1, {first_follower, second_follower, &spare});
   EXPECT_TRUE(converges_to(1));

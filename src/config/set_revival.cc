@@ -1,0 +1,140 @@
+#include "config/set_revival.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/escape.h"
+#include "config/set_formation.h"
+
+namespace shoal {
+namespace {
+
+// Longer than a restart of a process, and than any lease that a lost leader has granted.
+constexpr Duration kMinSilence = 30s;
+
+class RevivalPlanner {
+ public:
+  RevivalPlanner(const ServerMonitor& monitor, const pb::SetRecord& set) : monitor_(monitor), set_(set) {
+    for (const pb::RaftMember& member : set.members()) add_member(member);
+    for (const pb::RaftMember& member : set.departing_members()) add_member(member);
+    for (const pb::RaftMember& member : members_) consider_survivor(find_replica(member));
+    if (survivor_ == nullptr) return;
+    for (const pb::MemberStatus& member : survivor_->replica().members()) add_member(member.member());
+  }
+
+  [[nodiscard]] Status check_majority_is_lost() const {
+    if (survivor_ == nullptr) return refuse("no running member has any of its data");
+    const pb::ReplicaStatus& replica = survivor_->replica();
+    if (monitor_.find_leader(set_.id()) != nullptr || replica.has_leader()) return refuse("it has a leader");
+    int voter_count = 0;
+    int live_count = 0;
+    int intact_count = 0;
+    for (const pb::MemberStatus& member : replica.members()) {
+      if (!member.is_voter()) continue;
+      ++voter_count;
+      const pb::Heartbeat* heartbeat = find_replica(member.member());
+      live_count += heartbeat != nullptr ? 1 : 0;
+      intact_count += heartbeat != nullptr && !heartbeat->replica().is_rolled_back() ? 1 : 0;
+    }
+    if (intact_count <= voter_count / 2 && live_count < voter_count) return {};
+    return refuse(fmt::format(
+        "{} of its {} voters are running with their disks, and can elect a leader once they reach each other",
+        live_count, voter_count));
+  }
+
+  [[nodiscard]] Status check_silent_members(const std::set<std::string>& lost_names) const {
+    std::set<std::string> silent_names;
+    for (const pb::RaftMember& member : members_) {
+      if (monitor_.find_heartbeat(member.name()) == nullptr) silent_names.insert(member.name());
+    }
+    for (const std::string& name : lost_names) {
+      if (!silent_names.contains(name))
+        return refuse(fmt::format("{} is not a silent member", escape_name(name.substr(0, kMaxNameLength))));
+    }
+    for (const std::string& name : silent_names) {
+      if (const Duration silence = monitor_.get_silence(name); silence < kMinSilence) {
+        return refuse(fmt::format("{} has been silent for only {} s (minimum: {} s)", name, silence / 1s,
+                                  kMinSilence / 1s));
+      }
+    }
+    if (silent_names == lost_names) return {};
+    return refuse(
+        fmt::format("a silent member may return, and then nothing is lost. If their disks are gone for good, "
+                    "pass --lost {}",
+                    fmt::join(silent_names, " --lost ")));
+  }
+
+  [[nodiscard]] Result<pb::SetRecord> create_record(std::uint64_t version) const {
+    pb::SetRecord set = set_;
+    set.clear_members();
+    set.clear_departing_members();
+    set.clear_revival();
+    pb::Revival& revival = *set.mutable_revival();
+    revival.set_version(version);
+    *set.add_members() = *revival.mutable_survivor() = make_member(survivor_->server());
+    revival.set_survivor_last_index(survivor_->replica().last_index());
+    for (const pb::RaftMember& member : members_) {
+      if (member.id() != revival.survivor().id()) *revival.add_revoked_members() = member;
+    }
+    while (set.members_size() < kReplicaCount) {
+      const pb::ServerRecord* spare = choose_spare(monitor_, set, "", {});
+      if (spare == nullptr) {
+        return refuse(
+            "it needs two live spares. Start the lost servers with empty data directories, or add others "
+            "with `shoal add-servers --spares 2`");
+      }
+      replace_member(set, 0, *spare, version);
+    }
+    return set;
+  }
+
+ private:
+  void add_member(const pb::RaftMember& member) {
+    if (std::ranges::count(members_, member.id(), &pb::RaftMember::id) == 0) members_.push_back(member);
+  }
+
+  // Returns null unless the member runs with its own disk, and has joined the set.
+  [[nodiscard]] const pb::Heartbeat* find_replica(const pb::RaftMember& member) const {
+    const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member);
+    return heartbeat != nullptr && heartbeat->replica().group_id() == set_.id() ? heartbeat : nullptr;
+  }
+
+  void consider_survivor(const pb::Heartbeat* heartbeat) {
+    const auto get_position = [](const pb::Heartbeat* candidate) {
+      return std::pair(candidate->replica().last_term(), candidate->replica().last_index());
+    };
+    if (heartbeat == nullptr || heartbeat->replica().last_index() == 0) return;
+    if (survivor_ == nullptr || get_position(heartbeat) > get_position(survivor_)) survivor_ = heartbeat;
+  }
+
+  [[nodiscard]] Error refuse(std::string_view reason) const {
+    return make_error(ErrorCode::kNotPermitted, "set {} cannot be revived: {}", set_.id(), reason);
+  }
+
+  const ServerMonitor& monitor_;
+  const pb::SetRecord& set_;
+  std::vector<pb::RaftMember> members_;  // According to the configuration or to the survivor's log.
+  const pb::Heartbeat* survivor_ = nullptr;
+};
+
+}  // namespace
+
+Status plan_set_revival(const ServerMonitor& monitor, const pb::ReviveSet& request, bool is_dry_run,
+                        pb::ConfigurationChange& change) {
+  const pb::SetRecord* set = monitor.get_configuration().find_set(request.set_id());
+  if (set == nullptr || is_removed(*set))
+    return make_error(ErrorCode::kNotFound, "no such set: set_id={}", request.set_id());
+  const RevivalPlanner planner(monitor, *set);
+  SHOAL_TRY(planner.check_majority_is_lost());
+  SHOAL_TRY(
+      planner.check_silent_members({request.lost_server_names().begin(), request.lost_server_names().end()}));
+  SHOAL_ASSIGN(*change.add_sets(), planner.create_record(change.version()));
+  if (is_dry_run || request.accepts_data_loss()) return {};
+  return make_error(ErrorCode::kNotPermitted,
+                    "reviving set {} loses every confirmed change that its survivor lacks: read the output "
+                    "of --dry-run, then pass --accept-data-loss",
+                    set->id());
+}
+
+}  // namespace shoal
