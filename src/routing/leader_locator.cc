@@ -9,6 +9,8 @@ namespace shoal {
 namespace {
 
 constexpr Duration kSilenceLimit = 200ms;
+// Checks are rounded up to this, so that the sessions of one thread share a wakeup.
+using SilenceCheckTick = std::chrono::duration<std::int64_t, std::centi>;
 constexpr Duration kProbeTimeout = 2s;
 // An overloaded leader is silent too, and probes from thousands of clients would keep its set overloaded.
 // So the silence limit grows with the round-trip time, and a search slows down as it goes on.
@@ -182,14 +184,18 @@ Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address addres
 Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
   state.is_watched = true;
   while (!state.attempts.empty()) {
-    co_await sleep_for(loop_, kSilenceLimit / 2);
+    const MonotonicTime time = loop_.now();
     const Duration probe_interval = std::min(state.last_progress - state.last_reply, kMaxProbeInterval);
-    const Duration silence_limit =
+    MonotonicTime check_time =
+        state.last_progress +
         std::clamp(std::max(kSilenceLimitInRoundTrips * state.round_trip_time, probe_interval), kSilenceLimit,
                    kProbeTimeout);
-    if (!state.attempts.empty() && loop_.now() - state.last_progress >= silence_limit) {
+    if (time >= check_time) {
       start_search(set_id, state);
+      check_time = time + kSilenceLimit / 2;
     }
+    co_await sleep_for(
+        loop_, std::chrono::ceil<SilenceCheckTick>(std::min(check_time, time + kSilenceLimit)) - time);
   }
   state.is_watched = false;
 }
