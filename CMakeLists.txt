@@ -58,9 +58,9 @@ add_shoal_module(cli shoal_admin shoal_bench shoal_config shoal_fuse shoal_metri
 add_executable(shoal src/cli/main.cc)
 target_compile_definitions(shoal PRIVATE SHOAL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(shoal PRIVATE shoal_cli shoal_warnings)
-# Saves 16% of a server's user CPU time (journal/transport.md). A sanitizer needs its own allocator.
+# Faster than glibc's allocator and than mimalloc (journal/cpu.md). A sanitizer needs its own allocator.
 if(NOT SHOAL_SANITIZER)
-  target_link_libraries(shoal PRIVATE mimalloc)
+  target_link_libraries(shoal PRIVATE ${TCMALLOC_LIBRARY})
 endif()
 
 # A package must name a maintainer. The address is a placeholder.

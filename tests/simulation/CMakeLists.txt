@@ -7,7 +7,7 @@ target_link_libraries(shoal_simulation PUBLIC shoal_simulator shoal_admin shoal_
 add_executable(shoal_simulate main.cc)
 target_link_libraries(shoal_simulate PRIVATE shoal_simulation shoal_warnings CLI11::CLI11)
 if(NOT SHOAL_SANITIZER)
-  target_link_libraries(shoal_simulate PRIVATE mimalloc)
+  target_link_libraries(shoal_simulate PRIVATE ${TCMALLOC_LIBRARY})
 endif()
 
 add_executable(simulation_test linearizability_checker_test.cc lock_workload_test.cc simulator_test.cc)
