@@ -4,22 +4,21 @@
 #include <unistd.h>
 
 #include <future>
-#include <thread>
 
 #include "common/result.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/event_loop_thread.h"
 
 namespace shoal::c_api {
 
 class LoopThread {
  public:
-  // The thread blocks all signals, and the loop logs nothing.
-  LoopThread();
+  // The loop logs nothing.
+  LoopThread() : thread_("libshoal", std::make_shared<spdlog::logger>("libshoal")) {}
   // Requires that no run_task call is in progress.
-  ~LoopThread();
+  ~LoopThread() { thread_.stop(); }
 
   // For tasks only.
-  AsioEventLoop& get_loop() { return loop_; }
+  AsioEventLoop& get_loop() { return thread_.get_loop(); }
 
   // Calls `make_task` on the loop's thread and returns the Result of its Task. Thread-safe.
   template <typename TaskFactory>
@@ -35,7 +34,7 @@ class LoopThread {
     }
     std::promise<Result<T>> promise;
     std::future<Result<T>> result = promise.get_future();
-    loop_.post_from_other_thread([this, &make_task, promise = std::move(promise)]() mutable {
+    get_loop().post_from_other_thread([this, &make_task, promise = std::move(promise)]() mutable {
       tasks_.spawn(forward_result(make_task, std::move(promise)));
     });
     return result.get();
@@ -49,9 +48,8 @@ class LoopThread {
   }
 
   const pid_t process_id_ = ::getpid();
-  AsioEventLoop loop_;
+  EventLoopThread thread_;
   TaskScope tasks_;
-  std::thread thread_;
 };
 
 }  // namespace shoal::c_api

@@ -54,7 +54,7 @@ Task<Result<std::vector<Bytes>>> ReplicaReader::fetch_blobs(SetId set_id, Addres
   request.set_set_id(set_id);
   request.set_layout_version(router_.get_layout().get_version());
   *request.mutable_read_blobs() = std::move(blobs);
-  Result<Message> reply = co_await transport_.call(address, Channel::kBulk, Service::kSet,
+  Result<Message> reply = co_await transport_.call(address, Channel::kStream, Service::kSet,
                                                    encode_message(request), kFetchTimeout);
   const Result<pb::SetResponse> response = reply ? decode_body<pb::SetResponse>(reply->body) : reply.error();
   const Status status = response ? to_status(response->outcome()) : response.error();

@@ -22,7 +22,10 @@ Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& 
   const bool is_bulk = request.has_import_batch() ||
                        (read.length() >= kBulkThreshold && !read.returns_blob_ranges()) ||
                        (!payloads.empty() && payloads.front().size() >= kBulkThreshold);
-  return is_bulk ? Channel::kBulk : Channel::kDefault;
+  if (!is_bulk) return Channel::kDefault;
+  // A first chunk is often a small file, whose read must not wait for another thread, and its write can be
+  // granted a lease.
+  return read.chunk_index() != 0 || request.has_write_chunk() ? Channel::kStream : Channel::kBulk;
 }
 
 }  // namespace

@@ -5,11 +5,10 @@
 
 #include "rpc/listener.h"
 #include "rpc/outbound_link.h"
+#include "rpc/stream_threads.h"
 
 namespace shoal {
 namespace {
-
-constexpr std::size_t kChannelCount = static_cast<std::size_t>(Channel::kHeartbeat) + 1;
 
 Result<FileDescriptor> listen_on_host(const HostAndPort& address) {
   SHOAL_ASSIGN(const std::vector<SocketAddress> socket_addresses, resolve_address(address));
@@ -31,6 +30,7 @@ struct TcpTransport::State {
   TransportContext context;
   absl::flat_hash_map<Address, std::array<std::unique_ptr<OutboundLink>, kChannelCount>> outbound_links;
   std::optional<Listener> listener;
+  StreamThreads stream_threads{context.loop, context.tls_context, context.options};
 };
 
 TcpTransport::TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options)
@@ -52,6 +52,9 @@ Result<Address> TcpTransport::listen(const Address& address) {
 
 void TcpTransport::start_call(const Address& address, Channel channel, Service service, Message request,
                               Duration timeout, Promise<Result<Message>> reply) {
+  if (channel == Channel::kStream) {
+    return state_->stream_threads.start_call(address, service, std::move(request), timeout, std::move(reply));
+  }
   state_->get_link(address, channel).start_call(service, std::move(request), timeout, std::move(reply));
 }
 

@@ -28,6 +28,8 @@ struct TcpTransportOptions {
   std::size_t handshake_thread_count = 2;
   // Further inbound handshakes wait their turn, without TLS state.
   std::size_t max_pending_handshake_count = 256;
+  // The most threads that run the calls of Channel::kStream. At least 1.
+  std::size_t stream_thread_count = 4;
 };
 
 class TcpTransport final : public Transport {

@@ -33,7 +33,9 @@ enum class Service : std::uint8_t {
 };
 
 // Each channel to an address is a separate connection, so bulk data does not delay small messages.
-enum class Channel : std::uint8_t { kDefault, kBulk, kHeartbeat };
+// kStream is for calls with the content of large files. The peer cannot push over its connection.
+enum class Channel : std::uint8_t { kDefault, kBulk, kHeartbeat, kStream };
+constexpr std::size_t kChannelCount = static_cast<std::size_t>(Channel::kStream) + 1;
 
 // Proven by the peer's certificate.
 enum class Role : std::uint8_t { kReadOnlyClient, kRootSquashClient, kClient, kServer, kAdministrator };

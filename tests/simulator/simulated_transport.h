@@ -49,7 +49,7 @@ class SimulatedTransport final : public Transport {
   absl::btree_map<Service, std::shared_ptr<Handler>> handlers_;
   DisconnectHandler on_disconnect_;
   absl::btree_map<std::uint64_t, PendingCall> calls_;
-  absl::btree_map<Address, std::array<std::shared_ptr<Connection>, 3>> opened_connections_;  // By Channel.
+  absl::btree_map<Address, std::array<std::shared_ptr<Connection>, kChannelCount>> opened_connections_;
   absl::btree_map<ConnectionId, std::shared_ptr<Connection>> accepted_connections_;
 };
 

@@ -96,6 +96,36 @@ TEST_F(TcpTransportTest, ReconnectsWithATicketInsteadOfTheCertificate) {
   EXPECT_FALSE(call_echo());
 }
 
+TEST_F(TcpTransportTest, StreamCallsToSeveralServersGetTheirOwnReplies) {
+  std::vector<std::unique_ptr<TcpTransport>> servers;
+  std::vector<std::pair<Bytes, Reply>> calls;
+  for (std::size_t index = 0; index <= kOptions.stream_thread_count; ++index) {
+    address_ = "127.0.0.1:0";
+    start_server();
+    servers.push_back(std::move(server_));
+    for (const std::size_t size : {kMiB, kKiB}) {
+      const auto& [content, reply] = calls.emplace_back(generate_bytes(loop_, size), Reply(loop_));
+      client_->start_call(address_, Channel::kStream, Service::kSet, {.body = content}, 1min, reply);
+    }
+  }
+  for (const auto& [content, reply] : calls) {
+    const Result<Message> response = wait_for_reply(reply);
+    ASSERT_THAT(response, IsOk());
+    EXPECT_TRUE(response->body == content);
+  }
+}
+
+TEST_F(TcpTransportTest, StreamCallsTimeOutAndFailWithTheirTransport) {
+  const Reply expired(loop_);
+  const Reply outstanding(loop_);
+  client_->start_call(address_, Channel::kStream, Service::kNode, {}, 1ms, expired);
+  client_->start_call(address_, Channel::kStream, Service::kNode, {}, 1min, outstanding);
+  EXPECT_EQ(wait_for_reply(expired).code(), ErrorCode::kTimeout);
+  ASSERT_TRUE(wait_until_received(2));
+  client_.reset();
+  EXPECT_THAT(wait_for_reply(outstanding), IsError(ErrorCode::kUnavailable, "destroyed"));
+}
+
 TEST_F(TcpTransportTest, ResolvesHostNames) {
   address_ = format_address({"localhost", parse_address(address_)->port});
   EXPECT_THAT(call_echo(), IsOk());
