@@ -3,6 +3,8 @@
 // time, so the cache needs no invalidation. Under a read lease those attributes cost no request.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 #include <tuple>
@@ -32,16 +34,31 @@ class ContentCache {
   std::shared_ptr<Item> add(const pb::Attributes& attributes, ChunkIndex index, std::uint32_t offset,
                             Task<Result<Bytes>> load);
 
+  // Starts `load`, which reads a whole chunk that will be read soon, unless the cache has it.
+  void prefetch_chunk(const pb::Attributes& attributes, ChunkIndex index,
+                      absl::FunctionRef<Task<Result<Bytes>>()> load);
+  // Returns one sequential reader's share of the bytes that may be prefetched. `last_period` belongs to the
+  // reader, and starts at 0.
+  std::uint64_t claim_read_ahead(std::uint64_t& last_period);
+
  private:
   using Key = std::tuple<InodeId, std::int64_t, ChunkIndex>;
   using Cache = GenerationCache<Key, std::shared_ptr<Item>>;
 
+  static Key make_key(const pb::Attributes& attributes, ChunkIndex index) {
+    return {attributes.inode_id(), attributes.change_time(), index};
+  }
   Cache& get_cache(const pb::Attributes& attributes);
+  std::shared_ptr<Item> start_load(std::uint32_t offset, Task<Result<Bytes>> load);
   static Task<> load_item(std::shared_ptr<Item> item, Task<Result<Bytes>> load);
 
   EventLoop& loop_;
   Cache small_files_;
   Cache large_files_;
+  Cache prefetched_;  // Not read yet. Apart, so that a fast reader does not evict the chunks of a slow one.
+  std::uint64_t period_ = 0;  // Sequential readers are counted anew in each period.
+  std::size_t reader_count_ = 0;
+  std::size_t previous_reader_count_ = 0;
   TaskScope loads_;
 };
 

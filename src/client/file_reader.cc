@@ -2,18 +2,22 @@
 
 #include "client/chunk_reader.h"
 #include "client/lookup.h"
+#include "common/bulk_memory.h"
 
 namespace shoal {
 namespace {
 
-constexpr std::uint64_t kMaxReadAheadLength = 16 * kChunkSize;
 constexpr std::uint64_t kReadAheadGrowth = 4;
 
 Bytes concatenate(const std::vector<Bytes>& pieces) {
   if (pieces.size() == 1) return pieces.front();
-  std::string content;
-  for (const Bytes& piece : pieces) content += piece.view();
-  return Bytes(std::move(content));
+  std::size_t size = 0;
+  for (const Bytes& piece : pieces) size += piece.size();
+  std::shared_ptr<char[]> buffer = allocate_buffer(size);
+  char* end = buffer.get();
+  for (const Bytes& piece : pieces) end += piece.view().copy(end, piece.size());
+  const std::string_view view(buffer.get(), size);
+  return {std::move(buffer), view};
 }
 
 }  // namespace
@@ -108,10 +112,13 @@ std::shared_ptr<ContentCache::Item> FileReader::load_chunk(const pb::Attributes&
 }
 
 void FileReader::read_ahead(const pb::Attributes& attributes, std::uint64_t end) {
+  const std::uint64_t max_length = session_.content.claim_read_ahead(read_ahead_period_);
   const std::uint64_t window_end =
-      std::min(attributes.size(), end + std::min(sequential_length_ * kReadAheadGrowth, kMaxReadAheadLength));
+      std::min(attributes.size(), end + std::min(sequential_length_ * kReadAheadGrowth, max_length));
   for (ChunkIndex index = get_chunk_index(end - 1) + 1; get_chunk_start(index) < window_end; ++index) {
-    load_chunk(attributes, index, 0);
+    session_.content.prefetch_chunk(attributes, index, [&] {
+      return read_chunk_range(session_, attributes, get_chunk_range(index, 0, attributes.size()));
+    });
   }
 }
 
