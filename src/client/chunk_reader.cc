@@ -16,10 +16,7 @@ Task<SetReply> call_read(Session& session, InodeId inode_id, ChunkRange range,
   read.set_offset(range.bytes.begin);
   read.set_length(range.get_length());
   read.set_fence_epoch(fence_epoch);
-  const Slot slot = get_chunk_slot(inode_id, range.index);
-  // A first chunk is often the whole file, whose read is not worth a second round trip.
-  return range.index == 0 ? session.router.call_slot(slot, std::move(request))
-                          : session.replicas.read_chunk(slot, std::move(request));
+  return session.replicas.read_chunk(get_chunk_slot(inode_id, range.index), std::move(request));
 }
 
 // Asks the server, since a lease may have expired during the read.

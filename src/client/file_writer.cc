@@ -227,8 +227,8 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
   write.mutable_stripes()->set_data_epoch(stripes.data_epoch());
   *write.mutable_stripes()->mutable_truncations() = stripes.truncations();
   const SetReply reply =
-      co_await session_.call_mutation(get_chunk_slot(inode_id_, range.index), std::move(request),
-                                      slice_payload(modification.content, modification.offset, range));
+      co_await session_.call_chunk_write(get_chunk_slot(inode_id_, range.index), std::move(request),
+                                         slice_payload(modification.content, modification.offset, range));
   co_return reply.get_status();
 }
 

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kWideDirectoryCacheSize = 16384;
 constexpr std::size_t kHintCacheSize = 256;
+// Shorter files do not start the pacing, since their own small mutations can outnumber their chunks.
+constexpr ChunkIndex kFirstStreamChunkIndex = 8;
 
 }  // namespace
 
@@ -40,6 +42,19 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
   // A request that timed out may still be on its way, and needs its lane's record to take effect only once.
   if (reply.get_code() != ErrorCode::kTimeout) free_lanes_.push_back(lane);
+  co_return reply;
+}
+
+Task<SetReply> Session::call_chunk_write(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+  const bool is_paced = has_bulk_content(payloads);
+  const ChunkIndex chunk_index = request.write_chunk().chunk_index();
+  if (is_paced) co_await write_pacer_.admit_write(payloads.front().size());
+  const MonotonicTime send_time = get_loop().now();
+  SetReply reply = co_await call_mutation(slot, std::move(request), std::move(payloads));
+  if (is_paced && chunk_index >= kFirstStreamChunkIndex) {
+    write_pacer_.record_reply(get_loop().now() - send_time, reply.response.is_contended(),
+                              layout.get_sets().size());
+  }
   co_return reply;
 }
 

@@ -12,6 +12,7 @@
 #include "client/lease_cache.h"
 #include "client/recall_dispatcher.h"
 #include "client/types.h"
+#include "client/write_pacer.h"
 #include "common/generation_cache.h"
 #include "routing/replica_reader.h"
 #include "routing/router.h"
@@ -30,6 +31,8 @@ class Session {
 
   // Sends a mutation with a retry id, so that it takes effect once.
   Task<SetReply> call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
+  // As call_mutation, for a WriteChunk. Bulk content waits for the session's WritePacer.
+  Task<SetReply> call_chunk_write(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads);
   [[nodiscard]] bool is_same_set(Slot left, Slot right) const;
 
   // Uses the layout that the directory is known to have; a server answers kDirectoryIsWide if it is wrong.
@@ -86,6 +89,7 @@ class Session {
   GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
   absl::btree_map<InodeId, std::size_t> handle_counts_;
   bool is_renewing_ = false;
+  WritePacer write_pacer_{get_loop()};
   RecallSubscription recalls_;
   TaskScope renewal_tasks_;
   TaskScope cleanup_tasks_;

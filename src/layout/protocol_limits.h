@@ -20,6 +20,9 @@ constexpr Duration kWriteLeaseTerm = 10s;
 // A set's clock follows the wall clock up to this value, the year 2116.
 constexpr std::uint64_t kMaxWallTimeNs = std::uint64_t{1} << 62;
 
+// File content of this size or more travels on its own connections, and is paced.
+constexpr std::size_t kMinBulkContentSize = 64 * kKiB;
+
 constexpr std::uint32_t kMaxListingPageSize = 16384;
 constexpr int kMaxBatchItemCount = 16384;
 constexpr std::uint32_t kMaxLinkCount = 65000;

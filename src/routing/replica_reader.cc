@@ -16,13 +16,22 @@ constexpr Duration kExclusionPeriod = 10s;
 }  // namespace
 
 Task<SetReply> ReplicaReader::read_chunk(Slot slot, pb::SetRequest request) {
+  return request.read_chunk().length() >= router_.get_options().min_replica_read_bytes
+             ? read_by_reference(slot, std::move(request))
+             : router_.call_slot(slot, std::move(request));
+}
+
+Task<SetReply> ReplicaReader::read_by_reference(Slot slot, pb::SetRequest request) {
+  pb::SetRequest reference_request = request;
+  pb::ReadChunk& read = *reference_request.mutable_read_chunk();
+  read.set_returns_blob_ranges(true);
+  // Only the leader knows whether a first chunk is a small file, which is not worth a second round trip.
+  if (read.chunk_index() == 0) read.set_min_referenced_bytes(router_.get_options().min_replica_read_bytes);
+  SetReply reply = co_await router_.call_slot(slot, std::move(reference_request));
+  if (!reply.get_status() || reply.response.blob_ranges().ranges().empty()) co_return reply;
+
   const SetId set_id = router_.get_layout().get_slot_map().find_owner(slot).set_id;
-  const bool is_large = request.read_chunk().length() >= router_.get_options().min_replica_read_bytes;
-  if (const Address address = is_large ? choose_member(set_id) : Address(); !address.empty()) {
-    pb::SetRequest reference_request = request;
-    reference_request.mutable_read_chunk()->set_returns_blob_ranges(true);
-    SetReply reply = co_await router_.call_slot(slot, std::move(reference_request));
-    if (!reply.get_status() || reply.response.blob_ranges().ranges().empty()) co_return reply;
+  if (const Address address = choose_member(set_id); !address.empty()) {
     if (auto payloads = co_await fetch_blobs(set_id, address, reply.response.blob_ranges())) {
       reply.payloads = *std::move(payloads);
       co_return reply;
@@ -37,11 +46,11 @@ Address ReplicaReader::choose_member(SetId set_id) {
   EventLoop& loop = router_.get_loop();
   std::vector<Address> addresses;
   for (const pb::ServerEndpoint& server : replica_set->servers()) {
-    Member& member = members_[server.address()];
-    if (member.is_responsive) {
+    const auto excluded = next_probe_times_.find(server.address());
+    if (excluded == next_probe_times_.end()) {
       addresses.push_back(server.address());
-    } else if (loop.now() >= member.next_probe_time) {
-      member.next_probe_time = loop.now() + kProbeInterval;
+    } else if (loop.now() >= excluded->second) {
+      excluded->second = loop.now() + kProbeInterval;
       probes_.spawn(fetch_blobs(set_id, server.address(), {}));
     }
   }
@@ -59,10 +68,12 @@ Task<Result<std::vector<Bytes>>> ReplicaReader::fetch_blobs(SetId set_id, Addres
   const Result<pb::SetResponse> response = reply ? decode_body<pb::SetResponse>(reply->body) : reply.error();
   const Status status = response ? to_status(response->outcome()) : response.error();
   // A missing blob is normal: the member has not applied its write yet, or has applied its removal.
-  members_[address] = {
-      .is_responsive = status || status.code() == ErrorCode::kNotFound,
-      .next_probe_time = router_.get_loop().now() +
-                         (request.read_blobs().ranges().empty() ? kProbeInterval : kExclusionPeriod)};
+  if (status || status.code() == ErrorCode::kNotFound) {
+    next_probe_times_.erase(address);
+  } else {
+    const bool is_probe = request.read_blobs().ranges().empty();
+    next_probe_times_[address] = router_.get_loop().now() + (is_probe ? kProbeInterval : kExclusionPeriod);
+  }
   SHOAL_CO_TRY(status);
   if (!std::ranges::equal(reply->payloads, request.read_blobs().ranges(), {}, &Bytes::size,
                           &pb::BlobRange::length)) {

@@ -19,20 +19,16 @@ class ReplicaReader {
   Task<SetReply> read_chunk(Slot slot, pb::SetRequest request);
 
  private:
-  // A member is used only after it has answered a probe, so that no read waits for a connection attempt.
-  struct Member {
-    bool is_responsive = false;
-    MonotonicTime next_probe_time;
-  };
-
-  // Returns a responsive member, or an empty address. Starts the probes that are due.
+  Task<SetReply> read_by_reference(Slot slot, pb::SetRequest request);
+  // Returns a member that is not excluded, or an empty address. Starts the probes that are due.
   Address choose_member(SetId set_id);
   // Fails unless the member returns every range in full. Without ranges, it is a probe.
   Task<Result<std::vector<Bytes>>> fetch_blobs(SetId set_id, Address address, pb::BlobRangeList blobs);
 
   Transport& transport_;
   Router& router_;
-  std::map<Address, Member> members_;
+  // The members that failed a read. Each is excluded until it answers a probe.
+  std::map<Address, MonotonicTime> next_probe_times_;
   TaskScope probes_;
 };
 

@@ -15,13 +15,13 @@ constexpr Duration kMaxAttemptTimeout = 30s;
 // accepted.
 constexpr Duration kFirstOverloadDelay = 20ms;
 constexpr Duration kMaxOverloadDelay = 4s;
-constexpr std::size_t kBulkThreshold = 64 * kKiB;
 
 Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
   const pb::ReadChunk& read = request.read_chunk();
-  const bool is_bulk = request.has_import_batch() ||
-                       (read.length() >= kBulkThreshold && !read.returns_blob_ranges()) ||
-                       (!payloads.empty() && payloads.front().size() >= kBulkThreshold);
+  const std::uint32_t max_reply_size =
+      read.returns_blob_ranges() ? read.min_referenced_bytes() : read.length();
+  const bool is_bulk =
+      request.has_import_batch() || max_reply_size >= kMinBulkContentSize || has_bulk_content(payloads);
   if (!is_bulk) return Channel::kDefault;
   // A first chunk is often a small file, whose read must not wait for another thread, and its write can be
   // granted a lease.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "layout/outcome.h"
+#include "layout/protocol_limits.h"
 #include "layout/volume_layout.h"
 #include "proto/set_service.pb.h"
 #include "routing/leader_locator.h"
@@ -26,10 +27,14 @@ struct SetReply {
 
 SetReply make_reply(const Status& status);
 
+inline bool has_bulk_content(const std::vector<Bytes>& payloads) {
+  return !payloads.empty() && payloads.front().size() >= kMinBulkContentSize;
+}
+
 struct RouterOptions {
   std::vector<Address> seed_addresses;  // Any storage servers, for the first layout.
   Duration request_timeout = 5min;
-  // A read of a later chunk of this length or more may be served by any member, for one more round trip.
+  // A read that returns this many bytes of a chunk may be served by any member, for one more round trip.
   std::uint32_t min_replica_read_bytes = 256 * kKiB;
 };
 

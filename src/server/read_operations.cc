@@ -166,6 +166,7 @@ Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply&
   reply.response.set_chunk_epoch(chunk->data_epoch());
 
   pb::BlobRangeList blobs;
+  std::uint32_t byte_count = 0;
   for (const pb::Extent& extent : chunk->extents()) {
     const std::uint32_t begin = std::max(extent.offset(), request.offset());
     const std::uint32_t end =
@@ -182,8 +183,10 @@ Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply&
     range.set_blob_id(extent.blob_id());
     range.set_offset(extent.blob_offset() + begin - extent.offset());
     range.set_length(end - begin);
+    byte_count += end - begin;
   }
-  if (!request.returns_blob_ranges()) co_return co_await read_blobs(state.store, blobs, reply.payloads);
+  if (!request.returns_blob_ranges() || byte_count < request.min_referenced_bytes())
+    co_return co_await read_blobs(state.store, blobs, reply.payloads);
   *reply.response.mutable_blob_ranges() = std::move(blobs);
   co_return {};
 }

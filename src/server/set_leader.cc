@@ -71,8 +71,11 @@ Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& re
                                   std::vector<Bytes> payloads, SetReply& reply) {
   const DirectoryWidener::PendingInsertion insertion(widener_, request);
   const bool is_streaming = request.write_inode().has_data_epoch() || request.has_reserve_chunks();
+  if (!is_streaming && !has_bulk_content(payloads)) mutation_mix_.record_small_mutation(context_.loop.now());
+
   co_await proposer_.propose(request, std::move(payloads), reply.response,
                              is_streaming ? Urgency::kStreaming : Urgency::kImmediate);
+
   if (const pb::Outcome& outcome = reply.response.outcome(); outcome.write_lease_id() != 0) {
     pb::WriteLease lease;
     lease.set_inode_id(outcome.attributes().inode_id());
@@ -82,8 +85,10 @@ Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& re
 }
 
 Task<> SetLeader::handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply) {
+  const bool is_bulk = has_bulk_content(payloads);
   co_await proposer_.propose(request, std::move(payloads), reply.response);
   chunk_collector_.record_chunk_changes(request);
+  if (is_bulk) reply.response.set_is_contended(mutation_mix_.record_chunk_write(context_.loop.now()));
 }
 
 Task<Status> SetLeader::admit_read(const pb::SetRequest& request) {

@@ -8,6 +8,7 @@
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
 #include "server/move_sender.h"
+#include "server/mutation_mix.h"
 #include "server/mutation_proposer.h"
 #include "server/request_gate.h"
 
@@ -44,6 +45,7 @@ class SetLeader {
   MutationProposer proposer_;
   DirectoryWidener widener_;
   DirectoryTimeReporter directory_times_;
+  MutationMix mutation_mix_;
   GarbageCollector garbage_collector_;
   ChunkCollector chunk_collector_;
   MoveSender move_sender_;

@@ -1,0 +1,41 @@
+// Spaces the large chunk writes of one session while replica sets report that small mutations compete with
+// them (server/mutation_mix.h). A small commit waits for every MiB ahead of it on its connection, in its log
+// and in its disk's queue, so only a bound on the chunks in flight bounds its latency (journal/streaming.md).
+//
+// The interval follows the latency of the writes, so the rate falls when disks or servers are slow. It is no
+// window: a write to an unavailable set does not hold back the others.
+#pragma once
+
+#include <deque>
+
+#include "runtime/future.h"
+
+namespace shoal {
+
+class WritePacer {
+ public:
+  explicit WritePacer(EventLoop& loop) : loop_(loop), timer_(loop) {}
+
+  // Completes when a write of `size` bytes may be sent. Writes are admitted in call order.
+  Future<bool> admit_write(std::size_t size);
+  // `is_contended` is from the reply, and `set_count` is the number of replica sets in the volume.
+  void record_reply(Duration latency, bool is_contended, std::size_t set_count);
+
+ private:
+  struct QueuedWrite {
+    std::size_t size;
+    Promise<bool> admitted;
+  };
+
+  void admit_due_writes();
+
+  EventLoop& loop_;
+  Duration interval_ = 0s;  // For one MiB.
+  MonotonicTime last_reply_time_;
+  MonotonicTime last_admission_time_;
+  std::size_t last_admitted_size_ = 0;
+  std::deque<QueuedWrite> queue_;
+  Timer timer_;
+};
+
+}  // namespace shoal
