@@ -1,5 +1,8 @@
 #include "cluster/local_cluster.h"
 
+#include <poll.h>
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <deque>
 #include <fstream>
@@ -7,6 +10,7 @@
 #include <thread>
 
 #include "common/units.h"
+#include "runtime/file_descriptor.h"
 
 namespace shoal {
 namespace {
@@ -116,8 +120,15 @@ void LocalCluster::signal_nodes(const std::vector<std::string>& names, int signa
 }
 
 void LocalCluster::kill_nodes(const std::vector<std::string>& names) const {
+  std::vector<FileDescriptor> processes;
+  processes.reserve(names.size());
+  for (const std::string& name : names) processes.emplace_back(::syscall(SYS_pidfd_open, get_pid(name), 0));
   signal_nodes(names, SIGKILL);
-  for (const std::string& name : names) ASSERT_TRUE(poll_until([&] { return !is_running(name); })) << name;
+  // A process loses its command line, which is_running reads, well before it releases its locks and ports.
+  for (const FileDescriptor& process : processes) {
+    pollfd exit_event{.fd = process.get(), .events = POLLIN};
+    ASSERT_TRUE(process && poll_until([&] { return ::poll(&exit_event, 1, 0) == 1; }));
+  }
 }
 
 void LocalCluster::erase_data(const std::string& name) const {
