@@ -10,17 +10,43 @@ The simulator runs no kernel, FUSE, socket or real disk, and was written with kn
 Every object has one sequence of updates, and each result is decoded into the set of versions that would produce it. Choosing
 the least feasible version for each observation then decides linearizability without a search, so a record of 5 million calls
 is checked in under a minute. A general search over concurrent writers was not built; contention has its own rules instead
-(exclusive creates, concurrent appends). The cost: two renames or overwrites of one name never race here.
+(exclusive creates and renames, removals of one name, concurrent appends, locks). The cost: two overwrites of the same bytes, or two
+replacing renames to one name, never race here.
 
 The unit tests plant a violation for each rule. Once, files of a live run were also changed behind the recorder's back
 (flipped bits, extra names, other modes): 19 of the 21 workloads of that time reported a wrong answer. `hot-name` and
 `replace-striped` did not; the cause was not investigated. Both share their rules with workloads that did.
 
+### Second review of the promises
+
+The documents of release 0.2.0 were compared with the rules. These promises had no check:
+
+| Promise | Check added | Planted in a real record, and reported as |
+|---|---|---|
+| Locks exclude each other across mounts and the library | A counter under a lock; the fault `expire-locks` | A longer hold: `lock-conflict`. An old counter: `lost-update` |
+| A missing name costs one request | `shoal counters` around 4,000 lookups by each client | Three times the count: `request-count` |
+| `O_EXCL` among the threads of one mount, `RENAME_NOREPLACE`, rename against unlink | Three workloads of claims | A loser that succeeds, in each: `two-winners` |
+| Concurrent `O_CREAT` opens one file; appends beyond the first chunk are atomic | Two workloads of appends | A missing item, in each: `stale-or-lost` |
+| Several writers of one striped file | Six regions, each with its own versions | An old version: `stale-or-lost` |
+| A fenced write stays invisible | The rule `fenced-write-visible` | In a unit test only |
+| A damaged index is never served | The fault `flip-index-bits`, since small files are now in the index | No new rule |
+
+- The library clients now use the C API instead of the internal client, so the checker tests what is shipped. That also removed
+  its retry of an open whose file had just been replaced.
+- The counter orders the critical sections, so the lock rule needs no search, and `lost-update` needs no common clock. A section is
+  recorded only after its unlock has succeeded: a paused mount can return from any earlier call after its lock has expired.
+- `pause-mount` (12 s) is too short for a lock to be sure to expire. Two pauses of 19 s failed four lock holders or waiters with `EIO`.
+- 4,000 missing names cost 4,002 to 4,028 requests. The excess is lease renewals and the deletion of chunks.
+
+Still unchecked here, and left to the simulator and to `tests/mount`: hard links, extended attributes, holes, locks on parts of a
+file, the 1 s bound on a wide directory's times, and the mount option `page_cache`.
+
 ## Runs
 
 One machine: 32 cores, shared with other jobs. Eight machines: six servers of 3 cores with 12 to 18 server processes, and two
 clients with three mounts and two library sessions in all; virtual machines, with a round trip of at least 2 ms and processors
-that differ by up to a factor of 2. Every run ended with a clean `shoal fsck --scrub`, and no server exited by itself.
+that differ by up to a factor of 2. Every run ended with a clean `shoal fsck --scrub`, and no server exited by itself,
+except for a damaged index.
 
 | Machines | Code of | Faults | Calls | Violations |
 |---|---|---|---|---|
@@ -38,14 +64,21 @@ that differ by up to a factor of 2. Every run ended with a clean `shoal fsck --s
 | 8 | 88cd2a6 | Crashes | 3,299,604 | 0 |
 | 1 | 73ba391 | All 25 | 2,630,231 | 0 |
 | 8 | 12267ba | Mixed | 1,352,718 | 0 |
+| 1 | 12267ba | All 25 | 2,330,079 | 0 |
+| 8 | 4cde35c | Crashes | 5,760,231 | 0 |
+| 1 | 5bb8c26, with the new workloads | All 25, on tmpfs | 1,144,008 | 0 |
+| 8 | 5bb8c26 | Network | 3,828,678 | 0 |
+| 8 | 35bbca0 | Slow disks | 1,856,582 | 0 |
 
 - **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
   holder; growth while a server is cut off and a mount is paused for 28 s; wall clock jumps of up to 5 hours.
 - **Crashes:** power loss of single servers, of all, and of all with only two replicas of each set returning; the configuration
   store down; growth with two power losses; one replica of every set destroyed at once.
+- **Slow disks:** six power losses of every server, with each machine's disk limited to 600 operations a second so that writes
+  are in flight. One strikes 3 s after a restart. After three, only two replicas of each set return, each time another two.
+  These machines keep a completed `O_DIRECT` write and tear no 4 KiB block, so only the simulator tests a missing flush of the log.
 - **Mixed:** four of those faults in 105 s: the split with a client on each side, the cut-off lease holder, the power loss with
-  two replicas returning, and growth with two power losses. The whole network and crash lists were not repeated after 88cd2a6;
-  73ba391 and 12267ba change only the client.
+  two replicas returning, and growth with two power losses.
 
 ## Findings
 
@@ -57,6 +90,7 @@ that differ by up to a factor of 2. Every run ended with a clean `shoal fsck --s
 | 4 | A live holder of a write lease waited for its own lease after a failover: 16 s, and 27 s across several power losses | Fixed. The longest call across the power losses on eight machines is now 8.9 s (88cd2a6) |
 | 5 | A dead or paused writer delays readers by 10 to 12 s, and by 24 to 26 s when two restarts follow each other | Remains: each new leader restarts the wait |
 | 6 | About 23 s pass after a full disk's files are removed until half of the space is reported free | Remains |
+| 7 | Lock waiters poll, so one can starve: 42 s under slow disks and power losses, while other clients took that lock about 60 times | Remains, and is documented |
 
 ## Stalls
 
@@ -83,5 +117,3 @@ replicas returned, which includes about 1 s until the restart.
 - **It passed code that had two client bugs.** On 88cd2a6, 6 of 100,000 random seeds of the [simulator](simulator.md) failed, which
   led to 73ba391 (a client kept waiting for a removed set) and 12267ba (a buffered write across chunks was saved in part).
   The three runs on that commit, 8.9 million calls, showed neither.
-
-The full local run on 12267ba, with all 25 faults, passed too: 2,330,079 calls, no violation, and a clean fsck.

@@ -55,3 +55,23 @@ Checked by a reader who wrote neither.
 |---|---|
 | The missing index flush is caught by `power-loss-after-reclaim` instead of random seeds | As strict: the test still fails unless the disabled rule is caught, and the random seeds still run with the rule on |
 | The `rm -rf` experiment waits for intents before it counts entries | As strict: an entry that is left after its transaction has resolved still fails it. The long run was not repeated |
+
+## Changes for release 0.2.0
+
+Every commit after `12f5c96` that changes an existing file under `tests/` was read by a model that wrote no product code and did
+not read it. Commits that only add tests, or follow a renamed interface, are not listed.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `7986a26` | Discarding the state for a rebuild is no longer data loss | Two assertions were inverted with the design. As strict: the flag kept the member from electing a candidate that lacks its entries, and `CandidateBehindTheDiscardedLogGetsNoVote` now checks that directly |
+| `38e56e3`, `7f4b294` | Wire version 2; a removed server has the state `REMOVED` | As strict. Only the expected constants differ |
+| `753e39a` | The examples in `--help` must name the whole command, also for groups of commands | Stricter |
+| `a7c3506` | The model no longer allows repeated chunk writes, truncated attempts, or cached reads that miss a write. An unsynced write takes effect within its call or never | Stricter. This ends the allowances of `14e87fb`, `6d991df` and `3e65220`. The lookahead only prunes, so it cannot accept a wrong history |
+| `a7c3506` | A write across chunks is ordered against a concurrent truncation chunk by chunk. A fenced write across the end of the file repeats only its tail | **Weaker in these two cases.** Both are within the guarantees, which promise atomicity only within a chunk and state the second case. Writes that race with nothing are checked as before |
+| `e10e948` | A buffered write whose `fsync` reports `ENOSPC` may have taken effect | **Weaker**, but the old rule had no basis: no document promises that a failed `fsync` undoes a write, and `shoal.h` says the opposite of a failed write. A successful `fsync` is checked as before |
+| `e10e948` | Lock clients join the random workload; `chmod` errors are compared with the reference | Stricter. A lock may expire only after the faults that already allow `EIO`, or a disturbed lock request. Lock clients never use the 5 s request timeout, so a write that times out under a lock is not tested |
+| `eddcd37` | Each seed chooses the limit for inline blobs | Stricter. As with every new random choice, a seed now gives another run, so old failures need directed scenarios |
+| `e2b4334`, `d1f3e67` | Tests of table ingestion and of spinning workers are removed | The features were removed too |
+| `797a7ae`, `5bb8c26` | Kill points, `late-commit` and `late-resolution` gain parallel variants; half of the random removals look the name up first | Stricter. The serial variants remain, and each disabled rule must still be caught in both |
+| `080d5fc` | `listing-with-lagging-clock` first changes the directory | As strict. That forces the pinned listing, which the scenario is about; the new path has its own scenario and rule |
+| `71bce70`, `4cde35c` | `late-widening-copy` and `SilentLeaderIsReplacedWithinOneSecond` move to other files | Same steps, seeds and limits |

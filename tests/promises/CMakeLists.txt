@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
 add_library(shoal_promises STATIC ${sources})
 target_include_directories(shoal_promises PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(shoal_promises PUBLIC shoal_client shoal_settings nlohmann_json::nlohmann_json
+target_link_libraries(shoal_promises PUBLIC shoal_c_api shoal_common nlohmann_json::nlohmann_json
                       PRIVATE shoal_warnings)
 
 add_executable(shoal_check_promises main.cc)

@@ -13,6 +13,9 @@ namespace {
 using CallList = std::vector<const Call*>;  // In order of start time.
 using Violations = std::vector<Violation>;
 
+// A lock expires 15 s after its last renewal, which is up to 3 s old when its client loses contact.
+constexpr Duration kMinLockLifetime = 12s;
+
 CallList select_calls(const CallList& calls, std::initializer_list<CallKind> kinds) {
   CallList selected_calls;
   std::ranges::copy_if(calls, std::back_inserter(selected_calls),
@@ -33,7 +36,10 @@ const Call* find_call(const CallList& calls, const std::function<bool(const Call
 
 bool precedes(const Call& first, const Call& second) { return first.end_time < second.start_time; }
 
-bool is_lost_claim(const Call& call) { return call.kind == CallKind::kClaim && call.error_number == EEXIST; }
+bool is_lost_claim(const Call& call) {
+  return (call.kind == CallKind::kClaim && call.error_number == EEXIST) ||
+         (call.kind == CallKind::kRemovalClaim && call.error_number == ENOENT);
+}
 
 // The errors that docs/guarantees.md allows.
 bool is_error_allowed(const Call& call, const Call& fault) {
@@ -45,9 +51,11 @@ bool is_error_allowed(const Call& call, const Call& fault) {
   }
   if (call.client != fault.client || call.error_number != EIO) return false;
   if (fault.object == kClientKilled) return true;
-  return fault.object == kClientIsolated &&
-         (call.kind == CallKind::kBufferedUpdate || call.kind == CallKind::kSync ||
-          call.operation == "write" || call.operation == "append");
+  if (fault.object != kClientIsolated) return false;
+  if (call.operation == "lock" || call.operation == "locked-read")
+    return fault.end_time - fault.start_time >= kMinLockLifetime;
+  return call.kind == CallKind::kBufferedUpdate || call.kind == CallKind::kSync ||
+         call.operation == "write" || call.operation == "append";
 }
 
 // A replaced file stays readable only while its client is never out of contact for this long.
@@ -75,9 +83,9 @@ void check_errors(const CallList& calls, const CallList& faults, Violations& vio
 }
 
 void check_claims(const CallList& calls, Violations& violations) {
-  const CallList claims = select_calls(calls, {CallKind::kClaim});
+  const CallList claims = select_calls(calls, {CallKind::kClaim, CallKind::kRemovalClaim});
   const Call* winner = find_call(claims, [](const Call& claim) { return claim.error_number == 0; });
-  // A claim that failed with another error than EEXIST may have taken effect.
+  // A claim that failed with another error than that of a loser may have taken effect.
   const auto can_be_owner = [&](const Call& claim, const Call& later_call) {
     return (winner != nullptr ? &claim == winner : !is_lost_claim(claim)) && !precedes(later_call, claim);
   };
@@ -87,7 +95,7 @@ void check_claims(const CallList& calls, Violations& violations) {
     }
     if (is_lost_claim(*call) &&
         !find_call(claims, [&](const Call& claim) { return can_be_owner(claim, *call); })) {
-      violations.push_back({"no-winner", "EEXIST before any call can have succeeded", {call}});
+      violations.push_back({"no-winner", "a claim lost before any call can have succeeded", {call}});
     }
   }
   for (const Call* call : select_calls(calls, {CallKind::kClaimObservation})) {
@@ -97,8 +105,8 @@ void check_claims(const CallList& calls, Violations& violations) {
         return (claim.error_number == 0 || is_lost_claim(claim)) && precedes(claim, *call);
       });
       if (finished_claim)
-        violations.push_back({"stale-or-lost", "the name is missing", {call, finished_claim}});
-    } else if (!find_call(claims, [&](const Call& claim) {
+        violations.push_back({"stale-or-lost", "no claim has taken effect", {call, finished_claim}});
+    } else if (call->versions.size() > 1 || !find_call(claims, [&](const Call& claim) {
                  return claim.version == call->versions[0].first && can_be_owner(claim, *call);
                })) {
       violations.push_back({"wrong-winner", "the file is not the winner's", {call}});
@@ -147,6 +155,43 @@ void check_counter(const CallList& calls, Violations& violations) {
   }
 }
 
+// The counter orders the critical sections: the shared ones that read N, then the one that increments N.
+void check_locks(CallList sections, Violations& violations) {
+  for (const Call* section : sections) {
+    if (section->versions.empty()) violations.push_back({"invalid-state", "damaged counter", {section}});
+  }
+  std::erase_if(sections, [](const Call* section) { return section->versions.empty(); });
+  std::ranges::sort(sections, {}, [](const Call* section) {
+    return std::pair(section->versions[0].first, section->kind == CallKind::kExclusiveLock);
+  });
+  const Call* last_exclusive = nullptr;
+  const Call* last_released = nullptr;
+  for (const Call* section : sections) {
+    const bool is_exclusive = section->kind == CallKind::kExclusiveLock;
+    const Call* predecessor = is_exclusive ? last_released : last_exclusive;
+    if (is_exclusive && last_exclusive != nullptr && last_exclusive->versions == section->versions) {
+      violations.push_back({"lost-update", "two holders incremented one value", {section, last_exclusive}});
+    } else if (predecessor != nullptr && !precedes(*predecessor, *section)) {
+      violations.push_back(
+          {"lock-conflict", "the holder of an earlier value had not unlocked", {section, predecessor}});
+    }
+    if (is_exclusive) last_exclusive = section;
+    if (is_exclusive || last_released == nullptr || section->end_time > last_released->end_time)
+      last_released = section;
+  }
+}
+
+// The allowance covers the renewals of path leases. A missing name is never cached, so fewer are wrong too.
+void check_request_counts(const CallList& calls, Violations& violations) {
+  for (const Call* call : calls) {
+    const Version request_count = call->versions.empty() ? 0 : call->versions[0].first;
+    if (request_count >= call->version && request_count <= call->version + call->version / 10) continue;
+    violations.push_back({"request-count",
+                          fmt::format("lookup_count={} request_count={}", call->version, request_count),
+                          {call}});
+  }
+}
+
 void check_outage(const Call& fault, const CallList& durable_calls, Violations& violations) {
   if (fault.object != kNoMajority && fault.object != kNoConfigStore) return;
   const Call* acknowledged_call = find_call(durable_calls, [&](const Call& call) {
@@ -175,10 +220,13 @@ std::vector<Violation> check_calls(const std::vector<Call>& calls) {
   for (const auto& [object, group] : group_calls(sorted_calls, &Call::object)) {
     check_versions(group, violations);
     check_appends(group, violations);
+    check_locks(select_calls(group, {CallKind::kExclusiveLock, CallKind::kSharedLock}), violations);
     check_counter(select_calls(group, {CallKind::kCounterObservation}), violations);
   }
-  const CallList claims = select_calls(sorted_calls, {CallKind::kClaim, CallKind::kClaimObservation});
+  const CallList claims =
+      select_calls(sorted_calls, {CallKind::kClaim, CallKind::kRemovalClaim, CallKind::kClaimObservation});
   for (const auto& [path, group] : group_calls(claims, &Call::path)) check_claims(group, violations);
+  check_request_counts(select_calls(sorted_calls, {CallKind::kRequestCount}), violations);
   for (const Call* fault : faults) check_outage(*fault, durable_calls, violations);
   return violations;
 }

@@ -107,6 +107,14 @@ TEST(VersionCheckTest, AllowsTheLossOfABufferedWriteOnlyIfItWasNotSynced) {
               IsEmpty());
 }
 
+TEST(VersionCheckTest, ReportsALostWriteThatReappears) {
+  const Call write = make_call(CallKind::kBufferedUpdate, 70, 71, 3);
+  const Call new_content = make_observation(80, 81, {{3}});
+  EXPECT_THAT(check_after_updates({write, make_observation(70, 73, {{2}}), new_content}), IsEmpty());
+  EXPECT_THAT(check_after_updates({write, make_observation(72, 73, {{2}}), new_content}),
+              ElementsAre("fenced-write-visible"));
+}
+
 TEST(VersionCheckTest, AllowsAFailedUpdateToTakeEffectOnce) {
   const std::vector<Call> calls = {make_call(CallKind::kUpdate, 10, 20, 1, EIO),
                                    make_fault(15, 25, kClientKilled), make_observation(30, 31, {{0}}),
@@ -165,6 +173,76 @@ TEST(ClaimCheckTest, RequiresTheFileOfTheWinner) {
   EXPECT_THAT(check_owner({}), ElementsAre("stale-or-lost"));
 }
 
+TEST(ClaimCheckTest, RequiresExactlyOneRemovalOfAName) {
+  const Call winner = make_call(CallKind::kRemovalClaim, 10, 20, 1);
+  const Call loser = make_call(CallKind::kRemovalClaim, 10, 20, 2, ENOENT);
+  const auto observe_destinations = [](VersionSet claimants) {
+    return make_observation(30, 31, std::move(claimants), CallKind::kClaimObservation);
+  };
+  EXPECT_THAT(find_violated_rules({winner, loser, observe_destinations({{1}})}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({winner, loser, observe_destinations({{1}, {2}})}),
+              ElementsAre("wrong-winner"));
+  EXPECT_THAT(find_violated_rules({winner, loser, observe_destinations({})}), ElementsAre("stale-or-lost"));
+  EXPECT_THAT(find_violated_rules({winner, make_call(CallKind::kRemovalClaim, 10, 20, 2)}),
+              ElementsAre("two-winners"));
+  EXPECT_THAT(find_violated_rules({loser}), ElementsAre("no-winner"));
+  EXPECT_THAT(find_violated_rules({winner, make_call(CallKind::kRemovalClaim, 10, 20, 2, EEXIST)}),
+              ElementsAre("application-error"));
+}
+
+Call make_exclusive_section(int start_ms, int end_ms, Version counter) {
+  return make_observation(start_ms, end_ms, {{counter}}, CallKind::kExclusiveLock);
+}
+
+Call make_shared_section(int start_ms, int end_ms, Version counter) {
+  return make_observation(start_ms, end_ms, {{counter}}, CallKind::kSharedLock);
+}
+
+// The counter becomes 2 from 10 to 20 ms, and two readers hold the lock from 30 to 60 ms.
+std::vector<std::string> check_after_sections(const Call& section) {
+  return find_violated_rules({make_exclusive_section(10, 20, 1), make_shared_section(30, 60, 2),
+                              make_shared_section(35, 40, 2), section});
+}
+
+TEST(LockCheckTest, AcceptsOverlappingReadersAndAnUnrecordedIncrement) {
+  EXPECT_THAT(check_after_sections(make_exclusive_section(61, 70, 2)), IsEmpty());
+  EXPECT_THAT(check_after_sections(make_exclusive_section(61, 70, 3)), IsEmpty());
+}
+
+TEST(LockCheckTest, ReportsAnOverlapWithAnExclusiveLock) {
+  EXPECT_THAT(check_after_sections(make_exclusive_section(50, 70, 2)), ElementsAre("lock-conflict"));
+  EXPECT_THAT(check_after_sections(make_shared_section(19, 25, 2)), ElementsAre("lock-conflict"));
+  EXPECT_THAT(find_violated_rules({make_exclusive_section(10, 20, 1), make_exclusive_section(19, 30, 2)}),
+              ElementsAre("lock-conflict"));
+}
+
+TEST(LockCheckTest, ReportsAnOutdatedOrDamagedCounter) {
+  EXPECT_THAT(check_after_sections(make_exclusive_section(21, 29, 1)), ElementsAre("lost-update"));
+  EXPECT_THAT(check_after_sections(make_shared_section(21, 29, 1)), ElementsAre("lock-conflict"));
+  EXPECT_THAT(check_after_sections(make_observation(21, 29, {}, CallKind::kSharedLock)),
+              ElementsAre("invalid-state"));
+}
+
+TEST(LockCheckTest, AllowsAnExpiryOnlyAfterTwelveSecondsWithoutContact) {
+  Call read = make_call(CallKind::kStep, 10, 20, 0, EIO);
+  read.operation = "locked-read";
+  EXPECT_THAT(find_violated_rules({read, make_fault(0, 12000, kClientIsolated)}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({read, make_fault(0, 11000, kClientIsolated)}),
+              ElementsAre("application-error"));
+}
+
+TEST(RequestCountCheckTest, ReportsABroadcastAndACachedMissingName) {
+  const auto check_request_count = [](Version request_count) {
+    Call call = make_call(CallKind::kRequestCount, 10, 20, 1000);
+    call.versions = {{request_count}};
+    return find_violated_rules({call});
+  };
+  EXPECT_THAT(check_request_count(1000), IsEmpty());
+  EXPECT_THAT(check_request_count(1100), IsEmpty());
+  EXPECT_THAT(check_request_count(1101), ElementsAre("request-count"));
+  EXPECT_THAT(check_request_count(999), ElementsAre("request-count"));
+}
+
 TEST(AppendCheckTest, RequiresEachItemOnceAndInOrder) {
   const auto check_items = [](VersionSet items) {
     return find_violated_rules({make_call(CallKind::kAppend, 10, 20, 1),
@@ -204,6 +282,24 @@ TEST(RecordTest, ParsesWhatItFormatsAndRejectsOtherLines) {
   EXPECT_TRUE(*parsed_call == call);
   EXPECT_FALSE(parse_call("update\t1\t2"));
   EXPECT_FALSE(parse_call("observation\t1\t2\t\t\t\t\t0\t0\t1:2:0\t"));
+}
+
+TEST(ReportTest, ShortensARemoteLockByTheClockTolerance) {
+  const TemporaryDirectory directory;
+  const auto write_record = [&](const std::string& name, const Call& call) {
+    RecordWriter record(directory.get_path() / name);
+    record.write_call(call);
+    EXPECT_TRUE(record.flush());
+    return directory.get_path() / name;
+  };
+  const auto passes_with_remote_start = [&](int start_ms) {
+    return static_cast<bool>(check_records(
+        {.record_paths = {write_record("local.tsv", make_exclusive_section(100, 200, 1))},
+         .remote_record_paths = {write_record("remote.tsv", make_shared_section(start_ms, 300, 2))},
+         .clock_tolerance = 10ms}));
+  };
+  EXPECT_TRUE(passes_with_remote_start(191));
+  EXPECT_FALSE(passes_with_remote_start(189));
 }
 
 TEST(ReportTest, FailsOnAViolationOrAnUnobservedWorkload) {

@@ -17,15 +17,25 @@ using nlohmann::json;
 
 constexpr Duration kFaultDuration = 3s;
 constexpr Duration kMountPauseDuration = 12s;  // Longer than a lease term.
+constexpr Duration kLockExpiryDuration = 19s;  // A lock has expired by then.
 
-// Flips one bit in every 64 KiB of the node's log segments.
-void flip_bits(const Node& node) {
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(node / "data" / "segments")) {
-    std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
-    for (std::uint64_t offset = generate_random(64 * kKiB); offset < entry.file_size(); offset += 64 * kKiB) {
-      const int byte = file.seekg(offset).get();
-      file.seekp(offset).put(static_cast<char>(byte ^ (1 << generate_random(8))));
-    }
+// Flips one bit in every `interval` bytes.
+void flip_bits(const fs::directory_entry& entry, std::uint64_t interval) {
+  std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
+  for (std::uint64_t offset = generate_random(interval); offset < entry.file_size(); offset += interval) {
+    const int byte = file.seekg(offset).get();
+    file.seekp(offset).put(static_cast<char>(byte ^ (1 << generate_random(8))));
+  }
+}
+
+void flip_segment_bits(const Node& node) {
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(node / "data" / "segments"))
+    flip_bits(entry, 64 * kKiB);
+}
+
+void flip_index_bits(const Node& node) {
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(node / "data")) {
+    if (entry.path().extension() == ".sst") flip_bits(entry, 16 * kKiB);
   }
 }
 
@@ -92,6 +102,10 @@ class FaultInjector {
     return pause_mount_during([] { return wait_for(kMountPauseDuration); });
   }
 
+  Status pause_mount_until_locks_expire() {
+    return pause_mount_during([] { return wait_for(kLockExpiryDuration); });
+  }
+
   Status kill_all_processes() { return kill_all_processes_and_wipe({}); }
   Status kill_all_processes_and_wipe_leaders() { return kill_all_processes_and_wipe(get_leaders()); }
 
@@ -119,7 +133,7 @@ class FaultInjector {
   Status corrupt_disk() {
     const json& set = choose_set();
     const Node damaged_node = cluster_.get_server(set.at("leader"));
-    SHOAL_TRY(damage_disks({damaged_node}, flip_bits));
+    SHOAL_TRY(damage_disks({damaged_node}, flip_segment_bits));
     for (const json& name : set.at("servers")) {
       SHOAL_TRY(cluster_.wait_until_healthy());
       const Node node = cluster_.get_server(name);
@@ -127,6 +141,19 @@ class FaultInjector {
     }
     SHOAL_TRY(cluster_.wait_until_healthy());
     return to_status(cluster_.run_admin_command({"fsck", "--scrub", "--require-all-replicas"}));
+  }
+
+  // The server exits when it finds the damage, at the latest in the scrub, and is rebuilt after its restart.
+  Status corrupt_index() {
+    const Node node = choose_node(get_leaders());
+    return record_fault([&]() -> Status {
+      SHOAL_TRY(TestCluster::stop_nodes({node}, SIGTERM));
+      flip_index_bits(node);
+      return wait_until(kCommandTimeout, "a clean scrub after damage to the index", [&] {
+        return cluster_.restart_nodes({node}) &&
+               cluster_.run_admin_command({"fsck", "--scrub", "--require-all-replicas"});
+      });
+    });
   }
 
   // Needs a cluster with a small capacity.
@@ -204,8 +231,8 @@ class FaultInjector {
 
   static Status write_filler(const RecordingClient& client, const std::string& path) {
     return client.record_change({.operation = "write", .path = path}, [&](FileSystem& file_system) -> Status {
-      SHOAL_ASSIGN(const auto file, file_system.create_file(path, 0644));
-      SHOAL_TRY(file->write(std::string(8 * kMiB, 'x')));
+      SHOAL_ASSIGN(const auto file, file_system.open_file(path, kExclusiveCreateFlags, 0644));
+      SHOAL_TRY(file->write(0, std::string(8 * kMiB, 'x')));
       return file->close();
     });
   }
@@ -370,10 +397,12 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"kill-mount", &FaultInjector::kill_mount},
     {"stop-mount", &FaultInjector::stop_mount},
     {"pause-mount", &FaultInjector::pause_mount},
+    {"expire-locks", &FaultInjector::pause_mount_until_locks_expire},
     {"grow", &FaultInjector::grow_cluster},
     {"wipe-disks", &FaultInjector::wipe_disks},
     {"old-disks", &FaultInjector::restore_old_disks},
     {"flip-bits", &FaultInjector::corrupt_disk},
+    {"flip-index-bits", &FaultInjector::corrupt_index},
     {"full-disk", &FaultInjector::fill_disks},
     {"replace-dead-server", &FaultInjector::replace_dead_server},
     {"drain", &FaultInjector::drain_set},

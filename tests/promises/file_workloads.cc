@@ -73,7 +73,8 @@ class OverwriteObject final : public FileObject {
 
  private:
   Status change_file(const RecordingClient& client, Version version) override {
-    return write_file(client, get_path(), OpenMode::kWrite, version, get_content(version), writes_per_sync_);
+    return write_file(client, {.path = get_path(), .writes_per_sync = writes_per_sync_}, version,
+                      get_content(version));
   }
 
   std::size_t writes_per_sync_;
@@ -118,8 +119,9 @@ class AppendObject final : public ResizingObject {
   static constexpr std::size_t kItemSize = 100;
 
   Status change_file(const RecordingClient& client, Version version) override {
-    return write_file(client, get_path(), OpenMode::kAppend, version,
-                      get_content(version).substr(get_size(version - 1)), writes_per_sync_);
+    return write_file(
+        client, {.path = get_path(), .open_flags = O_WRONLY | O_APPEND, .writes_per_sync = writes_per_sync_},
+        version, get_content(version).substr(get_size(version - 1)));
   }
   [[nodiscard]] std::size_t get_size(Version version) const override { return version * kItemSize; }
   [[nodiscard]] std::string get_content(Version version) const override {
@@ -137,8 +139,7 @@ class TruncateObject final : public ResizingObject {
 
  private:
   Status change_file(const RecordingClient& client, Version version) override {
-    if (version % 3 == 1)
-      return write_file(client, get_path(), OpenMode::kWrite, version, get_content(version), 1);
+    if (version % 3 == 1) return write_file(client, {get_path()}, version, get_content(version));
     return client.record_change(
         describe_call(CallKind::kUpdate, "truncate", get_path(), version),
         [&](FileSystem& file_system) { return file_system.truncate(get_path(), get_size(version)); });
@@ -180,7 +181,38 @@ class PermissionsObject final : public FileObject {
   }
 };
 
+// One region of a file whose other regions have other writers. Each writer creates the file if it is missing.
+class RegionObject final : public TestObject {
+ public:
+  RegionObject(std::string directory, WriteOptions options)
+      : TestObject(std::move(directory), 200), options_(std::move(options)) {}
+
+  Status update(const RecordingClient& client, Version version) override {
+    return write_file(client, options_, version, generate_content(version, kRegionSize));
+  }
+
+  void observe(const RecordingClient& client) override {
+    const bool is_atomic = options_.offset % kAtomicSize + kRegionSize <= kAtomicSize;
+    const Probe probe{.path = options_.path,
+                      .kind = is_atomic ? CallKind::kObservation : CallKind::kNonAtomicObservation,
+                      .offset = options_.offset};
+    observe_content(client, probe, kRegionSize - 1, [&](const std::string& content) {
+      return content.find_first_not_of('\0') == std::string::npos ? VersionSet{{0}}
+                                                                  : decode_content(content, kRegionSize);
+    });
+  }
+
+ private:
+  WriteOptions options_;
+};
+
 }  // namespace
+
+ObjectPointer make_region_object(std::string directory, std::string path, std::uint64_t offset,
+                                 std::size_t writes_per_sync) {
+  return std::make_unique<RegionObject>(
+      std::move(directory), WriteOptions{std::move(path), O_WRONLY | O_CREAT, offset, writes_per_sync});
+}
 
 ObjectPointer make_replace_object(std::string directory, std::size_t size) {
   return std::make_unique<ReplaceObject>(std::move(directory), size);

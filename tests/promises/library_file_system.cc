@@ -1,216 +1,119 @@
-#include <future>
-#include <thread>
+#include <shoal/shoal.h>
 
-#include "client/client.h"
+#include <utility>
+
 #include "promises/file_system.h"
-#include "rpc/tcp_transport.h"
-#include "settings/client_settings.h"
 
 namespace shoal::promises {
 namespace {
 
-// Runs a Client on its own thread.
-class ClientThread {
- public:
-  ClientThread(const ClientSettings& settings, TlsContext tls_context)
-      : transport_(loop_, std::move(tls_context)),
-        client_(transport_,
-                {.seed_addresses = settings.servers, .request_timeout = settings.request_timeout}),
-        thread_([this] { loop_.run(); }) {}
+constexpr unsigned kConnectTimeoutMs = 60'000;
+constexpr int kNoTimeout = -1;
 
-  ~ClientThread() {
-    static_cast<void>(run_task([](Client& client) -> Task<Status> {
-      co_await client.disconnect(10s);
-      co_return Status();
-    }));
-    loop_.stop();
-  }
-
-  // Blocks until the task has finished, so `start_task` may capture by reference.
-  template <typename Function>
-  auto run_task(const Function& start_task) -> decltype(start_task(std::declval<Client&>()).await_resume()) {
-    std::promise<decltype(start_task(client_).await_resume())> promise;
-    auto future = promise.get_future();
-    loop_.post_from_other_thread(
-        [&] { scope_.spawn(fulfill_promise(start_task(client_), std::move(promise))); });
-    return future.get();
-  }
-
- private:
-  template <typename T>
-  static Task<> fulfill_promise(Task<T> task, std::promise<T> promise) {
-    T result = co_await task;
-    promise.set_value(std::move(result));
-  }
-
-  AsioEventLoop loop_;
-  TcpTransport transport_;
-  Client client_;
-  TaskScope scope_;
-  std::jthread thread_;
-};
+Status check_return_value(ssize_t return_value) {
+  if (return_value >= 0) return {};
+  return make_system_error(static_cast<int>(-return_value), shoal_get_last_error());
+}
 
 class LibraryFile final : public File {
  public:
-  LibraryFile(ClientThread& thread, std::unique_ptr<OpenFile> file, OpenMode mode)
-      : thread_(thread), file_(std::move(file)), mode_(mode) {}
+  LibraryFile(shoal_file* file, bool appends) : file_(file), appends_(appends) {}
   ~LibraryFile() override {
-    if (file_) static_cast<void>(close());
+    if (file_ != nullptr) shoal_close(file_);
   }
 
-  Result<std::string> read(std::uint64_t length) override {
-    SHOAL_ASSIGN(const Bytes content, thread_.run_task([&](Client&) { return file_->read(0, length); }));
-    return std::string(content.view());
+  Result<std::string> read(std::uint64_t offset, std::uint64_t length) override {
+    std::string content(length, '\0');
+    const ssize_t byte_count = shoal_pread(file_, content.data(), length, offset);
+    SHOAL_TRY(check_return_value(byte_count));
+    content.resize(byte_count);
+    return content;
   }
 
-  Status write(const std::string& content) override {
-    const Bytes bytes(content);
-    if (mode_ == OpenMode::kAppend)
-      return to_status(thread_.run_task([&](Client&) { return file_->append(bytes); }));
-    return thread_.run_task([&](Client&) { return file_->write(0, bytes); });
+  Status write(std::uint64_t offset, const std::string& content) override {
+    return check_return_value(appends_ ? shoal_append(file_, content.data(), content.size(), nullptr)
+                                       : shoal_pwrite(file_, content.data(), content.size(), offset));
   }
 
-  Status sync() override {
-    return thread_.run_task([&](Client&) { return file_->sync(); });
+  Status set_lock(LockKind kind, int type) override {
+    return check_return_value(kind == LockKind::kFile ? shoal_lock_file(file_, type, kNoTimeout)
+                                                      : shoal_lock_range(file_, type, 0, 0, kNoTimeout));
   }
 
-  Status close() override {
-    return thread_.run_task([&](Client&) -> Task<Status> {
-      const std::unique_ptr<OpenFile> file = std::move(file_);
-      co_return co_await file->sync();
-    });
-  }
+  Status sync() override { return check_return_value(shoal_fsync(file_)); }
+  Status close() override { return check_return_value(shoal_close(std::exchange(file_, nullptr))); }
 
  private:
-  ClientThread& thread_;
-  std::unique_ptr<OpenFile> file_;
-  OpenMode mode_;
+  shoal_file* file_;
+  bool appends_;
 };
-
-Task<Result<Location>> resolve_location(Client& client, std::filesystem::path path) {
-  SHOAL_CO_ASSIGN(const Attributes parent, co_await client.lookup_path(("/" / path).parent_path()));
-  co_return Location{parent.inode_id, path.filename()};
-}
 
 class LibraryFileSystem final : public FileSystem {
  public:
-  LibraryFileSystem(const ClientSettings& settings, TlsContext tls_context)
-      : thread_(settings, std::move(tls_context)) {}
+  explicit LibraryFileSystem(shoal_client* client) : client_(client) {}
+  ~LibraryFileSystem() override { shoal_disconnect(client_); }
 
-  Status connect(Duration timeout) {
-    return thread_.run_task([&](Client& client) { return client.connect(timeout); });
-  }
-
-  Result<std::unique_ptr<File>> create_file(const std::string& path, std::uint32_t permissions) override {
-    SHOAL_ASSIGN(const Attributes attributes, create_inode(path, S_IFREG | permissions));
-    return open_inode(attributes.inode_id, OpenMode::kWrite);
-  }
-
-  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
-    SHOAL_ASSIGN(const Attributes attributes, lookup_path(path));
-    return open_inode(attributes.inode_id, mode);
-  }
-
-  // Client::open_file sends no request, so the file can be replaced before the first read pins it.
-  Result<std::string> read_file(const std::string& path, std::uint64_t length) override {
-    for (InodeId removed_id = 0;;) {
-      SHOAL_ASSIGN(const Attributes attributes, lookup_path(path));
-      if (attributes.inode_id == removed_id) {
-        return make_error(ErrorCode::kStaleHandle, "the name refers to a missing inode: inode_id={}",
-                          removed_id);
-      }
-      SHOAL_ASSIGN(const auto file, open_inode(attributes.inode_id, OpenMode::kRead));
-      Result<std::string> content = file->read(length);
-      if (content.code() != ErrorCode::kNotFound && content.code() != ErrorCode::kStaleHandle) return content;
-      removed_id = attributes.inode_id;
-    }
+  Result<std::unique_ptr<File>> open_file(const std::string& path, int flags,
+                                          std::uint32_t permissions) override {
+    shoal_file* file = nullptr;
+    SHOAL_TRY(check_return_value(shoal_open(client_, path.c_str(), flags & ~O_APPEND, permissions, &file)));
+    return std::unique_ptr<File>(std::make_unique<LibraryFile>(file, (flags & O_APPEND) != 0));
   }
 
   Result<FileStatus> get_status(const std::string& path) override {
-    SHOAL_ASSIGN(const Attributes attributes, lookup_path(path));
-    return FileStatus{attributes.mode & 07777, attributes.size};
+    struct stat status = {};
+    SHOAL_TRY(check_return_value(shoal_stat(client_, path.c_str(), &status)));
+    return FileStatus{status.st_mode & 07777, static_cast<std::uint64_t>(status.st_size)};
   }
 
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
-    SHOAL_ASSIGN(const Attributes attributes, lookup_path(path));
-    return thread_.run_task([&](Client& client) -> Task<Result<std::vector<std::string>>> {
-      const std::unique_ptr<DirectoryStream> stream = client.open_directory(attributes.inode_id);
-      std::vector<std::string> names;
-      while (true) {
-        SHOAL_CO_ASSIGN(std::vector<DirectoryEntry> page, co_await stream->read_page());
-        if (page.empty()) co_return names;
-        for (DirectoryEntry& entry : page) names.push_back(std::move(entry.name));
-      }
-    });
+    shoal_directory* directory = nullptr;
+    SHOAL_TRY(check_return_value(shoal_opendir(client_, path.c_str(), &directory)));
+    const std::unique_ptr<shoal_directory, decltype(&shoal_closedir)> owner(directory, shoal_closedir);
+    std::vector<std::string> names;
+    shoal_directory_entry entry = {};
+    while (const int entry_count = shoal_readdir(directory, &entry)) {
+      SHOAL_TRY(check_return_value(entry_count));
+      names.emplace_back(entry.name);
+    }
+    return names;
   }
 
   Status create_directory(const std::string& path) override {
-    return to_status(create_inode(path, S_IFDIR | 0755));
+    return check_return_value(shoal_mkdir(client_, path.c_str(), 0755));
   }
 
   Status remove_directory(const std::string& path) override {
-    SHOAL_ASSIGN(const Location location, resolve_path(path));
-    return thread_.run_task([&](Client& client) { return client.remove_directory(location); });
+    return check_return_value(shoal_rmdir(client_, path.c_str()));
   }
 
   Status unlink(const std::string& path) override {
-    SHOAL_ASSIGN(const Location location, resolve_path(path));
-    return thread_.run_task([&](Client& client) { return client.unlink(location); });
+    return check_return_value(shoal_unlink(client_, path.c_str()));
   }
 
-  Status rename(const std::string& source, const std::string& destination) override {
-    SHOAL_ASSIGN(const Location source_location, resolve_path(source));
-    SHOAL_ASSIGN(const Location destination_location, resolve_path(destination));
-    return thread_.run_task(
-        [&](Client& client) { return client.rename(source_location, destination_location); });
+  Status rename(const std::string& source, const std::string& destination, RenameMode mode) override {
+    return check_return_value(shoal_rename(client_, source.c_str(), destination.c_str(),
+                                           mode == RenameMode::kNoReplace ? SHOAL_NOREPLACE : 0));
   }
 
   Status set_permissions(const std::string& path, std::uint32_t permissions) override {
-    return set_attributes(path, {.permissions = permissions});
+    return check_return_value(shoal_chmod(client_, path.c_str(), permissions));
   }
 
   Status truncate(const std::string& path, std::uint64_t size) override {
-    return set_attributes(path, {.size = size});
+    return check_return_value(shoal_truncate(client_, path.c_str(), size));
   }
 
  private:
-  Result<Attributes> lookup_path(const std::string& path) {
-    return thread_.run_task([&](Client& client) { return client.lookup_path("/" + path); });
-  }
-
-  Result<Location> resolve_path(const std::string& path) {
-    return thread_.run_task([&](Client& client) { return resolve_location(client, path); });
-  }
-
-  Result<Attributes> create_inode(const std::string& path, std::uint32_t mode) {
-    SHOAL_ASSIGN(const Location location, resolve_path(path));
-    return thread_.run_task([&](Client& client) { return client.create(location, {.mode = mode}); });
-  }
-
-  Result<std::unique_ptr<File>> open_inode(InodeId inode_id, OpenMode mode) {
-    return thread_.run_task([&](Client& client) -> Task<Result<std::unique_ptr<File>>> {
-      co_return std::unique_ptr<File>(
-          std::make_unique<LibraryFile>(thread_, client.open_file(inode_id), mode));
-    });
-  }
-
-  Status set_attributes(const std::string& path, const AttributeChanges& changes) {
-    SHOAL_ASSIGN(const Attributes attributes, lookup_path(path));
-    return to_status(thread_.run_task(
-        [&](Client& client) { return client.set_attributes(attributes.inode_id, changes); }));
-  }
-
-  ClientThread thread_;
+  shoal_client* client_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<FileSystem>> connect_library_client(const std::filesystem::path& config_path) {
-  SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(config_path));
-  SHOAL_ASSIGN(TlsContext tls_context, TlsContext::load_file(settings.credential));
-  auto file_system = std::make_unique<LibraryFileSystem>(settings, std::move(tls_context));
-  SHOAL_TRY(file_system->connect(1min));
-  return std::unique_ptr<FileSystem>(std::move(file_system));
+  shoal_client* client = nullptr;
+  SHOAL_TRY(check_return_value(shoal_connect(config_path.c_str(), kConnectTimeoutMs, &client)));
+  return std::unique_ptr<FileSystem>(std::make_unique<LibraryFileSystem>(client));
 }
 
 }  // namespace shoal::promises

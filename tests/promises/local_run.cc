@@ -9,6 +9,7 @@
 
 #include "promises/faults.h"
 #include "promises/report.h"
+#include "promises/request_count.h"
 
 namespace shoal::promises {
 namespace {
@@ -60,6 +61,19 @@ Status inject_faults(const std::vector<std::string>& names, TestCluster& cluster
   return {};
 }
 
+// Call it after the recorder has ended, since the counters include every client's requests.
+Status record_request_counts(TestCluster& cluster, const fs::path& directory, RecordWriter& record) {
+  SHOAL_ASSIGN(auto library_client, connect_library_client(cluster.get_client_config()));
+  ClientList clients;
+  clients.emplace_back("library", std::move(library_client), record);
+  for (const std::string& name : cluster.get_mount_names())
+    clients.emplace_back(name, open_mount(directory / name), record);
+  for (const RecordingClient& client : clients) {
+    SHOAL_TRY(record_request_count(cluster, client, get_large_directory(RecorderOptions().name)));
+  }
+  return {};
+}
+
 Status run_cluster(const LocalRunOptions& options, const fs::path& directory) {
   RecordWriter record(directory / "faults.tsv");
   // Destroyed after the mounts: a process with a pending FUSE request cannot exit.
@@ -78,6 +92,7 @@ Status run_cluster(const LocalRunOptions& options, const fs::path& directory) {
   print_progress(fault_status ? "Verifying every file" : fault_status.error().to_string());
   recorder->send_signal(SIGTERM);
   SHOAL_TRY(recorder->wait_for_success(kCommandTimeout));
+  if (fault_status) SHOAL_TRY(record_request_counts(cluster, directory, record));
   SHOAL_TRY(record.flush());
   Status check_status = check_records({.record_paths = {directory / "calls.tsv", directory / "faults.tsv"}});
   SHOAL_TRY(fault_status);

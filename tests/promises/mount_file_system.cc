@@ -1,11 +1,13 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <mutex>
 
 #include "promises/file_system.h"
@@ -27,27 +29,37 @@ class MountFile final : public File {
     if (descriptor_ >= 0) ::close(descriptor_);
   }
 
-  Result<std::string> read(std::uint64_t length) override {
+  Result<std::string> read(std::uint64_t offset, std::uint64_t length) override {
     std::string content(length, '\0');
-    const ssize_t byte_count = pread(descriptor_, content.data(), length, 0);
+    const ssize_t byte_count = pread(descriptor_, content.data(), length, offset);
     SHOAL_TRY(check_return_value(byte_count, "pread"));
     content.resize(byte_count);
     // A read that fails midway returns a short count, and only the next one reports the error.
     char next_byte = 0;
     if (byte_count >= kMinPageSize)
-      SHOAL_TRY(check_return_value(pread(descriptor_, &next_byte, 1, byte_count), "pread"));
+      SHOAL_TRY(check_return_value(pread(descriptor_, &next_byte, 1, offset + byte_count), "pread"));
     return content;
   }
 
   // With O_APPEND, Linux ignores the offset of pwrite. The call after a short write reports the cause.
-  Status write(const std::string& content) override {
-    for (std::size_t offset = 0; offset < content.size();) {
-      const ssize_t byte_count =
-          pwrite(descriptor_, content.data() + offset, content.size() - offset, offset);
+  Status write(std::uint64_t offset, const std::string& content) override {
+    for (std::size_t written_size = 0; written_size < content.size();) {
+      const ssize_t byte_count = pwrite(descriptor_, content.data() + written_size,
+                                        content.size() - written_size, offset + written_size);
       SHOAL_TRY(check_return_value(byte_count, "pwrite"));
-      offset += byte_count;
+      written_size += byte_count;
     }
     return {};
+  }
+
+  Status set_lock(LockKind kind, int type) override {
+    if (kind == LockKind::kRange) {
+      struct flock range = {};
+      range.l_type = static_cast<decltype(range.l_type)>(type);
+      return check_return_value(fcntl(descriptor_, F_OFD_SETLKW, &range), "fcntl");
+    }
+    const int lock_operation = type == F_WRLCK ? LOCK_EX : LOCK_SH;
+    return check_return_value(flock(descriptor_, type == F_UNLCK ? LOCK_UN : lock_operation), "flock");
   }
 
   Status sync() override { return check_return_value(fsync(descriptor_), "fsync"); }
@@ -63,20 +75,10 @@ class MountFileSystem final : public FileSystem {
  public:
   explicit MountFileSystem(std::filesystem::path mount_point) : mount_point_(std::move(mount_point)) {}
 
-  Result<std::unique_ptr<File>> create_file(const std::string& path, std::uint32_t permissions) override {
-    return open_with_flags(path, O_WRONLY | O_CREAT | O_EXCL, permissions);
-  }
-
-  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
-    if (mode == OpenMode::kRead) return open_with_flags(path, O_RDONLY);
-    return open_with_flags(path, mode == OpenMode::kAppend ? O_WRONLY | O_APPEND : O_WRONLY);
-  }
-
-  Result<std::string> read_file(const std::string& path, std::uint64_t length) override {
-    SHOAL_ASSIGN(const auto file, open_file(path, OpenMode::kRead));
-    Result<std::string> content = file->read(length);
-    if (content.code() == ErrorCode::kNotFound) return make_error(ErrorCode::kStaleHandle, "pread: ENOENT");
-    return content;
+  Result<std::unique_ptr<File>> open_file(const std::string& path, int flags,
+                                          std::uint32_t permissions) override {
+    SHOAL_ASSIGN(const int descriptor, open_descriptor(path, flags, permissions));
+    return std::unique_ptr<File>(std::make_unique<MountFile>(descriptor));
   }
 
   Result<FileStatus> get_status(const std::string& path) override {
@@ -115,9 +117,11 @@ class MountFileSystem final : public FileSystem {
     return to_status(call_at_root("unlink", [&](int root) { return unlinkat(root, path.c_str(), 0); }));
   }
 
-  Status rename(const std::string& source, const std::string& destination) override {
-    return to_status(call_at_root(
-        "rename", [&](int root) { return renameat(root, source.c_str(), root, destination.c_str()); }));
+  Status rename(const std::string& source, const std::string& destination, RenameMode mode) override {
+    const unsigned flags = mode == RenameMode::kNoReplace ? RENAME_NOREPLACE : 0;
+    return to_status(call_at_root("rename", [&](int root) {
+      return renameat2(root, source.c_str(), root, destination.c_str(), flags);
+    }));
   }
 
   Status set_permissions(const std::string& path, std::uint32_t permissions) override {
@@ -160,12 +164,6 @@ class MountFileSystem final : public FileSystem {
   Result<int> open_descriptor(const std::string& path, int flags, std::uint32_t permissions) {
     return call_at_root("open",
                         [&](int root) { return openat(root, path.c_str(), flags | O_CLOEXEC, permissions); });
-  }
-
-  Result<std::unique_ptr<File>> open_with_flags(const std::string& path, int flags,
-                                                std::uint32_t permissions = 0) {
-    SHOAL_ASSIGN(const int descriptor, open_descriptor(path, flags, permissions));
-    return std::unique_ptr<File>(std::make_unique<MountFile>(descriptor));
   }
 
   std::filesystem::path mount_point_;

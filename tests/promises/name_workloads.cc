@@ -9,11 +9,6 @@ namespace {
 
 using Names = std::vector<std::string>;
 
-std::string get_name_prefix(std::string directory) {
-  std::ranges::replace(directory, '/', '_');
-  return directory + '_';
-}
-
 // Returns N, in ascending order, for each name of the form PREFIX N SUFFIX.
 std::vector<Version> find_numbers(const Names& names, const std::string& prefix,
                                   std::string_view suffix = "") {
@@ -42,7 +37,7 @@ class PublishObject final : public TestObject {
   PublishObject(std::string directory, std::string parent, Version file_count)
       : TestObject(std::move(directory), 2 * file_count),
         parent_(std::move(parent)),
-        prefix_(get_name_prefix(get_directory())) {}
+        prefix_(get_name_prefix()) {}
 
   Status update(const RecordingClient& client, Version version) override {
     const Version number = (version + 1) / 2;
@@ -114,7 +109,7 @@ class RenameObject final : public TestObject {
   RenameObject(std::string directory, Names parents, bool is_directory, Version final_version)
       : TestObject(std::move(directory), final_version),
         parents_(std::move(parents)),
-        prefix_(get_name_prefix(get_directory())),
+        prefix_(get_name_prefix()),
         is_directory_(is_directory) {}
 
   Status update(const RecordingClient& client, Version version) override {

@@ -12,18 +12,10 @@ namespace {
 
 constexpr std::string_view kHeader = "shoal-promise-record 1";
 // In the order of CallKind.
-constexpr std::array<std::string_view, 12> kKindNames = {"step",
-                                                         "update",
-                                                         "buffered-update",
-                                                         "sync",
-                                                         "observation",
-                                                         "non-atomic-observation",
-                                                         "claim",
-                                                         "claim-observation",
-                                                         "append",
-                                                         "append-observation",
-                                                         "counter-observation",
-                                                         "fault"};
+constexpr auto kKindNames = std::to_array<std::string_view>(
+    {"step", "update", "buffered-update", "sync", "observation", "non-atomic-observation", "claim",
+     "removal-claim", "claim-observation", "append", "append-observation", "counter-observation",
+     "exclusive-lock", "shared-lock", "request-count", "fault"});
 
 template <typename Integer>
 Result<Integer> parse_integer(absl::string_view text) {

@@ -38,12 +38,16 @@ enum class CallKind : std::uint8_t {
   kSync,                  // An fsync or close.
   kObservation,           // Its result matches exactly `versions`. None: a result that no version explains.
   kNonAtomicObservation,  // Likewise, but an overlapping update may cause any result.
-  kClaim,                 // Competes for `path`; the losers get EEXIST. `version` identifies the claimant.
-  kClaimObservation,      // `versions` holds the claimant that owns `path`, or nothing if it is missing.
-  kAppend,                // Appends the item `version` to `path` and closes it, concurrently with others.
-  kAppendObservation,     // `versions` holds the items of `path` in file order; 0 is a damaged item.
-  kCounterObservation,    // `version` is the value of a counter that never decreases.
-  kFault,                 // Not a call. `object` is its effect, and `client` the affected client, if any.
+  kClaim,              // Competes to create `path`; the losers get EEXIST. `version` identifies the claimant.
+  kRemovalClaim,       // Likewise, to rename or unlink `path`; the losers get ENOENT.
+  kClaimObservation,   // `versions` holds the claimant that won `path`, or nothing if none has.
+  kAppend,             // Appends the item `version` to `path` and closes it, concurrently with others.
+  kAppendObservation,  // `versions` holds the items of `path` in file order; 0 is a damaged item.
+  kCounterObservation,  // `version` is the value of a counter that never decreases.
+  kExclusiveLock,  // The time for which a lock was held. Read the counter in `versions`, and incremented it.
+  kSharedLock,     // Likewise, without the increment.
+  kRequestCount,   // `version` lookups of missing names cost the servers the requests in `versions`.
+  kFault,          // Not a call. `object` is its effect, and `client` the affected client, if any.
 };
 
 // The effects of a fault that change what the checker expects.

@@ -15,8 +15,6 @@ constexpr std::size_t kWideningLaneCount = 6;
 constexpr std::size_t kStripedSize = 3 * kMiB + 12345;
 constexpr Duration kPendingCallReportAge = 30s;
 
-std::string get_large_directory(const std::string& recorder_name) { return recorder_name + "/large"; }
-
 // Lists the lanes of one recorder.
 class LanePlan {
  public:
@@ -25,10 +23,9 @@ class LanePlan {
     add_name_workloads();
     add_widening_workloads();
     add_file_workloads();
-    add_lane("exclusive-create",
-             [&](auto directory) { return make_exclusive_create_object(directory, clients); });
-    add_lane("contended-append",
-             [&](auto directory) { return make_contended_append_object(directory, clients); });
+    add_shared_file_workloads();
+    add_lock_workloads();
+    add_contended_workloads(clients);
   }
 
   std::vector<LaneOptions> take_lanes() { return std::move(lanes_); }
@@ -129,6 +126,64 @@ class LanePlan {
     add_lane("truncate-striped", [](auto directory) { return make_truncate_object(directory, 1000); }, 40);
   }
 
+  // The lanes share one file for each generation. Two pairs share a chunk, and the last region spans two.
+  void add_shared_file_workloads() {
+    const auto get_parent = [name = recorder_name_](std::size_t generation) {
+      return fmt::format("{}/shared-file-{}", name, generation);
+    };
+    for (const std::uint64_t offset : {std::uint64_t{0}, 1 * kMiB, 1 * kMiB + kRegionSize, 2 * kMiB + 1,
+                                       3 * kMiB - kRegionSize, 4 * kMiB - kRegionSize / 2}) {
+      LaneOptions& lane = add_lane("region-striped", {}, 4);
+      const std::size_t writes_per_sync = lanes_.size() % 2 == 0 ? 1 : 5;
+      lane.make_object = [=](const std::string& directory, std::size_t generation) {
+        return make_region_object(directory, get_parent(generation) + "/file", offset, writes_per_sync);
+      };
+      lane.get_shared_directory = get_parent;
+      lane.updater_index = next_updater_index_++;
+    }
+  }
+
+  void add_lock_workloads() {
+    for (const LockKind kind : {LockKind::kFile, LockKind::kRange}) {
+      add_lane_pair(
+          kind == LockKind::kFile ? "lock-file" : "lock-range",
+          [=](auto directory) { return make_lock_object(directory, kind, 0); }, 2);
+      add_lane(
+          "lock-striped", [=](auto directory) { return make_lock_object(directory, kind, 1 * kMiB); }, 2);
+    }
+  }
+
+  void add_contended_workloads(const ClientList& clients) {
+    const std::string large = get_large_directory(recorder_name_);
+    add_lane("exclusive-create",
+             [&clients](auto directory) { return make_exclusive_create_object(directory, clients, 1); });
+    add_lane(
+        "exclusive-threads",
+        [&clients](auto directory) { return make_exclusive_create_object(directory, clients, 4); }, 4);
+    add_lane(
+        "exclusive-rename",
+        [&clients, large](auto directory) { return make_exclusive_rename_object(directory, clients, large); },
+        4);
+    add_lane(
+        "contended-removal",
+        [&clients, large](auto directory) {
+          return make_contended_removal_object(directory, clients, large);
+        },
+        4);
+    const auto add_append_lane = [&](std::string_view workload, AppendOptions options,
+                                     unsigned interval_scale) {
+      add_lane(
+          workload,
+          [&clients, options](auto directory) {
+            return make_contended_append_object(directory, clients, options);
+          },
+          interval_scale);
+    };
+    add_append_lane("contended-append", {}, 1);
+    add_append_lane("contended-create", {.round_count = 1}, 2);
+    add_append_lane("append-striped", {.item_size = 30'001, .round_count = 25, .max_appender_count = 4}, 40);
+  }
+
   std::string recorder_name_;
   LoadOptions load_;
   std::vector<LaneOptions> lanes_;
@@ -168,9 +223,10 @@ void fill_large_directory(const RecorderOptions& options, const RecordingClient&
       for (std::size_t index = next_index++; index < 2 * options.load.widening_threshold;
            index = next_index++) {
         const std::string path = fmt::format("{}/filler-{}", get_large_directory(options.name), index);
-        static_cast<void>(client.record_change(
-            {.operation = "create", .path = path},
-            [&](FileSystem& file_system) { return to_status(file_system.create_file(path, 0644)); }));
+        static_cast<void>(
+            client.record_change({.operation = "create", .path = path}, [&](FileSystem& file_system) {
+              return to_status(file_system.open_file(path, kExclusiveCreateFlags, 0644));
+            }));
       }
     });
   }
@@ -206,6 +262,8 @@ Status run_workloads(const RecorderOptions& options, RecordWriter& record, const
 }
 
 }  // namespace
+
+std::string get_large_directory(const std::string& recorder_name) { return recorder_name + "/large"; }
 
 Status run_recorder(const RecorderOptions& options) {
   umask(0);

@@ -24,6 +24,9 @@ struct RecorderOptions {
   LoadOptions load;
 };
 
+// The wide directory that the recorder creates.
+std::string get_large_directory(const std::string& recorder_name);
+
 // Creates `record_path` with the suffix ".ready" once the workloads run.
 Status run_recorder(const RecorderOptions& options);
 

@@ -42,6 +42,12 @@ class RecordingClient {
     return observation;
   }
 
+  // Records a call whose times and result are already set.
+  void record_call(Call call) const {
+    call.client = name_;
+    record_.write_call(call);
+  }
+
  private:
   std::string name_;
   std::unique_ptr<FileSystem> file_system_;

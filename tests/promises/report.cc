@@ -24,7 +24,8 @@ std::string get_workload_name(const Call& call) {
 
 bool is_observation(CallKind kind) {
   return kind == CallKind::kObservation || kind == CallKind::kNonAtomicObservation ||
-         kind == CallKind::kClaimObservation || kind == CallKind::kAppendObservation;
+         kind == CallKind::kClaimObservation || kind == CallKind::kAppendObservation ||
+         kind == CallKind::kSharedLock;
 }
 
 // Returns false if the record proves nothing about a workload.
@@ -59,11 +60,12 @@ bool overlaps(const Call& first, const Call& second) {
   return first.end_time >= second.start_time && first.start_time <= second.end_time;
 }
 
-// Listings and multi-MiB transfers are slow without any fault, and a paused client's calls wait for the
-// pause.
+// Listings, locks and multi-MiB transfers are slow without any fault, and a paused client's calls wait for
+// the pause.
 bool counts_as_stall(const Call& call, const std::vector<const Call*>& faults) {
   return call.kind != CallKind::kFault && call.operation != "list" && !call.object.empty() &&
          call.object.find("-striped/") == std::string::npos &&
+         call.object.find("/lock-") == std::string::npos &&
          std::ranges::none_of(faults, [&](const Call* fault) {
            return fault->client == call.client && overlaps(call, *fault);
          });
@@ -97,6 +99,13 @@ void print_stalls(const std::vector<Call>& calls) {
   }
 }
 
+void print_request_counts(const std::vector<Call>& calls) {
+  for (const Call& call : calls) {
+    if (call.kind != CallKind::kRequestCount) continue;
+    fmt::print("requests for {} missing names: client={} {}\n", call.version, call.client, call.result);
+  }
+}
+
 void print_violations(const std::vector<Violation>& violations) {
   std::map<std::pair<std::string, std::string>, std::vector<const Violation*>> groups;
   for (const Violation& violation : violations) {
@@ -116,8 +125,11 @@ Status load_records(const std::vector<std::filesystem::path>& paths, Duration cl
   for (const std::filesystem::path& path : paths) {
     SHOAL_ASSIGN(std::vector<Call> record, load_record(path));
     for (Call& call : record) {
-      call.start_time -= clock_tolerance;
-      call.end_time += clock_tolerance;
+      // A call takes effect at some time in its interval, but a lock is held for all of it.
+      const bool is_lock = call.kind == CallKind::kExclusiveLock || call.kind == CallKind::kSharedLock;
+      const Duration extension = is_lock ? -clock_tolerance : clock_tolerance;
+      call.start_time -= extension;
+      call.end_time += extension;
       calls.push_back(std::move(call));
     }
   }
@@ -132,6 +144,7 @@ Status check_records(const CheckOptions& options) {
   SHOAL_TRY(load_records(options.remote_record_paths, options.clock_tolerance, calls));
   const bool is_covered = print_call_counts(calls);
   print_stalls(calls);
+  print_request_counts(calls);
   const std::vector<Violation> violations = check_calls(calls);
   print_violations(violations);
   fmt::print("\ncall_count={} violation_count={}\n", calls.size(), violations.size());

@@ -27,6 +27,15 @@ std::string describe_result(const std::vector<std::string>& names) {
   return fmt::format("name_count={}", names.size());
 }
 
+// Only the open may report a missing file.
+Result<std::string> read_file(FileSystem& file_system, const std::string& path, std::uint64_t offset,
+                              std::uint64_t length) {
+  SHOAL_ASSIGN(const auto file, file_system.open_file(path, O_RDONLY, 0));
+  Result<std::string> content = file->read(offset, length);
+  if (content.code() == ErrorCode::kNotFound) return make_error(ErrorCode::kStaleHandle, "pread: ENOENT");
+  return content;
+}
+
 }  // namespace
 
 std::uint64_t generate_random(std::uint64_t limit) {
@@ -38,6 +47,12 @@ void TestObject::raise_recent_version(Version version) {
   Version current_version = recent_version_;
   while (current_version < version && !recent_version_.compare_exchange_weak(current_version, version)) {
   }
+}
+
+std::string TestObject::get_name_prefix() const {
+  std::string prefix = directory_ + '_';
+  std::ranges::replace(prefix, '/', '_');
+  return prefix;
 }
 
 Call TestObject::describe_call(CallKind kind, std::string operation, std::string path,
@@ -75,14 +90,14 @@ Status TestObject::sync_file(const RecordingClient& client, File& file, const st
 Status TestObject::create_file(const RecordingClient& client, CallKind create_kind, const std::string& path,
                                Version version, const std::string& content) const {
   std::unique_ptr<File> file;
-  SHOAL_TRY(client.record_change(describe_call(create_kind, "create", path, version),
-                                 [&](FileSystem& file_system) -> Status {
-                                   SHOAL_ASSIGN(file, file_system.create_file(path, 0701));
-                                   return {};
-                                 }));
+  SHOAL_TRY(client.record_change(
+      describe_call(create_kind, "create", path, version), [&](FileSystem& file_system) -> Status {
+        SHOAL_ASSIGN(file, file_system.open_file(path, kExclusiveCreateFlags, 0701));
+        return {};
+      }));
   if (!content.empty()) {
     SHOAL_TRY(client.record_change(describe_call(CallKind::kStep, "write", path, version),
-                                   [&](FileSystem&) { return file->write(content); }));
+                                   [&](FileSystem&) { return file->write(0, content); }));
   }
   return sync_file(client, *file, path, version);
 }
@@ -94,18 +109,19 @@ Status TestObject::publish_file(const RecordingClient& client, const std::string
   return rename_file(client, temporary_path, path, version);
 }
 
-Status TestObject::write_file(const RecordingClient& client, const std::string& path, OpenMode mode,
-                              Version version, const std::string& content, std::size_t writes_per_sync) {
+Status TestObject::write_file(const RecordingClient& client, const WriteOptions& options, Version version,
+                              const std::string& content) {
   UnsyncedFile target = std::exchange(unsynced_file_, {});
   if (!target.file) {
-    target = {.client = &client, .path = path};
-    SHOAL_ASSIGN(target.file, open_file(client, path, mode));
+    target = {.client = &client, .path = options.path};
+    SHOAL_ASSIGN(target.file, open_file(client, options.path, options.open_flags));
   }
-  SHOAL_TRY(target.client->record_change(describe_call(CallKind::kBufferedUpdate, "write", path, version),
-                                         [&](FileSystem&) { return target.file->write(content); }));
+  SHOAL_TRY(
+      target.client->record_change(describe_call(CallKind::kBufferedUpdate, "write", options.path, version),
+                                   [&](FileSystem&) { return target.file->write(options.offset, content); }));
   unsynced_file_ = std::move(target);
   unsynced_file_.version = version;
-  if (++unsynced_file_.write_count < writes_per_sync) return {};
+  if (++unsynced_file_.write_count < options.writes_per_sync) return {};
   std::this_thread::sleep_for(1ms * generate_random(40));
   return finish_updates();
 }
@@ -119,17 +135,18 @@ Status TestObject::rename_file(const RecordingClient& client, const std::string&
                                const std::string& destination, Version version) const {
   return client.record_change(
       describe_call(CallKind::kUpdate, "rename", destination, version),
-      [&](FileSystem& file_system) { return file_system.rename(source, destination); });
+      [&](FileSystem& file_system) { return file_system.rename(source, destination, RenameMode::kReplace); });
 }
 
 Result<std::unique_ptr<File>> TestObject::open_file(const RecordingClient& client, const std::string& path,
-                                                    OpenMode mode) const {
+                                                    int flags) const {
   std::unique_ptr<File> file;
-  SHOAL_TRY(client.record_change(describe_call(CallKind::kStep, "open", path),
-                                 [&](FileSystem& file_system) -> Status {
-                                   SHOAL_ASSIGN(file, file_system.open_file(path, mode));
-                                   return {};
-                                 }));
+  SHOAL_TRY(
+      client.record_change(describe_call(CallKind::kStep, (flags & O_CREAT) != 0 ? "create" : "open", path),
+                           [&](FileSystem& file_system) -> Status {
+                             SHOAL_ASSIGN(file, file_system.open_file(path, flags, 0701));
+                             return {};
+                           }));
   return file;
 }
 
@@ -162,15 +179,17 @@ void TestObject::observe_content(const RecordingClient& client, const Probe& pro
                                  const Decoder<std::string>& decode) {
   observe_result<std::string>(
       client, "open-read", probe,
-      [&](FileSystem& file_system) { return file_system.read_file(probe.path, max_size + 1); }, decode);
+      [&](FileSystem& file_system) { return read_file(file_system, probe.path, probe.offset, max_size + 1); },
+      decode);
 }
 
 void TestObject::observe_open_file(const RecordingClient& client, const Probe& probe, std::size_t max_size,
                                    const Decoder<std::string>& decode) {
-  const Result<std::unique_ptr<File>> file = open_file(client, probe.path, OpenMode::kRead);
+  const Result<std::unique_ptr<File>> file = open_file(client, probe.path, O_RDONLY);
   for (int read_index = 0; file && read_index < 5; ++read_index) {
     observe_result<std::string>(
-        client, "read", probe, [&](FileSystem&) { return (*file)->read(max_size + 1); }, decode);
+        client, "read", probe, [&](FileSystem&) { return (*file)->read(probe.offset, max_size + 1); },
+        decode);
     std::this_thread::sleep_for(10ms);
   }
 }

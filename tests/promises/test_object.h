@@ -12,6 +12,13 @@ namespace shoal::promises {
 // Returns a uniformly distributed value in [0, limit). Thread-safe.
 std::uint64_t generate_random(std::uint64_t limit);
 
+struct WriteOptions {
+  std::string path;
+  int open_flags = O_WRONLY;
+  std::uint64_t offset = 0;
+  std::size_t writes_per_sync = 1;
+};
+
 class TestObject {
  public:
   // `directory` belongs to this object alone, and is its name in the record.
@@ -42,8 +49,11 @@ class TestObject {
     std::string path;
     VersionSet missing_versions = {{0}};  // The versions in which `path` does not exist.
     CallKind kind = CallKind::kObservation;
+    std::uint64_t offset = 0;  // Of a read.
   };
 
+  // Begins this object's names in a directory that it shares.
+  [[nodiscard]] std::string get_name_prefix() const;
   [[nodiscard]] Call describe_call(CallKind kind, std::string operation, std::string path,
                                    Version version = 0) const;
 
@@ -60,13 +70,14 @@ class TestObject {
                       const std::string& content) const;
   // The write is the update. One descriptor, of the first `client`, takes `writes_per_sync` writes, and stays
   // unsynced for a random time after the last.
-  Status write_file(const RecordingClient& client, const std::string& path, OpenMode mode, Version version,
-                    const std::string& content, std::size_t writes_per_sync);
+  Status write_file(const RecordingClient& client, const WriteOptions& options, Version version,
+                    const std::string& content);
   Status rename_file(const RecordingClient& client, const std::string& source, const std::string& destination,
                      Version version) const;
   Result<std::unique_ptr<File>> open_file(const RecordingClient& client, const std::string& path,
-                                          OpenMode mode) const;
+                                          int flags) const;
 
+  // The observe functions read at most `max_size` + 1 bytes, with one call.
   void observe_status(const RecordingClient& client, const Probe& probe, const Decoder<FileStatus>& decode);
   void observe_content(const RecordingClient& client, const Probe& probe, std::size_t max_size,
                        const Decoder<std::string>& decode);

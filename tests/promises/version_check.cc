@@ -60,6 +60,7 @@ class VersionCheck {
       // A failed update may take effect at any later time. A write that was not synced may also be undone.
       if (call->kind == CallKind::kBufferedUpdate && call->version > synced_version) {
         max_stable_version_ = std::min(max_stable_version_, call->version - 1);
+        if (call->error_number == 0) unsynced_writes_.push_back({call});
       } else if (call->error_number == 0) {
         acknowledged_.add_call(*call, call->version);
       }
@@ -87,6 +88,7 @@ class VersionCheck {
     };
     if (const auto version = find_version(std::max(acknowledged_.get_version(), observed_.get_version()))) {
       observed_.add_call(call, std::min(*version, max_stable_version_));
+      if (call.versions == VersionSet{{*version}}) check_unsynced_writes(call, *version);
     } else if (call.versions.empty()) {
       report("invalid-state", last_update);
     } else if (!find_version(0)) {
@@ -99,7 +101,25 @@ class VersionCheck {
   }
 
  private:
+  struct UnsyncedWrite {
+    const Call* call = nullptr;
+    const Call* loss_observation = nullptr;  // Began after the write had returned, and did not see it.
+  };
+
+  // A write that was seen to be lost has been fenced, and must stay lost.
+  void check_unsynced_writes(const Call& call, Version version) {
+    for (auto& [write, loss_observation] : unsynced_writes_) {
+      if (loss_observation == nullptr) {
+        if (version < write->version && write->end_time < call.start_time) loss_observation = &call;
+      } else if (version == write->version && loss_observation->end_time < call.start_time) {
+        violations_.push_back(
+            {"fenced-write-visible", "a lost write reappeared", {&call, loss_observation, write}});
+      }
+    }
+  }
+
   std::vector<Violation>& violations_;
+  std::vector<UnsyncedWrite> unsynced_writes_;
   std::vector<const Call*> updates_;
   Version max_stable_version_ = kMaxVersion;
   LowerBound acknowledged_;

@@ -29,10 +29,33 @@ ObjectPointer make_append_object(std::string directory, std::size_t writes_per_s
 // Writes, shrinks and extends in turn. Sizes are up to 4,000 times `size_unit`.
 ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit);
 ObjectPointer make_permissions_object(std::string directory);
+// Overwrites kRegionSize bytes at `offset` of `path`, which several objects share.
+constexpr std::size_t kRegionSize = 10'000;
+ObjectPointer make_region_object(std::string directory, std::string path, std::uint64_t offset,
+                                 std::size_t writes_per_sync);
+
+// A counter at `counter_offset` that all clients increment under a lock: lock_workload.cc.
+
+ObjectPointer make_lock_object(std::string directory, LockKind kind, std::uint64_t counter_offset);
 
 // Each update runs on all of `clients` at once: contended_workloads.cc.
 
-ObjectPointer make_exclusive_create_object(std::string directory, const ClientList& clients);
-ObjectPointer make_contended_append_object(std::string directory, const ClientList& clients);
+ObjectPointer make_exclusive_create_object(std::string directory, const ClientList& clients,
+                                           std::size_t threads_per_client);
+// Renames a file of each client to one name in `parent`, with RENAME_NOREPLACE.
+ObjectPointer make_exclusive_rename_object(std::string directory, const ClientList& clients,
+                                           std::string parent);
+// Renames one file to a name of each client in `parent`, or unlinks it.
+ObjectPointer make_contended_removal_object(std::string directory, const ClientList& clients,
+                                            std::string parent);
+
+struct AppendOptions {
+  std::size_t item_size = 72;
+  Version round_count = 50;
+  std::size_t max_appender_count = kMaxClientCount;
+};
+// The appenders of the first round create the file.
+ObjectPointer make_contended_append_object(std::string directory, const ClientList& clients,
+                                           AppendOptions options);
 
 }  // namespace shoal::promises
