@@ -15,6 +15,8 @@ bool VolumeLayout::is_removed(SetId set_id) const {
 }
 
 void VolumeLayout::merge(const pb::LayoutDelta& delta) {
+  if (is_other_volume(delta.volume_id())) return;
+  if (volume_id_ == 0) volume_id_ = delta.volume_id();
   for (const pb::SlotAssignment& assignment : delta.assignments()) slot_map_.merge(assignment);
   for (const pb::ReplicaSet& replica_set : delta.replica_sets()) merge_set(replica_set);
   if (delta.base_version() <= version_) version_ = std::max(version_, delta.version());
@@ -27,6 +29,7 @@ void VolumeLayout::merge_set(const pb::ReplicaSet& replica_set) {
 
 pb::LayoutDelta VolumeLayout::get_delta(std::uint64_t base_version) const {
   pb::LayoutDelta delta;
+  delta.set_volume_id(volume_id_);
   delta.set_base_version(base_version);
   delta.set_version(version_);
   slot_map_.visit(kAllSlots, [&](Interval slots, const SlotOwner& owner) {

@@ -14,13 +14,22 @@ class VolumeLayout {
  public:
   // 0 until a whole layout has been merged.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  // 0 until it is set, or a delta states it.
+  [[nodiscard]] std::uint64_t get_volume_id() const { return volume_id_; }
+  void set_volume_id(std::uint64_t volume_id) { volume_id_ = volume_id; }
+  // A volume can be created again with the same addresses and credentials, and then issues the same inode
+  // ids.
+  [[nodiscard]] bool is_other_volume(std::uint64_t volume_id) const {
+    return volume_id != 0 && volume_id_ != 0 && volume_id != volume_id_;
+  }
   [[nodiscard]] const SlotMap& get_slot_map() const { return slot_map_; }
   // Includes removed sets, which have no servers.
   [[nodiscard]] const std::map<SetId, pb::ReplicaSet>& get_sets() const { return sets_; }
   [[nodiscard]] const pb::ReplicaSet* find_set(SetId set_id) const;
   [[nodiscard]] bool is_removed(SetId set_id) const;
 
-  // Keeps the newer of each record. The version advances only if `delta` leaves no gap.
+  // Keeps the newer of each record. The version advances only if `delta` leaves no gap. Ignores another
+  // volume's.
   void merge(const pb::LayoutDelta& delta);
   void merge_set(const pb::ReplicaSet& replica_set);
 
@@ -28,6 +37,7 @@ class VolumeLayout {
   [[nodiscard]] pb::LayoutDelta get_delta(std::uint64_t base_version) const;
 
  private:
+  std::uint64_t volume_id_ = 0;
   std::uint64_t version_ = 0;
   SlotMap slot_map_;
   std::map<SetId, pb::ReplicaSet> sets_;

@@ -161,6 +161,7 @@ void LeaderLocator::start_probe(SetId set_id, SetState& state, const Address& ad
 
 Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address address) {
   pb::SetRequest request;
+  request.set_volume_id(layout_.get_volume_id());
   request.set_set_id(set_id);
   request.set_layout_version(layout_.get_version());
   request.mutable_ping()->set_waits_for_leadership(true);
@@ -222,6 +223,13 @@ Task<Result<pb::VolumeUsage>> LeaderLocator::fetch_layout_once() {
                   co_await transport_.call(address, Channel::kDefault, Service::kLayout,
                                            encode_message(request), kLayoutFetchTimeout));
   SHOAL_CO_ASSIGN(const auto response, decode_body<pb::LayoutResponse>(reply.body));
+  if (layout_.is_other_volume(response.layout_delta().volume_id())) {
+    const Error error =
+        make_error(ErrorCode::kUnavailable, "{} serves another volume: volume_id={:x} expected={:x}", address,
+                   response.layout_delta().volume_id(), layout_.get_volume_id());
+    if (!std::exchange(has_logged_other_volume_, true)) loop_.get_logger().error("{}", error.to_string());
+    co_return error;
+  }
   layout_.merge(response.layout_delta());
   if (layout_.get_slot_map().find_owner(0).set_id == kNoSet) {
     co_return make_error(ErrorCode::kUnavailable, "{} has no volume layout", address);

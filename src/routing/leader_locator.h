@@ -74,6 +74,7 @@ class LeaderLocator {
   VolumeLayout& layout_;
   std::vector<Address> seed_addresses_;
   std::size_t layout_fetch_count_ = 0;
+  bool has_logged_other_volume_ = false;
   std::size_t next_seed_index_;
   bool keeps_standby_connections_ = false;
   std::map<SetId, SetState> states_;

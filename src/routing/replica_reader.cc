@@ -60,6 +60,7 @@ Address ReplicaReader::choose_member(SetId set_id) {
 Task<Result<std::vector<Bytes>>> ReplicaReader::fetch_blobs(SetId set_id, Address address,
                                                             pb::BlobRangeList blobs) {
   pb::SetRequest request;
+  request.set_volume_id(router_.get_layout().get_volume_id());
   request.set_set_id(set_id);
   request.set_layout_version(router_.get_layout().get_version());
   *request.mutable_read_blobs() = std::move(blobs);

@@ -54,6 +54,7 @@ Task<SetReply> Router::call_set(SetId set_id, pb::SetRequest request, std::vecto
 
 bool Router::address_request(pb::SetRequest& request) const {
   const SlotMap& slot_map = layout_.get_slot_map();
+  request.set_volume_id(layout_.get_volume_id());
   request.set_layout_version(layout_.get_version());
   request.set_clock(std::max(request.clock(), clock_));
   if (request.has_slots()) {

@@ -125,6 +125,7 @@ class ReplicaSetService final : public SetService {
     if (status) status = check_recipient(*request);
     if (!status) co_return send_refusal(context, *request, status);
 
+    request->clear_volume_id();
     const int operation = request->operation_case();
     ++request_counts_[operation];
     if (request->has_read_blobs())
@@ -141,9 +142,14 @@ class ReplicaSetService final : public SetService {
            request.layout_version() >= layout_.get_version();
   }
 
+  bool is_for_this_set(const pb::SetRequest& request) {
+    return request.set_id() == machine_.get_state().get_set_id() &&
+           !layout_.is_other_volume(request.volume_id());
+  }
+
   // Fails unless this replica can serve `request` now.
   Status check_recipient(const pb::SetRequest& request) {
-    if (request.set_id() != machine_.get_state().get_set_id()) return ErrorCode::kNotLeader;
+    if (!is_for_this_set(request)) return ErrorCode::kNotLeader;
     if (request.has_read_blobs()) return {};
     if (!leader_) return ErrorCode::kNotLeader;
     if (!machine_.get_state().is_initialized() && request.has_import_batch()) return ErrorCode::kUnavailable;
@@ -152,7 +158,7 @@ class ReplicaSetService final : public SetService {
 
   void send_refusal(ReplyContext& context, const pb::SetRequest& request, const Status& status) {
     SetReply reply = make_reply(status);
-    if (status.code() == ErrorCode::kNotLeader && request.set_id() == machine_.get_state().get_set_id()) {
+    if (status.code() == ErrorCode::kNotLeader && is_for_this_set(request)) {
       reply.response.set_leader_address(log_.get_leader_address());
     }
     send_reply(context, reply);

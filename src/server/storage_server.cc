@@ -21,6 +21,7 @@ class RunningStorageServer final : public StorageServer {
         state_(std::move(state)),
         state_file_(loop_, disk, [this] { return get_local_state(); }),
         layout_service_(transport, layout_) {
+    layout_.set_volume_id(state_.volume_id());
     layout_.merge(state_.layout());
     state_.clear_layout();
     saved_layout_version_ = layout_.get_version();
@@ -61,9 +62,9 @@ class RunningStorageServer final : public StorageServer {
 
  private:
   void handle_update(const pb::ServerUpdate& update) {
-    if (update.volume_id() == 0 || (state_.volume_id() != 0 && state_.volume_id() != update.volume_id()))
-      return;
+    if (update.volume_id() == 0 || layout_.is_other_volume(update.volume_id())) return;
     state_.set_volume_id(update.volume_id());
+    layout_.set_volume_id(update.volume_id());
     if (update.has_usage()) layout_service_.set_usage(*state_.mutable_usage() = update.usage());
     layout_.merge(update.layout_delta());
     if (layout_.get_version() < update.layout_delta().version()) node_->request_heartbeat();

@@ -1,7 +1,9 @@
 // Failures of servers, disks and the configuration store.
+#include <absl/strings/str_replace.h>
 #include <future>
 
 #include "cluster/cluster_fixture.h"
+#include "runtime/whole_file.h"
 
 namespace shoal {
 namespace {
@@ -20,6 +22,27 @@ TEST_F(RecoveryTest, RebuildsAnEmptyDiskInEverySetAndInTheStore) {
   ASSERT_THAT(cluster.start(), Prints("started 3 processes"));
   ASSERT_NO_FATAL_FAILURE(stop_load());
   expect_intact_cluster();
+}
+
+TEST_F(RecoveryTest, ClientOfAnErasedVolumeCannotUseItsSuccessor) {
+  ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
+  TestClient old_client(cluster, 3s);
+  cluster.kill_nodes(cluster.list_nodes());
+  for (const std::string& name : cluster.list_nodes()) cluster.erase_data(name);
+  // With no added server on record, the next start creates a volume.
+  const std::filesystem::path settings_path = cluster.get_path() / "cluster.toml";
+  ASSERT_TRUE(write_whole_file(settings_path,
+                               absl::StrReplaceAll(*read_whole_file(settings_path, kMiB),
+                                                   {{"added_server_count = 3", "added_server_count = 0"}})));
+  ASSERT_THAT(cluster.start(), Succeeds());
+  TestClient new_client(cluster);
+  ASSERT_TRUE(new_client.publish_files("new", {{"file", 1}}));
+
+  const auto look_up = [](TestClient& client) {
+    return client.get_loop().run_until_complete(client.get_client().lookup_path("new/file")).code();
+  };
+  EXPECT_EQ(look_up(old_client), ErrorCode::kTimeout);
+  EXPECT_EQ(look_up(new_client), ErrorCode::kOk);
 }
 
 TEST_F(RecoveryTest, CatchesUpAnOldCopyOfADisk) {

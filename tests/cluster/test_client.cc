@@ -27,10 +27,10 @@ FileSizes make_file_sizes(const std::string& prefix, int count) {
   return files;
 }
 
-TestClient::TestClient(const LocalCluster& cluster) {
+TestClient::TestClient(const LocalCluster& cluster, Duration request_timeout) {
   const ClientSettings settings = *load_client_settings(cluster.get_path() / "client.toml");
   transport_ = std::make_unique<TcpTransport>(loop_, *TlsContext::load_file(settings.credential));
-  client_ = std::make_unique<Client>(*transport_, RouterOptions{settings.servers, 2min});
+  client_ = std::make_unique<Client>(*transport_, RouterOptions{settings.servers, request_timeout});
   const Status status = loop_.run_until_complete(client_->connect(1min));
   SHOAL_CHECK(status, "{}", status.error().to_string());
 }

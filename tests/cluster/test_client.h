@@ -20,7 +20,7 @@ FileSizes make_file_sizes(const std::string& prefix, int count);
 class TestClient {
  public:
   // Aborts if it cannot connect.
-  explicit TestClient(const LocalCluster& cluster);
+  explicit TestClient(const LocalCluster& cluster, Duration request_timeout = 2min);
 
   // Creates, writes, syncs and renames each file, in a child of the root that it creates if necessary.
   Status publish_files(const std::string& directory_name, const FileSizes& files);
