@@ -26,6 +26,7 @@ The documents of release 0.2.0 were compared with the rules. These promises had 
 | Locks exclude each other across mounts and the library | A counter under a lock; the fault `expire-locks` | A longer hold: `lock-conflict`. An old counter: `lost-update` |
 | A missing name costs one request | `shoal counters` around 4,000 lookups by each client | Three times the count: `request-count` |
 | `O_EXCL` among the threads of one mount, `RENAME_NOREPLACE`, rename against unlink | Three workloads of claims | A loser that succeeds, in each: `two-winners` |
+| `rmdir` never succeeds together with a create in its directory | One more workload of claims | In a unit test only |
 | Concurrent `O_CREAT` opens one file; appends beyond the first chunk are atomic | Two workloads of appends | A missing item, in each: `stale-or-lost` |
 | Several writers of one striped file | Six regions, each with its own versions | An old version: `stale-or-lost` |
 | A fenced write stays invisible | The rule `fenced-write-visible` | In a unit test only |

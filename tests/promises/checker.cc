@@ -38,7 +38,8 @@ bool precedes(const Call& first, const Call& second) { return first.end_time < s
 
 bool is_lost_claim(const Call& call) {
   return (call.kind == CallKind::kClaim && call.error_number == EEXIST) ||
-         (call.kind == CallKind::kRemovalClaim && call.error_number == ENOENT);
+         (call.kind == CallKind::kRemovalClaim &&
+          call.error_number == (call.operation == "rmdir" ? ENOTEMPTY : ENOENT));
 }
 
 // The errors that docs/guarantees.md allows.

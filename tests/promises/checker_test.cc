@@ -190,6 +190,14 @@ TEST(ClaimCheckTest, RequiresExactlyOneRemovalOfAName) {
               ElementsAre("application-error"));
 }
 
+TEST(ClaimCheckTest, RequiresRmdirToLoseOnlyToACreate) {
+  Call removal = make_call(CallKind::kRemovalClaim, 10, 20, 0, ENOTEMPTY);
+  removal.operation = "rmdir";
+  EXPECT_THAT(find_violated_rules({removal, make_call(CallKind::kRemovalClaim, 10, 20, 1)}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({removal, make_call(CallKind::kRemovalClaim, 10, 20, 1, ENOENT)}),
+              ElementsAre("no-winner", "no-winner"));
+}
+
 Call make_exclusive_section(int start_ms, int end_ms, Version counter) {
   return make_observation(start_ms, end_ms, {{counter}}, CallKind::kExclusiveLock);
 }

@@ -39,7 +39,7 @@ enum class CallKind : std::uint8_t {
   kObservation,           // Its result matches exactly `versions`. None: a result that no version explains.
   kNonAtomicObservation,  // Likewise, but an overlapping update may cause any result.
   kClaim,              // Competes to create `path`; the losers get EEXIST. `version` identifies the claimant.
-  kRemovalClaim,       // Likewise, to rename or unlink `path`; the losers get ENOENT.
+  kRemovalClaim,       // Likewise, to remove or use `path`; the losers get ENOENT, or ENOTEMPTY from rmdir.
   kClaimObservation,   // `versions` holds the claimant that won `path`, or nothing if none has.
   kAppend,             // Appends the item `version` to `path` and closes it, concurrently with others.
   kAppendObservation,  // `versions` holds the items of `path` in file order; 0 is a damaged item.

@@ -170,6 +170,8 @@ class LanePlan {
           return make_contended_removal_object(directory, clients, large);
         },
         4);
+    add_lane("contended-rmdir",
+             [&clients](auto directory) { return make_contended_rmdir_object(directory, clients); });
     const auto add_append_lane = [&](std::string_view workload, AppendOptions options,
                                      unsigned interval_scale) {
       add_lane(

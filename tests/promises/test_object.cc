@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <latch>
 #include <random>
 #include <thread>
 
@@ -41,6 +42,20 @@ Result<std::string> read_file(FileSystem& file_system, const std::string& path, 
 std::uint64_t generate_random(std::uint64_t limit) {
   thread_local std::mt19937_64 generator(std::random_device{}());
   return generator() % limit;
+}
+
+void run_concurrently(const ClientList& clients, std::size_t thread_count,
+                      const std::function<void(const RecordingClient&, std::size_t)>& function) {
+  const std::size_t first_client_index = generate_random(clients.size());
+  std::latch start_latch(static_cast<std::ptrdiff_t>(thread_count));
+  std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
+  for (std::size_t index = 0; index < thread_count; ++index) {
+    threads.emplace_back([&, index] {
+      start_latch.arrive_and_wait();
+      function(clients[(first_client_index + index) % clients.size()], index);
+    });
+  }
 }
 
 void TestObject::raise_recent_version(Version version) {

@@ -12,6 +12,10 @@ namespace shoal::promises {
 // Returns a uniformly distributed value in [0, limit). Thread-safe.
 std::uint64_t generate_random(std::uint64_t limit);
 
+// Calls `function` with each index below `thread_count` and a client, all at the same moment.
+void run_concurrently(const ClientList& clients, std::size_t thread_count,
+                      const std::function<void(const RecordingClient&, std::size_t)>& function);
+
 struct WriteOptions {
   std::string path;
   int open_flags = O_WRONLY;

@@ -38,7 +38,7 @@ ObjectPointer make_region_object(std::string directory, std::string path, std::u
 
 ObjectPointer make_lock_object(std::string directory, LockKind kind, std::uint64_t counter_offset);
 
-// Each update runs on all of `clients` at once: contended_workloads.cc.
+// Several of `clients` compete for one name: claim_workloads.cc.
 
 ObjectPointer make_exclusive_create_object(std::string directory, const ClientList& clients,
                                            std::size_t threads_per_client);
@@ -48,6 +48,11 @@ ObjectPointer make_exclusive_rename_object(std::string directory, const ClientLi
 // Renames one file to a name of each client in `parent`, or unlinks it.
 ObjectPointer make_contended_removal_object(std::string directory, const ClientList& clients,
                                             std::string parent);
+
+// Removes an empty directory, or creates a file in it.
+ObjectPointer make_contended_rmdir_object(std::string directory, const ClientList& clients);
+
+// Several of `clients` append to one file at once: append_workload.cc.
 
 struct AppendOptions {
   std::size_t item_size = 72;

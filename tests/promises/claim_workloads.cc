@@ -1,6 +1,3 @@
-#include <latch>
-#include <thread>
-
 #include "promises/workloads.h"
 
 namespace shoal::promises {
@@ -8,28 +5,13 @@ namespace {
 
 constexpr Version kRoundCount = 100;
 
-// Calls `function` with each index below `thread_count` and a client, all at the same moment.
-void run_concurrently(const ClientList& clients, std::size_t thread_count,
-                      const std::function<void(const RecordingClient&, std::size_t)>& function) {
-  const std::size_t first_client_index = generate_random(clients.size());
-  std::latch start_latch(static_cast<std::ptrdiff_t>(thread_count));
-  std::vector<std::jthread> threads;
-  threads.reserve(thread_count);
-  for (std::size_t index = 0; index < thread_count; ++index) {
-    threads.emplace_back([&, index] {
-      start_latch.arrive_and_wait();
-      function(clients[(first_client_index + index) % clients.size()], index);
-    });
-  }
-}
-
 // Each version is a round, in which the claimants compete for one name and then observe who won.
 class ClaimObject : public TestObject {
  public:
-  ClaimObject(std::string directory, const ClientList& clients, std::size_t threads_per_client = 1)
+  ClaimObject(std::string directory, const ClientList& clients, std::size_t claimant_count)
       : TestObject(std::move(directory), kRoundCount),
         clients_(clients),
-        claimant_count_(std::min(threads_per_client * clients.size(), kMaxClientCount)) {}
+        claimant_count_(std::min(claimant_count, kMaxClientCount)) {}
 
   Status update(const RecordingClient& first_client, Version version) final {
     SHOAL_TRY(prepare_round(first_client, version));
@@ -49,6 +31,7 @@ class ClaimObject : public TestObject {
   virtual void claim_name(const RecordingClient& client, Version version, std::size_t index) = 0;
   virtual void observe_winner(const RecordingClient& client, Version version) = 0;
 
+  [[nodiscard]] const ClientList& get_clients() const { return clients_; }
   [[nodiscard]] std::size_t get_claimant_count() const { return claimant_count_; }
 
   // The permission bits of the file identify the claimant `index`.
@@ -90,7 +73,7 @@ class ExclusiveCreateObject : public ClaimObject {
 class ExclusiveRenameObject final : public ExclusiveCreateObject {
  public:
   ExclusiveRenameObject(std::string directory, const ClientList& clients, std::string parent)
-      : ExclusiveCreateObject(std::move(directory), clients), parent_(std::move(parent)) {}
+      : ExclusiveCreateObject(std::move(directory), clients, clients.size()), parent_(std::move(parent)) {}
 
  private:
   [[nodiscard]] std::string get_path(Version version) const override {
@@ -123,20 +106,44 @@ class ExclusiveRenameObject final : public ExclusiveCreateObject {
   std::string parent_;
 };
 
-// Claimant 0 unlinks the file, and each other one renames it.
-class ContendedRemovalObject final : public ClaimObject {
- public:
-  ContendedRemovalObject(std::string directory, const ClientList& clients, std::string parent)
-      : ClaimObject(std::move(directory), clients), parent_(std::move(parent)) {}
+Result<bool> check_existence(FileSystem& file_system, const std::string& path) {
+  const Status status = to_status(file_system.get_status(path));
+  if (status.code() == ErrorCode::kNotFound) return false;
+  SHOAL_TRY(status);
+  return true;
+}
 
-  void observe(const RecordingClient& client) override {
+// Each round first creates the name that the claimants compete for.
+class RemovalObject : public ClaimObject {
+ public:
+  using ClaimObject::ClaimObject;
+
+  void observe(const RecordingClient& client) final {
     if (const Version version = get_recent_version()) observe_winner(client, version);
   }
 
- private:
+ protected:
   [[nodiscard]] std::string get_source_path(Version version) const {
     return fmt::format("{}/{}", get_directory(), version);
   }
+
+ private:
+  virtual Result<Observation> find_winners(FileSystem& file_system, Version version) const = 0;
+
+  void observe_winner(const RecordingClient& client, Version version) final {
+    static_cast<void>(client.record_observation(
+        describe_call(CallKind::kClaimObservation, "stat", get_source_path(version)),
+        [&](FileSystem& file_system) { return find_winners(file_system, version); }));
+  }
+};
+
+// Claimant 0 unlinks the file, and each other one renames it.
+class ContendedRemovalObject final : public RemovalObject {
+ public:
+  ContendedRemovalObject(std::string directory, const ClientList& clients, std::string parent)
+      : RemovalObject(std::move(directory), clients, clients.size()), parent_(std::move(parent)) {}
+
+ private:
   [[nodiscard]] std::string get_destination_path(Version version, std::size_t index) const {
     return fmt::format("{}/{}{}-{}", parent_, get_name_prefix(), version, index);
   }
@@ -161,13 +168,7 @@ class ContendedRemovalObject final : public ClaimObject {
         }));
   }
 
-  void observe_winner(const RecordingClient& client, Version version) override {
-    static_cast<void>(client.record_observation(
-        describe_call(CallKind::kClaimObservation, "stat", get_source_path(version)),
-        [&](FileSystem& file_system) { return find_winners(file_system, version); }));
-  }
-
-  Result<Observation> find_winners(FileSystem& file_system, Version version) const {
+  Result<Observation> find_winners(FileSystem& file_system, Version version) const override {
     SHOAL_ASSIGN(const bool has_source, check_existence(file_system, get_source_path(version)));
     if (has_source) return Observation();
     Observation observation;
@@ -180,70 +181,53 @@ class ContendedRemovalObject final : public ClaimObject {
     return observation;
   }
 
-  static Result<bool> check_existence(FileSystem& file_system, const std::string& path) {
-    const Status status = to_status(file_system.get_status(path));
-    if (status.code() == ErrorCode::kNotFound) return false;
-    SHOAL_TRY(status);
-    return true;
-  }
-
   std::string parent_;
 };
 
-class ContendedAppendObject final : public TestObject {
+// Claimant 0 removes an empty directory while claimant 1 creates a file in it.
+class ContendedRmdirObject final : public RemovalObject {
  public:
-  ContendedAppendObject(std::string directory, const ClientList& clients, AppendOptions options)
-      : TestObject(std::move(directory), options.round_count),
-        path_(get_directory() + "/log"),
-        clients_(clients),
-        options_(options) {}
-
-  Status update(const RecordingClient& /*client*/, Version version) override {
-    const int flags = O_WRONLY | O_APPEND | (version == 1 ? O_CREAT : 0);
-    std::atomic<bool> file_exists = version > 1;
-    const std::size_t appender_count = std::min(clients_.size(), options_.max_appender_count);
-    run_concurrently(clients_, appender_count, [&](const RecordingClient& client, std::size_t index) {
-      const Version item = version * kMaxClientCount + index;
-      static_cast<void>(client.record_change(
-          describe_call(CallKind::kAppend, "append", path_, item), [&](FileSystem& file_system) -> Status {
-            SHOAL_ASSIGN(const auto file, file_system.open_file(path_, flags, 0701));
-            file_exists = true;
-            SHOAL_TRY(file->write(0, generate_content(item, options_.item_size)));
-            return file->close();
-          }));
-    });
-    return file_exists ? Status() : Status(ErrorCode::kNotFound);
-  }
-
-  void observe(const RecordingClient& client) override {
-    if (generate_random(4) == 0) verify(client);
-  }
-
-  void verify(const RecordingClient& client) override {
-    const std::size_t item_size = options_.item_size;
-    const std::size_t max_size = options_.round_count * options_.max_appender_count * item_size;
-    observe_content(client, {path_, {}, CallKind::kAppendObservation}, max_size,
-                    [&](const std::string& content) {
-                      VersionSet items;
-                      for (std::size_t offset = 0; offset < content.size(); offset += item_size) {
-                        const VersionSet item = decode_content(content.substr(offset, item_size), item_size);
-                        items.push_back(item.empty() ? VersionRange{0} : item[0]);
-                      }
-                      return items;
-                    });
-  }
+  ContendedRmdirObject(std::string directory, const ClientList& clients)
+      : RemovalObject(std::move(directory), clients, 2) {}
 
  private:
-  std::string path_;
-  const ClientList& clients_;
-  AppendOptions options_;
+  [[nodiscard]] std::string get_child_path(Version version) const {
+    return get_source_path(version) + "/child";
+  }
+
+  Status prepare_round(const RecordingClient& client, Version version) override {
+    const std::string path = get_source_path(version);
+    return client.record_change(describe_call(CallKind::kStep, "mkdir", path),
+                                [&](FileSystem& file_system) { return file_system.create_directory(path); });
+  }
+
+  // The clients are random, so that both calls sometimes go through one mount.
+  void claim_name(const RecordingClient& /*client*/, Version version, std::size_t index) override {
+    const RecordingClient& client = get_clients()[generate_random(get_clients().size())];
+    const std::string path = get_source_path(version);
+    static_cast<void>(client.record_change(
+        describe_call(CallKind::kRemovalClaim, index == 0 ? "rmdir" : "create", path, index),
+        [&](FileSystem& file_system) {
+          return index == 0
+                     ? file_system.remove_directory(path)
+                     : to_status(file_system.open_file(get_child_path(version), kExclusiveCreateFlags, 0700));
+        }));
+  }
+
+  Result<Observation> find_winners(FileSystem& file_system, Version version) const override {
+    SHOAL_ASSIGN(const bool has_child, check_existence(file_system, get_child_path(version)));
+    if (has_child) return Observation{.versions = {{1}}};
+    SHOAL_ASSIGN(const bool has_directory, check_existence(file_system, get_source_path(version)));
+    return has_directory ? Observation() : Observation{.versions = {{0}}};
+  }
 };
 
 }  // namespace
 
 ObjectPointer make_exclusive_create_object(std::string directory, const ClientList& clients,
                                            std::size_t threads_per_client) {
-  return std::make_unique<ExclusiveCreateObject>(std::move(directory), clients, threads_per_client);
+  return std::make_unique<ExclusiveCreateObject>(std::move(directory), clients,
+                                                 threads_per_client * clients.size());
 }
 
 ObjectPointer make_exclusive_rename_object(std::string directory, const ClientList& clients,
@@ -256,9 +240,8 @@ ObjectPointer make_contended_removal_object(std::string directory, const ClientL
   return std::make_unique<ContendedRemovalObject>(std::move(directory), clients, std::move(parent));
 }
 
-ObjectPointer make_contended_append_object(std::string directory, const ClientList& clients,
-                                           AppendOptions options) {
-  return std::make_unique<ContendedAppendObject>(std::move(directory), clients, options);
+ObjectPointer make_contended_rmdir_object(std::string directory, const ClientList& clients) {
+  return std::make_unique<ContendedRmdirObject>(std::move(directory), clients);
 }
 
 }  // namespace shoal::promises
