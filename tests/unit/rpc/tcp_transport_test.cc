@@ -3,7 +3,6 @@
 
 #include <set>
 
-#include <openssl/ssl.h>
 #include "rpc/address.h"
 
 #include "unit/rpc/tcp_transport_fixture.h"
