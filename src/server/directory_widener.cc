@@ -12,6 +12,9 @@ namespace {
 // A narrow directory is listed in one reply, so at this size it is frozen even if some set is unavailable.
 constexpr std::uint32_t kMaxNarrowEntryCount = 32768;
 
+// Bounds the delay that a failed set causes before the freeze.
+constexpr Duration kMaxWaitForFreeze = 50ms;
+
 // The timeout grows with the attempts, so that a slow cluster still finishes one.
 Duration get_freeze_timeout(std::uint32_t attempt_index) {
   return 250ms * (1 << std::min(attempt_index, 4U));
@@ -40,7 +43,8 @@ DirectoryWidener::PendingInsertion::PendingInsertion(DirectoryWidener& widener, 
   if (directory_id_ == 0) return;
   auto& counts_by_session = widener_.pending_insertion_counts_[directory_id_];
   ++counts_by_session[session_id_];
-  if (counts_by_session.size() < kContendingSessionCount) return;
+  is_contended_ = counts_by_session.size() >= kContendingSessionCount;
+  if (!is_contended_) return;
   widener_.context_.state.widening_candidates.insert(directory_id_);
   widener_.start_widening(directory_id_);
 }
@@ -52,6 +56,15 @@ DirectoryWidener::PendingInsertion::~PendingInsertion() {
   if (counts_by_session.empty()) widener_.pending_insertion_counts_.erase(directory_id_);
 }
 
+Task<> DirectoryWidener::PendingInsertion::wait_for_freeze() {
+  while (widener_.freeze_deadlines_.contains(directory_id_)) {
+    const Duration remaining_time =
+        widener_.freeze_deadlines_.at(directory_id_) - widener_.context_.loop.now();
+    if (remaining_time <= 0s) break;
+    co_await widener_.freeze_deadline_removed_.wait_for(remaining_time);
+  }
+}
+
 void DirectoryWidener::start_pending_widenings() {
   for (const InodeId directory_id : context_.state.widening_candidates) start_widening(directory_id);
   for (const auto& [directory_id, widening] : context_.state.widening_directories)
@@ -59,7 +72,13 @@ void DirectoryWidener::start_pending_widenings() {
 }
 
 void DirectoryWidener::start_widening(InodeId directory_id) {
-  if (active_widenings_.insert(directory_id).second) tasks_.spawn(widen_directory(directory_id));
+  if (!active_widenings_.insert(directory_id).second) return;
+  freeze_deadlines_.emplace(directory_id, context_.loop.now() + kMaxWaitForFreeze);
+  tasks_.spawn(widen_directory(directory_id));
+}
+
+void DirectoryWidener::remove_freeze_deadline(InodeId directory_id) {
+  if (freeze_deadlines_.erase(directory_id) != 0) freeze_deadline_removed_.notify_all();
 }
 
 Task<> DirectoryWidener::widen_directory(InodeId directory_id) {
@@ -70,10 +89,15 @@ Task<> DirectoryWidener::widen_directory(InodeId directory_id) {
   } while (!co_await run_attempt(directory_id));
   context_.state.widening_candidates.erase(directory_id);
   active_widenings_.erase(directory_id);
+  remove_freeze_deadline(directory_id);
 }
 
 Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
   const Result<pb::Inode> inode = get_directory(context_.state, directory_id);
+  // The first insertions can arrive before the intent that creates their directory is resolved.
+  if (!inode && context_.state.transactions.find_conflict({make_inode_key(directory_id), false}) != nullptr) {
+    co_return ErrorCode::kConflict;
+  }
   if (!context_.state.owns(get_slot(directory_id)) || !inode ||
       inode->attributes().directory().spread() == pb::SPREAD_WIDE) {
     co_return {};
@@ -82,6 +106,7 @@ Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
     SHOAL_CO_TRY(co_await freeze_directory(directory_id));
   const std::optional<std::uint32_t> attempt_index = find_running_attempt(context_.state, directory_id);
   if (!attempt_index) co_return ErrorCode::kConflict;
+  remove_freeze_deadline(directory_id);
   tasks_.spawn(abort_after_timeout(directory_id, *attempt_index));
 
   SHOAL_CO_TRY(co_await revoke_entry_leases(directory_id));

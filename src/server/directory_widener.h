@@ -23,13 +23,20 @@ class DirectoryWidener {
     PendingInsertion& operator=(const PendingInsertion&) = delete;
     ~PendingInsertion();
 
+    [[nodiscard]] bool is_contended() const { return is_contended_; }
+    // Returns once the directory is frozen, or after a short timeout. A file that was created meanwhile
+    // would delay the widening, and keep its inode on this set for good.
+    Task<> wait_for_freeze();
+
    private:
     DirectoryWidener& widener_;
     InodeId directory_id_;  // 0 if the request inserts nothing into a narrow directory.
     std::uint64_t session_id_;
+    bool is_contended_ = false;
   };
 
-  DirectoryWidener(LeaderContext& context, LeaseManager& leases) : context_(context), leases_(leases) {}
+  DirectoryWidener(LeaderContext& context, LeaseManager& leases)
+      : context_(context), leases_(leases), freeze_deadline_removed_(context.loop) {}
 
   // Starts the widenings that the state calls for. Cheap if there are none.
   void start_pending_widenings();
@@ -38,6 +45,7 @@ class DirectoryWidener {
 
  private:
   void start_widening(InodeId directory_id);
+  void remove_freeze_deadline(InodeId directory_id);
   Task<> widen_directory(InodeId directory_id);
   Task<Status> run_attempt(InodeId directory_id);
   Task<Status> freeze_directory(InodeId directory_id);
@@ -47,6 +55,9 @@ class DirectoryWidener {
   LeaderContext& context_;
   LeaseManager& leases_;
   absl::btree_set<InodeId> active_widenings_;
+  // For the widenings that have not yet frozen their directories, when wait_for_freeze times out.
+  absl::btree_map<InodeId, MonotonicTime> freeze_deadlines_;
+  Notifier freeze_deadline_removed_;
   // By directory and then by session.
   absl::btree_map<InodeId, absl::btree_map<std::uint64_t, std::uint32_t>> pending_insertion_counts_;
   TaskScope tasks_;

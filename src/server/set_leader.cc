@@ -69,7 +69,8 @@ Task<> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest& req
 
 Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& request,
                                   std::vector<Bytes> payloads, SetReply& reply) {
-  const DirectoryWidener::PendingInsertion insertion(widener_, request);
+  DirectoryWidener::PendingInsertion insertion(widener_, request);
+  if (insertion.is_contended()) co_await insertion.wait_for_freeze();
   const bool is_streaming = request.write_inode().has_data_epoch() || request.has_reserve_chunks();
   if (!is_streaming && !has_bulk_content(payloads)) mutation_mix_.record_small_mutation(context_.loop.now());
 

@@ -112,14 +112,17 @@ void run_removal_after_aborted_widening(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-// Returns whether a new directory is wide after each of `clients` has created one file in it at once.
-bool widens_by_concurrent_creations(TestBed& test_bed, const std::vector<Client*>& clients) {
+// Each of `clients` creates one file in a new directory at once. Returns how many inodes are not in its home
+// slot.
+std::size_t count_spread_files(TestBed& test_bed, const std::vector<Client*>& clients) {
   Simulation& simulation = test_bed.get_simulation();
   const InodeId directory_id = test_bed.create_unrecorded_directory();
-  simulation.run_for(1s);
+  std::size_t spread_count = 0;
   std::size_t finished_count = 0;
   const auto create_file = [&](std::size_t index) -> Task<> {
-    expect_value(co_await clients[index]->create({directory_id, fmt::format("file{}", index)}, {}), "create");
+    const Attributes file = expect_value(
+        co_await clients[index]->create({directory_id, fmt::format("file{}", index)}, {}), "create");
+    if (get_slot(file.inode_id) != get_slot(directory_id)) ++spread_count;
     ++finished_count;
   };
   {
@@ -132,20 +135,20 @@ bool widens_by_concurrent_creations(TestBed& test_bed, const std::vector<Client*
     expect_true(simulation.run_until([&] { return finished_count == clients.size(); }, 1min),
                 "only {} creations finished", finished_count);
   }
-  simulation.run_for(1s);
-  return is_wide(test_bed, directory_id);
+  return spread_count;
 }
 
 void run_contended_directory(Simulation& simulation) {
   constexpr std::size_t kClientCount = 4 * DirectoryWidener::kContendingSessionCount;
   TestBed test_bed(simulation, generate_options(simulation, 2, kNeverWideningThreshold), kNoWorkers);
   std::vector<Client*> clients(kClientCount, &test_bed.get_client());
-  expect_true(!widens_by_concurrent_creations(test_bed, clients), "one session widened a small directory");
+  expect_true(count_spread_files(test_bed, clients) == 0, "one session widened a small directory");
   for (std::size_t index = 0; index < kClientCount; ++index) {
     clients[index] = &test_bed.connect_client(fmt::format("creator{}", index)).client;
   }
-  expect_true(widens_by_concurrent_creations(test_bed, clients), "{} sessions did not widen a directory",
-              kClientCount);
+  const std::size_t spread_count = count_spread_files(test_bed, clients);
+  expect_true(spread_count > kClientCount / 2, "only {} of {} files were created after the widening",
+              spread_count, kClientCount);
   test_bed.verify_convergence();
 }
 
