@@ -115,13 +115,14 @@ CLI::App& add_change_command(CLI::App& parent, const std::string& name, const st
 
 void add_volume_options(CLI::App& command, pb::VolumeOptions& options) {
   options.set_widening_threshold(kDefaultWideningThreshold);
-  CLI::Option* threshold = command
-                               .add_option_function<std::uint32_t>(
-                                   "--widening-threshold",
-                                   [&options](std::uint32_t count) { options.set_widening_threshold(count); },
-                                   "Number of files at which a directory is spread over all replica sets")
-                               ->check(CLI::Range(1U, kMaxWideningThreshold))
-                               ->default_str(std::to_string(kDefaultWideningThreshold));
+  CLI::Option* threshold =
+      command
+          .add_option_function<std::uint32_t>(
+              "--widening-threshold",
+              [&options](std::uint32_t count) { options.set_widening_threshold(count); },
+              "Number of files at which a directory is spread over all replica sets at the latest")
+          ->check(CLI::Range(1U, kMaxWideningThreshold))
+          ->default_str(std::to_string(kDefaultWideningThreshold));
   command
       .add_flag_callback(
           "--always-wide", [&options] { options.set_widening_threshold(0); },

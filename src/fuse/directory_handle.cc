@@ -1,21 +1,16 @@
 #include "fuse/directory_handle.h"
 
-#include "fuse/libfuse.h"
+#include <dirent.h>
+#include <linux/fuse.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
 
 namespace shoal {
 namespace {
 
 constexpr std::uint64_t kDotEntryCount = 2;
-
-// Returns the encoded size, and writes nothing unless it is at most `capacity`.
-std::size_t encode_entry(const DirectoryEntry& entry, std::uint64_t next_offset, char* output,
-                         std::size_t capacity) {
-  struct stat status = {};
-  status.st_ino = entry.inode_id;
-  status.st_mode = entry.file_type;
-  return fuse_add_direntry(nullptr, output, capacity, entry.name.c_str(), &status,
-                           static_cast<off_t>(next_offset));
-}
 
 }  // namespace
 
@@ -29,47 +24,63 @@ DirectoryHandle::DirectoryHandle(EventLoop& loop, InodeId inode_id, InodeId pare
 Task<Result<std::string>> DirectoryHandle::read_entries(std::uint64_t offset, std::size_t max_size) {
   while (is_reading_) co_await read_finished_.wait();
   is_reading_ = true;
-  if (!stream_ || offset == 0 || offset < first_offset_) restart_listing();
+  if (!stream_ || offset == 0 || offset < pages_.front().first_offset) restart_listing();
   const Status status = co_await fetch_entry(std::max(offset, kDotEntryCount));
   is_reading_ = false;
   read_finished_.notify_all();
   SHOAL_CO_TRY(status);
-  co_return encode_entries(offset, max_size);
+  co_return copy_entries(offset, max_size);
+}
+
+DirectoryHandle::EncodedPage DirectoryHandle::encode_page(std::span<const DirectoryEntry> entries,
+                                                          std::uint64_t first_offset) {
+  EncodedPage page{.first_offset = first_offset, .positions = {0}};
+  page.positions.reserve(entries.size() + 1);
+  for (const DirectoryEntry& entry : entries) {
+    page.positions.push_back(page.positions.back() + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size()));
+  }
+  page.bytes.resize(page.positions.back());
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    const DirectoryEntry& entry = entries[index];
+    const fuse_dirent header{.ino = entry.inode_id,
+                             .off = first_offset + index + 1,
+                             .namelen = static_cast<std::uint32_t>(entry.name.size()),
+                             .type = IFTODT(entry.file_type)};
+    char* const output = &page.bytes[page.positions[index]];
+    std::memcpy(output, &header, FUSE_NAME_OFFSET);
+    entry.name.copy(output + FUSE_NAME_OFFSET, entry.name.size());
+  }
+  return page;
 }
 
 void DirectoryHandle::restart_listing() {
   stream_ = open_stream_();
-  entries_ = {{".", inode_id_, S_IFDIR}, {"..", parent_id_, S_IFDIR}};
-  first_offset_ = 0;
+  const std::array<DirectoryEntry, kDotEntryCount> entries{
+      {{".", inode_id_, S_IFDIR}, {"..", parent_id_, S_IFDIR}}};
+  pages_ = {encode_page(entries, 0)};
   has_ended_ = false;
 }
 
 Task<Status> DirectoryHandle::fetch_entry(std::uint64_t offset) {
   while (offset >= get_end_offset() && !has_ended_) {
-    discard_old_entries();
-    SHOAL_CO_ASSIGN(std::vector<DirectoryEntry> page, co_await stream_->read_page());
-    has_ended_ = page.empty();
-    std::ranges::move(page, std::back_inserter(entries_));
+    while (get_end_offset() - pages_.front().get_end_offset() >= kRetainedEntryCount) pages_.pop_front();
+    SHOAL_CO_ASSIGN(const std::vector<DirectoryEntry> entries, co_await stream_->read_page());
+    has_ended_ = entries.empty();
+    if (!has_ended_) pages_.push_back(encode_page(entries, get_end_offset()));
   }
   co_return {};
 }
 
-void DirectoryHandle::discard_old_entries() {
-  for (; entries_.size() > kRetainedEntryCount; ++first_offset_) entries_.pop_front();
-}
-
-std::string DirectoryHandle::encode_entries(std::uint64_t offset, std::size_t max_size) const {
-  if (offset >= get_end_offset()) return {};
-  std::string buffer(max_size, '\0');
-  std::size_t size = 0;
-  for (; offset < get_end_offset(); ++offset) {
-    const std::size_t capacity = max_size - size;
-    const std::size_t entry_size =
-        encode_entry(entries_[offset - first_offset_], offset + 1, buffer.data() + size, capacity);
-    if (entry_size > capacity) break;
-    size += entry_size;
+std::string DirectoryHandle::copy_entries(std::uint64_t offset, std::size_t max_size) const {
+  std::string buffer;
+  for (auto page = std::ranges::upper_bound(pages_, offset, {}, &EncodedPage::get_end_offset);
+       page != pages_.end(); ++page) {
+    const std::size_t begin = page->positions[std::max(offset, page->first_offset) - page->first_offset];
+    const std::size_t end =
+        *std::prev(std::ranges::upper_bound(page->positions, begin + max_size - buffer.size()));
+    buffer.append(page->bytes, begin, end - begin);
+    if (end != page->bytes.size()) break;
   }
-  buffer.resize(size);
   return buffer;
 }
 

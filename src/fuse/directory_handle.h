@@ -1,13 +1,15 @@
 // An open directory. An offset is the index of an entry in one point-in-time listing, which begins with
 // "." and "..". Reading at offset 0 starts a new listing, as rewinddir requires.
-// The most recent kRetainedEntryCount entries are kept, because the kernel reads again what did not fit the
-// caller's buffer, and for seekdir. Seeking further back starts a new listing and skips to the index.
+// At least the most recent kRetainedEntryCount entries are kept, because the kernel reads again what did not
+// fit the caller's buffer, and for seekdir. Seeking further back starts a new listing and skips to the index.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "client/client.h"
 #include "runtime/async.h"
@@ -26,19 +28,28 @@ class DirectoryHandle {
   Task<Result<std::string>> read_entries(std::uint64_t offset, std::size_t max_size);
 
  private:
+  // Entries in the kernel's format.
+  struct EncodedPage {
+    [[nodiscard]] std::uint64_t get_end_offset() const { return first_offset + positions.size() - 1; }
+
+    std::uint64_t first_offset = 0;
+    std::string bytes;
+    std::vector<std::size_t> positions;  // Of each entry in `bytes`, and of their end.
+  };
+
+  static EncodedPage encode_page(std::span<const DirectoryEntry> entries, std::uint64_t first_offset);
   void restart_listing();
   // Fetches pages until the entry at `offset` is retained or the listing has ended.
   Task<Status> fetch_entry(std::uint64_t offset);
-  void discard_old_entries();
-  [[nodiscard]] std::string encode_entries(std::uint64_t offset, std::size_t max_size) const;
-  [[nodiscard]] std::uint64_t get_end_offset() const { return first_offset_ + entries_.size(); }
+
+  [[nodiscard]] std::string copy_entries(std::uint64_t offset, std::size_t max_size) const;
+  [[nodiscard]] std::uint64_t get_end_offset() const { return pages_.back().get_end_offset(); }
 
   InodeId inode_id_;
   InodeId parent_id_;
   StreamFactory open_stream_;
   std::unique_ptr<DirectoryStream> stream_;
-  std::deque<DirectoryEntry> entries_;
-  std::uint64_t first_offset_ = 0;
+  std::deque<EncodedPage> pages_;  // Consecutive, and never empty once there is a stream.
   bool has_ended_ = false;
   // The read of a killed caller may still run when another thread reads.
   bool is_reading_ = false;

@@ -14,6 +14,8 @@ namespace {
 // The estimate of a share's size has a relative standard deviation of 1 / sqrt(kSampleSize).
 constexpr std::uint64_t kSampleSize = 64;
 
+constexpr std::size_t kMaxCachedNameBytes = 256 * kKiB;
+
 void add_entry(pb::ListingPage& page, std::string_view name, const pb::Entry& entry) {
   page.mutable_names()->append(name).push_back('\0');
   page.add_inode_ids(entry.inode_id());
@@ -52,6 +54,16 @@ Timestamp get_change_time(const SetState& state, InodeId directory_id) {
                   state.get_identity().last_acquired_at());
 }
 
+// Requests with equal keys have equal pages.
+std::string make_page_key(const SetState& state, pb::ListWideDirectory request, const SlotSet& slots) {
+  request.mutable_listing()->clear_listing_id();
+  request.mutable_version()->set_changed_at(get_change_time(state, request.listing().directory_id()));
+  pb::SetRequest key;
+  *key.mutable_slots() = slots.to_slot_list();
+  *key.mutable_list_wide_directory() = std::move(request);
+  return key.SerializeAsString();
+}
+
 Status list_unchanged_entries(SetState& state, const pb::ListWideDirectory& request, const SlotSet& slots,
                               pb::ListingPage& page) {
   const InodeId directory_id = request.listing().directory_id();
@@ -61,10 +73,16 @@ Status list_unchanged_entries(SetState& state, const pb::ListWideDirectory& requ
       is_enforced(SafetyRule::kCheckDirectoryVersion)) {
     return ErrorCode::kConflict;
   }
+  const std::string page_key = make_page_key(state, request, slots);
+  if (const pb::ListingPage* recent_page = state.recent_listing_pages.find(page_key)) {
+    page = *recent_page;
+    return {};
+  }
   scan_page(state, Table::kWideEntry, request, slots, page,
             [&](std::string_view key, const pb::Entry& entry) {
               add_entry(page, parse_entry_key(key).name, entry);
             });
+  if (page.names().size() <= kMaxCachedNameBytes) state.recent_listing_pages[page_key] = page;
   return {};
 }
 

@@ -62,6 +62,8 @@ class SetState {
   // Hints for the leader. They are not saved, and replicas may differ in them.
   absl::btree_set<InodeId> widening_candidates;
   absl::btree_map<InodeId, Timestamp> changed_wide_directories;  // Not yet reported to their homes.
+  // The latest pages of unchanged directories, which many clients tend to list at once.
+  GenerationCache<std::string, pb::ListingPage> recent_listing_pages{4};
 
  private:
   void save_identity();

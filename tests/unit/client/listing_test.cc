@@ -97,6 +97,17 @@ TEST_F(ListingTest, AVersionIsValidUntilAnEntryChanges) {
   EXPECT_THAT(*list_names(format_version()), IsEmpty());
 }
 
+TEST_F(ListingTest, APageIsReusedOnlyUntilAnEntryChanges) {
+  create_file("first");
+  const std::string version = fmt::format("version {{ set_id: 1 changed_at: {} }}", UINT64_MAX);
+  EXPECT_THAT(*list_names(version), UnorderedElementsAre("first"));
+  // This bypasses the version, so only a reused page still has the name.
+  set_.get_state().store.remove(set_.list_keys(Table::kWideEntry).front());
+  EXPECT_THAT(*list_names(version), UnorderedElementsAre("first"));
+  create_file("second");
+  EXPECT_THAT(*list_names(version), UnorderedElementsAre("second"));
+}
+
 TEST_F(ListingTest, ARestartDoesNotValidateAnOutdatedVersion) {
   const std::string version = format_version();
   create_file("first");
