@@ -44,8 +44,8 @@ names, which cross sets three times in four as all names did before, gave 28,268
 The target was 250 µs a publish. The profile is flat and dominated by cache misses: allocation 11%, copies and
 comparisons 9%, applying entries 20% (a third of it index reads), RocksDB's background work 7%, TLS 3%, and the kernel's
 socket and scheduler paths for most of the rest. jemalloc and tcmalloc matched mimalloc within the noise (251–275 µs of
-server user time, loaded machine), as did huge pages for the heap. What we would try next: several requests in one log
-entry, and arenas for the messages of a request.
+server user time, loaded machine), as did huge pages for the heap. [cpu.md](cpu.md) continues this
+work with a better method.
 
 ## Tail latency
 

@@ -20,7 +20,7 @@ struct StorageOptions {
   std::uint64_t max_segment_bytes = 256 * kMiB;
   // A blob of up to this size is copied into the index. The commands around it in the log are larger than it
   // is, so compaction would otherwise move it (journal/tiny-blobs.md).
-  std::uint64_t max_inline_blob_bytes = 512;
+  std::uint64_t max_inline_blob_bytes = 256;
   // The index is flushed after this much log, which bounds the replay after a crash.
   std::uint64_t index_flush_log_bytes = 256 * kMiB;
   // The log that set_retention_index can keep for lagging replicas.
