@@ -32,7 +32,7 @@ sync for a rename or unlink, where we pay one or two replicated commits.
 The minority delay was expected to relieve the shared disk; it mostly saves CPU. Spinning buys 30% for twice the CPU at
 light load. The first spinner ignored how busy the thread was, and raised the CPU of a publish at 256 sessions from
 467–496 µs to 757–794 µs (400 µs of spin) and 911–1,007 µs (1,500 µs), for at most 20% more throughput. 100 µs gained
-little: 761–917 against 745–889 publishes/s through mounts. Threads now spin only while they are under 20% busy.
+little: 761–917 against 745–889 publishes/s through mounts. Threads then spun only while under 20% busy; commit.md has the present rule.
 
 ## Temporary names
 
@@ -59,12 +59,11 @@ We guessed that zero-filling the next log segment delayed the syncs. It does not
 | Synced after each 512 KiB | 66, 129, 166 |
 
 A commit takes about 3 ms at that rate, with twelve logs on one disk and one frame in flight in each, and about 165 of
-the 256 sessions are then busy, so arrivals also queue for a session. The cause of the rest is not found. Several frames
-in flight are the next thing to try.
+the 256 sessions are then busy, so arrivals also queue for a session. commit.md has the causes that were found later.
 
 ## Not built
 
 | Idea | Why not |
 |---|---|
 | A write lease on a whole directory | A way past the kernel's lock ([directory-lock.md](directory-lock.md)) for a single writer, and of no use in a shared directory. Not attempted for lack of time |
-| io_uring for the log | Would save two wakeups a commit, which spinning already saves under light load. Not measured |
+| io_uring for the log | Linux AIO does the same job; see commit.md |
