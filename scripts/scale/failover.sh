@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2154
-# Leaders get a signal, KILL or TERM, under an open-loop load, or under a closed loop with rate=0.
+# Leaders get KILL, TERM or (as a control) CONT under an open-loop load, or under a closed loop with rate=0.
 parameters=([servers]=12 [signal]=KILL [workload]=publish [rate]=4000 [repeats]=5)
 
 # Prints the longest latency of a whole operation in the two seconds around the signal.
@@ -12,12 +12,12 @@ measure_failover() {
   sleep "0.$((RANDOM % 400 + 300))"
   kill "-${parameters[signal]}" "$pid"
   wait_for_loads
-  wait_until 60 has_exited "$pid"
+  [[ ${parameters[signal]} == CONT ]] || wait_until 60 has_exited "$pid"
   jq '[.series[1:][].max_ms] | max' load.json
 }
 
 run_experiment() {
-  [[ ${parameters[signal]} =~ ^(KILL|TERM)$ ]] || exit_with_error "signal must be KILL or TERM, not ${parameters[signal]}"
+  [[ ${parameters[signal]} =~ ^(KILL|TERM|CONT)$ ]] || exit_with_error "signal must be KILL, TERM or CONT, not ${parameters[signal]}"
   start_cluster "${parameters[servers]}"
   local repeat_index target='<= 500'
   [[ ${parameters[signal]} == KILL ]] || target='< 50'

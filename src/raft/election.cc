@@ -61,6 +61,7 @@ void Election::handle_leader_message(const wire::Envelope& envelope, ConnectionI
 void Election::handle_disconnect(ConnectionId connection_id) {
   if (connection_id != heartbeat_connection_id_ || node_.leader) return;
   timer_.set_leader_disconnected(true);
+  node_.messenger.prepare_connections();
   campaign_soon();
 }
 

@@ -62,6 +62,7 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   if (heartbeat.rejoin_incarnation() == node_.rejoin.get_incarnation()) {
     stream_.rejoin_index = heartbeat.rejoin_index();
   }
+  if (heartbeat.announces_handover()) node_.messenger.prepare_connections();
   if (heartbeat.has_rebuild_order()) node_.rebuild.start(heartbeat.rebuild_order());
   check_rejoin();
 

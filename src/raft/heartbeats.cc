@@ -28,11 +28,17 @@ bool Heartbeats::is_quiet() const {
 
 Duration Heartbeats::get_interval() const { return node_.options.get_heartbeat_interval(is_idle()); }
 
+void Heartbeats::announce_handover() {
+  announces_handover_ = true;
+  request_round();
+}
+
 void Heartbeats::send_round() {
   wire::Heartbeat common;
   *common.mutable_leader() = node_.get_known_leader();
   common.set_round(++round_);
   common.set_is_idle(is_idle());
+  common.set_announces_handover(std::exchange(announces_handover_, false));
   // The followers' promises start later than now.
   const Duration lease_duration = node_.options.get_lease_duration(is_idle());
   common.set_lease_expiry_ns((node_.loop.now() + lease_duration).time_since_epoch().count());

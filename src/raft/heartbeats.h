@@ -18,6 +18,8 @@ class Heartbeats {
   [[nodiscard]] bool handle_tick();
   // Starts a round at the end of this loop iteration.
   void request_round() { round_call_.schedule(); }
+  // Starts a round that tells the followers to get ready to lead.
+  void announce_handover();
   void handle_reply(RemoteMember& member, const wire::HeartbeatReply& reply);
   // Call after a change of the voters or of which of them count.
   void update_lease();
@@ -49,6 +51,7 @@ class Heartbeats {
   // A sum of intervals, not elapsed time, so that a stall of the leader itself does not count.
   Duration unconfirmed_duration_{};
   int quiet_tick_count_ = 0;
+  bool announces_handover_ = false;
   LogIndex previous_tick_last_index_ = 0;
   MonotonicTime lease_expiry_ = MonotonicTime::min();
   std::deque<Waiter> waiters_;

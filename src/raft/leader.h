@@ -30,6 +30,8 @@ class Leader {
   // has the whole log. Resumes if it has not within election_timeout. Returns false if no voter is available.
   bool start_transfer(MemberId successor_id = 0);
 
+  void announce_handover() { heartbeats_.announce_handover(); }
+
   void handle_reply(const wire::Envelope& reply);
   // Another disk has answered at the address of `member_id`.
   void handle_other_disk(MemberId member_id, const wire::Envelope& reply);

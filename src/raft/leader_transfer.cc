@@ -23,7 +23,7 @@ void Leader::check_load() {
 }
 
 Task<> Leader::hand_over_to(MemberId successor_id) {
-  co_await node_.state_machine.prepare_handover();
+  co_await node_.prepare_handover();
   if (!start_transfer(successor_id)) abandon_transfer();
 }
 

@@ -84,6 +84,14 @@ Task<> Messenger::dispatch_reply(pb::RaftMember recipient, Channel channel, Pack
   if (reply && request_term == node_.get_term()) node_.handle_reply(recipient_id, reply->envelope);
 }
 
+void Messenger::prepare_connections() {
+  for (const pb::RaftMember& voter : node_.memberships.get_latest().voters()) {
+    if (voter.id() == node_.get_id()) continue;
+    for (const Channel channel : {Channel::kHeartbeat, Channel::kDefault})
+      node_.transport.prepare_connection(node_.memberships.resolve_address(voter), channel);
+  }
+}
+
 bool Messenger::is_from(const wire::Envelope& reply, MemberId member_id) const {
   return reply.sender_id() == member_id &&
          (reply.group_id() == node_.get_group_id() || reply.group_id() == 0);

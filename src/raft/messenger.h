@@ -39,6 +39,9 @@ class Messenger {
   // Starts a call whose reply goes to Node::handle_reply.
   void start_call(const pb::RaftMember& recipient, Channel channel, Packet packet);
 
+  // Opens the connections that this replica would need to campaign and to lead.
+  void prepare_connections();
+
   // True if `reply` comes from `member_id`, which belongs to this group or to none yet.
   [[nodiscard]] bool is_from(const wire::Envelope& reply, MemberId member_id) const;
 

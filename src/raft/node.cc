@@ -224,6 +224,15 @@ void Node::observe_term(Term term) {
   enter_term(term, 0);
 }
 
+Task<> Node::prepare_handover() {
+  // For the followers' TLS handshakes, which would otherwise be most of the stall.
+  constexpr Duration kConnectionTime = 20ms;
+  const MonotonicTime ready_time = loop.now() + kConnectionTime;
+  leader->announce_handover();
+  co_await state_machine.prepare_handover();
+  co_await sleep_for(loop, std::max(ready_time - loop.now(), Duration::zero()));
+}
+
 void Node::resign(std::optional<pb::RaftMember> successor) {
   is_resigning_ = true;
   successor_ = std::move(successor);

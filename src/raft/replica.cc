@@ -42,7 +42,7 @@ Task<> Replica::prepare_to_stop() {
   node_->election.disable_campaigns();
   if (find_leader(*node_) == nullptr) co_return;
   const Term term = node_->get_term();
-  co_await node_->state_machine.prepare_handover();
+  co_await node_->prepare_handover();
   const MonotonicTime deadline = node_->loop.now() + kMaxHandoverTime;
   // The successor may need this replica's vote, so wait until it is known to lead.
   while (node_->loop.now() < deadline && (node_->get_term() == term || node_->get_known_leader().id() == 0)) {

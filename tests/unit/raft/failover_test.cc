@@ -76,25 +76,31 @@ TEST_F(DisconnectTest, NextLeaderWaitsForTheEndOfALiveLeadersLease) {
   EXPECT_FALSE(leader->replica->has_leader_lease());
 }
 
-using HandoverTest = GroupFixture;
+class HandoverTest : public GroupFixture {
+ protected:
+  // Returns when the leader has begun a transfer, which cannot end before its followers answer.
+  void start_blocked_transfer() {
+    network.isolate(leader->get_address());
+    TaskScope handover;
+    handover.spawn(leader->replica->prepare_to_stop());
+    simulation.run_for(50ms);
+  }
+};
 
 TEST_F(HandoverTest, ProposalIsHeldUntilTheHandoverEnds) {
-  leader->machine.get_process().spawn(leader->replica->prepare_to_stop());
+  start_blocked_transfer();
   auto proposal = leader->replica->propose(Command{.id = 1000}.encode(), {}, Urgency::kImmediate);
+  network.heal();
   EXPECT_EQ(simulation.run_task(std::move(proposal)).code(), ErrorCode::kNotLeader);
   EXPECT_FALSE(leader->state_machine->is_leading());
   leader->machine.crash();
 }
 
 TEST_F(HandoverTest, HeldProposalCommitsIfTheHandoverFails) {
-  network.isolate(leader->get_address());
-  simulation.schedule(group.replica_options.election_timeout + 1ms, [this] { network.heal(); });
   for (Server* follower : {first_follower, second_follower})
     simulation.run_task(follower->replica->prepare_to_stop());
-  {
-    TaskScope handover;
-    handover.spawn(leader->replica->prepare_to_stop());
-  }
+  start_blocked_transfer();
+  simulation.schedule(group.replica_options.election_timeout, [this] { network.heal(); });
   EXPECT_TRUE(simulation.run_task(group.write(*leader, 0)));
 }
 
