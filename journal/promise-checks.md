@@ -37,7 +37,8 @@ The documents of release 0.2.0 were compared with the rules. These promises had 
 - The counter orders the critical sections, so the lock rule needs no search, and `lost-update` needs no common clock. A section is
   recorded only after its unlock has succeeded: a paused mount can return from any earlier call after its lock has expired.
 - `pause-mount` (12 s) is too short for a lock to be sure to expire. Two pauses of 19 s failed four lock holders or waiters with `EIO`.
-- 4,000 missing names cost 4,002 to 4,028 requests. The excess is lease renewals and the deletion of chunks.
+- 4,000 missing names cost 4,002 to 4,055 requests; the excess renews path leases. The servers' own `trim_chunks` requests (up to 53)
+  were counted at first, and are now left out.
 
 Still unchecked here, and left to the simulator and to `tests/mount`: hard links, extended attributes, holes, locks on parts of a
 file, the 1 s bound on a wide directory's times, and the mount option `page_cache`.

@@ -17,6 +17,7 @@ Result<RequestCounts> get_request_counts(TestCluster& cluster) {
   SHOAL_ASSIGN(const std::string output, cluster.run_admin_command({"counters", "--json"}));
   const nlohmann::json counters = nlohmann::json::parse(output);
   auto counts = counters.at("request_counts").get<RequestCounts>();
+  counts.erase("trim_chunks");  // Servers send these to free the workloads' deleted files.
   for (const nlohmann::json& server : counters.at("servers")) {
     counts["refusals"] -= server.at("stale_layout_count").get<std::int64_t>();
   }
