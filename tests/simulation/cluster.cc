@@ -62,6 +62,7 @@ ClusterOptions ClusterOptions::generate(simulator::Random& random) {
   options.storage.reclaim_interval = random.choose_value({200ms, 1000ms});
   options.storage.scrub_interval = random.choose_value({10s, 3600s});
   options.controller.replacement_delay = random.choose_value({6s, 20s});
+  options.controller.leveling_delay = random.choose_value({500ms, 30000ms});
   options.controller.high_water_mark_interval = random.choose_value({1s, 10s});
   return options;
 }
@@ -202,7 +203,6 @@ void Cluster::destroy_node(Node& node) {
 void Cluster::erase_disk(Node& node) {
   node.machine.crash();
   node.machine.get_disk_image() = {};
-  node.was_erased = true;
 }
 
 Client& Cluster::start_client(Machine& machine, Duration request_timeout) {

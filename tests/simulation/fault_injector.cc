@@ -170,15 +170,8 @@ void FaultInjector::inject_disk_damage(FaultType fault, Node& node) {
 }
 
 bool FaultInjector::claim_damage(Node& node) {
-  const pb::ReplicaStatus status = node.get_replica_status();
-  const SetId set_id = status.group_id();
+  const SetId set_id = node.get_replica_status().group_id();
   if (!node.is_config_server && set_id == kNoSet) return false;
-  // An erased disk counts as a fault until its member id has left the group.
-  const bool is_sole_successor = status.members_size() == 3 && status.commit_index() == status.last_index() &&
-                                 std::ranges::any_of(status.members(), [&](const auto& member) {
-                                   return member.member().id() == status.member_id();
-                                 });
-  if (node.was_erased && !is_sole_successor) return false;
   return damaged_nodes_.emplace(set_id, &node).first->second == &node;
 }
 
