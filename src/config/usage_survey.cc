@@ -39,7 +39,12 @@ void UsageSurvey::update(bool is_rebalancing) {
   usage_.reset();
   start_time_.reset();
   remaining_round_count_ = 0;
-  if (!has_uneven_bytes()) {
+  // In a large volume some set often changes its leader, which must not restart the delay.
+  const std::vector<SetShare> shares = monitor_.get_configuration().compute_shares();
+  if (std::ranges::any_of(
+          shares, [this](const SetShare& share) { return monitor_.find_leader(share.set_id) == nullptr; }))
+    return;
+  if (!has_uneven_bytes(shares)) {
     uneven_since_ = now;
   } else if (now - uneven_since_ >= std::max(leveling_delay_, kMinIntervalInDurations * last_duration_)) {
     uneven_since_ = now;
@@ -64,17 +69,13 @@ std::uint64_t UsageSurvey::get_total_stored_bytes() const {
   return byte_count;
 }
 
-bool UsageSurvey::has_uneven_bytes() const {
-  const std::vector<SetShare> shares = monitor_.get_configuration().compute_shares();
+bool UsageSurvey::has_uneven_bytes(std::span<const SetShare> shares) const {
   const double bytes_per_slot = static_cast<double>(get_total_stored_bytes()) / kSlotCount;
-  const auto has_leader = [this](const SetShare& share) {
-    return monitor_.find_leader(share.set_id) != nullptr;
-  };
-  return std::ranges::all_of(shares, has_leader) && std::ranges::any_of(shares, [&](const SetShare& share) {
-           const double share_bytes = bytes_per_slot * share.slot_count;
-           return std::abs(static_cast<double>(get_stored_bytes(share.set_id)) - share_bytes) >
-                  std::max<double>(kMinSignificantBytes, kUnevenDeviation * share_bytes);
-         });
+  return std::ranges::any_of(shares, [&](const SetShare& share) {
+    const double share_bytes = bytes_per_slot * share.slot_count;
+    return std::abs(static_cast<double>(get_stored_bytes(share.set_id)) - share_bytes) >
+           std::max<double>(kMinSignificantBytes, kUnevenDeviation * share_bytes);
+  });
 }
 
 Task<> UsageSurvey::run_survey() {

@@ -37,7 +37,7 @@ class UsageSurvey {
  private:
   [[nodiscard]] std::uint64_t get_stored_bytes(SetId set_id) const;
   [[nodiscard]] std::uint64_t get_total_stored_bytes() const;
-  [[nodiscard]] bool has_uneven_bytes() const;
+  [[nodiscard]] bool has_uneven_bytes(std::span<const SetShare> shares) const;
   Task<> run_survey();
   Task<Status> measure_set(SetId set_id, SlotUsage& usage);
 

@@ -143,6 +143,17 @@ TEST_P(ControlPlaneTest, UnevenBytesAreLeveledAfterTheDelayAndThenNothingMoves) 
   expect_balanced_and_intact(3);
 }
 
+TEST_P(ControlPlaneTest, SetWithoutALeaderDoesNotRestartTheLevelingDelay) {
+  fill_set(1, 18);
+  const std::uint64_t layout_version = fetch_layout().get_version();
+  simulation_.run_for(15s);
+  for (Node* node : cluster_.list_members(3)) node->machine.crash();
+  simulation_.run_for(7s);
+  cluster_.start_all_nodes();
+  simulation_.run_for(20s);
+  EXPECT_GT(fetch_layout().get_version(), layout_version);
+}
+
 TEST_P(ControlPlaneTest, GrowthTakesTheBytesOfTheFullestSet) {
   for (const SetId set_id : {1, 1, 2, 3}) fill_set(set_id, 6);
   ASSERT_TRUE(simulation_.run_task(cluster_.add_servers(1, 0)));
