@@ -111,15 +111,14 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
     return write_inode(state, write, payload_size, outcome);
   }
   pb::StripeState& stripes = *attributes.mutable_stripes();
-  if (stripes.has_open_writes()) {
-    truncate_stripes(state, attributes, attributes.size());
-  } else if (!stripes.append_pending()) {
-    stripes.set_data_epoch(stripes.data_epoch() + 1);
-  } else if (stripes.data_epoch() == request.cancelled_epoch()) {
-    truncate_stripes(state, attributes, attributes.size());
-  } else {
+  if (stripes.append_pending() && stripes.data_epoch() != request.cancelled_epoch()) {
     *outcome.mutable_attributes() = std::move(attributes);
     return ErrorCode::kConflict;
+  }
+  if (stripes.append_pending() || stripes.has_open_writes()) {
+    truncate_stripes(state, attributes, attributes.size());
+  } else {
+    stripes.set_data_epoch(stripes.data_epoch() + 1);
   }
   stripes.set_append_pending(true);
   add_reservation(attributes, {get_chunk_index(attributes.size()), get_chunk_index(end - 1) + 1});

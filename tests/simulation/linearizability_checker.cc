@@ -204,7 +204,7 @@ void mask_unread_bytes(std::deque<Operation>& operations) {
 Status search_file_history(std::deque<Operation> operations) {
   const ModelOptions options{.compares_file_sizes = true};
   mask_unread_bytes(operations);
-  const Status status = search_history(operations, options, kMaxPlainConfigurationCount);
+  Status status = search_history(operations, options, kMaxPlainConfigurationCount);
   if (status.code() != ErrorCode::kTimeout) return status;
   const Lookahead lookahead(operations);
   return search_history(operations, options, kMaxConfigurationCount, &lookahead);
