@@ -39,6 +39,8 @@ class SegmentAllocator {
   void handle_tick();
   // True if background work should yield to the log: always at a high write rate, mostly at a low one.
   [[nodiscard]] bool is_busy() const;
+  // True if the log was not written in this interval or the previous one.
+  [[nodiscard]] bool is_idle() const { return previous_interval_bytes_ + current_interval_bytes_ == 0; }
   // True if the next frame, even an empty one, would leave a segment that should be freed.
   [[nodiscard]] bool has_pending_replacement() const { return is_replacing_ && spare_.has_value(); }
 

@@ -13,11 +13,6 @@ constexpr std::uint64_t kMoveCostPerBlob = 512;
 constexpr std::uint64_t kMoveCostPerSegment = 2 * kDiskBlockSize;
 constexpr std::uint64_t kMaxReadBytes = kMiB;
 
-struct Hole {
-  std::uint64_t offset = 0;
-  std::uint64_t length = 0;
-};
-
 std::vector<Hole> find_holes(std::span<const Extent> extents, std::uint64_t file_size) {
   std::vector<Hole> holes;
   std::uint64_t begin = 0;
@@ -44,11 +39,10 @@ Result<std::vector<Extent>> load_extents(IndexReader& snapshot, SegmentId segmen
   return extents;
 }
 
-Result<CleaningResult> clean_segment(SegmentFiles& files, SegmentId segment_id,
-                                     std::vector<Extent> live_extents) {
-  SHOAL_ASSIGN(const std::shared_ptr<File> file, files.open_segment(segment_id));
-  SHOAL_ASSIGN(const std::uint64_t file_size, file->get_size());
-  const std::vector<Hole> holes = find_holes(live_extents, file_size);
+Result<CleaningPlan> plan_cleaning(SegmentFiles& files, SegmentId segment_id,
+                                   std::vector<Extent> live_extents) {
+  SHOAL_ASSIGN(const std::uint64_t file_size, files.get_segment_size(segment_id));
+  std::vector<Hole> holes = find_holes(live_extents, file_size);
   std::uint64_t live_bytes = 0;
   std::uint64_t move_cost = kMoveCostPerSegment;
   for (const Extent& extent : live_extents) {
@@ -58,18 +52,14 @@ Result<CleaningResult> clean_segment(SegmentFiles& files, SegmentId segment_id,
   const bool has_bulk =
       std::erase_if(live_extents, [](const Extent& extent) { return is_bulk(extent.size); }) > 0;
 
-  CleaningResult result{.allocated_bytes = file_size};
+  CleaningPlan plan{.allocated_bytes = file_size};
   if (has_bulk || file_size <= live_bytes + move_cost) {
-    for (const Hole& hole : holes) {
-      SHOAL_TRY(file->punch_hole(hole.offset, hole.length));
-      result.allocated_bytes -= hole.length;
-    }
-    // Otherwise a power loss could restore blocks that the usage record counts as freed.
-    if (!holes.empty()) SHOAL_TRY(file->sync());
+    for (const Hole& hole : holes) plan.allocated_bytes -= hole.length;
+    plan.holes = std::move(holes);
   }
-  result.garbage_bytes = result.allocated_bytes - std::min(result.allocated_bytes, live_bytes);
-  if (result.garbage_bytes > move_cost) result.extents_to_move = std::move(live_extents);
-  return result;
+  plan.garbage_bytes = plan.allocated_bytes - std::min(plan.allocated_bytes, live_bytes);
+  if (plan.garbage_bytes > move_cost) plan.extents_to_move = std::move(live_extents);
+  return plan;
 }
 
 Result<PackAppend> copy_extents(SegmentFiles& files, SegmentId segment_id, std::span<const Extent> extents,

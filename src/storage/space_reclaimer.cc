@@ -14,6 +14,13 @@ constexpr std::uint64_t kAvailableBytesPerDeferredByte = 64;
 constexpr std::uint64_t kMinBusyPassSegmentCount = 64;
 // A segment's extents are scanned again after its garbage has grown by this fraction of its small blobs.
 constexpr std::uint64_t kRescanDivisor = 4;
+// On a file system that discards freed blocks, freeing 256 MiB at once stalls every sync on the disk for 60
+// ms (journal/streaming.md). Paced freeing pauses between steps, unless the garbage is a large part of the
+// available space.
+constexpr std::uint64_t kMaxPacedFreeBytes = 2 * kMiB;
+constexpr int kFreePauseFactor = 4;
+constexpr Duration kMaxFreePause = 50ms;
+constexpr std::uint64_t kAvailableBytesPerPacedByte = 8;
 constexpr std::size_t kMaxMovedBlobCount = 256;  // For each sync, and each stall of the event loop.
 
 }  // namespace
@@ -58,6 +65,7 @@ Task<> SpaceReclaimer::run_pass() {
                context_.space.available_bytes / kAvailableBytesPerDeferredByte);
   if (candidates.empty() || (allocator_.is_busy() && garbage_bytes < min_busy_bytes)) co_return;
 
+  pass_garbage_bytes_ = garbage_bytes;
   state_.store_recovery_point(log_.get_directory().get_recovery_point());
   const std::shared_ptr<IndexReader> snapshot = state_.create_snapshot();
   const std::weak_ptr<const void> epoch = state_.get_pins().end_epoch();
@@ -96,7 +104,41 @@ Task<> SpaceReclaimer::wait_for_readers(std::weak_ptr<const void> epoch, std::ui
   }
 }
 
+Future<Status> SpaceReclaimer::run_on_segment(SegmentId segment_id, std::function<Status(File&)> work) {
+  return context_.run_on_disk(
+      DiskQueue::kBackground, [files = files_, segment_id, work = std::move(work)]() -> Status {
+        SHOAL_ASSIGN(const std::shared_ptr<File> file, files->open_segment(segment_id));
+        return work(*file);
+      });
+}
+
+bool SpaceReclaimer::should_pace_freeing() const {
+  return !allocator_.is_idle() && !context_.space.is_out_of_space &&
+         pass_garbage_bytes_ < context_.space.available_bytes / kAvailableBytesPerPacedByte;
+}
+
+Task<Status> SpaceReclaimer::punch_hole(SegmentId segment_id, Hole hole) {
+  while (hole.length > 0) {
+    const bool is_paced = should_pace_freeing();
+    const Hole step{hole.offset, is_paced ? std::min(hole.length, kMaxPacedFreeBytes) : hole.length};
+    const MonotonicTime start_time = context_.loop.now();
+    SHOAL_CO_TRY(co_await run_on_segment(
+        segment_id, [step](File& file) { return file.punch_hole(step.offset, step.length); }));
+    hole = {step.offset + step.length, hole.length - step.length};
+    if (is_paced)
+      co_await sleep_for(context_.loop,
+                         std::min((context_.loop.now() - start_time) * kFreePauseFactor, kMaxFreePause));
+  }
+  co_return {};
+}
+
 Task<Status> SpaceReclaimer::delete_segment(SegmentId segment_id) {
+  if (should_pace_freeing()) {
+    const Result<std::uint64_t> size = co_await context_.run_on_disk(
+        DiskQueue::kBackground, [files = files_, segment_id] { return files->get_segment_size(segment_id); });
+    // The removal frees whatever a failure leaves.
+    if (size && *size > kMaxPacedFreeBytes) static_cast<void>(co_await punch_hole(segment_id, {0, *size}));
+  }
   SHOAL_CO_TRY(co_await context_.run_on_disk(
       DiskQueue::kBackground, [files = files_, segment_id] { return files->remove_segment(segment_id); }));
   state_.get_catalog().remove_segment(segment_id);
@@ -111,17 +153,20 @@ Task<Status> SpaceReclaimer::shrink_segment(Candidate candidate, std::shared_ptr
     state_.get_index().report_error(extents.error());
     co_return extents.error();
   }
-  SHOAL_CO_ASSIGN(CleaningResult result, co_await context_.run_on_disk(
-                                             DiskQueue::kBackground, [files = files_, segment_id,
-                                                                      live = *std::move(extents)]() mutable {
-                                               return clean_segment(*files, segment_id, std::move(live));
-                                             }));
+  SHOAL_CO_ASSIGN(CleaningPlan plan, co_await context_.run_on_disk(
+                                         DiskQueue::kBackground,
+                                         [files = files_, segment_id, live = *std::move(extents)]() mutable {
+                                           return plan_cleaning(*files, segment_id, std::move(live));
+                                         }));
+  for (const Hole& hole : plan.holes) SHOAL_CO_TRY(co_await punch_hole(segment_id, hole));
+  // Otherwise a power loss could restore blocks that the usage record counts as freed.
+  if (!plan.holes.empty()) SHOAL_CO_TRY(co_await run_on_segment(segment_id, &File::sync));
   SegmentUsage& usage = state_.get_catalog().modify_usage(segment_id);
-  usage.allocated_bytes = result.allocated_bytes;
-  usage.tolerated_garbage_bytes = result.extents_to_move.empty() ? result.garbage_bytes : 0;
+  usage.allocated_bytes = plan.allocated_bytes;
+  usage.tolerated_garbage_bytes = plan.extents_to_move.empty() ? plan.garbage_bytes : 0;
   usage.has_dead_bulk = usage.bulk_bytes != candidate.usage.bulk_bytes;
   // The next pass frees the moved extents, after the index flush that makes their new locations durable.
-  const std::span<const Extent> remaining = result.extents_to_move;
+  const std::span<const Extent> remaining = plan.extents_to_move;
   for (std::size_t index = 0; index < remaining.size(); index += kMaxMovedBlobCount) {
     const auto group = remaining.subspan(index, std::min(kMaxMovedBlobCount, remaining.size() - index));
     SHOAL_CO_TRY(co_await move_extents(segment_id, {group.begin(), group.end()}));

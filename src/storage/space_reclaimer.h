@@ -4,6 +4,8 @@
 // no longer points to the space, and every reader that started before that state has finished.
 #pragma once
 
+#include <functional>
+
 #include "storage/applied_state.h"
 #include "storage/segment_cleaning.h"
 #include "storage/segmented_log.h"
@@ -28,6 +30,10 @@ class SpaceReclaimer {
   [[nodiscard]] std::vector<Candidate> select_candidates();
   Task<> wait_for_readers(std::weak_ptr<const void> epoch, std::uint64_t garbage_bytes);
   void handle_failure(SegmentId segment_id, const Error& error);
+  Future<Status> run_on_segment(SegmentId segment_id, std::function<Status(File&)> work);
+  [[nodiscard]] bool should_pace_freeing() const;
+  // Frees `hole`, a few MiB at a time while should_pace_freeing().
+  Task<Status> punch_hole(SegmentId segment_id, Hole hole);
   Task<Status> delete_segment(SegmentId segment_id);
   Task<Status> shrink_segment(Candidate candidate, std::shared_ptr<IndexReader> snapshot);
   Task<Status> move_extents(SegmentId segment_id, std::vector<Extent> extents);
@@ -37,6 +43,7 @@ class SpaceReclaimer {
   AppliedState& state_;
   SegmentedLog& log_;
   const SegmentAllocator& allocator_;
+  std::uint64_t pass_garbage_bytes_ = 0;
   std::optional<SegmentPosition> pack_end_;  // The pack that receives moved blobs.
 };
 

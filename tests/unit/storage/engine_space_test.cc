@@ -17,6 +17,28 @@ TEST_F(EngineSpaceTest, PunchesHolesForBulkBlobsWithoutCopying) {
   EXPECT_TRUE(engine_.read_state() == model_);
 }
 
+TEST_F(EngineSpaceTest, FreesLargeSegmentsInStepsWhileTheLogIsWritten) {
+  StorageOptions options = make_small_options();
+  options.max_segment_bytes = 16 * kMiB;
+  EngineFixture engine(simulation_, "large-segments", options);
+  const simulator::DiskImage& image = engine.get_machine().get_disk_image();
+  Operations removals;
+  for (int index = 0; index < 40; ++index) {
+    removals.push_back({fmt::format("B{}", index), std::nullopt});
+    engine.commit({{removals.back().key, generate(kMiB)}});
+  }
+  engine.commit(removals);
+  const Duration deadline = simulation_.now() + 10s;
+  std::uint64_t max_freed_bytes = 0;
+  for (std::uint64_t used_bytes = image.get_used_bytes(); used_bytes > 24 * kMiB;) {
+    ASSERT_LT(simulation_.now(), deadline);
+    engine.commit({{"key", "value"}});
+    const std::uint64_t previous_bytes = std::exchange(used_bytes, image.get_used_bytes());
+    max_freed_bytes = std::max(max_freed_bytes, previous_bytes - std::min(previous_bytes, used_bytes));
+  }
+  EXPECT_LE(max_freed_bytes, 4 * kMiB);
+}
+
 TEST_F(EngineSpaceTest, CompactsSparseSmallBlobsAndThenStops) {
   commit_blobs("B", 1000, 500);
   simulation_.run_for(2s);
