@@ -1,6 +1,7 @@
 // Spaces the large chunk writes of one session while replica sets report that small mutations compete with
 // them (server/mutation_mix.h). A small commit waits for every MiB ahead of it on its connection, in its log
-// and in its disk's queue, so only a bound on the chunks in flight bounds its latency (journal/streaming.md).
+// and in its disk's queue, so only a bound on the chunks in flight bounds its latency
+// (journal/stream-latency.md).
 //
 // The interval follows the latency of the writes, so the rate falls when disks or servers are slow. It is no
 // window: a write to an unavailable set does not hold back the others.

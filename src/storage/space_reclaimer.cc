@@ -15,8 +15,8 @@ constexpr std::uint64_t kMinBusyPassSegmentCount = 64;
 // A segment's extents are scanned again after its garbage has grown by this fraction of its small blobs.
 constexpr std::uint64_t kRescanDivisor = 4;
 // On a file system that discards freed blocks, freeing 256 MiB at once stalls every sync on the disk for 60
-// ms (journal/streaming.md). Paced freeing pauses between steps, unless the garbage is a large part of the
-// available space.
+// ms (journal/stream-latency.md). Paced freeing pauses between steps, unless the garbage is a large part of
+// the available space.
 constexpr std::uint64_t kMaxPacedFreeBytes = 2 * kMiB;
 constexpr int kFreePauseFactor = 4;
 constexpr Duration kMaxFreePause = 50ms;
