@@ -6,7 +6,7 @@
 
 #include "runtime/event_loop.h"
 
-namespace shoal::raft {
+namespace shoal {
 
 class ScheduledCall {
  public:
@@ -35,4 +35,4 @@ class ScheduledCall {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace shoal::raft
+}  // namespace shoal
