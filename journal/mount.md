@@ -98,3 +98,19 @@ refuses it. Only writes of a session that holds locks pay for that check.
 The record is in the inode's slot, so a late write to a later chunk still changed bytes in place under the next holder's
 lock. The expiry now raises the data epoch of every reserved chunk, and no lock is granted until that is done. Refusing
 at the chunk without the wait would need the next holder's reads to be commits.
+
+## Replies on other threads
+
+Under a load of lookups, 60% of the mount's event loop went into waking callers: each reply sends an interrupt to an idle
+virtual CPU. The commit "Write bursts of replies to the kernel on other threads" hands all but the first small reply of a
+loop iteration to two threads. Idle 32-core machine, three alternating runs of 2 s:
+
+| Operations a second | One thread | Reply threads |
+|---|---|---|
+| Cold stat, 4 mounts | 36,133, 35,477, 36,970 | 40,563, 40,197, 43,571 |
+| Cold 4 KiB read, 4 mounts | 15,628, 15,533, 17,369 | 19,866, 18,415, 18,800 |
+| Publish, 4 mounts | 2,502, 2,322, 2,680 | 2,574, 2,333, 2,688 |
+| Create, 32 mounts | 20,824, 17,825, 20,123 | 13,400, 15,704, 18,013 |
+
+It gains 15% on reads, nothing on the main job, and loses 20% on a host whose cores are busy, as a pipeline's are. The
+commit also has a check for spare cores, which was not measured. It was reverted.

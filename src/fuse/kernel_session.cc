@@ -31,7 +31,6 @@ std::uint64_t get_kernel_flags(const fuse_buf& init_request) {
 
 KernelSession::~KernelSession() {
   watch_.reset();
-  reply_writer_.reset();
   std::free(buffer_.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
@@ -58,15 +57,14 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
                          mount_point.string());
   }
   const fuse_custom_io io = {.writev =
-                                 [](int /*descriptor*/, iovec* parts, int part_count, void* session) {
-                                   return static_cast<KernelSession*>(session)->write_reply(parts,
+                                 [](int descriptor, iovec* parts, int part_count, void* session) {
+                                   return static_cast<KernelSession*>(session)->write_reply(descriptor, parts,
                                                                                             part_count);
                                  },
                              .read = [](int descriptor, void* buffer, std::size_t size,
                                         void* /*session*/) { return ::read(descriptor, buffer, size); }};
   const int descriptor = fuse_session_fd(session_);
   SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
-  reply_writer_.emplace(loop_, descriptor);
   watch_ = loop_.watch_descriptor(descriptor, [this] { read_requests(); });
   co_return co_await initialized_.get_future();
 }
@@ -105,7 +103,7 @@ void KernelSession::read_requests() {
   }
 }
 
-ssize_t KernelSession::write_reply(iovec* parts, int part_count) {
+ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count) {
   if (const std::uint64_t flags = std::exchange(extra_init_flags_, 0); flags != 0 && part_count == 2) {
     auto* init = static_cast<fuse_init_out*>(parts[1].iov_base);
     init->flags |= static_cast<std::uint32_t>(flags);
@@ -115,7 +113,7 @@ ssize_t KernelSession::write_reply(iovec* parts, int part_count) {
     const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
     timer_->record_reply(header->unique, -header->error, loop_.now());
   }
-  return reply_writer_->write_reply({parts, static_cast<std::size_t>(part_count)});
+  return ::writev(descriptor, parts, part_count);
 }
 
 }  // namespace shoal

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "raft/quorum.h"
-#include "runtime/scheduled_call.h"
+#include "raft/scheduled_call.h"
 
 namespace shoal::raft {
 

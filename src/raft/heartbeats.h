@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "raft/quorum.h"
-#include "runtime/scheduled_call.h"
+#include "raft/scheduled_call.h"
 
 namespace shoal::raft {
 

@@ -6,7 +6,7 @@
 
 #include "runtime/event_loop.h"
 
-namespace shoal {
+namespace shoal::raft {
 
 class ScheduledCall {
  public:
@@ -35,4 +35,4 @@ class ScheduledCall {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace shoal
+}  // namespace shoal::raft
