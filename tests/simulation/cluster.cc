@@ -54,7 +54,6 @@ ClusterOptions ClusterOptions::generate(simulator::Random& random) {
   options.storage.memory_bytes = random.choose_value({256 * kKiB, 8 * kMiB});
   options.storage.min_segment_bytes = random.choose_value({32 * kKiB, 256 * kKiB});
   options.storage.max_segment_bytes = options.storage.min_segment_bytes * random.choose_value({1, 4});
-  options.storage.max_inline_blob_bytes = random.choose_value({0, 16, 512});
   // Most writes have a few bytes, and would otherwise never stay in the log.
   options.storage.max_inline_blob_bytes = random.choose_value({0, 12, 512});
   options.storage.index_flush_log_bytes = random.choose_value({16 * kKiB, 256 * kKiB, 4 * kMiB});
