@@ -62,7 +62,8 @@ itself, so many streaming clients still fill a shared disk. Then only each leade
 A comparison of commit latency with its value without a stream needs a reference, which a set that always has streams never
 sees. The leader counts instead. The first rule asked for three small mutations for each chunk, which a closed loop of small
 files, once slowed by the stream, might never reach. The rule is now one for each chunk. A copy of many 2 MiB files would then
-pace itself, so replies for the first 8 MiB of a file do not count.
+pace itself, so replies for the first 8 MiB of a file do not count. The quiet figures above are from the first rule. With the
+second, loaded, the p99 was 21 and 21 ms alone, and 28 and 37 ms beside a stream of 119 and 112 MiB/s.
 
 ## Freeing space
 

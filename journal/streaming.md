@@ -78,6 +78,9 @@ Quiet, three runs of 1.5 GiB through one mount, in MiB/s. `fio` on that disk wro
 | 2 threads, 32 MiB | | 1,247, 1,474, 1,572 |
 | 8 threads, 32 MiB | | 1,373, 1,383, 1,594 |
 
+A writer with 48 pending runs instead of 24 wrote 441 and 427 against 406 and 379 MiB/s (loaded, alternating). That doubles
+each file's buffer and the time of a recall, for a write rate already near a third of the disk's, so it was not kept.
+
 Two threads suffice for that disk. With the servers on tmpfs (loaded, one or two runs), four deliver more:
 
 | Reads, MiB/s | Before | Threads | And shared read-ahead |
