@@ -60,7 +60,8 @@ Task<Status> ChunkCollector::apply_fence(const pb::ReadChunk& read) {
   if (read.chunk_index() == 0 || (chunk && chunk->data_epoch() >= read.fence_epoch())) co_return {};
   const Result<pb::StripeState> stripes = co_await fetch_stripes(read.inode_id());
   if (!stripes) co_return stripes.code() == ErrorCode::kNotFound ? Status() : ErrorCode::kUnavailable;
-  if (!IntervalSet(stripes->reserved_bounds()).contains(read.chunk_index())) co_return {};
+  const IntervalSet fenced = get_fenced_chunks(*stripes).intersect(IntervalSet(stripes->reserved_bounds()));
+  if (!fenced.contains(read.chunk_index())) co_return {};
   const Slot slot = get_chunk_slot(read.inode_id(), read.chunk_index());
   pb::SetCommand command;
   pb::TrimChunks& trim = *command.mutable_request()->mutable_trim_chunks();
