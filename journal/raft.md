@@ -35,7 +35,7 @@ grace rule is a third way to count the same votes (`ballot.h`). Two points came 
 | Heartbeat 100 ms, election timeout 300 to 400 ms | Silent leader, simulator, 200 seeds: median 351 ms, worst 496 ms. One real `kill -9` under `shoal bench publish`: 400 ms outage, no error |
 | The same heartbeat when idle | 9.3 and 10.3 ms of CPU a second for three replicas, which extrapolates to over 3 cores for 1,000 servers |
 | 300 ms when idle, with a longer promise | 2.3 to 3.4 ms for three replicas. 1,000 real idle servers: 1.27 cores (one run). Failover of an idle group takes up to 300 ms longer |
-| Detecting a closed connection | Not built: the followers must wait out the lease anyway |
+| Detecting a closed connection | At first not built, since the followers must wait out the lease anyway; see [failover.md](failover.md) |
 
 The leader counts silence in its own ticks, so that its own stall does not depose it. With 90 servers under load at a
 load average of 74 to 91, the 30 sets had no election after their first.
