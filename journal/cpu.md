@@ -82,7 +82,11 @@ time. A model of that load at 1/16 of its size (3.75 million random keys, a flus
 Each saves background time at the cost of scans, which run on the leader's event loop. Universal compaction also needs a second
 copy of the index, which a nearly full disk does not have.
 
-## What remains
+## Result
+
+The target is missed. On the idle machine, before the shared tick and with that day's changes to the log and the transactions, a publish took
+297 µs (273 to 311) at 37,400 to 44,900 a second, against 385 µs (354 to 405) at 26,600 to 30,600. With everything, simultaneous runs on the
+loaded machine gave 323, 316, 274 and 353 µs against 428, 422, 354 and 478, a ratio of 0.75.
 
 The kernel's socket, scheduler and disk paths and TLS take about 100 µs. The rest is flat: no function of ours has more than 1.5%.
 The next steps, with their shares of the profile: one extent record for a run of small blobs (about 10 µs), resolutions that travel

@@ -27,3 +27,12 @@ whole, and is read with its location, but RocksDB rewrites it in each compaction
 Choice: both, with blobs of up to 256 bytes in the index. The first limit was 512 bytes, which costs 15% more CPU time than leaving
 such a blob in the log. The choice is local to a replica: the digest uses only sizes and checksums, and a replay or a rebuild still
 stores tiny blobs in segments. An older program would take the longer index value for damage, so the data directory's format version became 2.
+
+A cost: a set's stored bytes, which status, leveling and the drain check use, leave out inline blobs, as they leave out inodes.
+
+## 20 million files
+
+`scripts/scale.sh large-set` with 64-byte files and `--memory 512MiB`, one run, on tmpfs at idle priority beside a load average of 60 to 120:
+26,800 creates a second, every file verified, a peak of 302 MiB, 4.4 GiB in each data directory, and a restart of the whole set in 2.3 s.
+The rate still fell, from 39,000 in the first 2 million to 21,000 between 14 and 18 million. The machine's load rose meanwhile, and so does
+the work of RocksDB's compaction ([cpu.md](cpu.md)).

@@ -1,6 +1,6 @@
 # shellcheck shell=bash disable=SC2154
 # Memory and restart time of one replica set with many files.
-parameters=([files]=20000000 [file_size]=0 [memory_mib]=512)
+parameters=([files]=20000000 [file_size]=64 [memory_mib]=512)
 
 report_peak_memory() {
   local name peaks=()
@@ -33,7 +33,7 @@ run_experiment() {
   for scope in leader set; do
     start_load tail create "${options[@]}" --duration 10 --record tail.record
     wait_until_loads_are_timing
-    wait_until 600 grep -q '^ *10.0 s' tail.log
+    wait_until 600 grep -Eq '^ *[1-9][0-9]+\.[0-9] s' tail.log
     if [[ $scope == leader ]]; then
       measure_restart leader_restart_seconds "$(get_first_leader)"
     else
