@@ -9,6 +9,7 @@ namespace shoal {
 namespace {
 
 constexpr Duration kSamplePeriod = 10ms;
+constexpr unsigned kMaxRunnablePercent = 75;
 constexpr std::size_t kMaxLoadAverageSize = 256;
 
 }  // namespace
@@ -30,7 +31,7 @@ bool MachineLoad::has_spare_core(MonotonicTime time) {
   const Result<std::string> content = read_whole_file("/proc/loadavg", kMaxLoadAverageSize);
   const std::optional<unsigned> runnable_count =
       content ? parse_runnable_thread_count(*content) : std::nullopt;
-  has_spare_core_ = runnable_count && 2 * *runnable_count <= kCpuCount;
+  has_spare_core_ = runnable_count && 100 * *runnable_count <= kMaxRunnablePercent * kCpuCount;
   return has_spare_core_;
 }
 
