@@ -27,6 +27,10 @@ heartbeats.
 The price: when a heartbeat round is over 30 ms late, reads wait for it. The same commit has followers hold a client's
 probe until they lead, where clients had polled with a backoff of up to 60 ms. That was not measured by itself.
 
+The simulator's `killed-leader` scenario later failed in 16 of 400 seeds, at 292 to 367 ms. With its tiny log limits the
+remaining follower needed a rebuild, which took 6 ms; but the order waited for one heartbeat tick and the report of its end for
+another. Both now start a heartbeat round at once.
+
 ## A planned stop
 
 The first attempt was to hold proposals during the transfer, and to hold probes. It did not change the longest publish:

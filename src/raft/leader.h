@@ -30,6 +30,7 @@ class Leader {
   // has the whole log. Resumes if it has not within election_timeout. Returns false if no voter is available.
   bool start_transfer(MemberId successor_id = 0);
 
+  void request_heartbeats() { heartbeats_.request_round(); }
   void announce_handover() { heartbeats_.announce_handover(); }
 
   void handle_reply(const wire::Envelope& reply);

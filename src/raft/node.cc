@@ -124,6 +124,9 @@ void Node::dispatch(Packet packet, ReplyPath path) {
     case wire::Envelope::kCampaignOrder:
       if (envelope.term() == get_term()) election.campaign_for_transfer();
       break;
+    case wire::Envelope::kRebuildNotice:
+      if (leader) leader->request_heartbeats();
+      break;
     case wire::Envelope::kRemovalNotice:
       handle_removal_notice(envelope.removal_notice());
       break;

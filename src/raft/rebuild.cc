@@ -30,6 +30,7 @@ Task<> Rebuild::run(pb::RaftMember source, LogIndex min_index) {
     failure_count_ = 0;
     logger.info("raft: rebuilt: applied_index={} bytes={}", node_.applier.get_applied_index(),
                 received_bytes_);
+    notify_leader();
   } else {
     ++failure_count_;
     logger.warn("raft: the rebuild failed and will be repeated: {}", status.error().to_string());
@@ -37,6 +38,13 @@ Task<> Rebuild::run(pb::RaftMember source, LogIndex min_index) {
     co_await sleep_for(node_.loop, kRetryDelay);
   }
   node_.notify_status_change();
+}
+
+void Rebuild::notify_leader() {
+  if (node_.get_known_leader().id() == 0) return;
+  Packet packet;
+  packet.envelope.mutable_rebuild_notice();
+  node_.messenger.send(node_.get_known_leader(), Channel::kHeartbeat, std::move(packet));
 }
 
 // Writes each batch while it fetches the next.

@@ -22,6 +22,7 @@ class Rebuild {
 
  private:
   Task<> run(pb::RaftMember source, LogIndex min_index);
+  void notify_leader();
   Task<Status> transfer(pb::RaftMember source, LogIndex min_index);
   Task<Result<Packet>> fetch_batch(const pb::RaftMember& source, wire::CheckpointRequest request);
   Task<Status> install(CheckpointInstaller& installer, AppliedPosition position);
