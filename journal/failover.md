@@ -29,7 +29,9 @@ probe until they lead, where clients had polled with a backoff of up to 60 ms. T
 
 The simulator's `killed-leader` scenario later failed in 16 of 400 seeds, at 292 to 367 ms. With its tiny log limits the
 remaining follower needed a rebuild, which took 6 ms; but the order waited for one heartbeat tick and the report of its end for
-another. Both now start a heartbeat round at once.
+another. Both now start a heartbeat round at once. One seed of 1,000 then took 11 s: the rebuild's
+source was the killed leader, and was given 10 s to return. A source that the leader no longer lists now gets only as long as the
+transfer has already taken.
 
 ## A planned stop
 

@@ -15,13 +15,39 @@ Task<> write_batch(CheckpointInstaller& installer, Bytes content, Promise<Status
 
 }  // namespace
 
+Rebuild::Rebuild(Node& node) : node_(node), order_received_(node.loop) {}
+
 void Rebuild::start(const wire::RebuildOrder& order) {
-  if (is_running() || order.sources().empty() || node_.applier.get_commit_index() >= order.min_index())
-    return;
-  task_.spawn(run(order.sources(failure_count_ % order.sources_size()), order.min_index()));
+  if (order.sources().empty() || node_.applier.get_commit_index() >= order.min_index()) return;
+  order_ = order;
+  order_received_.notify_all();
+  if (!is_running()) task_.spawn(run());
 }
 
-Task<> Rebuild::run(pb::RaftMember source, LogIndex min_index) {
+// Another source is tried at once if the leader has withdrawn the one that failed. Otherwise its next order
+// starts the next attempt.
+Task<> Rebuild::run() {
+  pb::RaftMember source;
+  do {
+    source = order_.sources(failure_count_ % order_.sources_size());
+    co_await run_attempt(source, order_.min_index());
+  } while (failure_count_ > 0 && !is_listed(source));
+  if (failure_count_ > 0) co_await sleep_for(node_.loop, kRetryDelay);
+  node_.notify_status_change();
+}
+
+bool Rebuild::is_listed(const pb::RaftMember& source) const {
+  return find_member(order_.sources(), source.id()) != nullptr;
+}
+
+// A source that the leader has lost too is worth waiting for only as long as starting again would cost.
+bool Rebuild::should_wait_for(const pb::RaftMember& source, MonotonicTime silent_since) const {
+  const Duration silence = node_.loop.now() - silent_since;
+  return silence < kMaxSourceSilence && (is_listed(source) || silence < silent_since - attempt_start_time_);
+}
+
+Task<> Rebuild::run_attempt(pb::RaftMember source, LogIndex min_index) {
+  attempt_start_time_ = node_.loop.now();
   spdlog::logger& logger = node_.loop.get_logger();
   logger.info("raft: rebuilding from {}: min_index={}", source.name(), min_index);
   received_bytes_ = 0;
@@ -35,9 +61,7 @@ Task<> Rebuild::run(pb::RaftMember source, LogIndex min_index) {
     ++failure_count_;
     logger.warn("raft: the rebuild failed and will be repeated: {}", status.error().to_string());
     if (status.code() == ErrorCode::kNoSpace) co_await discard_state(min_index);
-    co_await sleep_for(node_.loop, kRetryDelay);
   }
-  node_.notify_status_change();
 }
 
 void Rebuild::notify_leader() {
@@ -76,8 +100,8 @@ Task<Result<Packet>> Rebuild::fetch_batch(const pb::RaftMember& source, wire::Ch
   *packet.envelope.mutable_checkpoint_request() = std::move(request);
   const MonotonicTime start_time = node_.loop.now();
   Result<Packet> reply = co_await node_.messenger.call(source, Channel::kBulk, packet, kBatchTimeout);
-  while (reply.code() == ErrorCode::kUnavailable && node_.loop.now() - start_time < kMaxSourceSilence) {
-    co_await sleep_for(node_.loop, kRetryDelay);
+  while (reply.code() == ErrorCode::kUnavailable && should_wait_for(source, start_time)) {
+    co_await order_received_.wait_for(kRetryDelay);
     reply = co_await node_.messenger.call(source, Channel::kBulk, packet, kBatchTimeout);
   }
   SHOAL_CO_TRY(reply);

@@ -5,14 +5,15 @@
 #pragma once
 
 #include "raft/messenger.h"
+#include "runtime/async.h"
 
 namespace shoal::raft {
 
 class Rebuild {
  public:
-  explicit Rebuild(Node& node) : node_(node) {}
+  explicit Rebuild(Node& node);
 
-  // Has no effect while a rebuild runs, or if the order's entry is already committed here.
+  // Has no effect if the order's entry is already committed here. A running rebuild only notes its sources.
   void start(const wire::RebuildOrder& order);
 
   [[nodiscard]] bool is_running() const { return !task_.empty(); }
@@ -21,7 +22,10 @@ class Rebuild {
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
 
  private:
-  Task<> run(pb::RaftMember source, LogIndex min_index);
+  Task<> run();
+  Task<> run_attempt(pb::RaftMember source, LogIndex min_index);
+  [[nodiscard]] bool is_listed(const pb::RaftMember& source) const;
+  [[nodiscard]] bool should_wait_for(const pb::RaftMember& source, MonotonicTime silent_since) const;
   void notify_leader();
   Task<Status> transfer(pb::RaftMember source, LogIndex min_index);
   Task<Result<Packet>> fetch_batch(const pb::RaftMember& source, wire::CheckpointRequest request);
@@ -30,6 +34,9 @@ class Rebuild {
   Task<Status> replace_state(CheckpointInstaller& installer, AppliedPosition position);
 
   Node& node_;
+  wire::RebuildOrder order_;  // The latest.
+  Notifier order_received_;
+  MonotonicTime attempt_start_time_;
   bool is_installing_ = false;
   int failure_count_ = 0;
   std::uint64_t received_bytes_ = 0;

@@ -58,6 +58,12 @@ TEST_F(RebuildTest, RebuildStartsAgainWhenItsSourceRestarts) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_F(RebuildTest, RebuildSoonLeavesADeadSource) {
+  start_rebuild();
+  second_follower->machine.crash();
+  EXPECT_TRUE(group.wait_until([this] { return first_follower->get_status().applied_index() > 100; }, 5s));
+}
+
 TEST_F(RebuildTest, RebuildStartsAgainAfterPowerLoss) {
   start_rebuild();
   first_follower->machine.lose_power();
