@@ -49,7 +49,8 @@ What it costs:
 - `mkdir` is slower in three of the four comparisons. Under a wide parent the new directory can live on the entry's
   set; under a narrow one, that would put a whole tree on one set. The 29 ms at 400 servers was not investigated.
 - A directory that is hot from its creation loads one set until it has widened. With 4,000 publishes a second offered to
-  each of 17 new directories on 34 sets, p99 was 2.4 to 5.2 s, against 151 ms once they were wide.
+  each of 17 new directories on 34 sets, p99 was 2.4 to 5.2 s, against 151 ms once they were wide. Contention has since become a
+  second trigger for widening (wide-directories.md).
 - Bytes are less even on small volumes: 46% against 0.8% for the worst of 11 sets with 400,000 files.
 
 Choose `--always-wide` for a volume with few, large and busy directories.
