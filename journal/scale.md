@@ -35,7 +35,22 @@ of handshake threads in each client process. With 24 processes started at once, 
 the busy machine.
 
 On several machines, the followers already had 11,981 and 4,129 connections from earlier searches. The one with fewer
-won the election. Warm connections to followers, or TLS session resumption, would shorten the stall. Neither is built.
+won the election. With tickets and standby connections ([transport.md](transport.md)), the same experiment waited
+0.81 s after the kill and 1.6 s at first. The two were not measured apart here. One operation of that run waited 3.7 s near the
+end, probably behind the cold reads of the processes that were already verifying. Faster elections then gave 0.70 and 0.78 s.
+
+## A leader that finished nothing
+
+On 102 machines, 34,000 closed-loop sessions collected at one slow set, and operations stalled for 55 s. In 19 s its leader
+received 835,000 mutations and 575,000 probes, and synced 168 times. Its 64 MiB of pending proposals were full, so it refused, and
+each client repeated its request within 100 ms. Every iteration of the event loop read all sockets, but applied only 256 KiB of log.
+
+Three changes, measured only together: a backlog gets as much time as the rest of the iteration, up to 50 ms; a refused request backs
+off to 4 s; and a leader that answers only probes is probed down to once a second. `shoal bench publish --clients 60000 --duration 8` on
+three servers (busy machine, tmpfs) finished no publish in its 8 s before them, and was killed after 22 s. After them every publish finished, the
+last after 13.8 s. That is still a quarter of the rate with 2,000 sessions. On 102 machines the longest stall with 34,000 sessions fell to 6 s, in a build that also had leader placement.
+
+Probes still add load to the slowest set: 14,000 a second beside about 17,000 requests. Asking only the followers would remove that, and is not built.
 
 ## The configuration store's second election
 
@@ -66,7 +81,7 @@ Two effects were seen, and their shares were not separated.
 1. **The slowest leader.** In the first and third attempts, p99 reached 3 to 4 s while the median stayed under 100 ms:
    the sessions collect at one set. The two leaders that drew the most probes ran on machines with 16% and 9% of their CPU
    time stolen. One of the eight small clusters of the third attempt reached only 8,800. A large cluster nearly always
-   contains such a machine. Moving leadership away from a saturated server is the likely remedy, and is not built.
+   contains such a machine. Moving leadership away from a saturated server seemed the likely remedy.
 2. **Smaller packets.** With 34 sets a connection carries few requests at once. The tunnel processes used about as much
    CPU as ShoalFS did, on leaders and on clients. Four client machines alone on 102 servers reached 12,600 each, against
    7,600 each for 17, so the client machines are not the only limit.
@@ -74,21 +89,46 @@ Two effects were seen, and their shares were not separated.
 An open loop at 2,000 a second for each set had p99 of 2.4 to 5.2 s when it started in new directories, against 151 ms
 in widened ones. A new directory takes its whole load on one set until every set has answered the widening.
 
+### Second round: still a miss
+
+| Build | 12 machines, median of 8 | 102 machines | Of linear | p99 at 102 |
+|---|---|---|---|---|
+| Tickets only, 12 s runs | 19,700 | 60,700, with one slow leader; 138,400 later, with 3 threads | 0.36, 0.83 | 6.6 s, 0.52 s |
+| Leader placement, the overload changes, the retry cache and other CPU work | 27,200 | 158,500 | 0.69 | 0.48 s |
+| A later build, three rounds | 28,900, 30,300, 26,600 | 161,300, 158,800, 160,200 | 0.66, 0.62, 0.71 | 0.32 to 0.36 s |
+| The same, small clusters with 51 threads on each client machine | 22,500, 23,500, 22,100 | The same | 0.84, 0.79, 0.85 | |
+
+Placement made the large cluster repeatable, but the guess that it would fix the ratio was wrong: cheaper requests help most where
+they arrive in batches. What grows with the set count:
+
+- **Packets.** A leader's machine handled 87,000 TCP segments a second for 7,200 publishes at 12 machines, and 107,000 for 4,700 at 102. It used
+  1.0 and 1.4 cores outside the server process, whose loop thread was about 80% busy in both. The last row isolates this, though its 51 threads on 8 cores
+  also cost the clients something. Holding requests back to batch them was not tried: a connection carries one every 6 ms, so it would add that much latency.
+- **Retry records.** Each set sees every session, rarely, so each mutation read its record from RocksDB: 11.7% of the leader's thread
+  at 102 machines against 4.5% at 12. With a cache of sequence bounds, and the other CPU work, it is 2.3% against 1.4%. A local comparison of the cache alone
+  was inconclusive, because the loop spins.
+- **Renames across sets.** 25% of the publishes at 4 sets and 32% at 34, so 3.5 against 3.65 requests for each: 4%.
+
 ## Work that grows with the number of sets
 
 - Leaders form a full mesh on first use. On one machine that is up to 110,000 handshakes for 333 sets, and the first 10 s of
-  load ran at 443 publishes a second with p99 of 16 s.
+  load ran at 443 publishes a second with p99 of 16 s. A later build, with tickets, averaged 4,000 over the first 20 s.
 - Each set reports the times of the wide directories that it changed to their home sets every 400 ms. In the two growth
   runs, with a few hundred busy directories, that was 1.9 million requests beside 12.6 million mutations of names.
 
 ## Balance
 
-Slots are balanced, not bytes. With 400,000 files in 1,000 directories of skewed size on 11 sets, the worst set was 46%
-from the mean, against 0.8% with always-wide directories. Not fixed: a lower widening threshold would shrink it, and so
-does more data. [directory-layouts.md](directory-layouts.md) has the other side of that choice.
+[placement.md](placement.md) has the planner that evens out bytes. On 146 sets under the main job it showed two more things.
+
+- Leveling did not start in the first run. Any set without a leader restarted its delay, and there was one election. With that removed it started in both later runs.
+- It chases short-lived data when sets are tiny. With 42 MB a set, sets held 86% to 114% of the mean while leveling. 24 s later the mean was 36 MB,
+  presumably as deleted large files were freed, and they held 72% to 120%. With 76 MB a set they went from 83% to 121%, to 92% to 108%.
 
 ## Mistakes in the experiments
 
+- A script erased the cluster while a load was still verifying, and created a new volume at the same addresses. The load reported 23,960 missing
+  files. Clients now check the volume id.
+- One growth run killed no leader, because the chosen machine had none. Its p99 was 83 ms before and 77 ms during the growth.
 - The first run of 20 million files used 64 bytes of content, and slowed from 24,000 to 6,600 creates a second within
   132 s. Such content is smaller than its log entry, so the cleaner copies every blob, and its index lookups took half
   of the event loop. The run was repeated with empty files. The slowdown with tiny files remains.
