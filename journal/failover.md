@@ -24,6 +24,10 @@ heartbeats.
 | SIGKILL at peak load (`rate=0`) | 411, 467, 398 ms | 175, 177, 140 ms |
 | Simulator, 200 seeds, median and worst | 368 and 403 ms, as for a silent leader | 120 and 173 ms; idle group 257 and 402 ms |
 
+With `workload=mixed rate=2000` on a busy machine, the longest operation fell from 427, 443 and 454 ms (7986a26) to 151, 109
+and 142 ms (49ca460); other changes lie between these two. 1,000 servers on that machine (tmpfs) had 3 elections in 10 s of
+peak load, in one run.
+
 The price: when a heartbeat round is over 30 ms late, reads wait for it. The same commit has followers hold a client's
 probe until they lead, where clients had polled with a backoff of up to 60 ms. That was not measured by itself.
 
@@ -42,7 +46,8 @@ TLS handshakes in series, because followers never talk to each other.
 
 Keeping those connections open would add up to eight to every group. Instead the leader announces the handover and serves for
 20 ms more. The time without a leader fell to 1 to 4 ms, and the longest publish was 24 ms in all three runs, as in
-seconds without a stop.
+seconds without a stop. On the real disk of the busy machine (49ca460, load average 40) it was 39, 34 and 31 ms, and 18, 28 and
+41 ms in control runs without a stop.
 
 ## Placement
 
