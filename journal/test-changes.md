@@ -75,3 +75,12 @@ not read it. Commits that only add tests, or follow a renamed interface, are not
 | `797a7ae`, `5bb8c26` | Kill points, `late-commit` and `late-resolution` gain parallel variants; half of the random removals look the name up first | Stricter. The serial variants remain, and each disabled rule must still be caught in both |
 | `080d5fc` | `listing-with-lagging-clock` first changes the directory | As strict. That forces the pinned listing, which the scenario is about; the new path has its own scenario and rule |
 | `71bce70`, `4cde35c` | `late-widening-copy` and `SilentLeaderIsReplacedWithinOneSecond` move to other files | Same steps, seeds and limits |
+| `6b9507b`, `0be8718` | A saturated core is a new fault; the middle limit for inline blobs is 12 bytes | Stricter: more seeds keep their small writes in the log |
+| `f039a71` | The spin for an expected completion equals the limit instead of exceeding it | Follows a change of policy, and the assertion is now exact |
+| `4273203` | The hint at another wire version is expected on the second connection | As strict. Both assertions remain, and one was added for the first connection, which now begins with a ticket |
+| `b7694ee` | `PlannedVolume` moves to a header | The same checks |
+| `e047929` | Cluster tests wait for a killed server's exit, not for its command line to vanish | Stricter. The test restarted servers that had not exited; the timeout is unchanged |
+| `279634e` | Contention must spread more than half of the files, instead of leaving the directory wide | Stricter for the case that must widen. The case of one session now checks only its own files, so a widening after them would pass: **slightly weaker**, and no promise depends on it |
+| `157b8b2` | The handover tests block the transfer by isolating the leader | As strict: the same assertions, on a proposal that is certain to be held |
+| `ce952cc` | The new disk of a replaced member may be erased again | Stricter. It undoes `eb750b6` |
+| `d9a3ed5` | Promises: the request count leaves out `trim_chunks` | Changed by the checker's author before any failure, and not audited by another. Only servers may send that request |
