@@ -37,6 +37,12 @@ void Election::wait_for_leader() {
   timer_.postpone();
 }
 
+void Election::abandon_campaign() {
+  if (!is_campaigning()) return;
+  campaign_.cancel_all();
+  campaign_soon();
+}
+
 void Election::handle_leader_message(const wire::Envelope& envelope, ConnectionId connection_id) {
   const bool is_idle = envelope.heartbeat().is_idle();
   const MonotonicTime now = node_.loop.now();

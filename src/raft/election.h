@@ -19,6 +19,8 @@ class Election {
   void campaign_for_transfer();
   // Abandons the campaign, if any, and waits a whole timeout for a leader.
   void wait_for_leader();
+  // Abandons the campaign, if any, but remembers the leader's connection and whether it has closed.
+  void abandon_campaign();
   void disable_campaigns() { is_campaigning_enabled_ = false; }
 
   // Call for every message from the current term's leader.

@@ -128,6 +128,13 @@ Task<Status> Rebuild::install(CheckpointInstaller& installer, AppliedPosition po
   co_return co_await replace_state(installer, std::move(position));
 }
 
+// A follower that stepped down would forget its leader's connection, and so not notice if it is killed.
+void Rebuild::begin_installation() {
+  if (node_.leader) node_.step_down();
+  node_.election.abandon_campaign();
+  is_installing_ = true;
+}
+
 // Makes room on a disk that cannot hold two states. A majority without this replica holds entry `min_index`,
 // and so every committed entry that is discarded. The replica goes on voting as if it had its log: another
 // member may be lost, and the remaining one cannot lead without this vote.
@@ -137,16 +144,14 @@ Task<> Rebuild::discard_state(LogIndex min_index) {
     co_return;
   node_.loop.get_logger().warn("raft: discarding the state to make room for a rebuild: last_index={}",
                                node_.engine.get_last_index());
-  node_.step_down();
-  is_installing_ = true;
+  begin_installation();
   co_await node_.rejoin.save_voting_position();
   node_.rejoin.renew_incarnation();
   static_cast<void>(co_await replace_state(**installer, {}));
 }
 
 Task<Status> Rebuild::replace_state(CheckpointInstaller& installer, AppliedPosition position) {
-  node_.step_down();
-  is_installing_ = true;
+  begin_installation();
   node_.applier.pause();
   node_.follower.reset();
   const Status status = co_await installer.commit(std::move(position));

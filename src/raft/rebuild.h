@@ -30,6 +30,7 @@ class Rebuild {
   Task<Status> transfer(pb::RaftMember source, LogIndex min_index);
   Task<Result<Packet>> fetch_batch(const pb::RaftMember& source, wire::CheckpointRequest request);
   Task<Status> install(CheckpointInstaller& installer, AppliedPosition position);
+  void begin_installation();
   Task<> discard_state(LogIndex min_index);
   Task<Status> replace_state(CheckpointInstaller& installer, AppliedPosition position);
 

@@ -365,6 +365,34 @@ void run_killed_leader(Simulation& simulation) {
   expect_true(stall < 200ms, "failover after a kill took {} ms of virtual time", stall / 1ms);
 }
 
+// The follower has had no heartbeat since it installed its checkpoint.
+void run_killed_leader_after_rebuild(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation, 1);
+  options.storage.max_retained_log_bytes = 32 * kKiB;
+  TestBed test_bed(simulation, options);
+  Cluster& cluster = test_bed.get_cluster();
+  Node& leader = *cluster.find_leader(1);
+  NodeList followers = cluster.list_members(1);
+  std::erase(followers, &leader);
+  simulation.get_network().isolate(followers.front()->get_address());
+  create_large_files(test_bed);
+  test_bed.get_driver().start_burst(400);
+  simulation.get_network().heal();
+  for (const bool is_rebuilding : {true, false}) {
+    expect_true(
+        simulation.run_until(
+            [&] { return followers.front()->get_replica_status().is_rebuilding() == is_rebuilding; }, 1min),
+        "is_rebuilding did not become {}", is_rebuilding);
+  }
+  const Duration start_time = simulation.now();
+  leader.machine.crash();
+  expect_true(simulation.run_until([&] { return cluster.find_leader(1) != nullptr; }, 1min), "no leader");
+  expect_true(simulation.now() - start_time < 200ms, "the election took {} ms of virtual time",
+              (simulation.now() - start_time) / 1ms);
+  cluster.start_all_nodes();
+  test_bed.verify_convergence();
+}
+
 void run_planned_stop(Simulation& simulation) {
   const Duration stall = measure_stall(simulation, [](Node& leader) { Cluster::stop_node(leader, [] {}); });
   expect_true(stall < 50ms, "a planned stop stalled for {} ms of virtual time", stall / 1ms);
@@ -421,6 +449,7 @@ std::vector<Scenario> list_outage_scenarios() {
           {"full-disk", run_full_disk},
           {"failover", run_failover},
           {"killed-leader", run_killed_leader},
+          {"killed-leader-after-rebuild", run_killed_leader_after_rebuild},
           {"planned-stop", run_planned_stop},
           {"concurrent-changes", run_concurrent_changes},
           {"open-unlinked-file", run_open_unlinked_file}};
