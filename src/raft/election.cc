@@ -12,6 +12,8 @@ constexpr int kMaxSingleRoundVoterCount = 4;
 constexpr int kMinLearnerFailureCount = 16;
 constexpr int kMaxBackoffIntervalCount = 3;
 constexpr int kFailuresPerBackoffInterval = 8;
+// The campaigns before the first backoff may all end before the promise of a peer with a slower clock does.
+constexpr int kMaxDisconnectedFailureCount = kFailuresPerBackoffInterval + 1;
 
 }  // namespace
 
@@ -128,7 +130,7 @@ Task<> Election::run_campaign(bool is_transfer) {
     }
   }
   if (greatest_reply_term_ > node_.get_term()) node_.enter_term(greatest_reply_term_, 0);
-  if (++failed_campaign_count_ >= kFailuresPerBackoffInterval) timer_.set_leader_disconnected(false);
+  if (++failed_campaign_count_ >= kMaxDisconnectedFailureCount) timer_.set_leader_disconnected(false);
   timer_.set_delay(node_.options.heartbeat_interval *
                    std::min(failed_campaign_count_ / kFailuresPerBackoffInterval, kMaxBackoffIntervalCount));
 }
