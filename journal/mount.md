@@ -114,3 +114,14 @@ loop iteration to two threads. Idle 32-core machine, three alternating runs of 2
 
 It gains 15% on reads, nothing on the main job, and loses 20% on a host whose cores are busy, as a pipeline's are. The
 commit also has a check for spare cores, which was not measured. It was reverted.
+
+## A stat during a truncation
+
+The promise checker saw one size go backwards in 2.5 million calls: a `stat` returned the old size while another thread
+of the same mount was in `ftruncate`, after a second mount had seen the new one. The mount's replies were right. With the
+SETATTR reply delayed by 1 s, Linux 7.3 kept returning its own old size for that second, whatever GETATTR said.
+
+A GETATTR now waits until the truncation is answered and its caller has run, which `/proc` shows, and then reads the
+attributes again. It waits for one truncation only, or a thread that truncates in a loop would starve it. A reproducer
+went from 6 wrong sizes in 66,700 observations to 0 in 58,684 and 52,667. The mount cannot see a truncation before the
+kernel has sent it, so a window of one request's delivery remains. Giving `stat` another node meanwhile would not help `fstat`.

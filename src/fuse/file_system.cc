@@ -28,6 +28,7 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, FileSystemOptions option
       options_(options),
       files_(client),
       creations_(loop),
+      truncations_(loop),
       operation_finished_(loop) {}
 
 void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {

@@ -17,6 +17,7 @@
 #include "fuse/lookup_history.h"
 #include "fuse/node_table.h"
 #include "fuse/request.h"
+#include "fuse/truncation_tracker.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -125,6 +126,8 @@ class FileSystem {
   Task<Result<Attributes>> check_directory_change(const Caller& caller, NodeId directory);
   Task<Status> check_removal(const Caller& caller, NodeLocation location);
   Task<Result<Attributes>> create_inode(const Caller& caller, NodeLocation location, NewFile file);
+  Task<Status> apply_attribute_changes(Request& request, NodeId node_id, AttributeChanges changes,
+                                       bool is_open_for_writing);
   Task<Result<Attributes>> change_attributes(const Caller& caller, Attributes permissions,
                                              AttributeChanges changes, bool is_open_for_writing);
 
@@ -152,6 +155,7 @@ class FileSystem {
   LookupHistory lookup_history_;
   FileTable files_;
   FileCreations creations_;
+  TruncationTracker truncations_;
   std::uint64_t last_directory_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
   bool is_closing_ = false;

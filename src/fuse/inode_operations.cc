@@ -24,8 +24,11 @@ Result<Attributes> FileSystem::map_missing_node(NodeId node_id, Result<Attribute
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
 Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool is_cache_validation) {
   request.enable_abandonment();
-  Result<Attributes> attributes =
-      map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id)));
+  const InodeId inode_id = nodes_.get_inode_id(node_id);
+  Result<Attributes> attributes = co_await client_.get_attributes(inode_id);
+  if (co_await truncations_.wait_for_truncation(node_id, request.get_thread_id()))
+    attributes = co_await client_.get_attributes(inode_id);
+  attributes = map_missing_node(node_id, std::move(attributes));
   SHOAL_CO_TRY(attributes);
   nodes_.update_attributes(node_id, *attributes);
   files_.update_permissions(*attributes);
@@ -49,6 +52,14 @@ Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, Att
 Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                                         bool is_open_for_writing) {
   if (is_empty(changes)) co_return co_await get_attributes(request, node_id, /*is_cache_validation=*/false);
+  if (changes.size) truncations_.record_request(node_id, request.get_thread_id());
+  const Status status = co_await apply_attribute_changes(request, node_id, changes, is_open_for_writing);
+  if (changes.size) truncations_.record_reply(node_id);
+  co_return status;
+}
+
+Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_id, AttributeChanges changes,
+                                                 bool is_open_for_writing) {
   const Caller& caller = request.get_caller();
   // For root, only the effect of chown on setuid and setgid depends on the inode.
   Attributes permissions{.inode_id = nodes_.get_inode_id(node_id)};

@@ -52,6 +52,12 @@ CreatingCall find_creating_call(pid_t thread_id) {
   return {.is_mknod = number == SYS_mknodat};
 }
 
+bool is_runnable(pid_t thread_id) {
+  char state = 0;
+  read_status_field(thread_id, "State:") >> state;
+  return state == 'R';
+}
+
 bool has_fatal_signal(pid_t thread_id) {
   const std::uint64_t pending =
       read_signal_mask(thread_id, "SigPnd:") | read_signal_mask(thread_id, "ShdPnd:");

@@ -8,9 +8,10 @@
 
 namespace shoal {
 
-// Both return false if the thread is not visible in /proc.
+// These return false if the thread is not visible in /proc.
 bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id);
 bool has_fatal_signal(pid_t thread_id);
+bool is_runnable(pid_t thread_id);
 
 struct CreatingCall {
   bool is_mknod = false;
