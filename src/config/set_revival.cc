@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/escape.h"
 #include "config/set_formation.h"
@@ -12,6 +13,12 @@ namespace {
 
 // Longer than a restart of a process, and than any lease that a lost leader has granted.
 constexpr Duration kMinSilence = 30s;
+
+bool is_voter(const pb::ReplicaStatus& replica, std::uint64_t member_id) {
+  return std::ranges::any_of(replica.members(), [&](const pb::MemberStatus& status) {
+    return status.is_voter() && status.member().id() == member_id;
+  });
+}
 
 class RevivalPlanner {
  public:
@@ -74,8 +81,13 @@ class RevivalPlanner {
     revival.set_version(version);
     *set.add_members() = *revival.mutable_survivor() = make_member(survivor_->server());
     revival.set_survivor_last_index(survivor_->replica().last_index());
+    set.set_membership_version(version);
+    for (const pb::RaftMember& member : set_.members()) {
+      if (set.members_size() < kReplicaCount && is_pending_replacement(member)) *set.add_members() = member;
+    }
     for (const pb::RaftMember& member : members_) {
-      if (member.id() != revival.survivor().id()) *revival.add_revoked_members() = member;
+      if (std::ranges::count(set.members(), member.id(), &pb::RaftMember::id) == 0)
+        *revival.add_revoked_members() = member;
     }
     while (set.members_size() < kReplicaCount) {
       const pb::ServerRecord* spare = choose_spare(monitor_, set, "", {});
@@ -100,9 +112,19 @@ class RevivalPlanner {
     return heartbeat != nullptr && heartbeat->replica().group_id() == set_.id() ? heartbeat : nullptr;
   }
 
+  // True for a former spare that was assigned to the set and has no vote. No former member can use it for a
+  // majority.
+  [[nodiscard]] bool is_pending_replacement(const pb::RaftMember& member) const {
+    const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member);
+
+    return heartbeat != nullptr && heartbeat != survivor_ && !is_voter(survivor_->replica(), member.id());
+  }
+
   void consider_survivor(const pb::Heartbeat* heartbeat) {
     const auto get_position = [](const pb::Heartbeat* candidate) {
-      return std::pair(candidate->replica().last_term(), candidate->replica().last_index());
+      const pb::ReplicaStatus& replica = candidate->replica();
+      return std::tuple(replica.last_term(), replica.last_index(),
+                        is_voter(replica, candidate->server().member_id()));
     };
     if (heartbeat == nullptr || heartbeat->replica().last_index() == 0) return;
     if (survivor_ == nullptr || get_position(heartbeat) > get_position(survivor_)) survivor_ = heartbeat;

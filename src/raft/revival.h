@@ -1,6 +1,6 @@
 // Continues a group that has lost its majority for good, from one replica's log (journal/revival.md).
 //
-// No entry is forged. The survivor campaigns among the new members, whose disks are empty, and its first
+// No entry is forged. The survivor campaigns among the new members, who hold no later entry, and its first
 // entry as leader records them. Nothing commits until one of them has the whole state, so every later commit
 // has two copies. The survivor durably refuses its former peers, which might otherwise overwrite its log.
 #pragma once

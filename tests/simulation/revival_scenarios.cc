@@ -68,6 +68,27 @@ void run_refused_revival(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// The followers return with empty disks before the leader steps down, so one is assigned to the set again.
+void run_revival_after_quick_return(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation);
+  options.spare_count = 0;
+  TestBed test_bed(simulation, options);
+  Cluster& cluster = test_bed.get_cluster();
+  test_bed.run_burst(15);
+  const Node* leader = cluster.find_leader(kSetId);
+  for (Node* node : cluster.list_members(kSetId)) {
+    if (node == leader) continue;
+    // The leader has reported the first follower as silent when the second fails.
+    simulation.run_for(5s);
+    node->machine.crash();
+    Cluster::erase_disk(*node);
+  }
+  cluster.start_all_nodes();
+  simulation.run_for(kOutageDuration);
+  expect_value(revive_set(test_bed, {}), "reviving a set");
+  test_bed.verify_convergence();
+}
+
 // The survivor and the spares lose power at random moments of the revival.
 void run_interrupted_revival(Simulation& simulation) {
   simulator::Random& random = simulation.get_random();
@@ -169,6 +190,7 @@ void run_restore_from_last_config_server(Simulation& simulation) {
 std::vector<Scenario> list_revival_scenarios() {
   return {{"refused-revival", run_refused_revival},
           {"restore-from-last-config-server", run_restore_from_last_config_server},
+          {"revival-after-quick-return", run_revival_after_quick_return},
           {"interrupted-revival", run_interrupted_revival},
           {"return-after-revival", run_return_after_revival},
           {"revival-from-lagging-member", run_revival_from_lagging_member}};
