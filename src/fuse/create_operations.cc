@@ -27,6 +27,7 @@ Task<Result<Attributes>> FileSystem::create_or_find_file(const Caller& caller, N
 
 Task<Status> FileSystem::create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags) {
   if (options_.commits_create_in_open && find_creating_call(request.get_thread_id()).open_flags) {
+    has_refused_create_ = true;
     request.send_reply(fuse_reply_err, ENOSYS);
     co_return {};
   }
@@ -40,7 +41,8 @@ Task<Status> FileSystem::create_file(Request& request, NodeLocation location, st
 
 Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation location, std::uint32_t mode) {
   const Caller& caller = request.get_caller();
-  CreatingCall call = find_creating_call(request.get_thread_id());
+  CreatingCall call =
+      has_refused_create_ ? find_creating_call(request.get_thread_id()) : CreatingCall{.is_mknod = true};
   if (call.is_mknod) co_return co_await create_node(request, std::move(location), {.mode = mode});
   FileCreation creation{
       .thread_id = request.get_thread_id(), .caller = caller, .location = location, .mode = mode};

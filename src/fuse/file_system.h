@@ -156,6 +156,7 @@ class FileSystem {
   FileTable files_;
   FileCreations creations_;
   TruncationTracker truncations_;
+  bool has_refused_create_ = false;  // Until then, only mknod(2) sends MKNOD.
   std::uint64_t last_directory_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
   bool is_closing_ = false;

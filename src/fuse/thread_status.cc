@@ -46,7 +46,10 @@ CreatingCall find_creating_call(pid_t thread_id) {
   if (!(file >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2])) return {};
   std::uint64_t flags = number == SYS_openat ? arguments[2] : 0;
 #ifdef SYS_open
+  // An architecture has all three of these calls or none.
   if (number == SYS_open) flags = arguments[1];
+  if (number == SYS_creat) flags = O_CREAT | O_WRONLY | O_TRUNC;
+  if (number == SYS_mknod) return {.is_mknod = true};
 #endif
   if ((flags & O_CREAT) != 0) return {.open_flags = static_cast<int>(flags)};
   return {.is_mknod = number == SYS_mknodat};

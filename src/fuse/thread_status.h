@@ -15,7 +15,7 @@ bool is_runnable(pid_t thread_id);
 
 struct CreatingCall {
   bool is_mknod = false;
-  std::optional<int> open_flags;  // Present for open and openat with O_CREAT.
+  std::optional<int> open_flags;  // Present for creat, and for open and openat with O_CREAT.
 };
 
 // Identifies the system call in which a thread is blocked. The result is empty for any other call, for a

@@ -1,7 +1,9 @@
 // open(O_CREAT) is committed after the kernel has announced the name, unless the mount cannot identify the
 // call.
+#include <linux/capability.h>
 #include <linux/openat2.h>
 #include <sys/inotify.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -89,6 +91,65 @@ TEST_F(CreationTest, UnidentifiedCallsRaceLikeOthers) {
     const int result = call_openat2(second_ / name, flags, 0644);
     ASSERT_EQ(std::multiset({result, competitor.get()}), std::multiset({0, is_exclusive ? EEXIST : 0}));
   }
+}
+
+// Returns the errors of `create_file`, which several threads call for one name that they also remove.
+std::set<int> collect_race_errors(const std::vector<path>& mount_points, int (*create_file)(const path&)) {
+  constexpr int kThreadsPerMount = 3;
+  constexpr int kCallsPerThread = 500;
+  const auto create_and_remove = [create_file](const path& file_path) {
+    std::set<int> errors;
+    for (int iteration = 0; iteration < kCallsPerThread; ++iteration) {
+      errors.insert(create_file(file_path));
+      ::unlink(file_path.c_str());
+    }
+    return errors;
+  };
+  std::vector<std::future<std::set<int>>> threads;
+  for (const path& mount_point : mount_points) {
+    for (int index = 0; index < kThreadsPerMount; ++index)
+      threads.push_back(std::async(std::launch::async, create_and_remove, mount_point / "contended"));
+  }
+  std::set<int> errors;
+  for (auto& thread : threads) errors.merge(thread.get());
+  errors.erase(0);
+  return errors;
+}
+
+TEST_F(CreationTest, CreatSucceedsWhileOtherMountsCreateAndRemoveTheName) {
+  const auto call_creat = [](const path& file_path) {
+    const int descriptor = ::creat(file_path.c_str(), 0644);
+    return descriptor < 0 ? errno : ::close(descriptor);
+  };
+  const path third = add_mount({});
+  write_file(third / "first", "");
+  EXPECT_EQ(collect_race_errors({first_, second_, third}, call_creat), std::set<int>());
+}
+
+#ifdef SYS_mknod
+// musl makes this system call, and glibc makes mknodat.
+TEST_F(CreationTest, MknodFailsOnlyWithEexistWhileOtherMountsCreateAndRemoveTheName) {
+  const auto call_mknod = [](const path& file_path) {
+    return get_errno(::syscall(SYS_mknod, file_path.c_str(), S_IFREG | 0644, 0));
+  };
+  const path third = add_mount({});
+  write_file(third / "first", "");
+  EXPECT_EQ(collect_race_errors({first_, second_, third}, call_mknod), std::set({EEXIST}));
+}
+#endif
+
+TEST_F(CreationTest, MknodFailsOnlyWithEexistOnMountsThatMayNotTraceTheCaller) {
+  if (::geteuid() != 0) GTEST_SKIP() << "dropping a capability needs root";
+  std::vector<path> mount_points;
+  // The bounding set belongs to this thread, and limits the processes that it starts.
+  std::jthread([&] {
+    ASSERT_EQ(get_errno(::prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE)), 0);
+    for (int index = 0; index < 3; ++index) mount_points.push_back(add_mount({}));
+  }).join();
+  const auto call_mknod = [](const path& file_path) {
+    return get_errno(::mknod(file_path.c_str(), S_IFREG | 0644, 0));
+  };
+  EXPECT_EQ(collect_race_errors(mount_points, call_mknod), std::set({EEXIST}));
 }
 
 TEST_F(CreationTest, OnlyTheCreatingCallMayWriteToAReadOnlyFile) {
