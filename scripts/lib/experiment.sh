@@ -145,11 +145,12 @@ get_memory_mib() {
 
 # Usage: start_load NAME BENCH_ARGUMENT... The result goes to NAME.json.
 start_load() {
-  local name=$1
+  local name=$1 target=(--config cluster/client.toml)
   shift
+  [[ " $* " != *" --mount "* ]] || target=()
   print_step "Running bench $*"
   : >"$name.log"
-  "$SHOAL" bench "$@" --config cluster/client.toml --json >"$name.json" 2>"$name.log" &
+  "$SHOAL" bench "$@" "${target[@]}" --json >"$name.json" 2>"$name.log" &
   load_pids[$name]=$!
 }
 

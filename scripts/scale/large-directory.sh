@@ -5,17 +5,17 @@ parameters=([servers]=12 [files]=2000000 [small_files]=10000 [file_size]=256 [ro
 # Usage: run_in_directory small|large WORKLOAD BENCH_OPTION...
 run_in_directory() {
   local -A file_counts=([small]=${parameters[small_files]} [large]=${parameters[files]})
-  run_load "$1" "${@:2}" --seed "$seed" --clients 1000 --files "${file_counts[$1]}" \
+  run_load "$1" "${@:2}" --seed "$seed" --files "${file_counts[$1]}" \
     --file-size "${parameters[file_size]}" --record "$1.record" --defer-verification
 }
 
-# Usage: compare_rates WORKLOAD BENCH_OPTION... Each round has a new small directory.
+# Usage: compare_rates NAME WORKLOAD BENCH_OPTION... Each round has a new small directory.
 compare_rates() {
   local round small_rates=() large_rates=()
   for ((round = 0; round < parameters[rounds]; ++round)); do
-    run_in_directory small "$@"
+    run_in_directory small "${@:2}"
     small_rates+=("$(jq '.operations_per_second | round' small.json)")
-    run_in_directory large "$@" --resume
+    run_in_directory large "${@:2}" --resume
     large_rates+=("$(jq '.operations_per_second | round' large.json)")
   done
   echo "$1_per_second small: ${small_rates[*]} large: ${large_rates[*]}"
@@ -42,10 +42,11 @@ measure_listing() {
 run_experiment() {
   seed=$RANDOM
   start_cluster "${parameters[servers]}"
-  run_in_directory large create --count 1 --create-with-content
+  run_in_directory large create --clients 1000 --count 1 --create-with-content
   measure_listing
-  compare_rates lookup --duration 3
-  compare_rates publish --count "${parameters[publishes]}"
+  compare_rates lookup lookup --clients 1000 --duration 3
+  compare_rates mount_lookup lookup --clients 1000 --duration 3 --mount mount
+  compare_rates publish publish --clients 1000 --count "${parameters[publishes]}"
   run_load verify verify --record large.record --clients 1000
   report_figure verified_file_count "$(jq .verified_file_count verify.json)"
 }
