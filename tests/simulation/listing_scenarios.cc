@@ -11,8 +11,6 @@ namespace {
 using enum OperationType;
 using Request = pb::SetRequest;
 
-constexpr WorkloadOptions kNoWorkers{0, 0};
-
 ClusterOptions generate_wide_options(Simulation& simulation, std::size_t set_count) {
   ClusterOptions options = ClusterOptions::generate(simulation.get_random());
   options.set_count = set_count;

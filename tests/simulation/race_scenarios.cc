@@ -9,16 +9,6 @@ namespace {
 using enum OperationType;
 using Request = pb::SetRequest;
 
-constexpr WorkloadOptions kNoWorkers{0, 0};
-
-ClusterOptions generate_options(Simulation& simulation, std::size_t set_count,
-                                std::uint32_t widening_threshold = 0) {
-  ClusterOptions options = ClusterOptions::generate(simulation.get_random());
-  options.set_count = set_count;
-  options.widening_threshold = widening_threshold;
-  return options;
-}
-
 bool is_commit(const SetPacket& packet) {
   return packet.is_request(Request::kExecute) && packet.request.execute().has_transaction();
 }
@@ -42,7 +32,7 @@ ClientConnection connect_renamer(TestBed& test_bed, const Operation& rename, boo
 // The request that would commit a transaction arrives after a participant has recovered it.
 template <bool kIsParallel>
 void run_late_commit(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
   const Operation rename = prepare_rename(test_bed);
   const ClientConnection renamer = connect_renamer(test_bed, rename, kIsParallel);
   PacketGate gate(simulation, [](const SetPacket& packet) {
@@ -61,7 +51,7 @@ void run_late_commit(Simulation& simulation) {
 // A participant learns of a commit only long after it.
 template <bool kIsParallel>
 void run_late_resolution(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
   const Operation rename = prepare_rename(test_bed);
   const ClientConnection renamer = connect_renamer(test_bed, rename, kIsParallel);
   PacketGate gate(simulation, [](const SetPacket& packet) {
@@ -81,7 +71,7 @@ void run_late_resolution(Simulation& simulation) {
 
 // A set learns that a wide directory exists after it has confirmed that directory's removal.
 void run_late_attachment(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
   const auto [location, directory_id] = test_bed.create_directory_on_set(1);
   const ClientConnection creator = test_bed.connect_client("creator");
   const Operation create{
@@ -99,7 +89,7 @@ void run_late_attachment(Simulation& simulation) {
 
 // The batches of a move arrive again after the destination has changed the data.
 void run_repeated_import(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 1));
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1));
   test_bed.run_burst(20);
   std::vector<simulator::Packet> imports;
   SetTraffic traffic(simulation, [&imports](const SetPacket& packet) {
@@ -135,7 +125,7 @@ std::array<const Operation*, 2> run_overlapping_renames(TestBed& test_bed, Opera
 }
 
 void run_opposite_renames(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
   const Operation rename = prepare_rename(test_bed);
   test_bed.create_file(rename.destination);
   const Operation opposite{.type = kRename, .location = rename.destination, .destination = rename.location};
@@ -148,7 +138,7 @@ void run_opposite_renames(Simulation& simulation) {
 
 // A removal holds a directory's name and waits for its entries. A rename holds an entry and needs the name.
 void run_removal_against_rename(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 2), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
   const auto [location, directory_id] = test_bed.create_directory_on_set(1);
   const Location child = test_bed.find_name_on_set(directory_id, 2);
   test_bed.create_file(child, S_IFDIR);
@@ -176,7 +166,7 @@ void run_removal_against_rename(Simulation& simulation) {
 void run_crossing_moves(Simulation& simulation) {
   const std::uint32_t widening_threshold =
       simulation.get_random().choose_value({0U, kNeverWideningThreshold});
-  TestBed test_bed(simulation, generate_options(simulation, 3, widening_threshold), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 3, widening_threshold), kNoWorkers);
   const auto create_subtree = [&test_bed](const std::string& name) {
     const Location location{test_bed.create_file({kRootInodeId, name}, S_IFDIR), "top"};
     const InodeId middle_id =
@@ -193,7 +183,7 @@ void run_crossing_moves(Simulation& simulation) {
 
 // A rename commits between the pages of two sets, on a set whose wall clock lags.
 void run_listing_with_lagging_clock(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 3), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 3), kNoWorkers);
   const Operation rename = prepare_rename(test_bed);
   const ClientConnection lister = test_bed.connect_client("lister");
   simulation.run_for(3s);
@@ -217,7 +207,7 @@ void run_listing_with_lagging_clock(Simulation& simulation) {
 
 // A leader that does not yet know that it was deposed meets a member that has forgotten the later term.
 void run_deposed_leader_and_rollback(Simulation& simulation) {
-  ClusterOptions options = generate_options(simulation, 1);
+  ClusterOptions options = generate_cluster_options(simulation, 1);
   options.replica.quorum_timeout = 3s;
   TestBed test_bed(simulation, options, kNoWorkers);
   Cluster& cluster = test_bed.get_cluster();

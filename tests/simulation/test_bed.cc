@@ -17,6 +17,14 @@ constexpr std::uint64_t kMaxResidualSegmentCount = 8;
 
 }  // namespace
 
+ClusterOptions generate_cluster_options(Simulation& simulation, std::size_t set_count,
+                                        std::uint32_t widening_threshold) {
+  ClusterOptions options = ClusterOptions::generate(simulation.get_random());
+  options.set_count = set_count;
+  options.widening_threshold = widening_threshold;
+  return options;
+}
+
 TestBed::TestBed(Simulation& simulation, const ClusterOptions& cluster_options,
                  const WorkloadOptions& workload_options)
     : simulation_(simulation),

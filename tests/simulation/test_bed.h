@@ -6,6 +6,12 @@
 
 namespace shoal::simulation {
 
+constexpr WorkloadOptions kNoWorkers{0, 0};
+
+// Returns random options, but for these two.
+ClusterOptions generate_cluster_options(Simulation& simulation, std::size_t set_count,
+                                        std::uint32_t widening_threshold = 0);
+
 struct ClientConnection {
   Client& client;
   Machine& machine;

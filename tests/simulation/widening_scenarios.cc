@@ -10,16 +10,6 @@ namespace {
 using enum OperationType;
 using Request = pb::SetRequest;
 
-constexpr WorkloadOptions kNoWorkers{0, 0};
-
-ClusterOptions generate_options(Simulation& simulation, std::size_t set_count,
-                                std::uint32_t widening_threshold) {
-  ClusterOptions options = ClusterOptions::generate(simulation.get_random());
-  options.set_count = set_count;
-  options.widening_threshold = widening_threshold;
-  return options;
-}
-
 SetPacketPredicate match_pull(InodeId directory_id, SetId set_id) {
   return [=](const SetPacket& packet) {
     return packet.is_request(Request::kPullEntries) && packet.request.pull_entries() == directory_id &&
@@ -41,7 +31,7 @@ bool is_wide(TestBed& test_bed, InodeId directory_id) {
 // A set receives a copy of a widening directory's entries after one of them has been removed: after the
 // widening, or with `aborts_attempt` between the copy's attempt and the next.
 void run_late_copy(Simulation& simulation, bool aborts_attempt) {
-  TestBed test_bed(simulation, generate_options(simulation, 2, 2), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2, 2), kNoWorkers);
   const InodeId directory_id = test_bed.create_directory_on_set(1).second;
   const Location location = test_bed.find_name_on_set(directory_id, 2);
   PacketGate gate(simulation, match_pull(directory_id, 2));
@@ -69,7 +59,7 @@ void run_late_copy(Simulation& simulation, bool aborts_attempt) {
 
 // Set 2 falls silent during the freeze. The directory goes on changing, which outdates the copy of set 3.
 void run_stalled_widening(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 3, 3), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 3, 3), kNoWorkers);
   const auto [location, directory_id] = test_bed.create_directory_on_set(1);
   std::vector<Location> files;
   for (const SetId set_id : {3, 3, 2, 2}) files.push_back(test_bed.find_name_on_set(directory_id, set_id));
@@ -95,7 +85,7 @@ void run_stalled_widening(Simulation& simulation) {
 
 // The copies of an aborted attempt do not outlive their directory.
 void run_removal_after_aborted_widening(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation, 3, 2), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 3, 2), kNoWorkers);
   const auto [location, directory_id] = test_bed.create_directory_on_set(1);
   const std::array files{test_bed.find_name_on_set(directory_id, 2),
                          test_bed.find_name_on_set(directory_id, 3)};
@@ -140,7 +130,7 @@ std::size_t count_spread_files(TestBed& test_bed, const std::vector<Client*>& cl
 
 void run_contended_directory(Simulation& simulation) {
   constexpr std::size_t kClientCount = 4 * DirectoryWidener::kContendingSessionCount;
-  TestBed test_bed(simulation, generate_options(simulation, 2, kNeverWideningThreshold), kNoWorkers);
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2, kNeverWideningThreshold), kNoWorkers);
   std::vector<Client*> clients(kClientCount, &test_bed.get_client());
   expect_true(count_spread_files(test_bed, clients) == 0, "one session widened a small directory");
   for (std::size_t index = 0; index < kClientCount; ++index) {
