@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "server/leader_context.h"
 
@@ -19,6 +18,8 @@ class ChunkCollector {
   Task<Status> apply_fence(const pb::ReadChunk& read);
 
  private:
+  static constexpr std::size_t kMaxConcurrentFileCount = 8;
+
   using SlotsByInode = absl::btree_map<InodeId, SlotSet>;
 
   Task<> process_files();
@@ -27,6 +28,7 @@ class ChunkCollector {
   Task<Status> trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes);
   Task<Status> trim_slots(pb::TrimChunks trim, SlotSet slots);
 
+  // In chunk_collector_sweep.cc.
   Task<> check_changed_chunks();
   // Finds the chunks that an earlier leader or owner had not checked yet.
   Task<> sweep_chunks();
