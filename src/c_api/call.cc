@@ -34,7 +34,7 @@ Status check_not_negative(std::string_view name, off_t value) {
   return value >= 0 ? Status() : make_error(ErrorCode::kInvalidArgument, "{}={} is negative", name, value);
 }
 
-Status check_file_range(off_t offset, off_t length) {
+Status check_offset_and_length(off_t offset, off_t length) {
   SHOAL_TRY(check_not_negative("offset", offset));
   SHOAL_TRY(check_not_negative("length", length));
   if (length <= INT64_MAX - offset) return {};

@@ -49,7 +49,7 @@ Status check_not_null(std::initializer_list<PointerArgument> arguments);
 Status check_buffer(PointerArgument buffer, std::size_t length);
 Status check_not_negative(std::string_view name, off_t value);
 // Checks that the range lies within what an off_t can address.
-Status check_file_range(off_t offset, off_t length);
+Status check_offset_and_length(off_t offset, off_t length);
 Result<RenameMode> parse_rename_flags(unsigned flags);
 
 }  // namespace shoal::c_api

@@ -105,7 +105,7 @@ extern "C" int shoal_ftruncate(shoal_file* file, off_t length) {
 extern "C" int shoal_punch_hole(shoal_file* file, off_t offset, off_t length) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_writable(file));
-    SHOAL_TRY(check_file_range(offset, length));
+    SHOAL_TRY(check_offset_and_length(offset, length));
     if (length == 0) return Error{ErrorCode::kInvalidArgument, "length must be greater than 0"};
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
       SHOAL_CO_TRY(co_await prepare_write(volume, *file));

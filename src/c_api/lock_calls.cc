@@ -19,7 +19,7 @@ Status check_lock_type(int type) {
 Result<pb::FileLock> make_range_lock(const shoal_file* file, int type, off_t offset, off_t length) {
   SHOAL_TRY(check_not_null({{"file", file}}));
   SHOAL_TRY(check_lock_type(type));
-  SHOAL_TRY(check_file_range(offset, length));
+  SHOAL_TRY(check_offset_and_length(offset, length));
   return to_file_lock(file->get_lock_owner_id(),
                       {.l_type = static_cast<short>(type), .l_start = offset, .l_len = length});
 }

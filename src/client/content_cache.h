@@ -55,7 +55,7 @@ class ContentCache {
   EventLoop& loop_;
   Cache small_files_;
   Cache large_files_;
-  Cache prefetched_;  // Not read yet. Apart, so that a fast reader does not evict the chunks of a slow one.
+  Cache prefetched_;  // Not read yet. Separate, so that a fast reader does not evict a slow one's chunks.
   std::uint64_t period_ = 0;  // Sequential readers are counted anew in each period.
   std::size_t reader_count_ = 0;
   std::size_t previous_reader_count_ = 0;

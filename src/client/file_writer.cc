@@ -42,9 +42,9 @@ std::vector<ChunkRange> list_unapplied_ranges(std::span<const ChunkRange> ranges
                                               std::span<const Status> statuses,
                                               std::uint64_t discarded_offset) {
   std::vector<ChunkRange> unapplied;
-  for (std::size_t position = 0; position < ranges.size(); ++position) {
-    const ChunkRange& range = ranges[position];
-    const std::uint64_t begin = std::max(range.get_file_offset(), statuses[position] ? discarded_offset : 0);
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    const ChunkRange& range = ranges[index];
+    const std::uint64_t begin = std::max(range.get_file_offset(), statuses[index] ? discarded_offset : 0);
     const std::uint64_t end = range.get_file_offset() + range.get_length();
     if (begin < end) unapplied.push_back(get_chunk_range(range.index, begin, end));
   }
@@ -123,7 +123,7 @@ Task<Result<pb::StripeState>> FileWriter::reserve_under_lease(Interval chunk_ind
                                  get_chunk_index(kMaxFileSize));
   }
   SHOAL_CO_ASSIGN(const pb::Outcome outcome,
-                  co_await reserve(chunk_indexes, pb::ReserveChunks::PURPOSE_LEASED_WRITES));
+                  co_await reserve_chunks(chunk_indexes, pb::ReserveChunks::PURPOSE_LEASED_WRITES));
   stripes_ = outcome.attributes().stripes();
   co_return *stripes_;
 }
@@ -145,7 +145,7 @@ Task<Result<pb::Outcome>> FileWriter::modify_without_lease(Modification modifica
   const bool is_hole = modification.content.empty();
   const Purpose purpose = is_hole ? pb::ReserveChunks::PURPOSE_HOLE : pb::ReserveChunks::PURPOSE_WRITE;
   modification.closes_write = true;
-  SHOAL_CO_ASSIGN(pb::Outcome reservation, co_await reserve(indexes, purpose));
+  SHOAL_CO_ASSIGN(pb::Outcome reservation, co_await reserve_chunks(indexes, purpose));
   std::vector<ChunkRange> ranges =
       list_later_ranges(modification.offset, modification.end, reservation.attributes().stripes());
   while (true) {
@@ -156,10 +156,11 @@ Task<Result<pb::Outcome>> FileWriter::modify_without_lease(Modification modifica
     if (outcome || outcome.code() == ErrorCode::kTimeout) co_return outcome;
     if (outcome.code() != ErrorCode::kStaleDataEpoch) {
       // If this fails too, the inode's leader fences the write after a timeout.
-      static_cast<void>(co_await reserve({}, pb::ReserveChunks::PURPOSE_ABANDON, stripes.data_epoch()));
+      static_cast<void>(
+          co_await reserve_chunks({}, pb::ReserveChunks::PURPOSE_ABANDON, stripes.data_epoch()));
       co_return outcome;
     }
-    SHOAL_CO_ASSIGN(reservation, co_await reserve(indexes, purpose, stripes.data_epoch()));
+    SHOAL_CO_ASSIGN(reservation, co_await reserve_chunks(indexes, purpose, stripes.data_epoch()));
     ranges = list_unapplied_ranges(ranges, statuses, is_hole ? kMaxFileSize : reservation.offset());
     // The applied ranges precede the fence, so they must not undo a truncation by raising the size.
     modification.end =
@@ -167,8 +168,8 @@ Task<Result<pb::Outcome>> FileWriter::modify_without_lease(Modification modifica
   }
 }
 
-Task<Result<pb::Outcome>> FileWriter::reserve(Interval chunk_indexes, Purpose purpose,
-                                              std::optional<std::uint64_t> previous_epoch) {
+Task<Result<pb::Outcome>> FileWriter::reserve_chunks(Interval chunk_indexes, Purpose purpose,
+                                                     std::optional<std::uint64_t> previous_epoch) {
   pb::SetRequest request = make_request();
   pb::ReserveChunks& reservation = *request.mutable_reserve_chunks();
   reservation.set_inode_id(inode_id_);

@@ -59,8 +59,8 @@ class FileWriter {
   Task<Result<pb::Outcome>> write_exclusively(const Modification& modification,
                                               const pb::StripeState& stripes);
   Task<Result<pb::Outcome>> modify_without_lease(Modification modification);
-  Task<Result<pb::Outcome>> reserve(Interval chunk_indexes, Purpose purpose,
-                                    std::optional<std::uint64_t> previous_epoch = {});
+  Task<Result<pb::Outcome>> reserve_chunks(Interval chunk_indexes, Purpose purpose,
+                                           std::optional<std::uint64_t> previous_epoch = {});
   Task<Result<pb::Outcome>> call_inode(pb::SetRequest request, std::vector<Bytes> payloads = {});
   Task<std::vector<Status>> modify_later_chunks(const Modification& modification,
                                                 const pb::StripeState& stripes,

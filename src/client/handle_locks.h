@@ -1,6 +1,5 @@
 // Locking through an open file, as flock and fcntl do it. The arguments outlive the tasks.
-// Both functions save buffered writes first, so the next holder neither waits for a recall nor misses lost
-// writes.
+// Both sync buffered writes first, so the next holder neither waits for a recall nor misses lost writes.
 #pragma once
 
 #include "client/client.h"
@@ -8,8 +7,7 @@
 
 namespace shoal {
 
-// On a conflict, fails with kWouldBlock if `is_interrupted` is empty, and otherwise waits as wait_for_lock
-// does.
+// On a conflict, fails with kWouldBlock if `is_interrupted` is empty, and otherwise calls wait_for_lock.
 Task<Status> acquire_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock lock,
                                  std::function<bool()> is_interrupted);
 Task<Status> release_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock range);

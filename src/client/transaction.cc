@@ -40,7 +40,7 @@ Task<Status> Transaction::run(Session& session, Plan plan) {
                   "the operation kept conflicting with others until the request timeout"};
 }
 
-Task<pb::Outcome> Transaction::send(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+Task<pb::Outcome> Transaction::send_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
   SetReply reply = co_await session_.call_mutation(slot, std::move(request), std::move(payloads));
   if (reply.get_code() == ErrorCode::kDirectoryIsWide) {
     session_.record_wide_directory(reply.response.outcome().attributes().inode_id());
@@ -70,7 +70,7 @@ Task<pb::Outcome> Transaction::send_prepare(pb::Transaction identity, pb::Step s
   *prepare.mutable_transaction() = std::move(identity);
   *prepare.mutable_step() = std::move(step);
   prepare.set_step_index(participant_slots_.size());
-  pb::Outcome outcome = co_await send(slot, std::move(request), {});
+  pb::Outcome outcome = co_await send_mutation(slot, std::move(request), {});
   if (to_status(outcome)) participant_slots_.push_back(slot);
   co_return outcome;
 }
@@ -118,7 +118,7 @@ Task<Status> Transaction::commit(std::vector<pb::Step> steps, std::vector<Bytes>
     *execute.mutable_transaction() = identity_;
     execute.mutable_participant_slots()->Add(participant_slots_.begin(), participant_slots_.end());
   }
-  outcome_ = co_await send(slot, std::move(request), std::move(payloads));
+  outcome_ = co_await send_mutation(slot, std::move(request), std::move(payloads));
   const Status status = to_status(outcome_);
   if (!status) {
     phase_ = status.code() == ErrorCode::kTimeout ? Phase::kUnknown : Phase::kRefused;

@@ -41,7 +41,7 @@ class Transaction {
 
   Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index, bool is_first_attempt);
 
-  Task<pb::Outcome> send(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads);
+  Task<pb::Outcome> send_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads);
   Task<pb::Outcome> send_prepare(pb::Transaction identity, pb::Step step);
   void record_steps(std::span<const pb::Step> steps);
   void record_commit();

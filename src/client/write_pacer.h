@@ -3,8 +3,8 @@
 // and in its disk's queue, so only a bound on the chunks in flight bounds its latency
 // (journal/stream-latency.md).
 //
-// The interval follows the latency of the writes, so the rate falls when disks or servers are slow. It is no
-// window: a write to an unavailable set does not hold back the others.
+// The interval follows the latency of the writes, so the rate falls when disks or servers are slow. It limits
+// the rate and not the writes in flight, so a write to an unavailable set does not block the others.
 #pragma once
 
 #include <deque>

@@ -31,9 +31,10 @@ class RevivalPlanner {
   }
 
   [[nodiscard]] Status check_majority_is_lost() const {
-    if (survivor_ == nullptr) return refuse("no running member has any of its data");
+    if (survivor_ == nullptr) return make_refusal("no running member has any of its data");
     const pb::ReplicaStatus& replica = survivor_->replica();
-    if (monitor_.find_leader(set_.id()) != nullptr || replica.has_leader()) return refuse("it has a leader");
+    if (monitor_.find_leader(set_.id()) != nullptr || replica.has_leader())
+      return make_refusal("it has a leader");
     int voter_count = 0;
     int live_count = 0;
     int intact_count = 0;
@@ -45,7 +46,7 @@ class RevivalPlanner {
       intact_count += heartbeat != nullptr && !heartbeat->replica().is_rolled_back() ? 1 : 0;
     }
     if (intact_count <= voter_count / 2 && live_count < voter_count) return {};
-    return refuse(fmt::format(
+    return make_refusal(fmt::format(
         "{} of its {} voters are running with their disks, and can elect a leader once they reach each other",
         live_count, voter_count));
   }
@@ -57,16 +58,17 @@ class RevivalPlanner {
     }
     for (const std::string& name : lost_names) {
       if (!silent_names.contains(name))
-        return refuse(fmt::format("{} is not a silent member", escape_name(name.substr(0, kMaxNameLength))));
+        return make_refusal(
+            fmt::format("{} is not a silent member", escape_name(name.substr(0, kMaxNameLength))));
     }
     for (const std::string& name : silent_names) {
       if (const Duration silence = monitor_.get_silence(name); silence < kMinSilence) {
-        return refuse(fmt::format("{} has been silent for only {} s (minimum: {} s)", name, silence / 1s,
-                                  kMinSilence / 1s));
+        return make_refusal(fmt::format("{} has been silent for only {} s (minimum: {} s)", name,
+                                        silence / 1s, kMinSilence / 1s));
       }
     }
     if (silent_names == lost_names) return {};
-    return refuse(
+    return make_refusal(
         fmt::format("a silent member may return, and then nothing is lost. If their disks are gone for good, "
                     "pass --lost {}",
                     fmt::join(silent_names, " --lost ")));
@@ -92,7 +94,7 @@ class RevivalPlanner {
     while (set.members_size() < kReplicaCount) {
       const pb::ServerRecord* spare = choose_spare(monitor_, set, "", {});
       if (spare == nullptr) {
-        return refuse(
+        return make_refusal(
             "it needs two live spares. Start the lost servers with empty data directories, or add others "
             "with `shoal add-servers --spares 2`");
       }
@@ -130,7 +132,7 @@ class RevivalPlanner {
     if (survivor_ == nullptr || get_position(heartbeat) > get_position(survivor_)) survivor_ = heartbeat;
   }
 
-  [[nodiscard]] Error refuse(std::string_view reason) const {
+  [[nodiscard]] Error make_refusal(std::string_view reason) const {
     return make_error(ErrorCode::kNotPermitted, "set {} cannot be revived: {}", set_.id(), reason);
   }
 

@@ -1,6 +1,6 @@
 // Chooses which slots move, so that the sets' bytes become as even as their slot counts. It changes no count.
 // Most slots hold about the same. A heavy slot holds far more, such as the home of a large narrow directory,
-// and is moved or kept by itself. No I/O: journal/placement.md has figures.
+// and is moved or kept by itself. Performs no I/O. See journal/placement.md.
 #pragma once
 
 #include <cstdint>

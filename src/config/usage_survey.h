@@ -19,8 +19,8 @@ class UsageSurvey {
   UsageSurvey(EventLoop& loop, const ServerMonitor& monitor, Duration leveling_delay, SetCaller call_set,
               std::function<void()> on_finished);
 
-  // Starts a survey, or discards the last one, if that is due. `is_rebalancing`: moves are recorded or
-  // planned.
+  // Starts a survey, or discards the last one, if that is due.
+  // `is_rebalancing` is true while moves are recorded or planned.
   void update(bool is_rebalancing);
 
   // True in the first seconds of a survey. Moves do not wait longer for the survey of a large volume.

@@ -1,4 +1,4 @@
-// The calls of open(O_CREAT) that are between their MKNOD and their OPEN request (journal/mount.md).
+// The calls of open(O_CREAT) that are between their MKNOD and their OPEN request (journal/directory-lock.md).
 //
 // The kernel reports the new name to inotify watchers after MKNOD, when the file may not exist yet. So
 // lookups and listings wait for the creations that concern them. A caller that is killed sends no OPEN; its

@@ -28,8 +28,8 @@ struct FileSystemOptions {
   // shared mmap on kernels before 6.6; turn it on only for that. It is off because it adds a request to
   // each uncached read, and a race in the kernel can return outdated bytes (journal/mount.md).
   bool uses_page_cache = false;
-  // Requires that the kernel sends no request for a new file between MKNOD and OPEN, as default_permissions
-  // does.
+  // Requires that the kernel sends no request for a new file between MKNOD and OPEN. With the mount option
+  // default_permissions it sends one, so this must be false.
   bool commits_create_in_open = true;
 };
 

@@ -63,7 +63,7 @@ bool contains(const auto& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-std::string get_syntax(const OptionDefinition& definition) {
+std::string format_syntax(const OptionDefinition& definition) {
   return fmt::format("{}{}{}", definition.name, definition.value_name.empty() ? "" : "=",
                      definition.value_name);
 }
@@ -71,7 +71,7 @@ std::string get_syntax(const OptionDefinition& definition) {
 Status apply_defined_option(const OptionDefinition& definition, std::string_view option,
                             MountOptions& options) {
   if (definition.value_name.empty() != (option == definition.name)) {
-    return make_error(ErrorCode::kInvalidArgument, "expected {}", get_syntax(definition));
+    return make_error(ErrorCode::kInvalidArgument, "expected {}", format_syntax(definition));
   }
   return definition.apply(option.substr(std::min(definition.name.size() + 1, option.size())), options);
 }
@@ -109,7 +109,7 @@ std::vector<std::pair<std::string, std::string>> describe_mount_options() {
   std::vector<std::pair<std::string, std::string>> descriptions;
   descriptions.reserve(kOptionDefinitions.size() + 2);
   for (const OptionDefinition& definition : kOptionDefinitions) {
-    descriptions.emplace_back(get_syntax(definition), definition.description);
+    descriptions.emplace_back(format_syntax(definition), definition.description);
   }
   descriptions.emplace_back(
       fmt::format("{}", fmt::join(kKernelOptions, ", ")),

@@ -17,8 +17,7 @@ class VolumeLayout {
   // 0 until it is set, or a delta states it.
   [[nodiscard]] std::uint64_t get_volume_id() const { return volume_id_; }
   void set_volume_id(std::uint64_t volume_id) { volume_id_ = volume_id; }
-  // A volume can be created again with the same addresses and credentials, and then issues the same inode
-  // ids.
+  // A volume that is created again with the same addresses and credentials issues the same inode ids.
   [[nodiscard]] bool is_other_volume(std::uint64_t volume_id) const {
     return volume_id != 0 && volume_id_ != 0 && volume_id != volume_id_;
   }

@@ -18,7 +18,7 @@ class ElectionTimer {
         jitter_(generate_jitter(loop, options.heartbeat_interval)),
         timer_(loop) {}
 
-  // Promises to grant no vote for `duration`, whatever happens.
+  // Promises to grant no vote for `duration`, even if the leader disconnects.
   void renew_promise(Duration duration);
   // Assumes for `timeout` that the leader is alive, and postpones the deadline.
   void record_contact(Duration timeout);
@@ -26,7 +26,7 @@ class ElectionTimer {
   void set_leader_disconnected(bool is_disconnected) { is_leader_disconnected_ = is_disconnected; }
   [[nodiscard]] bool is_leader_presumed_alive() const;
 
-  // Each replaces the deadline, and adds jitter to it. None is within the leader's presumed life.
+  // Each replaces the deadline, and adds jitter to it. No deadline precedes get_presumed_expiry().
   void postpone() { set_delay(get_timeout()); }
   void set_delay(Duration delay);
   void cancel();

@@ -18,7 +18,7 @@ class Heartbeats {
   [[nodiscard]] bool handle_tick();
   // Starts a round at the end of this loop iteration.
   void request_round() { round_call_.schedule(); }
-  // Starts a round that tells the followers to get ready to lead.
+  // Starts a round that tells the followers to open their connections to the other voters.
   void announce_handover();
   void handle_reply(RemoteMember& member, const wire::HeartbeatReply& reply);
   // Call after a change of the voters or of which of them count.

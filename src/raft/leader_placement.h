@@ -20,8 +20,7 @@ class LeaderPlacement {
   MemberId select_successor(const wire::Load& own_load, std::span<const MemberLoad> followers);
 
  private:
-  // For each follower, the sum of its gains in percent over the last consecutive windows in which it was
-  // faster.
+  // By follower: the sum of its gains in percent over the latest consecutive windows with a gain.
   std::map<MemberId, std::int64_t> gain_sums_;
 };
 

@@ -18,7 +18,7 @@ void Leader::check_load() {
       "raft: saturated, and {} is faster: busy_percent={} unit_work_ns={} successor_unit_work_ns={}",
       successor.replicator.get_member().name(), own_load.busy_percent(), own_load.unit_work_ns(),
       successor.contact.load.unit_work_ns());
-  node_.load_meter.remember_load();
+  node_.load_meter.retain_measured_load();
   handover_.spawn(hand_over_to(successor_id));
 }
 

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kWindowDuration = 900ms;
 constexpr Duration kMinSampleInterval = 50ms;
 constexpr Duration kMaxLoadAge = 3s;
-constexpr Duration kMemoryDuration = 5min;
+constexpr Duration kRetentionDuration = 5min;
 
 }  // namespace
 
@@ -43,16 +43,16 @@ void LoadMeter::finish_window(const LoopUsage& usage) {
   restart_window();
 }
 
-void LoadMeter::remember_load() {
-  remembered_unit_work_ns_ = load_.unit_work_ns();
-  memory_expiry_ = loop_.now() + kMemoryDuration;
+void LoadMeter::retain_measured_load() {
+  retained_unit_work_ns_ = load_.unit_work_ns();
+  retention_expiry_ = loop_.now() + kRetentionDuration;
 }
 
 std::optional<wire::Load> LoadMeter::get_reported_load() const {
   if (loop_.now() >= load_expiry_) return std::nullopt;
   wire::Load load = load_;
-  if (loop_.now() < memory_expiry_)
-    load.set_unit_work_ns(std::max(load.unit_work_ns(), remembered_unit_work_ns_));
+  if (loop_.now() < retention_expiry_)
+    load.set_unit_work_ns(std::max(load.unit_work_ns(), retained_unit_work_ns_));
   return load;
 }
 

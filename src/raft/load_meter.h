@@ -19,9 +19,9 @@ class LoadMeter {
 
   // Of the last complete window.
   [[nodiscard]] const wire::Load& get_measured_load() const { return load_; }
-  // A follower has little work, so it may look faster than it was as a leader. For the next minutes it
-  // reports no better a speed than that of the last window, which keeps the leadership from coming back.
-  void remember_load();
+  // A follower has little work, so it may measure faster than it did as a leader. For 5 minutes, the reported
+  // unit_work_ns is at least that of the last window, so that the leadership does not oscillate.
+  void retain_measured_load();
   // Returns nothing unless a window has ended recently.
   [[nodiscard]] std::optional<wire::Load> get_reported_load() const;
 
@@ -36,8 +36,8 @@ class LoadMeter {
   std::vector<Duration> probe_times_;  // Of the current window; empty before its first sample.
   wire::Load load_;
   MonotonicTime load_expiry_ = MonotonicTime::min();
-  std::int64_t remembered_unit_work_ns_ = 0;
-  MonotonicTime memory_expiry_ = MonotonicTime::min();
+  std::int64_t retained_unit_work_ns_ = 0;
+  MonotonicTime retention_expiry_ = MonotonicTime::min();
 };
 
 }  // namespace shoal::raft

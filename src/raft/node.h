@@ -44,7 +44,7 @@ class Node {
   // These two end leadership and any campaign at once, so neither may call them.
   void step_down();
   void observe_term(Term term);
-  // Requires that this replica leads. Does what can be done for a handover while it still serves.
+  // Requires that this replica leads. Announces a handover and prepares the state machine, while serving.
   Task<> prepare_handover();
   // Steps down from the event loop, which ends the lease, and then orders `successor` to campaign.
   void resign(std::optional<pb::RaftMember> successor);

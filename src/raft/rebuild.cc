@@ -21,29 +21,30 @@ void Rebuild::start(const wire::RebuildOrder& order) {
   if (order.sources().empty() || node_.applier.get_commit_index() >= order.min_index()) return;
   order_ = order;
   order_received_.notify_all();
-  if (!is_running()) task_.spawn(run());
+  if (!is_running()) task_.spawn(run_attempts());
 }
 
 // Another source is tried at once if the leader has withdrawn the one that failed. Otherwise its next order
 // starts the next attempt.
-Task<> Rebuild::run() {
+Task<> Rebuild::run_attempts() {
   pb::RaftMember source;
   do {
     source = order_.sources(failure_count_ % order_.sources_size());
     co_await run_attempt(source, order_.min_index());
-  } while (failure_count_ > 0 && !is_listed(source));
+  } while (failure_count_ > 0 && !is_source_listed(source));
   if (failure_count_ > 0) co_await sleep_for(node_.loop, kRetryDelay);
   node_.notify_status_change();
 }
 
-bool Rebuild::is_listed(const pb::RaftMember& source) const {
+bool Rebuild::is_source_listed(const pb::RaftMember& source) const {
   return find_member(order_.sources(), source.id()) != nullptr;
 }
 
-// A source that the leader has lost too is worth waiting for only as long as starting again would cost.
-bool Rebuild::should_wait_for(const pb::RaftMember& source, MonotonicTime silent_since) const {
+// The wait for a source that the latest order omits is bounded by the time that the attempt had run.
+bool Rebuild::should_wait_for_source(const pb::RaftMember& source, MonotonicTime silent_since) const {
   const Duration silence = node_.loop.now() - silent_since;
-  return silence < kMaxSourceSilence && (is_listed(source) || silence < silent_since - attempt_start_time_);
+  return silence < kMaxSourceSilence &&
+         (is_source_listed(source) || silence < silent_since - attempt_start_time_);
 }
 
 Task<> Rebuild::run_attempt(pb::RaftMember source, LogIndex min_index) {
@@ -100,7 +101,7 @@ Task<Result<Packet>> Rebuild::fetch_batch(const pb::RaftMember& source, wire::Ch
   *packet.envelope.mutable_checkpoint_request() = std::move(request);
   const MonotonicTime start_time = node_.loop.now();
   Result<Packet> reply = co_await node_.messenger.call(source, Channel::kBulk, packet, kBatchTimeout);
-  while (reply.code() == ErrorCode::kUnavailable && should_wait_for(source, start_time)) {
+  while (reply.code() == ErrorCode::kUnavailable && should_wait_for_source(source, start_time)) {
     co_await order_received_.wait_for(kRetryDelay);
     reply = co_await node_.messenger.call(source, Channel::kBulk, packet, kBatchTimeout);
   }

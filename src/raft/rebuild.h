@@ -22,10 +22,10 @@ class Rebuild {
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
 
  private:
-  Task<> run();
+  Task<> run_attempts();
   Task<> run_attempt(pb::RaftMember source, LogIndex min_index);
-  [[nodiscard]] bool is_listed(const pb::RaftMember& source) const;
-  [[nodiscard]] bool should_wait_for(const pb::RaftMember& source, MonotonicTime silent_since) const;
+  [[nodiscard]] bool is_source_listed(const pb::RaftMember& source) const;
+  [[nodiscard]] bool should_wait_for_source(const pb::RaftMember& source, MonotonicTime silent_since) const;
   void notify_leader();
   Task<Status> transfer(pb::RaftMember source, LogIndex min_index);
   Task<Result<Packet>> fetch_batch(const pb::RaftMember& source, wire::CheckpointRequest request);
@@ -35,7 +35,7 @@ class Rebuild {
   Task<Status> replace_state(CheckpointInstaller& installer, AppliedPosition position);
 
   Node& node_;
-  wire::RebuildOrder order_;  // The latest.
+  wire::RebuildOrder order_;  // The latest order.
   Notifier order_received_;
   MonotonicTime attempt_start_time_;
   bool is_installing_ = false;

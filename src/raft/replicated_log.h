@@ -29,7 +29,7 @@ class StateMachine {
   virtual void stop_leading() = 0;
   // Precedes a planned handover, and returns in a bounded time. Its task may outlive the leadership.
   virtual Task<> prepare_handover() { co_return; }
-  // The replica goes on leading after all.
+  // Follows prepare_handover if the handover is abandoned and the replica still leads.
   virtual void cancel_handover() {}
 };
 

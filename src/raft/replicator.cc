@@ -100,7 +100,7 @@ void Replicator::order_rebuild(LogIndex min_index) {
   rebuild_index_ = min_index;
   is_recovering_ = true;
   clear_window();
-  // The order rides on a heartbeat, and commits may be waiting for this member.
+  // The order is sent in a heartbeat, and commits may be waiting for this member.
   node_.leader->request_heartbeats();
 }
 

@@ -24,8 +24,7 @@ constexpr Duration kLeaderWaitTimeout = 250ms;
 constexpr Duration kLayoutFetchTimeout = 2s;
 // The set's members may all have been replaced, or the set removed, so a long search refetches the layout.
 constexpr int kRoundsPerLayoutFetch = 8;
-// A short-lived client opens no standby connection, and clients that start together do not open them
-// together.
+// A short-lived client opens no standby connection. The spread staggers clients that start together.
 constexpr Duration kMinStandbyDelay = 3s;
 constexpr std::size_t kStandbyDelaySpreadMs = 5000;
 constexpr Duration kStandbyRefreshInterval = 30s;

@@ -11,8 +11,7 @@ namespace {
 // A lost message costs one attempt timeout. A silent leader is noticed much earlier by LeaderLocator.
 constexpr Duration kFirstAttemptTimeout = 3s;
 constexpr Duration kMaxAttemptTimeout = 30s;
-// A leader that keeps refusing is overloaded, and each repeated request takes time from those it has
-// accepted.
+// A leader that keeps refusing is overloaded, and each retry delays the requests that it has accepted.
 constexpr Duration kFirstOverloadDelay = 20ms;
 constexpr Duration kMaxOverloadDelay = 4s;
 

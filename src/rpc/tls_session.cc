@@ -151,12 +151,13 @@ Status TlsSession::encrypt(std::string_view plaintext, std::string& output) {
 
 Status TlsSession::check_failure(int result) const {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return {};
-  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK && !has_used_ticket()) {
+  if (const long verify_result = SSL_get_verify_result(ssl_.get());
+      verify_result != X509_V_OK && !has_used_ticket()) {
     ERR_clear_error();
     return make_error(ErrorCode::kAccessDenied, "the peer's certificate {} ({})",
-                      verdict == X509_V_ERR_INVALID_PURPOSE ? "does not have the required role"
-                                                            : "is not from this credential's cluster",
-                      X509_verify_cert_error_string(verdict));
+                      verify_result == X509_V_ERR_INVALID_PURPOSE ? "does not have the required role"
+                                                                  : "is not from this credential's cluster",
+                      X509_verify_cert_error_string(verify_result));
   }
   if (is_credential_failure(ERR_GET_REASON(ERR_peek_error()))) {
     return make_openssl_error(ErrorCode::kAccessDenied, "credential rejected");

@@ -1,6 +1,7 @@
 // DiskQueue::kLog of a LocalDisk: blocking jobs, which run on a thread, and synced writes, which the event
-// loop submits itself. Each starts when the previous one has completed. Lifetime: the destructor waits for
-// running work and discards queued work. Destroy it before the loop.
+// loop submits itself. Each starts when the previous one has completed.
+//
+// Lifetime: the destructor waits for running work and discards queued work. Destroy it before the loop.
 #pragma once
 
 #include <deque>

@@ -1,4 +1,4 @@
-// Counters from which follow how busy an event loop is, and how fast its thread runs.
+// Counters that measure an event loop's utilization and the speed of its thread.
 #pragma once
 
 #include "common/units.h"
@@ -8,9 +8,9 @@ namespace shoal {
 class AsioEventLoop;
 
 struct LoopUsage {
-  Duration wait_time{};   // In all, with nothing to do.
-  Duration cpu_time{};    // In all, on a core.
-  Duration probe_time{};  // What a fixed computation of some microseconds has just taken.
+  Duration wait_time{};   // Cumulative time spent waiting for events.
+  Duration cpu_time{};    // Cumulative CPU time of the thread.
+  Duration probe_time{};  // Duration of a fixed computation of some microseconds, run at this sample.
 };
 
 // Call it on the loop's thread.

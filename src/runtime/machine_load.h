@@ -13,7 +13,7 @@ std::optional<unsigned> parse_runnable_thread_count(std::string_view load_averag
 
 class MachineLoad {
  public:
-  // False if more than three quarters of the CPUs are taken (journal/commit.md).
+  // False if more than three quarters of the CPUs have a runnable thread (journal/commit.md).
   // Samples the kernel at most once in 10 ms.
   bool has_spare_core(MonotonicTime time);
 

@@ -27,7 +27,8 @@ void add_sample(Duration& mean, Duration sample) {
 }
 
 // Yields between polls, because the kernel often wakes a thread on the core of its waker.
-bool spin(SpinPolicy& policy, MonotonicTime start_time, Duration timeout, absl::FunctionRef<bool()> poll) {
+bool poll_until_timeout(SpinPolicy& policy, MonotonicTime start_time, Duration timeout,
+                        absl::FunctionRef<bool()> poll) {
   for (MonotonicTime time = start_time; time - start_time < timeout;) {
     if (poll()) return true;
     std::this_thread::yield();
@@ -73,7 +74,9 @@ void spin_then_block(SpinPolicy& policy, MachineLoad& load, bool is_completion_e
                      absl::FunctionRef<bool()> poll, absl::FunctionRef<void()> block) {
   const MonotonicTime start_time = get_time();
   const Duration timeout = policy.get_spin_duration(start_time, is_completion_expected);
-  if (timeout == 0s || !load.has_spare_core(start_time) || !spin(policy, start_time, timeout, poll)) block();
+  if (timeout == 0s || !load.has_spare_core(start_time) ||
+      !poll_until_timeout(policy, start_time, timeout, poll))
+    block();
   policy.record_wait(start_time, get_time());
 }
 

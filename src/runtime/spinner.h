@@ -1,7 +1,7 @@
 // Busy waiting, which trades CPU time for the latency of waking a thread (journal/commit.md).
 // A thread spins only while an event is likely to come soon, it has little work for each event, the machine
 // has spare cores, and no other thread competes for its core. An idle process, one that is batching under
-// load, and a crowded machine therefore pay almost nothing.
+// load, and an oversubscribed machine therefore pay almost nothing.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -13,8 +13,7 @@ namespace shoal {
 
 struct SpinOptions {
   Duration max_duration = 800us;  // 0 turns spinning off.
-  // A wakeup takes about 50 us. A thread with more mean work than this between two waits does not spin to
-  // save it.
+  // A wakeup takes about 50 us. A thread whose mean work between two waits exceeds this does not spin.
   Duration max_mean_work = 50us;
 };
 

@@ -1,7 +1,8 @@
 // Submits a direct, synced write from the event loop with Linux AIO, and reaps it there. The kernel chains
 // the write and the cache flush, so no thread of this process is woken in between (journal/commit.md). Each
-// object takes 1 of the machine's fs.aio-max-nr, which is 65,536 by default. Lifetime: the destructor waits
-// for the write in flight and drops its callback.
+// object takes 1 of the machine's fs.aio-max-nr, which is 65,536 by default.
+//
+// Lifetime: the destructor waits for the write in flight and drops its callback.
 #pragma once
 
 #include <linux/aio_abi.h>

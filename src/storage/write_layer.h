@@ -1,7 +1,8 @@
 // A set of buffered index writes: hash tables over arenas, put in key order only when that is needed.
 // Each first byte of a key has its own partition. Small tables of hot keys thus stay dense, and neither a
-// scan of such a table nor the growth of a hash table stalls the event loop for the whole layer. Thread
-// safety: once no more writes are added, every const method may be called from any thread.
+// scan of such a table nor the growth of a hash table stalls the event loop for the whole layer.
+//
+// Thread safety: once no more writes are added, every const method may be called from any thread.
 #pragma once
 
 #include <absl/container/btree_set.h>

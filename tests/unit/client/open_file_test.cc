@@ -11,7 +11,7 @@ namespace {
 class OpenFileTest : public testing::TestWithParam<std::uint64_t> {
  protected:
   template <typename T>
-  T run(Task<T> task) {
+  T run_task(Task<T> task) {
     return simulation_.run_task(std::move(task));
   }
 
@@ -26,19 +26,19 @@ class OpenFileTest : public testing::TestWithParam<std::uint64_t> {
     switch (random_() % 6) {
       case 0:
         expected.resize(offset);
-        return to_status(run(client.set_attributes(inode_id_, {.size = offset})));
+        return to_status(run_task(client.set_attributes(inode_id_, {.size = offset})));
       case 1:
         if (offset < expected.size()) {
           std::fill_n(&expected[offset], std::min(content.size(), expected.size() - offset), '\0');
         }
-        return run(file.punch_hole(offset, content.size()));
+        return run_task(file.punch_hole(offset, content.size()));
       case 2:
         expected += content;
-        return to_status(run(file.append(Bytes(content))));
+        return to_status(run_task(file.append(Bytes(content))));
       default:
         expected.resize(std::max(expected.size(), offset + content.size()));
         expected.replace(offset, content.size(), content);
-        return run(file.write(offset, Bytes(content)));
+        return run_task(file.write(offset, Bytes(content)));
     }
   }
 
@@ -46,7 +46,7 @@ class OpenFileTest : public testing::TestWithParam<std::uint64_t> {
   Simulation simulation_{GetParam()};
   TestBed test_bed_{simulation_, {.set_count = 2}};
   Location location_{test_bed_.create_unrecorded_directory(), "file"};
-  InodeId inode_id_ = run(test_bed_.get_client().create(location_, {}))->inode_id;
+  InodeId inode_id_ = run_task(test_bed_.get_client().create(location_, {}))->inode_id;
 };
 
 TEST_P(OpenFileTest, TwoClientsSeeEachOthersChangesAcrossChunks) {
@@ -59,10 +59,10 @@ TEST_P(OpenFileTest, TwoClientsSeeEachOthersChangesAcrossChunks) {
       for (std::uint64_t count = 1 + random_() % 5; count > 0; --count) {
         ASSERT_TRUE(change_file(*clients[writer_index], *files[writer_index], expected));
       }
-      ASSERT_TRUE(run(files[random_() % 2]->read(0, expected.size() + 1))->view() == expected) << round;
+      ASSERT_TRUE(run_task(files[random_() % 2]->read(0, expected.size() + 1))->view() == expected) << round;
       if (random_() % 4 == 0) simulation_.run_for(3s);
     }
-    for (const auto& file : files) EXPECT_TRUE(run(file->sync()));
+    for (const auto& file : files) EXPECT_TRUE(run_task(file->sync()));
   }
   test_bed_.verify_convergence();
 }
@@ -70,62 +70,62 @@ TEST_P(OpenFileTest, TwoClientsSeeEachOthersChangesAcrossChunks) {
 TEST_P(OpenFileTest, HoleOfTheLargestSizeClearsDistantChunks) {
   const std::unique_ptr<OpenFile> file = test_bed_.get_client().open_file(inode_id_);
   const std::array offsets{std::uint64_t{1}, 16 * kGiB, kMaxFileSize / 2, kMaxFileSize - 2};
-  for (const std::uint64_t offset : offsets) ASSERT_TRUE(run(file->write(offset, Bytes("xy"))));
-  ASSERT_TRUE(run(file->punch_hole(0, kMaxFileSize - 1)));
-  for (const std::uint64_t offset : offsets) EXPECT_EQ(run(file->read(offset, 1))->view().front(), '\0');
-  EXPECT_EQ(run(file->read(kMaxFileSize - 1, 1))->view(), "y");
+  for (const std::uint64_t offset : offsets) ASSERT_TRUE(run_task(file->write(offset, Bytes("xy"))));
+  ASSERT_TRUE(run_task(file->punch_hole(0, kMaxFileSize - 1)));
+  for (const std::uint64_t offset : offsets) EXPECT_EQ(run_task(file->read(offset, 1))->view().front(), '\0');
+  EXPECT_EQ(run_task(file->read(kMaxFileSize - 1, 1))->view(), "y");
 }
 
 TEST_P(OpenFileTest, ManySmallWritesToOneChunkAreKept) {
   const std::unique_ptr<OpenFile> file = test_bed_.get_client().open_file(inode_id_);
   const std::uint64_t start = GetParam() % 2 * kChunkSize;
   std::string expected(kChunkSize, '\0');
-  ASSERT_TRUE(run(test_bed_.get_client().set_attributes(inode_id_, {.size = start + kChunkSize})));
+  ASSERT_TRUE(run_task(test_bed_.get_client().set_attributes(inode_id_, {.size = start + kChunkSize})));
   for (int index = 0; index < 500; ++index) {
     const std::uint64_t offset = random_() % (kChunkSize - 3);
     expected.replace(offset, 3, fmt::format("{:03}", index));
-    ASSERT_TRUE(run(file->write(start + offset, Bytes(expected.substr(offset, 3)))));
+    ASSERT_TRUE(run_task(file->write(start + offset, Bytes(expected.substr(offset, 3)))));
   }
-  ASSERT_TRUE(run(file->sync()));
-  EXPECT_TRUE(run(file->read(start, kChunkSize))->view() == expected);
+  ASSERT_TRUE(run_task(file->sync()));
+  EXPECT_TRUE(run_task(file->read(start, kChunkSize))->view() == expected);
 }
 
 TEST_P(OpenFileTest, UnlinkedFileLivesExactlyAsLongAsItIsOpen) {
   Client& client = test_bed_.get_client();
   std::unique_ptr<OpenFile> file = client.open_file(inode_id_);
-  ASSERT_TRUE(run(file->write(2 * kChunkSize, Bytes("content"))));
-  ASSERT_TRUE(run(client.unlink(location_)));
+  ASSERT_TRUE(run_task(file->write(2 * kChunkSize, Bytes("content"))));
+  ASSERT_TRUE(run_task(client.unlink(location_)));
   simulation_.run_for(2min);
-  EXPECT_EQ(run(file->read(2 * kChunkSize, 100))->view(), "content");
+  EXPECT_EQ(run_task(file->read(2 * kChunkSize, 100))->view(), "content");
   file.reset();
   simulation_.run_for(2min);
-  EXPECT_EQ(run(client.get_attributes(inode_id_)).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(run_task(client.get_attributes(inode_id_)).code(), ErrorCode::kNotFound);
 }
 
 // The writer reserved the chunk earlier, so it learns of the removal only after it has written the chunk.
 TEST_P(OpenFileTest, LateWriteToARemovedFileLeavesNoChunk) {
   std::unique_ptr<OpenFile> file = test_bed_.connect_client("writer").client.open_file(inode_id_);
-  ASSERT_TRUE(run(file->write(kChunkSize, Bytes("first"))));
+  ASSERT_TRUE(run_task(file->write(kChunkSize, Bytes("first"))));
   simulation_.get_network().isolate("writer");
-  ASSERT_TRUE(run(test_bed_.get_client().unlink(location_)));
+  ASSERT_TRUE(run_task(test_bed_.get_client().unlink(location_)));
   simulation_.run_for(1min);
   simulation_.get_network().heal();
-  EXPECT_EQ(run(file->write(kChunkSize, Bytes("late"))).code(), ErrorCode::kStaleHandle);
+  EXPECT_EQ(run_task(file->write(kChunkSize, Bytes("late"))).code(), ErrorCode::kStaleHandle);
   file.reset();
   test_bed_.verify_convergence();
 }
 
 TEST_P(OpenFileTest, PauseOfAllServersLosesNoBufferedWrite) {
   const std::unique_ptr<OpenFile> file = test_bed_.connect_client("writer").client.open_file(inode_id_);
-  for (const char* content : {"a", "b", "c"}) ASSERT_TRUE(run(file->append(Bytes(content))));
+  for (const char* content : {"a", "b", "c"}) ASSERT_TRUE(run_task(file->append(Bytes(content))));
   const NodeList nodes = test_bed_.get_cluster().list_storage_nodes();
   for (Node* node : nodes) node->machine.get_process().get_loop().pause();
   simulation_.schedule(20s, [&nodes] {
     for (Node* node : nodes) node->machine.get_process().get_loop().resume();
   });
   // This request is queued ahead of the writer's next renewal.
-  EXPECT_EQ(run(test_bed_.get_client().set_attributes(inode_id_, {.permissions = 0600}))->size, 3);
-  EXPECT_TRUE(run(file->sync()));
+  EXPECT_EQ(run_task(test_bed_.get_client().set_attributes(inode_id_, {.permissions = 0600}))->size, 3);
+  EXPECT_TRUE(run_task(file->sync()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenFileTest, testing::Range<std::uint64_t>(1, 9));

@@ -14,12 +14,12 @@ namespace {
 class StreamingTest : public testing::Test {
  protected:
   template <typename T>
-  T run(Task<T> task) {
+  T run_task(Task<T> task) {
     return simulation_.run_task(std::move(task));
   }
 
   InodeId create_file(const std::string& name) {
-    return run(client_.create({directory_id_, name}, {}))->inode_id;
+    return run_task(client_.create({directory_id_, name}, {}))->inode_id;
   }
 
   Task<Status> write_stream(InodeId inode_id, ChunkIndex chunk_count) {
@@ -57,7 +57,7 @@ class StreamingTest : public testing::Test {
       in_flight_count -= packet.is_reply(pb::SetRequest::kWriteChunk) ? 1 : 0;
       return Duration::zero();
     });
-    EXPECT_TRUE(run(write_stream(create_file(name), kChunkCount)));
+    EXPECT_TRUE(run_task(write_stream(create_file(name), kChunkCount)));
     return 2.0 * sample_sum / kChunkCount;
   }
 
@@ -75,7 +75,7 @@ TEST_F(StreamingTest, ConcurrentReadersOfDifferentSpeedsFetchEachChunkOnce) {
   std::vector<Task<bool>> reads;
   for (int index = 0; index < kReaderCount; ++index) {
     const InodeId inode_id = create_file(std::to_string(index));
-    ASSERT_TRUE(run(write_stream(inode_id, kChunkCount)));
+    ASSERT_TRUE(run_task(write_stream(inode_id, kChunkCount)));
     reads.push_back(read_stream(inode_id, kChunkCount, index * 5ms));
   }
   simulation_.run_for(1s);
@@ -84,13 +84,13 @@ TEST_F(StreamingTest, ConcurrentReadersOfDifferentSpeedsFetchEachChunkOnce) {
     fetch_count += packet.is_request(pb::SetRequest::kReadChunk) ? 1 : 0;
     return Duration::zero();
   });
-  EXPECT_EQ(run(await_all(loop_, std::move(reads))), std::vector(kReaderCount, true));
+  EXPECT_EQ(run_task(await_all(loop_, std::move(reads))), std::vector(kReaderCount, true));
   EXPECT_EQ(fetch_count, kReaderCount * kChunkCount);
 }
 
 TEST_F(StreamingTest, NewClientsReadAFileOfOneChunkFromEveryMember) {
   const InodeId inode_id = create_file("popular");
-  ASSERT_TRUE(run(write_stream(inode_id, 1)));
+  ASSERT_TRUE(run_task(write_stream(inode_id, 1)));
   simulation_.run_for(1s);
   std::set<Address> sources;
   const SetTraffic traffic(simulation_, [&](const SetPacket& packet) {
@@ -99,7 +99,7 @@ TEST_F(StreamingTest, NewClientsReadAFileOfOneChunkFromEveryMember) {
   });
   for (int index = 0; index < 40; ++index) {
     Client& client = test_bed_.connect_client(fmt::format("reader-{}", index)).client;
-    EXPECT_TRUE(*run(client.open_file(inode_id)->read(0, kChunkSize)) == chunk_);
+    EXPECT_TRUE(*run_task(client.open_file(inode_id)->read(0, kChunkSize)) == chunk_);
   }
   EXPECT_EQ(sources.size(), kReplicaCount);
 }
@@ -107,12 +107,12 @@ TEST_F(StreamingTest, NewClientsReadAFileOfOneChunkFromEveryMember) {
 TEST_F(StreamingTest, FileBelowTheReplicaReadThresholdTakesOneRequest) {
   const std::unique_ptr<OpenFile> file = client_.open_file(create_file("small"));
   const Bytes content = chunk_.slice(0, client_.get_router().get_options().min_replica_read_bytes - 1);
-  ASSERT_TRUE(run(file->write(0, content)));
+  ASSERT_TRUE(run_task(file->write(0, content)));
   const SetTraffic traffic(simulation_, [&](const SetPacket& packet) {
     EXPECT_FALSE(packet.is_request(pb::SetRequest::kReadBlobs));
     return Duration::zero();
   });
-  EXPECT_TRUE(*run(file->read(0, kChunkSize)) == content);
+  EXPECT_TRUE(*run_task(file->read(0, kChunkSize)) == content);
 }
 
 TEST_F(StreamingTest, WriterIsPacedOnlyWhileSmallMutationsCompete) {

@@ -35,7 +35,7 @@ class UsedVolume : public PlannedVolume {
       : PlannedVolume(weights), usage_(std::move(usage)) {}
 
   // Both return the moved bytes, as a part of all.
-  double rebalance() {
+  double run_rebalance() {
     double moved_part = 0;
     for (auto moves = plan_moves(get_shares()); !moves.empty(); moves = plan_moves(get_shares())) {
       const SlotSet slots = make_planner().assign_slots(moves.front());
@@ -45,14 +45,14 @@ class UsedVolume : public PlannedVolume {
     return moved_part;
   }
 
-  double level() {
+  double run_leveling() {
     double moved_part = 0;
     for (int round = 0; round < 8; ++round) {
       for (const LevelingMove& move : make_planner().plan_leveling_moves()) {
         moved_part += get_part(move.slots);
         move_slots(move.source_set_id, move.destination_set_id, move.slots);
       }
-      moved_part += rebalance();
+      moved_part += run_rebalance();
     }
     return moved_part;
   }
@@ -95,11 +95,11 @@ TEST(UsagePlannerTest, LevelSetsEndWithinFivePercentAfterGrowthThatMovesTheMinim
     const double initial_deviation = volume.get_max_deviation();
     UsedVolume uneven_volume = volume;
     uneven_volume.add_sets(added_count);
-    uneven_volume.rebalance();
-    const double leveled_part = volume.level();
+    uneven_volume.run_rebalance();
+    const double leveled_part = volume.run_leveling();
     const double level_deviation = volume.get_max_deviation();
     volume.add_sets(added_count);
-    const double moved_over_minimum = volume.rebalance() * (set_count + added_count) / added_count;
+    const double moved_over_minimum = volume.run_rebalance() * (set_count + added_count) / added_count;
     EXPECT_LE(moved_over_minimum, 1.1);
     EXPECT_LE(volume.get_max_deviation(), 0.05);
     EXPECT_TRUE(volume.is_within_one_slot_of_even());
@@ -113,10 +113,10 @@ TEST(UsagePlannerTest, LevelSetsEndWithinFivePercentAfterGrowthThatMovesTheMinim
 
 TEST(UsagePlannerTest, LevelsByWeightAndDrainsEverySlot) {
   UsedVolume volume({kGiB, 2 * kGiB, kGiB, 3 * kGiB}, generate_usage(300'000, 1000, 1));
-  volume.level();
+  volume.run_leveling();
   EXPECT_LE(volume.get_max_deviation(), 0.03);
   volume.set_weight(1, 0);
-  volume.rebalance();
+  volume.run_rebalance();
   EXPECT_TRUE(volume.is_within_one_slot_of_even());
   EXPECT_LE(volume.get_max_deviation(), 0.05);
 }
@@ -128,7 +128,7 @@ TEST(UsagePlannerTest, UniformOrEmptySlotsMoveAsWithoutUsage) {
     volume.add_sets(3);
     PlannedVolume expected_volume = volume;
     for (const pb::PlannedMove& move : plan_moves(volume.get_shares())) expected_volume.apply_move(move);
-    volume.rebalance();
+    volume.run_rebalance();
     EXPECT_EQ(volume.get_slot_map().group_by_owner(kAllSlots),
               expected_volume.get_slot_map().group_by_owner(kAllSlots));
   }
