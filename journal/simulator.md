@@ -31,7 +31,8 @@ The budget is 1 million configurations; exceeding it fails the seed.
 | Best-first, with a penalty for unlikely steps | Those three passed, in 0.9 to 7.5 s, and two other histories failed |
 | Unread bytes masked, and stricter models tried first | 0 of 33,000; the same three in under 0.3 s |
 | The same, over 100,000 seeds | 2 of 100,000 |
-| No repeated writes; an unsynced write takes effect during its call or never; a lookahead after 20,000 states | Those two in under 0.3 s each |
+| No repeated writes; an unsynced write takes effect during its call or never; a lookahead after 20,000 states | Those two in under 0.3 s each; then 2 of 100,000 on a later build |
+| A chunk write that a fence discarded wholly leaves no state | Those two in 2.4 and 3.2 s |
 
 The lookahead drops a state if a later read needs a byte, or a later `stat` a size, that the state lacks and no remaining
 operation can supply.
@@ -81,5 +82,15 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
 | 12267ba | 54944, 99908 | A write beyond the first chunk that has not returned is partly overwritten by another client's earlier, buffered write, and a read sees that before the write is repeated | A wrong answer, which we first read as the documented partial visibility. Fixed in a7c3506 ([chunk-writes.md](chunk-writes.md)) |
 | 12267ba | 57315 | The search exceeded its budget | That file, with 10 unsynced writes, is linearizable. The stricter model rejects another file of the seed, for the bug above |
 | 12267ba | 37752 | One member was wiped while a second lagged and had a full disk. The second discarded its state to make room for a rebuild, which counts as data loss, and the leader stepped down before it had rejoined | Fixed: the member keeps its vote ([raft.md](raft.md#discarding-a-state-without-losing-the-vote)) |
+| 1db9e36 | 23923 | A server whose index had just failed aborted in the check of a widening directory's removal, instead of stopping cleanly | Fixed |
+| 1db9e36 | 29419, 57232 | The search exceeded its budget: a wholly discarded chunk write and one that never happened were different states | They are now one state. Both histories are linearizable, in 2.4 and 3.2 s. 57232 shows the documented split of a stalled write that crosses the end of the file |
 
-The directed scenarios passed 48 seeds each on 88cd2a6.
+The directed scenarios passed 48 seeds each on 88cd2a6, and all 68 passed 256 seeds each on 1db9e36, as did 1,024 seeds of
+`corrupt-requests`. The 100,000 seeds were not repeated after the last two fixes.
+
+Five seeds of a directed scenario are too few for its time limit. `killed-leader` failed 8 of 8,000: a follower that had
+just installed a checkpoint had forgotten its leader's connection, and in one seed clock drift let a follower use up its
+quick campaigns while its peer still refused them. Both are fixed, and the 8,000 pass.
+
+A coverage build of 6b9507b showed that 700 random seeds reach about 96% of the protocol lines added since 12f5c96.
+Neither they nor the directed scenarios reach the expiry of abort records or defragmentation.

@@ -47,8 +47,10 @@ bool is_frozen(SetState& state, const pb::Step& step) {
   if (!step.has_remove_directory() || !state.widening_directories.contains(step.remove_directory()))
     return false;
   // Other sets may hold copies of former entries. The removal of a directory with entries fails anyway.
-  return find_running_attempt(state, step.remove_directory()) ||
-         get_directory(state, step.remove_directory())->attributes().directory().entry_count() == 0;
+  if (find_running_attempt(state, step.remove_directory())) return true;
+  // The directory is missing only if the index has failed, and then nothing is saved or answered.
+  const Result<pb::Inode> directory = get_directory(state, step.remove_directory());
+  return !directory || directory->attributes().directory().entry_count() == 0;
 }
 
 }  // namespace

@@ -165,6 +165,7 @@ void fence_writes(ModelState& state, InodeId inode_id) {
   for (auto& [step, chunk] : state.written_chunks) {
     if (!std::exchange(chunk.is_fenced, true)) chunk.end = std::min(chunk.end, inode.size);
   }
+  std::erase_if(state.written_chunks, [](const auto& item) { return item.second.end <= item.second.begin; });
 }
 
 // The leader fences writes after a failure or a timeout, which no operation of the history shows.
@@ -177,7 +178,7 @@ void add_fence(std::vector<Transition>& transitions, const ModelState& state, In
 // Returns the offset up to which `write` has been applied to the chunk.
 std::uint64_t get_applied_end(const ModelState& state, const Operation& write, const ChunkPart& part) {
   const auto chunk = state.written_chunks.find({write.id, part.chunk_index});
-  return chunk == state.written_chunks.end() ? part.offset : std::max(part.offset, chunk->second.end);
+  return chunk == state.written_chunks.end() ? part.offset : chunk->second.end;
 }
 
 Transition write_later_chunk(ModelState state, const Operation& write, const ChunkPart& part) {
@@ -185,8 +186,8 @@ Transition write_later_chunk(ModelState state, const Operation& write, const Chu
   state.file_system.get_inode(write.inode_id)
       .content.write(begin, get_part_content(write, part).substr(begin - part.offset));
   // A hole has no bytes that a fence could discard.
-  state.written_chunks[{write.id, part.chunk_index}] = {.end = part.get_end(),
-                                                        .is_fenced = write.type == kPunchHole};
+  state.written_chunks[{write.id, part.chunk_index}] = {
+      .begin = part.offset, .end = part.get_end(), .is_fenced = write.type == kPunchHole};
   return {std::move(state), false};
 }
 

@@ -37,7 +37,8 @@ struct PartialListing {
 
 // The progress of an unfinished write in one chunk after the first.
 struct WrittenChunk {
-  std::uint64_t end = 0;  // In the file.
+  std::uint64_t begin = 0;  // Of the write's part, in the file.
+  std::uint64_t end = 0;    // Of what has been applied.
   bool is_fenced = false;
 
   template <typename Hash>

@@ -45,6 +45,14 @@ TEST_F(WideningTest, CommandsOfAnAbortedAttemptDoNotAffectTheNext) {
   EXPECT_EQ(set_.call("list_narrow_directory: 1").get_code(), ErrorCode::kDirectoryIsWide);
 }
 
+// A failed index read looks like a missing record.
+TEST_F(WideningTest, RemovalOfADirectoryThatCannotBeReadIsBlocked) {
+  apply_command("begin_widening: 1");
+  apply_command("abort_widening: 1");
+  set_.get_state().store.remove(make_inode_key(kRootInodeId));
+  EXPECT_TRUE(find_blocker(set_.get_state(), parse_request("execute { steps { remove_directory: 1 } }")));
+}
+
 TEST_F(WideningTest, OnlyARequestThatHasNotRunIsRefusedWithoutLogging) {
   const pb::SetRequest finished = make_create_request("first", 1);
   const pb::SetRequest pending = make_create_request("second", 2);
