@@ -76,7 +76,7 @@ ShoalFS, and 74 and 171 s for GlusterFS), and GlusterFS created only 680 files a
   Hence `--defer-verification`.
 - In a 3 s closed loop, the operations that are in flight at the end are a large share of a slow system's work: 256
   clients against about 1,000 publishes. Rates therefore omit the first second, while the queues fill.
-- The baseline's `longest_stall_ms` is the longest time in which no operation completed, and today's is the longest single
+- The baseline's `longest_stall_ms` is the longest time in which no operation completed, and the present one is the longest single
   operation. Through the library, only `max_ms` is comparable between the two.
 - An open loop below the peak rate completes whatever is offered, so its ratio of growth to steady rate is about 1 whatever
   growth costs. The closed-loop run was added for that ratio.

@@ -84,7 +84,7 @@ copy of the index, which a nearly full disk does not have.
 
 ## Result
 
-The target is missed. On the idle machine, before the shared tick and with that day's changes to the log and the transactions, a publish took
+The target is missed. On the idle machine, before the shared tick and with the changes of commit.md and rename.md, a publish took
 297 µs (273 to 311) at 37,400 to 44,900 a second, against 385 µs (354 to 405) at 26,600 to 30,600. With everything, simultaneous runs on the
 loaded machine gave 323, 316, 274 and 353 µs against 428, 422, 354 and 478, a ratio of 0.75.
 

@@ -17,7 +17,7 @@ processes reach few of those moments and cannot repeat one. So all protocol code
 | Fault mix | Each seed enables a few kinds, and disturbs a few request types | With everything on, nothing makes progress |
 
 A random seed costs 0.14 s of CPU (mean of 33,000, on a shared 32-core machine), and 1.7 s with ASan and UBSan.
-The profile is flat; `malloc` and `free` were about 18% of it, so the executable links mimalloc.
+The profile is flat; `malloc` and `free` were about 18% of it, so the executable was linked with a faster allocator.
 
 ## The linearizability search
 

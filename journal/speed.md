@@ -27,7 +27,7 @@ sync for a rename or unlink, where we pay one or two replicated commits.
 | Neither | 2.36–2.49 | 940–973 | 2,153–2,232 | 2.3–2.4 | 501–513 |
 | Minority delay 4 ms | 2.26–2.49 | 971–1,007 | 2,198–2,325 | 1.9–2.0 | 447–477 |
 | Spin 500 µs | 1.85–2.05 | 1,224–1,312 | 2,587–2,768 | 5.2–5.4 | 499–505 |
-| Both (default) | 1.67–1.87 | 1,243–1,330 | 2,733–2,868 | 3.7–3.8 | 430–463 |
+| Both (default of 0.1.0) | 1.67–1.87 | 1,243–1,330 | 2,733–2,868 | 3.7–3.8 | 430–463 |
 
 The minority delay was expected to relieve the shared disk; it mostly saves CPU. Spinning buys 30% for twice the CPU at
 light load. The first spinner ignored how busy the thread was, and raised the CPU of a publish at 256 sessions from
@@ -65,5 +65,5 @@ the 256 sessions are then busy, so arrivals also queue for a session. commit.md 
 
 | Idea | Why not |
 |---|---|
-| A write lease on a whole directory | A way past the kernel's lock ([directory-lock.md](directory-lock.md)) for a single writer, and of no use in a shared directory. Not attempted for lack of time |
+| A write lease on a whole directory | A way past the kernel's lock ([directory-lock.md](directory-lock.md)) for a single writer, and of no use in a shared directory. Not attempted |
 | io_uring for the log | Linux AIO does the same job; see commit.md |

@@ -1,7 +1,7 @@
 # Storage engine: log layout, payload placement and the cost of applying
 
 All figures come from `storage_benchmark` or a small `pwrite` and `fdatasync` loop on a 32-core KVM guest with one
-virtio disk and ext4 without a journal. Other builds shared the machine (load average 8 to 65), so latencies and rates
+virtio disk and ext4 without a journal. Other jobs shared the machine (load average 8 to 65), so latencies and rates
 are noisy. CPU times and bytes written are steadier, and the decisions rest mostly on them.
 
 ## How to write a segment

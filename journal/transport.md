@@ -47,7 +47,7 @@ Three alternating runs, spinning for up to 100 µs and yielding between polls:
 
 We expected spinning to buy latency with CPU. When the next event comes within about 40 µs it saves both. But every longer wait, such
 as the one for an fsync, costs the whole spin, and these closed loops have no such waits. It was therefore left off until it had been
-measured on whole publishes; speed.md has that, and the adaptive rule that is now the default.
+measured on whole publishes; speed.md has that, and commit.md the present rule.
 
 ## TLS
 
@@ -121,5 +121,5 @@ paused does not close all of its connections when it resumes.
 | mimalloc 2.0 | 247, 229, 229 µs | 6.6 to 7.2 MiB | 120 to 131 MiB |
 | jemalloc 5.3 | 249, 233, 238 µs | 6.9 to 7.1 MiB | 128 to 132 MiB |
 
-The `shoal` executable links mimalloc: 16% less user CPU for 2.5 MiB more when idle. The client's CPU did not change, and the
-transport benchmark alone had shown no gain beyond its noise.
+Release 0.1.0 linked mimalloc: 16% less user CPU for 2.5 MiB more when idle. The client's CPU did not change, and the
+transport benchmark alone had shown no gain beyond its noise. [cpu.md](cpu.md) says why tcmalloc replaced it.
