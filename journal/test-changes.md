@@ -49,7 +49,7 @@ power does not answer the second round at all, and a write that is repeated afte
 
 ## Late changes
 
-Checked by a reader who wrote neither.
+Checked by a model that wrote neither.
 
 | Change | Verdict |
 |---|---|
@@ -83,4 +83,4 @@ not read it. Commits that only add tests, or follow a renamed interface, are not
 | `279634e` | Contention must spread more than half of the files, instead of leaving the directory wide | Stricter for the case that must widen. The case of one session now checks only its own files, so a widening after them would pass: **slightly weaker**, and no promise depends on it |
 | `157b8b2` | The handover tests block the transfer by isolating the leader | As strict: the same assertions, on a proposal that is certain to be held |
 | `ce952cc` | The new disk of a replaced member may be erased again | Stricter. It undoes `eb750b6` |
-| `d9a3ed5` | Promises: the request count leaves out `trim_chunks` | Changed by the checker's author before any failure, and not audited by another. Only servers may send that request |
+| `d9a3ed5` | Promises: the request count leaves out `trim_chunks` | Changed before any failure, and not independently audited. Only servers may send that request |
