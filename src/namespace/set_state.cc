@@ -75,6 +75,14 @@ void SetState::start_command(Timestamp wall_time, Timestamp observed_clock) {
       std::max({counters_.clock() + 1, observed_clock + 1, std::min(wall_time, kMaxWallTimeNs)}));
 }
 
+void SetState::skip_lost_ids(std::uint64_t revival_version) {
+  // Ids have 45 bits, which allows thousands of revivals.
+  constexpr std::uint64_t kMaxLostIdCount = std::uint64_t{1} << 32;
+  if (revival_version <= counters_.revival_version()) return;
+  counters_.set_revival_version(revival_version);
+  counters_.set_last_id(counters_.last_id() + kMaxLostIdCount);
+}
+
 void SetState::finish_command() {
   put_record(store, make_key(Table::kCounters), counters_);
   if (get_clock() - hints_pruned_at_ < kHintRetentionNs) return;

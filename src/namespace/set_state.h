@@ -27,6 +27,8 @@ class SetState {
 
   // Gives the command a timestamp that is greater than every earlier one and than `observed_clock`.
   void start_command(Timestamp wall_time, Timestamp observed_clock);
+  // After a revival, other sets may still hold names and chunks of inodes whose creation was lost.
+  void skip_lost_ids(std::uint64_t revival_version);
   void finish_command();
 
   [[nodiscard]] Timestamp get_clock() const { return counters_.clock(); }

@@ -130,6 +130,10 @@ std::uint64_t Replica::get_term() const { return node_->get_term(); }
 
 Address Replica::get_leader_address() const { return node_->get_known_leader().address(); }
 
+std::uint64_t Replica::get_revival_version() const {
+  return node_->memberships.get_latest().revival_version();
+}
+
 bool Replica::is_out_of_space() const {
   if (engine_.get_space().is_out_of_space) return true;
   return node_->leader &&

@@ -149,7 +149,9 @@ void run_revival_from_lagging_member(Simulation& simulation) {
   simulation.run_for(1s);
   const NodeList members = shuffle_members(test_bed);
   simulation.get_network().isolate(members[0]->get_address());
-  expect_value(simulation.run_task(client.create({directory_id, "lost"}, {})), "creating a file");
+  const InodeId lost_id =
+      expect_value(simulation.run_task(client.create({directory_id, "lost"}, {})), "creating a file")
+          .inode_id;
   simulation.run_for(2 * options.controller.high_water_mark_interval);
   for (Node* node : {members[1], members[2]}) Cluster::erase_disk(*node);
   simulation.get_network().heal();
@@ -163,6 +165,11 @@ void run_revival_from_lagging_member(Simulation& simulation) {
   expect_value(simulation.run_task(client.unlink({directory_id, "kept"})), "removing the kept file");
   expect_code(simulation.run_task(client.unlink({directory_id, "lost"})), ErrorCode::kNotFound,
               "removing the lost file");
+  const InodeId new_id =
+      expect_value(simulation.run_task(client.create({directory_id, "lost"}, {})), "creating a file")
+          .inode_id;
+  expect_true(new_id != lost_id, "inode id {:x} was issued twice", new_id);
+  expect_value(simulation.run_task(client.unlink({directory_id, "lost"})), "removing the new file");
   test_bed.verify_convergence();
 }
 
