@@ -71,6 +71,15 @@ except for a damaged index.
 | 1 | 5bb8c26, with the new workloads | All 25, on tmpfs | 1,144,008 | 0 |
 | 8 | 5bb8c26 | Network | 3,828,678 | 0 |
 | 8 | 35bbca0 | Slow disks | 1,856,582 | 0 |
+| 1 | 754adbd | All 27, on tmpfs | 1,559,519 | 0 |
+| 1 | ad46ad0 | 20 in another order, with three growths and three drains, on tmpfs | 1,758,507 | 0 |
+| 1 | d9a3ed5 | All 27, on tmpfs | 2,456,350 | 1 of finding 8 |
+| 1 | 1db9e36 | All 27 | 3,353,593 | 0 |
+| 1 | db2942a | All 27 | 2,721,388 | 0 |
+| 8 | db2942a | Crashes | 5,146,616 | 0 |
+| 1 | a98a05d | All 27 | 4,025,459 | 0 |
+| 8 | a98a05d | Network | 4,073,947 | 0 |
+| 8 | a98a05d | Slow disks | 1,879,239 | 0 |
 
 - **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
   holder; growth while a server is cut off and a mount is paused for 28 s; wall clock jumps of up to 5 hours.
@@ -78,7 +87,9 @@ except for a damaged index.
   store down; growth with two power losses; one replica of every set destroyed at once.
 - **Slow disks:** six power losses of every server, with each machine's disk limited to 600 operations a second so that writes
   are in flight. One strikes 3 s after a restart. After three, only two replicas of each set return, each time another two.
-  These machines keep a completed `O_DIRECT` write and tear no 4 KiB block, so only the simulator tests a missing flush of the log.
+  These machines keep a completed `O_DIRECT` write and tear no 4 KiB block, so they cannot show a missing flush of the log.
+  `strace` on a local cluster (db2942a) did instead: all 1,507 `io_submit` calls on segments had `RWF_DSYNC`, and an `fdatasync`
+  followed the 580 plain writes.
 - **Mixed:** four of those faults in 105 s: the split with a client on each side, the cut-off lease holder, the power loss with
   two replicas returning, and growth with two power losses.
 
@@ -93,6 +104,12 @@ except for a damaged index.
 | 5 | A dead or paused writer delays readers by 10 to 12 s, and by 24 to 26 s when two restarts follow each other | Remains: each new leader restarts the wait |
 | 6 | About 23 s pass after a full disk's files are removed until half of the space is reported free | Remains |
 | 7 | Lock waiters poll, so one can starve: 42 s under slow disks and power losses, while other clients took that lock about 60 times | Remains, and is documented |
+| 8 | While one thread was in `ftruncate`, a `stat` on the same mount returned the old size, after both mounts had seen the new one | Narrowed in 1db9e36; a small window remains and is documented ([mount](mount.md)). The rule was not relaxed |
+
+Finding 8 was 1 call in 2.5 million. A loop of truncations beside six threads of `stat` and `read` made it 407 in 43,066, without
+any fault. The first guess, a stale cache in the mount, was wrong: none of 58,000 logged GETATTR replies was stale, and the kernel
+ignored their size. With the truncation's reply delayed, `stat` also missed another mount's finished append, which breaks P3. After
+the change, four such loops gave 0 wrong results in 298,754. The earlier runs missed it, because each workload pauses between calls.
 
 ## Stalls
 

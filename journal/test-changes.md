@@ -84,3 +84,7 @@ not read it. Commits that only add tests, or follow a renamed interface, are not
 | `157b8b2` | The handover tests block the transfer by isolating the leader | As strict: the same assertions, on a proposal that is certain to be held |
 | `ce952cc` | The new disk of a replaced member may be erased again | Stricter. It undoes `eb750b6` |
 | `d9a3ed5` | Promises: the request count leaves out `trim_chunks` | Changed before any failure, and not independently audited. Only servers may send that request |
+| `d038aa5` | The model forgets a chunk write that a fence discarded wholly | As strict. That write had to be repeated from its start already, so only two search states merge |
+| `8371730`, `f69b769` | Shared helpers and new names | No assertion, limit or option changed |
+
+This audit ends at `a98a05d`.
