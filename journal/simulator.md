@@ -86,7 +86,7 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
 | 1db9e36 | 29419, 57232 | The search exceeded its budget: a wholly discarded chunk write and one that never happened were different states | They are now one state. Both histories are linearizable, in 2.4 and 3.2 s. 57232 shows the documented split of a stalled write that crosses the end of the file |
 
 The directed scenarios passed 48 seeds each on 88cd2a6, and all 68 passed 256 seeds each on 1db9e36, as did 1,024 seeds of
-`corrupt-requests`. The 100,000 seeds were not repeated after the last two fixes.
+`corrupt-requests`. On 4315d69, with those fixes, 100,800 random seeds and 112 seeds of each directed scenario passed.
 
 Five seeds of a directed scenario are too few for its time limit. `killed-leader` failed 8 of 8,000: a follower that had
 just installed a checkpoint had forgotten its leader's connection, and in one seed clock drift let a follower use up its
