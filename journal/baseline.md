@@ -13,51 +13,56 @@ generates the loads on its mounts. [docs/performance.md](../docs/performance.md)
 
 ## Figures
 
-The baseline and commit `eaa6994` ran alternately, three times each, on one otherwise idle virtual machine (32 AMD EPYC
-cores, 125 GiB, one virtual disk). No run had an error or a wrong answer. The virtual CPUs waited 1.9, 1.1 and 6.3 s for the
-host in the baseline's runs, and 1.5, 2.2 and 3.0 s in the others. The baseline ran without the groups `stream`, `wide`
-and `patterns`.
+The baseline and commit `c4c8a6e` ("final") ran alternately, three times each, on one otherwise idle virtual machine (32 AMD
+EPYC cores, 125 GiB, one virtual disk). No run had an error or a wrong answer. The virtual CPUs waited 3, 112 and 9 s for the
+host in the final commit's runs. They waited 17, 109 and 88 s in the baseline's, counting the other systems that ran before
+each. The baseline ran without the groups `stream` and `patterns`.
 
-| Figure | Baseline, each run | `eaa6994`, each run | Ratio of the medians |
+| Figure | Baseline, each run | Final, each run | Ratio of the medians |
 |---|---|---|---|
-| create/s | 1,767 / 1,662 / 1,515 | 2,451 / 2,297 / 2,533 | 1.47 |
-| publish/s | 864 / 865 / 835 | 1,239 / 1,162 / 1,160 | 1.34 |
-| CPU for a publish, µs | 5,618 / 5,613 / 5,364 | 5,996 / 6,045 / 6,153 | 1.08 |
-| create, 1 thread, p50 ms | 3.24 / 3.28 / 3.08 | 1.84 / 2.03 / 2.1 | 0.63 |
-| publish, 1 thread, p50 ms | 6.29 / 5.57 / 5.51 | 2.95 / 3.47 / 3.57 | 0.62 |
-| cold stat/s | 19,936 / 20,983 / 18,206 | 23,868 / 30,512 / 33,101 | 1.53 |
-| missing stat/s | 30,499 / 32,956 / 28,340 | 58,311 / 57,056 / 56,772 | 1.87 |
-| cold 4 KiB read/s | 9,907 / 11,105 / 8,707 | 15,481 / 15,500 / 13,512 | 1.56 |
-| readdir, entries/s | 949,126 / 1,208,784 / 935,660 | 1,098,521 / 997,520 / 1,159,773 | 1.16 |
-| rename/s | 966 / 940 / 889 | 2,179 / 1,977 / 1,919 | 2.10 |
-| unlink/s | 1,788 / 1,695 / 1,673 | 3,168 / 2,662 / 2,799 | 1.65 |
-| mkdir/s | 1,885 / 1,523 / 1,611 | 3,466 / 2,965 / 3,013 | 1.87 |
-| pipeline steps/s | 7,472 / 8,574 / 8,088 | 13,798 / 12,919 / 13,076 | 1.62 |
-| library create/s | 36,022 / 33,823 / 36,276 | 52,259 / 52,048 / 42,947 | 1.44 |
-| library publish/s | 14,399 / 17,581 / 17,360 | 31,899 / 27,472 / 30,727 | 1.77 |
-| CPU for a library publish, µs | 707 / 610 / 619 | 379 / 403 / 376 | 0.61 |
-| p99 at half of the peak rate, wide directory, ms | 48.2 / 252 / 81.8 | 31.2 / 29.6 / 108 | 0.38 |
-| p99 at half of the peak rate, new directory, ms | 130 / 114 / 143 | 147 / 115 / 70.3 | 0.88 |
-| p99 at 2,000 publishes/s, ms | 46.1 / 45.1 / 37.2 | 8.65 / 8.78 / 8.78 | 0.19 |
-| p99 at 2,000 publishes/s beside a stream, ms | 24.1 / 23.6 / 21.5 | 41.4 / 41.4 / 44.6 | 1.75 |
-| that stream, MiB/s | 73.9 / 80.4 / 78 | 401 / 402 / 444 | 5.15 |
-| main job, library: rate during growth / steady | 0.991 / 0.997 / 0.948 | 1.01 / 0.991 / 0.989 | 1.00 |
-| main job, library: p99 ms | 212 / 222 / 254 | 178 / 189 / 64 | 0.80 |
-| main job, library: p99.9 ms | 419 / 403 / 407 | 365 / 369 / 336 | 0.90 |
-| main job, library: maximum latency, ms | 447 / 450 / 490 | 412 / 420 / 387 | 0.92 |
-| main job, mounts: rate during growth / steady | 1.02 / 0.999 / 0.96 | 1.02 / 0.918 / 0.969 | 0.97 |
-| main job, mounts: p99 ms | 407 / 394 / 407 | 172 / 260 / 231 | 0.57 |
-| main job, mounts: p99.9 ms | 470 / 457 / 474 | 319 / 386 / 365 | 0.78 |
-| main job, mounts: longest stall, ms | 465 / 455 / 464 | 355 / 433 / 372 | 0.80 |
-| main job, closed loop: operations/s | 23,905 / 24,693 / 23,415 | 34,487 / 29,944 / 32,663 | 1.37 |
-| main job, closed loop: rate during growth / steady | 0.826 / 0.818 / 0.813 | 0.901 / 1.01 / 0.932 | 1.14 |
-| main job, closed loop: duration of the growth, s | 5.24 / 2.16 / 3.44 | 8.62 / 8.49 / 9.22 | 2.51 |
+| create/s | 1,611 / 1,676 / 1,604 | 9,250 / 6,807 / 9,278 | 5.74 |
+| publish/s | 858 / 860 / 882 | 2,575 / 2,471 / 2,566 | 2.98 |
+| CPU for a publish, µs | 5,599 / 5,393 / 5,428 | 4,636 / 4,746 / 4,549 | 0.85 |
+| create/s, 32 mounts | 5,856 / 6,006 / 6,286 | 19,910 / 9,325 / 20,538 | 3.32 |
+| publish/s, 32 mounts | 2,393 / 2,436 / 2,400 | 6,562 / 3,104 / 7,063 | 2.73 |
+| create, 1 thread, p50 ms | 3.24 / 3.08 / 3.28 | 1.39 / 1.39 / 1.25 | 0.43 |
+| publish, 1 thread, p50 ms | 6.29 / 5.57 / 5.31 | 2.23 / 2.13 / 1.87 | 0.38 |
+| cold stat/s | 18,570 / 17,455 / 17,902 | 33,377 / 35,702 / 40,302 | 1.99 |
+| missing stat/s | 30,933 / 29,304 / 32,672 | 60,387 / 62,277 / 67,289 | 2.01 |
+| cold 4 KiB read/s | 10,543 / 11,015 / 12,258 | 17,557 / 17,160 / 15,733 | 1.56 |
+| readdir, entries/s | 999,490 / 1,027,326 / 1,095,855 | 4,256,004 / 2,814,634 / 3,808,839 | 3.71 |
+| rename/s | 914 / 985 / 903 | 3,616 / 3,369 / 3,410 | 3.73 |
+| unlink/s | 1,525 / 1,802 / 1,586 | 4,523 / 4,249 / 4,418 | 2.79 |
+| mkdir/s | 1,518 / 1,516 / 1,606 | 4,774 / 4,797 / 4,818 | 3.16 |
+| pipeline steps/s | 7,964 / 7,777 / 8,370 | 15,101 / 10,389 / 12,447 | 1.56 |
+| library create/s | 35,602 / 37,102 / 33,767 | 55,428 / 49,872 / 57,177 | 1.56 |
+| library publish/s | 16,716 / 16,260 / 16,029 | 41,541 / 31,859 / 34,214 | 2.10 |
+| CPU for a library publish, µs | 598 / 576 / 631 | 319 / 369 / 410 | 0.62 |
+| p99 at half of the peak rate, wide directory, ms | 75.5 / 118 / 87 | 19.4 / 58.7 / 20.2 | 0.23 |
+| p99 at half of the peak rate, new directory, ms | 254 / 306 / 239 | 21.8 / 45.1 / 25.2 | 0.10 |
+| p99 at 2,000 publishes/s, ms | 53 / 32 / 47.7 | 7.73 / 7.01 / 6.69 | 0.15 |
+| p99 at 2,000 publishes/s beside a stream, ms | 23.1 / 32.8 / 25.7 | 9.31 / 19.7 / 11.7 | 0.46 |
+| that stream, MiB/s | 69.5 / 70.7 / 78.6 | 260 / 194 / 237 | 3.35 |
+| main job, library: rate during growth / steady | 1.01 / 1.01 / 0.991 | 1 / 0.986 / 0.99 | 0.98 |
+| main job, library: p99 ms | 258 / 161 / 229 | 19.1 / 12.2 / 13 | 0.06 |
+| main job, library: p99.9 ms | 407 / 369 / 377 | 131 / 105 / 80.7 | 0.28 |
+| main job, library: maximum latency, ms | 457 / 463 / 431 | 169 / 154 / 115 | 0.34 |
+| main job, mounts: rate during growth / steady | 1.04 / 1.03 / 0.967 | 0.818 / 0.895 / 0.91 | 0.87 |
+| main job, mounts: p99 ms | 403 / 466 / 331 | 21.5 / 14.7 / 12.5 | 0.04 |
+| main job, mounts: p99.9 ms | 445 / 570 / 403 | 157 / 185 / 145 | 0.35 |
+| main job, mounts: longest stall, ms | 484 / 472 / 409 | 208 / 270 / 312 | 0.57 |
+| main job, closed loop: operations/s | 25,875 / 15,738 / 22,807 | 42,579 / 34,835 / 32,382 | 1.53 |
+| main job, closed loop: rate during growth / steady | 0.839 / 0.797 / 0.767 | 0.803 / 0.788 / 0.712 | 0.99 |
+| main job, closed loop: duration of the growth, s | 2.81 / 5.71 / 5.61 | 28.6 / 24.3 / 56.7 | 5.10 |
 
 What did not improve:
 
-- The p99 beside a stream is 1.75 times the baseline's, although beside a stream five times as fast.
-- Growth under the closed loop takes 2.5 times as long. The job's rate is higher, so there is also more data to move.
-- A publish through mounts costs 8% more CPU. Readdir, and the p99 in a new directory, are within the noise.
+- Growth under the closed loop takes 5 times as long, while the job's rate is only 1.5 times as high. The job keeps 79% of
+  its rate, as in the baseline. At `eaa6994`, on another machine of this type, growth took 8.5 to 9.2 s and the job kept
+  90% to 101%. The cause of that regression was not investigated.
+- In the open loop, the mounts' rate during growth is 82% to 91% of their steady rate, against 97% to 104%, although their
+  p99 is far lower. That was not investigated either.
+- The contended run halved the rates through 32 mounts, where the baseline's hardly changed between runs.
 
 The baseline's p99 is higher alone than beside a stream. The run alone directly follows the heavier runs, so it may
 include their background work; that was not investigated.

@@ -2,7 +2,8 @@
 
 All runs: a 32-core KVM guest with one virtio disk, 12 servers, 4 mounts, defaults unless stated, 4 KiB files in one wide
 directory. Variants alternated, three rounds of 1.5 s each; cells give the range. docs/performance.md has the final
-figures and the peers.
+figures and the peers. Later work is in [commit.md](commit.md), [directory-lock.md](directory-lock.md),
+[rename.md](rename.md), [cpu.md](cpu.md) and [stream-latency.md](stream-latency.md).
 
 ## Rooflines
 
@@ -17,8 +18,10 @@ twelve (26,600/s in all). Waking a thread on another core costs about 50 µs.
 | Publish through one mount in one directory | And two lookups and 1.3 commits more under the lock | 370/s; 950/s |
 | Publish, library | The leader's event loop, at about 100 µs a publish | 10,000/s a set |
 
-The mount is bound by serial wakeups and syncs under the kernel's lock, not by our CPU time. MooseFS pays one unreplicated
-sync for a rename or unlink, where we pay one or two replicated commits.
+The mount was bound by serial wakeups and syncs under the kernel's lock, not by our CPU time. MooseFS pays one unreplicated
+sync for a rename or unlink, where we paid one or two replicated commits. Since then, creates commit outside the lock, a
+mount's rename across sets commits on both in parallel, and a commit has fewer wakeups. The
+[current rooflines](../docs/performance.md#rooflines) reflect that.
 
 ## Spinning and batching for the minority
 
