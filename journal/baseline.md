@@ -85,3 +85,7 @@ ShoalFS, and 74 and 171 s for GlusterFS), and GlusterFS created only 680 files a
   operation. Through the library, only `max_ms` is comparable between the two.
 - An open loop below the peak rate completes whatever is offered, so its ratio of growth to steady rate is about 1 whatever
   growth costs. The closed-loop run was added for that ratio.
+
+One closed-loop growth was then traced on a busy machine, without `--files 100`. The usage survey took 60 ms, so it does not explain
+the duration: the four moves took 15 s, at about 35 MiB/s, and the job kept about 95% of its rate. The throttle is unchanged, and the
+job now writes half again as fast into the slots that are being copied. That is our guess for the cause; it is not confirmed.
