@@ -80,6 +80,9 @@ except for a damaged index.
 | 1 | a98a05d | All 27 | 4,025,459 | 0 |
 | 8 | a98a05d | Network | 4,073,947 | 0 |
 | 8 | a98a05d | Slow disks | 1,879,239 | 0 |
+| 1 | 4315d69 | All 27 | 3,701,970 | 0 |
+| 8 | 4315d69 | Network | 4,241,912 | 0 |
+| 8 | 4315d69 | Crashes | 4,819,163 | 0 |
 
 - **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
   holder; growth while a server is cut off and a mount is paused for 28 s; wall clock jumps of up to 5 hours.

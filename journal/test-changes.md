@@ -4,7 +4,7 @@
 
 A fault test that is changed until it passes proves nothing. So each commit that changed or removed a check, limit,
 workload or seed in `tests/unit/raft`, `tests/simulation` or `tests/promises` was read by a model that had not written it,
-and judged against the fault model in `docs/guarantees.md`. The audit ends at `0ed9bdb`.
+and judged against the fault model in `docs/guarantees.md`. The first audit ends at `0ed9bdb`.
 Commits that only add tests or rename are not listed. Changes made
 before a test's first commit are not in the history, and were not audited. No commit changed a seed or a seed count.
 
@@ -83,8 +83,8 @@ not read it. Commits that only add tests, or follow a renamed interface, are not
 | `279634e` | Contention must spread more than half of the files, instead of leaving the directory wide | Stricter for the case that must widen. The case of one session now checks only its own files, so a widening after them would pass: **slightly weaker**, and no promise depends on it |
 | `157b8b2` | The handover tests block the transfer by isolating the leader | As strict: the same assertions, on a proposal that is certain to be held |
 | `ce952cc` | The new disk of a replaced member may be erased again | Stricter. It undoes `eb750b6` |
-| `d9a3ed5` | Promises: the request count leaves out `trim_chunks` | Changed before any failure, and not independently audited. Only servers may send that request |
+| `d9a3ed5` | Promises: the request count leaves out `trim_chunks` | As strict, as judged by a model that had not written it: servers refuse that request from every client credential, so it can hide no lookup |
 | `d038aa5` | The model forgets a chunk write that a fence discarded wholly | As strict. That write had to be repeated from its start already, so only two search states merge |
 | `8371730`, `f69b769` | Shared helpers and new names | No assertion, limit or option changed |
 
-This audit ends at `a98a05d`.
+This audit ends at `4315d69`.
