@@ -38,6 +38,30 @@ What else had to be handled:
   come first, and is checked.
 - `default_permissions` sends a GETATTR between the two requests, so such a mount keeps CREATE.
 
+## A conflict of an unidentified caller
+
+When the commit in MKNOD finds the name taken, the answer depends on `O_EXCL`, which the mount does not know for `openat2`,
+`io_uring` and callers that it may not trace. It answers `ESTALE`, and the kernel finds the file and decides. But
+`do_filp_open` and `do_mknodat` retry once (Linux 6.12). If the name is gone at the retry's lookup and back at its MKNOD, the
+call fails: about 2% of the calls in a tight race of creates and unlinks. An identified caller that met a new symbolic link
+failed in the same way.
+
+| Option | Verdict |
+|---|---|
+| Read the flags of `openat2` from the caller's memory | Rejected on paper. It takes the caller's `mmap_lock`, which another thread can hold while it waits for this mount. It does not cover `io_uring` |
+| Answer the retry's lookup with the file that the first attempt found | Rejected on paper. A retry sends one lookup or, if another thread has left a dentry, several. The last cannot be told from the first of the thread's next call, which would see a removed file |
+| Hold the name with a lease until the retry ends | Rejected on paper. Servers do not lease a name that was just recalled, and no request marks the end of a failed `O_EXCL` |
+| Wait for the name's removal before answering `ESTALE`, and then create it | Chosen. No answer is ever outdated, and it needs no permission on the caller |
+
+The first attempt waits 20 ms and the last 5 s. A failure now needs one file that is removed in the fraction of a millisecond
+after the first wait, directly followed by one that outlives the second. The three race tests of 4,500 calls failed before and
+pass now. The cost is 20 ms under the directory's lock for such a caller that loses a race.
+
+The same work found a worse fault. A worker thread of `io_uring` copies the registers of the thread that starts it, which can
+happen at the end of any system call. `/proc` then shows that call for the worker's whole life: in an experiment, two of three
+workers showed an unrelated `openat`. The mount would have used its flags in a conflict, so ignored `O_EXCL` or applied
+`O_TRUNC`. Such a worker's stack pointer is 0, which now makes it unidentified.
+
 ## Result
 
 Idle 32-core machine, 12 servers, 64 threads on 4 mounts, three alternating runs of 2 s. The second column also has the

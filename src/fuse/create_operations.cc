@@ -10,18 +10,32 @@
 
 namespace shoal {
 
+Task<Status> FileSystem::wait_for_removal(const FileCreation& creation) {
+  const auto check_existence = [this, &creation]() -> Task<Status> {
+    co_return to_status(co_await client_.resolve(to_location(creation.location)));
+  };
+  return create_conflicts_.wait_for_removal(creation.thread_id, creation.location, check_existence);
+}
+
+Task<Result<Attributes>> FileSystem::commit_creation(const FileCreation& creation) {
+  const Result<Attributes> created =
+      co_await create_inode(creation.caller, creation.location, {.mode = creation.mode});
+  if (created) create_conflicts_.record_success(creation.thread_id, creation.location);
+  co_return created;
+}
+
 // The kernel found no such name, but another mount may have created it since.
-Task<Result<Attributes>> FileSystem::create_or_find_file(const Caller& caller, NodeLocation location,
-                                                         std::uint32_t mode, int flags) {
+Task<Result<Attributes>> FileSystem::create_or_find_file(const FileCreation& creation) {
   while (true) {
-    const Result<Attributes> created = co_await create_inode(caller, location, {.mode = mode});
-    if (created.code() != ErrorCode::kExists || (flags & O_EXCL) != 0) co_return created;
-    const Result<Attributes> existing = co_await client_.lookup(to_location(location));
+    const Result<Attributes> created = co_await commit_creation(creation);
+    if (created.code() != ErrorCode::kExists || (creation.open_flags & O_EXCL) != 0) co_return created;
+    const Result<Attributes> existing = co_await client_.lookup(to_location(creation.location));
     if (existing.code() == ErrorCode::kNotFound) continue;
     SHOAL_CO_TRY(existing);
-    if (S_ISREG(existing->mode)) co_return co_await prepare_open(caller, *existing, flags);
-    // On ESTALE the kernel resolves the path again, and follows a symbolic link or opens a FIFO itself.
-    co_return S_ISDIR(existing->mode) ? ErrorCode::kIsDirectory : ErrorCode::kStaleHandle;
+    if (S_ISREG(existing->mode))
+      co_return co_await prepare_open(creation.caller, *existing, creation.open_flags);
+    if (S_ISDIR(existing->mode)) co_return ErrorCode::kIsDirectory;
+    SHOAL_CO_TRY(co_await wait_for_removal(creation));
   }
 }
 
@@ -31,8 +45,12 @@ Task<Status> FileSystem::create_file(Request& request, NodeLocation location, st
     request.send_reply(fuse_reply_err, ENOSYS);
     co_return {};
   }
-  SHOAL_CO_ASSIGN(const Attributes attributes,
-                  co_await create_or_find_file(request.get_caller(), location, mode, flags));
+  const FileCreation creation{.thread_id = request.get_thread_id(),
+                              .caller = request.get_caller(),
+                              .location = location,
+                              .mode = mode,
+                              .open_flags = flags};
+  SHOAL_CO_ASSIGN(const Attributes attributes, co_await create_or_find_file(creation));
   const fuse_entry_param entry = make_entry(add_node(location, attributes), attributes);
   const fuse_file_info info = add_file_handle(attributes, flags);
   if (!request.send_reply(fuse_reply_create, &entry, &info)) files_.remove_handle(info.fh);
@@ -46,20 +64,19 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
   if (call.is_mknod) co_return co_await create_node(request, std::move(location), {.mode = mode});
   FileCreation creation{
       .thread_id = request.get_thread_id(), .caller = caller, .location = location, .mode = mode};
-  if (call.open_flags) {
-    SHOAL_CO_TRY(co_await check_directory_change(caller, location.parent));
-  } else {
-    const Result<Attributes> created = co_await create_inode(caller, location, {.mode = mode});
-    if (created.code() == ErrorCode::kExists) {
-      // The caller may have been running before. On ESTALE, the kernel finds the file and applies O_EXCL
-      // itself.
-      call = find_creating_call(request.get_thread_id());
-      if (!call.open_flags) co_return call.is_mknod ? ErrorCode::kExists : ErrorCode::kStaleHandle;
-    } else {
+  if (call.open_flags) SHOAL_CO_TRY(co_await check_directory_change(caller, location.parent));
+  while (!call.open_flags) {
+    const Result<Attributes> created = co_await commit_creation(creation);
+    if (created.code() != ErrorCode::kExists) {
       SHOAL_CO_TRY(created);
       creation.is_started = true;
       creation.result = created;
+      break;
     }
+    // The caller may have been running before.
+    call = find_creating_call(request.get_thread_id());
+    if (call.is_mknod) co_return ErrorCode::kExists;
+    if (!call.open_flags) SHOAL_CO_TRY(co_await wait_for_removal(creation));
   }
   creation.open_flags = call.open_flags.value_or(0);
   const NodeId node_id = nodes_.add_created_file();
@@ -75,8 +92,7 @@ Task<Result<bool>> FileSystem::open_created_file(Request& request, NodeId node_i
   const std::shared_ptr<FileCreation> creation = creations_.find(node_id);
   if (!creation) co_return false;
   if (!std::exchange(creation->is_started, true)) {
-    creations_.set_result(*creation, co_await create_or_find_file(creation->caller, creation->location,
-                                                                  creation->mode, creation->open_flags));
+    creations_.set_result(*creation, co_await create_or_find_file(*creation));
   }
   // A fanotify listener opens the file first, while the creator waits.
   const bool is_creator = request.get_thread_id() == creation->thread_id;

@@ -6,7 +6,17 @@ namespace shoal {
 
 void FileCreations::add(NodeId node_id, FileCreation creation) {
   creation.added_at = loop_.now();
-  creations_.emplace(node_id, std::make_shared<FileCreation>(std::move(creation)));
+  auto stored = std::make_shared<FileCreation>(std::move(creation));
+  index_.emplace(stored->location.parent, stored->location.name, node_id);
+  creations_.emplace(node_id, std::move(stored));
+}
+
+void FileCreations::remove(NodeId node_id) {
+  const auto position = creations_.find(node_id);
+  if (position == creations_.end()) return;
+  const NodeLocation& location = position->second->location;
+  index_.erase(IndexKey(location.parent, location.name, node_id));
+  creations_.erase(position);
 }
 
 std::shared_ptr<FileCreation> FileCreations::find(NodeId node_id) const {
@@ -21,9 +31,10 @@ void FileCreations::set_result(FileCreation& creation, Result<Attributes> result
 
 Task<> FileCreations::wait_for_results(NodeId parent, std::optional<std::string_view> name) {
   std::vector<std::shared_ptr<FileCreation>> awaited;
-  for (const auto& [node_id, creation] : creations_) {
-    if (creation->location.parent == parent && (!name || creation->location.name == *name))
-      awaited.push_back(creation);
+  for (auto key = index_.lower_bound(IndexKey(parent, name.value_or(""), 0)); key != index_.end(); ++key) {
+    const auto& [key_parent, key_name, node_id] = *key;
+    if (key_parent != parent || (name && key_name != *name)) break;
+    awaited.push_back(creations_.at(node_id));
   }
   for (const std::shared_ptr<FileCreation>& creation : awaited) {
     const MonotonicTime start_deadline = creation->added_at + kStartTimeout;

@@ -5,11 +5,13 @@
 // creation never starts, and delays others for at most kStartTimeout.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <tuple>
 
 #include "client/permissions.h"
 #include "fuse/node_table.h"
@@ -38,14 +40,17 @@ class FileCreations {
   // Returns null if there is none.
   [[nodiscard]] std::shared_ptr<FileCreation> find(NodeId node_id) const;
   void set_result(FileCreation& creation, Result<Attributes> result);
-  void remove(NodeId node_id) { creations_.erase(node_id); }
+  void remove(NodeId node_id);
 
   // Waits for the present creations of `name`, or of any name, in `parent`.
   Task<> wait_for_results(NodeId parent, std::optional<std::string_view> name = std::nullopt);
 
  private:
+  using IndexKey = std::tuple<NodeId /*parent*/, std::string_view /*name*/, NodeId>;
+
   EventLoop& loop_;
   absl::flat_hash_map<NodeId, std::shared_ptr<FileCreation>> creations_;
+  absl::btree_set<IndexKey> index_;  // The names refer to `creations_`.
   Notifier finished_;
 };
 

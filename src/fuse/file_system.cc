@@ -28,6 +28,7 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, FileSystemOptions option
       options_(options),
       files_(client),
       creations_(loop),
+      create_conflicts_(loop),
       truncations_(loop),
       operation_finished_(loop) {}
 

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "client/client.h"
+#include "fuse/create_conflicts.h"
 #include "fuse/directory_handle.h"
 #include "fuse/file_creations.h"
 #include "fuse/file_table.h"
@@ -139,8 +140,10 @@ class FileSystem {
 
   // Checks the open flags against the permissions and applies O_TRUNC.
   Task<Result<Attributes>> prepare_open(const Caller& caller, Attributes attributes, int flags);
-  Task<Result<Attributes>> create_or_find_file(const Caller& caller, NodeLocation location,
-                                               std::uint32_t mode, int flags);
+  Task<Result<Attributes>> commit_creation(const FileCreation& creation);
+  // Succeeds if the creation should be repeated. On kStaleHandle the kernel resolves the path again.
+  Task<Status> wait_for_removal(const FileCreation& creation);
+  Task<Result<Attributes>> create_or_find_file(const FileCreation& creation);
   // Finishes the creation of `node_id`, if it has one. Returns true if it has answered the request.
   Task<Result<bool>> open_created_file(Request& request, NodeId node_id, int flags);
   fuse_file_info add_file_handle(const Attributes& permissions, int flags);
@@ -155,6 +158,7 @@ class FileSystem {
   LookupHistory lookup_history_;
   FileTable files_;
   FileCreations creations_;
+  CreateConflicts create_conflicts_;
   TruncationTracker truncations_;
   bool has_refused_create_ = false;  // Until then, only mknod(2) sends MKNOD.
   std::uint64_t last_directory_handle_id_ = 0;

@@ -39,11 +39,19 @@ bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id) {
 }
 
 CreatingCall find_creating_call(pid_t thread_id) {
-  // The call's number in decimal, then its arguments in hexadecimal.
   std::ifstream file(fmt::format("/proc/{0}/task/{0}/syscall", thread_id));
+  return parse_creating_call(file);
+}
+
+CreatingCall parse_creating_call(std::istream& text) {
+  // The call's number in decimal, then its arguments and the stack pointer in hexadecimal.
   long number = 0;
-  std::array<std::uint64_t, 3> arguments{};
-  if (!(file >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2])) return {};
+  std::array<std::uint64_t, 6> arguments{};
+  std::uint64_t stack_pointer = 0;
+  text >> number >> std::hex;
+  for (std::uint64_t& argument : arguments) text >> argument;
+  // A worker of io_uring has no stack pointer, and shows the last call of the thread that started it.
+  if (!(text >> stack_pointer) || stack_pointer == 0) return {};
   std::uint64_t flags = number == SYS_openat ? arguments[2] : 0;
 #ifdef SYS_open
   // An architecture has all three of these calls or none.

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <iosfwd>
 #include <optional>
 
 namespace shoal {
@@ -21,5 +22,7 @@ struct CreatingCall {
 // Identifies the system call in which a thread is blocked. The result is empty for any other call, for a
 // thread that has not gone to sleep yet, and without permission to trace it.
 CreatingCall find_creating_call(pid_t thread_id);
+// `text` is the content of /proc/ID/syscall.
+CreatingCall parse_creating_call(std::istream& text);
 
 }  // namespace shoal

@@ -1,8 +1,10 @@
 // open(O_CREAT) is committed after the kernel has announced the name, unless the mount cannot identify the
 // call.
 #include <linux/capability.h>
+#include <linux/io_uring.h>
 #include <linux/openat2.h>
 #include <sys/inotify.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -37,6 +39,31 @@ int call_openat2(const path& file_path, int flags, mode_t mode) {
   const open_how how{.flags = static_cast<std::uint64_t>(flags), .mode = mode};
   const long descriptor = ::syscall(SYS_openat2, AT_FDCWD, file_path.c_str(), &how, sizeof(how));
   return descriptor < 0 ? errno : ::close(static_cast<int>(descriptor));
+}
+
+// A kernel thread opens the file. Returns the errno, or 0.
+int open_with_io_uring(const path& file_path, int flags, mode_t mode) {
+  constexpr std::size_t kMappingSize = 4096;
+  io_uring_params parameters{};
+  const FileDescriptor ring(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters)));
+  if (ring.get() < 0) return errno;
+  const auto map_region = [&](off_t offset) {
+    void* address = ::mmap(nullptr, kMappingSize, PROT_READ | PROT_WRITE, MAP_SHARED, ring.get(), offset);
+    return std::shared_ptr<char>(static_cast<char*>(address),
+                                 [](char* data) { ::munmap(data, kMappingSize); });
+  };
+  const std::shared_ptr<char> queues = map_region(IORING_OFF_SQ_RING);
+  const std::shared_ptr<char> submissions = map_region(IORING_OFF_SQES);
+  auto& submission = *reinterpret_cast<io_uring_sqe*>(submissions.get());
+  submission.opcode = IORING_OP_OPENAT;
+  submission.fd = AT_FDCWD;
+  submission.addr = reinterpret_cast<std::uintptr_t>(file_path.c_str());
+  submission.len = mode;
+  submission.open_flags = flags;
+  *reinterpret_cast<std::uint32_t*>(queues.get() + parameters.sq_off.tail) = 1;
+  if (::syscall(SYS_io_uring_enter, ring.get(), 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0) < 0) return errno;
+  const int descriptor = reinterpret_cast<io_uring_cqe*>(queues.get() + parameters.cq_off.cqes)->res;
+  return descriptor < 0 ? -descriptor : ::close(descriptor);
 }
 
 TEST_F(CreationTest, RegularFileOfMknodExistsWhenTheCallReturns) {
@@ -124,6 +151,36 @@ TEST_F(CreationTest, CreatSucceedsWhileOtherMountsCreateAndRemoveTheName) {
   const path third = add_mount({});
   write_file(third / "first", "");
   EXPECT_EQ(collect_race_errors({first_, second_, third}, call_creat), std::set<int>());
+}
+
+TEST_F(CreationTest, Openat2SucceedsWhileOtherMountsCreateAndRemoveTheName) {
+  if (call_openat2(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "openat2 is not available";
+  const auto create_file = [](const path& file_path) {
+    return call_openat2(file_path, O_CREAT | O_WRONLY | O_TRUNC, 0644);
+  };
+  const path third = add_mount({});
+  write_file(third / "first", "");
+  EXPECT_EQ(collect_race_errors({first_, second_, third}, create_file), std::set<int>());
+}
+
+TEST_F(CreationTest, IoUringOpenSucceedsWhileOtherMountsCreateAndRemoveTheName) {
+  if (open_with_io_uring(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "io_uring is not available";
+  const auto create_file = [](const path& file_path) {
+    return open_with_io_uring(file_path, O_CREAT | O_WRONLY, 0644);
+  };
+  const path third = add_mount({});
+  write_file(third / "first", "");
+  EXPECT_EQ(collect_race_errors({first_, second_, third}, create_file), std::set<int>());
+}
+
+TEST_F(CreationTest, OpenSucceedsWhileOtherMountsCreateAndRemoveASymbolicLinkOfThatName) {
+  const auto create_file_or_link = [](const path& file_path) {
+    thread_local int call_count = 0;
+    if (++call_count % 2 == 0) return try_open(file_path, O_CREAT | O_WRONLY);
+    return ::symlink("target", file_path.c_str()) == 0 || errno == EEXIST ? 0 : errno;
+  };
+  const path third = add_mount({"-o", "default_permissions"});
+  EXPECT_EQ(collect_race_errors({first_, second_, third}, create_file_or_link), std::set<int>());
 }
 
 #ifdef SYS_mknod

@@ -1,0 +1,44 @@
+// Creates that found the name taken by another mount after the kernel's lookup, and whose result only the
+// kernel can decide: the open flags are unknown, or the name is a symbolic link or a special file.
+//
+// On ESTALE the kernel resolves the path again, but only once, and the second ESTALE fails the call. That
+// takes a removal of the name between the first ESTALE and the kernel's next lookup. So a create first waits
+// for a name that is about to be removed, and then takes it (journal/directory-lock.md).
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+
+#include "common/generation_cache.h"
+#include "common/result.h"
+#include "fuse/node_table.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class CreateConflicts {
+ public:
+  // The kernel may hold the directory's lock during the wait.
+  static constexpr Duration kFirstAttemptTimeout = 20ms;
+  static constexpr Duration kLastAttemptTimeout = 5s;
+
+  using ExistenceCheck = std::function<Task<Status>()>;
+
+  explicit CreateConflicts(EventLoop& loop) : loop_(loop) {}
+
+  // Succeeds once `check_existence` fails with kNotFound. After the timeout it fails with kStaleHandle.
+  Task<Status> wait_for_removal(pid_t thread_id, NodeLocation location, ExistenceCheck check_existence);
+  // The thread has found or created the name, so its next create of it belongs to another system call.
+  void record_success(pid_t thread_id, const NodeLocation& location);
+
+ private:
+  static constexpr std::size_t kCapacity = 1024;
+
+  [[nodiscard]] bool is_retrying(pid_t thread_id, const NodeLocation& location);
+
+  EventLoop& loop_;
+  GenerationCache<pid_t, NodeLocation> retried_locations_{kCapacity};  // By thread id.
+};
+
+}  // namespace shoal
