@@ -34,6 +34,9 @@ class ChangeLoggingStore final : public Store {
   Future<Result<Bytes>> read_blob(std::string_view key, std::uint64_t offset, std::uint64_t length) override {
     return store_.read_blob(key, offset, length);
   }
+  Future<Result<std::vector<Bytes>>> read_blobs(std::vector<BlobRecord> blobs) override {
+    return store_.read_blobs(std::move(blobs));
+  }
 
  private:
   void log_change(std::string_view key, std::optional<std::string_view> value);

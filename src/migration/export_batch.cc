@@ -17,10 +17,9 @@ bool add_record(Store& store, std::uint64_t max_bytes, ExportBatch& output, std:
   record.set_key(key.data(), key.size());
   output.byte_count += key.size();
   if (value && is_blob_key(key)) {
-    const std::uint64_t size = store.get_blob_size(*value);
     record.set_value("");
-    output.blob_reads.push_back(store.read_blob(key, 0, size));
-    output.byte_count += size;
+    output.blobs.push_back({std::string(key), std::string(*value)});
+    output.byte_count += store.get_blob_size(*value);
   } else if (value) {
     record.set_value(value->data(), value->size());
     output.byte_count += value->size();
@@ -39,21 +38,25 @@ void add_scanned_records(Store& store, std::uint64_t max_bytes, ExportBatch& out
   next.set_scan_finished(!cursor);
 }
 
-void add_changed_records(Store& store, std::uint64_t max_bytes, ExportBatch& output) {
+void add_changed_records(Store& store, const ScanHistory& history, std::uint64_t max_bytes,
+                         ExportBatch& output) {
   pb::ImportProgress& next = *output.batch.mutable_next();
   absl::btree_set<std::string> added_keys;
   std::size_t change_count = 0;
-  store.scan(make_key(Table::kChangeLog, next.change_id() + 1), get_prefix_end(make_key(Table::kChangeLog)),
-             [&](std::string_view change_key, std::string_view key) {
-               next.set_change_id(read_big_endian<std::uint64_t>(change_key, 1));
-               if (added_keys.emplace(key).second) {
-                 const std::optional<std::string> value = store.get(key);
-                 // A retry record expires at the destination by itself.
-                 const bool is_needed = value || get_table(key) != Table::kRetry;
-                 if (is_needed && !add_record(store, max_bytes, output, key, value)) return false;
-               }
-               return ++change_count < kMaxScannedKeyCount;
-             });
+  store.scan(
+      make_key(Table::kChangeLog, next.change_id() + 1), get_prefix_end(make_key(Table::kChangeLog)),
+      [&](std::string_view change_key, std::string_view key) {
+        next.set_change_id(read_big_endian<std::uint64_t>(change_key, 1));
+        // The scan omits a retry record whose lane has since used another slot.
+        const bool is_retry_record = get_table(key) == Table::kRetry;
+        if ((is_retry_record || !history.has_sent(key, next.change_id())) && added_keys.emplace(key).second) {
+          const std::optional<std::string> value = store.get(key);
+          // A retry record expires at the destination by itself.
+          const bool is_needed = value || !is_retry_record;
+          if (is_needed && !add_record(store, max_bytes, output, key, value)) return false;
+        }
+        return ++change_count < kMaxScannedKeyCount;
+      });
 }
 
 void add_handoff(const SetState& state, pb::ImportBatch& batch) {
@@ -68,8 +71,8 @@ void add_handoff(const SetState& state, pb::ImportBatch& batch) {
 
 }  // namespace
 
-ExportBatch build_export_batch(SetState& state, const MoveState& moves, const pb::ImportProgress& progress,
-                               std::uint64_t max_bytes) {
+ExportBatch build_export_batch(SetState& state, const MoveState& moves, const ScanHistory& history,
+                               const pb::ImportProgress& progress, std::uint64_t max_bytes) {
   const pb::OutgoingMove& outgoing = *moves.get_outgoing();
   ExportBatch output;
   *output.batch.mutable_move() = outgoing.move();
@@ -79,7 +82,7 @@ ExportBatch build_export_batch(SetState& state, const MoveState& moves, const pb
     add_scanned_records(state.store, max_bytes, output);
     return output;
   }
-  add_changed_records(state.store, max_bytes, output);
+  add_changed_records(state.store, history, max_bytes, output);
   if (outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF &&
       output.batch.next().change_id() == moves.get_last_change_id()) {
     add_handoff(state, output.batch);

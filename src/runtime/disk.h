@@ -25,6 +25,8 @@ class File {
 
   // Returns the number of bytes read, which is short only at the end of the file.
   virtual Result<std::size_t> read(std::uint64_t offset, std::span<char> output) = 0;
+  // Starts reading exactly this range into the page cache. A hint; requires a file that is not direct.
+  virtual void prefetch(std::uint64_t offset, std::uint64_t length) = 0;
   virtual Status write(std::uint64_t offset, std::string_view content) = 0;
   virtual Status sync() = 0;
   virtual Status truncate(std::uint64_t size) = 0;

@@ -67,6 +67,12 @@ Status LocalFile::punch_hole(std::uint64_t offset, std::uint64_t length) {
                                            static_cast<off_t>(offset), static_cast<off_t>(length))));
 }
 
+void LocalFile::prefetch(std::uint64_t offset, std::uint64_t length) {
+  if (length == 0) return;  // To posix_fadvise, 0 means the rest of the file.
+  ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(length),
+                  POSIX_FADV_WILLNEED);
+}
+
 Result<std::uint64_t> LocalFile::get_size() {
   struct stat attributes{};
   SHOAL_TRY(check_result("stat", ::fstat(descriptor_.get(), &attributes)));

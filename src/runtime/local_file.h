@@ -30,6 +30,7 @@ class LocalFile final : public File {
   // Extends a shorter file to `size` with zeros.
   Status allocate(std::uint64_t size) override;
   Status punch_hole(std::uint64_t offset, std::uint64_t length) override;
+  void prefetch(std::uint64_t offset, std::uint64_t length) override;
   Result<std::uint64_t> get_size() override;
   Result<std::uint64_t> get_identity() override;
 

@@ -106,13 +106,13 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
   const MonotonicTime start_time = context_.loop.now();
   const std::uint64_t start_request_count = request_count_;
   const bool is_scanning = !transfer.progress.scan_finished();
-  ExportBatch output = build_export_batch(context_.state, context_.moves, transfer.progress,
-                                          is_scanning ? get_scan_batch_bytes() : kMaxBatchBytes);
-  std::vector<Bytes> payloads;
-  for (Future<Result<Bytes>>& read : output.blob_reads) {
-    SHOAL_CO_ASSIGN(Bytes content, co_await read);
-    payloads.push_back(std::move(content));
-  }
+  ExportBatch output =
+      build_export_batch(context_.state, context_.moves, transfer.scan_history, transfer.progress,
+                         is_scanning ? get_scan_batch_bytes() : kMaxBatchBytes);
+  output.batch.mutable_next()->set_batch_id(context_.loop.generate_random());
+  transfer.scan_history.begin_batch(output.batch, context_.moves.get_last_change_id());
+  SHOAL_CO_ASSIGN(std::vector<Bytes> payloads,
+                  co_await context_.state.store.read_blobs(std::move(output.blobs)));
   const pb::ReplicaSet destination = output.batch.move().destination();
   context_.layout.merge_set(destination);
   pb::SetRequest request;
@@ -124,6 +124,7 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
 
   if (reply.response.move_status().transferred()) co_return co_await advance(pb::MOVE_PHASE_TRANSFERRED);
   transfer.progress = reply.response.move_status().progress();
+  transfer.scan_history.finish_batch(transfer.progress);
   const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
   if (!outgoing || outgoing->phase() != pb::MOVE_PHASE_COPYING) co_return {};
   // Changes are sent at full speed: a limit below the rate of writes would keep the move from finishing.

@@ -2,6 +2,7 @@
 // its copy. It resumes from the replicated state and the destination's progress after any failure.
 #pragma once
 
+#include "migration/scan_history.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
 
@@ -22,6 +23,7 @@ class MoveSender {
   // The state of sending one move in this term.
   struct Transfer {
     pb::ImportProgress progress;
+    ScanHistory scan_history;
     std::uint64_t smallest_backlog = UINT64_MAX;
     int stalled_batch_count = 0;
   };

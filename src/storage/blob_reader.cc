@@ -48,6 +48,34 @@ Task<Result<Bytes>> BlobReader::read_or_repair(std::string key, BlobLocation loc
   co_return blob.slice(offset, length);
 }
 
+Task<Result<std::vector<Bytes>>> BlobReader::read_batch(std::vector<BlobRecord> blobs) {
+  std::vector<Bytes> contents;
+  std::vector<std::size_t> uncached_indexes;
+  std::vector<BlobLocation> uncached_locations;
+  for (const BlobRecord& blob : blobs) {
+    std::optional<BlobLocation> location = decode_location(blob.location);
+    if (!location)
+      co_return make_error(ErrorCode::kCorruption, "malformed blob location: key={}", escape_name(blob.key));
+    std::optional<Bytes> content = find_cached_blob(*location);
+    if (!content) {
+      uncached_indexes.push_back(contents.size());
+      uncached_locations.push_back(*std::move(location));
+    }
+    contents.push_back(std::move(content).value_or(Bytes()));
+  }
+  if (uncached_indexes.empty()) co_return contents;
+  std::vector<Result<Bytes>> reads = co_await context_.run_on_disk(
+      DiskQueue::kRead,
+      [files = files_, uncached_locations] { return files->read_blobs(uncached_locations); });
+  for (std::size_t read_index = 0; read_index < reads.size(); ++read_index) {
+    const std::size_t index = uncached_indexes[read_index];
+    Result<Bytes>& content = reads[read_index];
+    if (!content) content = co_await repair_blob(blobs[index].key, uncached_locations[read_index]);
+    SHOAL_CO_ASSIGN(contents[index], std::move(content));
+  }
+  co_return contents;
+}
+
 Task<Result<Bytes>> BlobReader::repair_blob(std::string key, BlobLocation location) {
   ++context_.statistics.checksum_failure_count;
   const std::optional<Bytes> cached = find_cached_blob(location);

@@ -22,6 +22,8 @@ class BlobReader {
   Task<Result<Bytes>> read_from_disk(BlobLocation location, std::uint64_t offset, std::uint64_t length);
   Task<Result<Bytes>> read_or_repair(std::string key, BlobLocation location, std::uint64_t offset,
                                      std::uint64_t length);
+  // Reads the uncached blobs in one disk job, and does not cache them.
+  Task<Result<std::vector<Bytes>>> read_batch(std::vector<BlobRecord> blobs);
   // Call after a failed read. Returns the whole verified blob, and stores a new copy if `key` still names it.
   Task<Result<Bytes>> repair_blob(std::string key, BlobLocation location);
 

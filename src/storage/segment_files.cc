@@ -9,6 +9,8 @@ namespace shoal::storage {
 namespace {
 
 constexpr std::size_t kMaxOpenFileCount = 128;
+// A log write may wait for this many small reads in the disk's queue.
+constexpr std::size_t kPrefetchedBlobCount = 16;
 
 Status ignore_missing(Status status) {
   return status.code() == ErrorCode::kNotFound ? Status() : std::move(status);
@@ -117,6 +119,24 @@ Result<Bytes> SegmentFiles::read_blob(const BlobLocation& location, std::uint64_
   if (mode == ReadMode::kPageCache) return read_blob(location, offset, length, ReadMode::kDirect);
   return make_error(ErrorCode::kCorruption, "blob checksum mismatch: path={} offset={} length={}",
                     get_segment_path(position.segment_id), position.offset, end - begin);
+}
+
+std::vector<Result<Bytes>> SegmentFiles::read_blobs(std::span<const BlobLocation> locations) {
+  std::vector<Result<Bytes>> contents;
+  std::size_t prefetch_index = 0;
+  for (const BlobLocation& location : locations) {
+    while (prefetch_index < std::min(locations.size(), contents.size() + kPrefetchedBlobCount))
+      prefetch_blob(locations[prefetch_index++]);
+    contents.push_back(read_blob(location, 0, location.size, choose_read_mode(location)));
+  }
+  return contents;
+}
+
+// A read of prefetched pages starts no read-ahead, which would mostly fetch other blobs.
+void SegmentFiles::prefetch_blob(const BlobLocation& location) {
+  if (location.is_inline() || choose_read_mode(location) != ReadMode::kPageCache) return;
+  if (const auto file = open_segment(location.position.segment_id, ReadMode::kPageCache))
+    (*file)->prefetch(location.position.offset, location.size);
 }
 
 Result<PackAppend> SegmentFiles::append_to_pack(SegmentPosition end, std::span<const BlobContent> blobs) {

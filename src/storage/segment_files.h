@@ -54,6 +54,8 @@ class SegmentFiles {
   // Reads and verifies [offset, offset + length), which must lie within the blob.
   Result<Bytes> read_blob(const BlobLocation& location, std::uint64_t offset, std::uint64_t length,
                           ReadMode mode);
+  // Reads whole blobs, several of them at a time.
+  std::vector<Result<Bytes>> read_blobs(std::span<const BlobLocation> locations);
   // Writes and syncs `blobs` at `end` of a pack, which is created if that is offset 0.
   Result<PackAppend> append_to_pack(SegmentPosition end, std::span<const BlobContent> blobs);
 
@@ -67,6 +69,7 @@ class SegmentFiles {
     std::uint64_t last_use = 0;
   };
 
+  void prefetch_blob(const BlobLocation& location);
   [[nodiscard]] std::string get_name_prefix() const;
   [[nodiscard]] std::string get_segment_path(SegmentId segment_id) const;
   [[nodiscard]] std::string get_marker_path() const;

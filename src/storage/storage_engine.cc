@@ -68,13 +68,20 @@ class Engine final : public StorageEngine {
     } else {
       offset = std::min<std::uint64_t>(offset, location->size);
       length = std::min(length, location->size - offset);
-      if (const std::optional<Bytes> blob = get_generation().get_blob_reader().find_cached_blob(*location);
-          blob || length == 0) {
+      BlobReader& reader = get_generation().get_blob_reader();
+      if (const std::optional<Bytes> blob = reader.find_cached_blob(*location); blob || length == 0) {
         promise.set_value(blob ? blob->slice(offset, length) : Bytes());
       } else {
-        tasks_.spawn(read_uncached_blob(std::string(key), *std::move(location), offset, length, promise));
+        tasks_.spawn(run_pinned_read(
+            reader.read_or_repair(std::string(key), *std::move(location), offset, length), promise));
       }
     }
+    return promise.get_future();
+  }
+
+  Future<Result<std::vector<Bytes>>> read_blobs(std::vector<BlobRecord> blobs) override {
+    const Promise<Result<std::vector<Bytes>>> promise(context_.loop);
+    tasks_.spawn(run_pinned_read(get_generation().get_blob_reader().read_batch(std::move(blobs)), promise));
     return promise.get_future();
   }
 
@@ -191,12 +198,12 @@ class Engine final : public StorageEngine {
     return *std::move(location);
   }
 
-  Task<> read_uncached_blob(std::string key, BlobLocation location, std::uint64_t offset,
-                            std::uint64_t length, Promise<Result<Bytes>> promise) {
+  // `read` is a task of the current generation's BlobReader.
+  template <typename Value>
+  Task<> run_pinned_read(Task<Value> read, Promise<Value> promise) {
     const std::shared_ptr<Generation> generation = generations_.get_current();
     const ReadPin pin = generation->get_state().get_pins().acquire_pin();
-    promise.set_value(co_await generation->get_blob_reader().read_or_repair(
-        std::move(key), std::move(location), offset, length));
+    promise.set_value(co_await Task<Value>(std::move(read)));
   }
 
   void update_usage_statistics() { context_.statistics = get_statistics(); }

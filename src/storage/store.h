@@ -12,6 +12,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/bytes.h"
 #include "common/result.h"
@@ -24,6 +25,12 @@ constexpr char kBlobKeyPrefix = 'B';
 constexpr unsigned char kFirstReservedKeyPrefix = 0xF0;
 
 inline bool is_blob_key(std::string_view key) { return key.starts_with(kBlobKeyPrefix); }
+
+// A blob's key and its present value.
+struct BlobRecord {
+  std::string key;
+  std::string location;
+};
 
 class Store {
  public:
@@ -52,6 +59,9 @@ class Store {
   // or with kUnavailable if a peer did not answer.
   virtual Future<Result<Bytes>> read_blob(std::string_view key, std::uint64_t offset,
                                           std::uint64_t length) = 0;
+  // Like read_blob for whole blobs, for background work: it occupies one disk thread and evicts no cached
+  // blob.
+  virtual Future<Result<std::vector<Bytes>>> read_blobs(std::vector<BlobRecord> blobs) = 0;
 };
 
 }  // namespace shoal

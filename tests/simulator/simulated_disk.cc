@@ -40,6 +40,7 @@ class SimulatedDisk::OpenFile final : public File {
     mutate_content().punch_hole(offset, length);
     return {};
   }
+  void prefetch(std::uint64_t /*offset*/, std::uint64_t /*length*/) override {}
   Result<std::uint64_t> get_size() override { return node_->content.get_size(); }
   Result<std::uint64_t> get_identity() override { return node_->identity; }
 

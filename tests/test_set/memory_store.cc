@@ -3,6 +3,17 @@
 #include "runtime/asio_event_loop.h"
 
 namespace shoal {
+namespace {
+
+template <typename Value>
+Future<Result<Value>> make_ready_future(Value value) {
+  static AsioEventLoop idle_loop;
+  const Promise<Result<Value>> promise(idle_loop);
+  promise.set_value(std::move(value));
+  return promise.get_future();
+}
+
+}  // namespace
 
 void MemoryStore::set_payloads(std::vector<Bytes> payloads) {
   payloads_ = std::move(payloads);
@@ -33,12 +44,16 @@ void MemoryStore::remove(std::string_view key) { records_.erase(std::string(key)
 
 Future<Result<Bytes>> MemoryStore::read_blob(std::string_view key, std::uint64_t offset,
                                              std::uint64_t length) {
-  static AsioEventLoop idle_loop;
   const auto blob = records_.find(key);
   SHOAL_CHECK(blob != records_.end() && offset + length <= blob->second.size());
-  const Promise<Result<Bytes>> content(idle_loop);
-  content.set_value(Bytes(blob->second.substr(offset, length)));
-  return content.get_future();
+  return make_ready_future<Bytes>(Bytes(blob->second.substr(offset, length)));
+}
+
+Future<Result<std::vector<Bytes>>> MemoryStore::read_blobs(std::vector<BlobRecord> blobs) {
+  std::vector<Bytes> contents;
+  contents.reserve(blobs.size());
+  for (const BlobRecord& blob : blobs) contents.emplace_back(records_.at(blob.key));
+  return make_ready_future(std::move(contents));
 }
 
 }  // namespace shoal

@@ -29,6 +29,7 @@ class MemoryStore final : public Store {
   }
   // The result is ready at once.
   Future<Result<Bytes>> read_blob(std::string_view key, std::uint64_t offset, std::uint64_t length) override;
+  Future<Result<std::vector<Bytes>>> read_blobs(std::vector<BlobRecord> blobs) override;
 
  private:
   RecordMap records_;

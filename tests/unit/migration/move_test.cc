@@ -18,10 +18,11 @@ struct TestMove {
     std::vector<Bytes> payloads;
   };
 
-  void begin() {
+  static void begin_on(TestSet& set) {
     SHOAL_CHECK(
-        source.call(parse_request(fmt::format("run_move {{ {} }}", kMove)), {}, Role::kServer).get_status());
+        set.call(parse_request(fmt::format("run_move {{ {} }}", kMove)), {}, Role::kServer).get_status());
   }
+  void begin() { begin_on(source); }
 
   void advance(pb::MovePhase phase) {
     source.apply(
@@ -32,12 +33,26 @@ struct TestMove {
     status = destination.call(import.request, import.payloads, Role::kServer).response.move_status();
   }
 
-  void send_next_batch() {
-    ExportBatch output = build_export_batch(source.get_state(), source.get_moves(), status.progress(), 1);
-    Import& import = imports.emplace_back();
+  Import build_import(TestSet& set, ScanHistory& set_history) {
+    ExportBatch output =
+        build_export_batch(set.get_state(), set.get_moves(), set_history, status.progress(), 1);
+    output.batch.mutable_next()->set_batch_id(++batch_count);
+    set_history.begin_batch(output.batch, set.get_moves().get_last_change_id());
+    Import import{.payloads = *set.get_state().store.read_blobs(std::move(output.blobs)).await_resume()};
     *import.request.mutable_import_batch() = std::move(output.batch);
-    for (Future<Result<Bytes>>& read : output.blob_reads) import.payloads.push_back(*read.await_resume());
-    send_import(import);
+    return import;
+  }
+
+  void send_next_batch() {
+    send_import(imports.emplace_back(build_import(source, history)));
+    history.finish_batch(status.progress());
+  }
+
+  // The source does not see the reply.
+  void send_batch_of_former_leader(TestSet& former_leader) {
+    ScanHistory former_history;
+    const Import import = build_import(former_leader, former_history);
+    destination.call(import.request, import.payloads, Role::kServer);
   }
 
   void finish() {
@@ -50,6 +65,8 @@ struct TestMove {
   TestSet destination{2};
   pb::MoveStatus status;
   std::vector<Import> imports;
+  ScanHistory history;
+  std::uint64_t batch_count = 0;
 };
 
 TEST(Move, RequestThatRanAtTheSourceDoesNotRunAtADestinationThatKnowsAnEarlierOneOfItsLane) {
@@ -104,6 +121,42 @@ TEST(Move, DestinationGetsEveryWriteDespiteRestartsAndRepeatedBatches) {
     for (const Table table : {Table::kBlob, Table::kInode, Table::kNarrowEntry}) {
       RC_ASSERT(move.source.list_keys(table).empty());
     }
+  }));
+}
+
+TEST(Move, ContentThatIsWrittenAheadOfTheScanIsSentOnce) {
+  TestMove move;
+  move.source.create_file("first", "before the move");
+  move.begin();
+  move.send_next_batch();
+  const InodeId inode_id = move.source.create_file("second", "ahead of the scan");
+  move.finish();
+  EXPECT_EQ(move.destination.read_first_chunk(inode_id), "ahead of the scan");
+  std::size_t payload_count = 0;
+  for (const TestMove::Import& import : move.imports) payload_count += import.payloads.size();
+  EXPECT_EQ(payload_count, 2);
+}
+
+TEST(Move, OutdatedValuesFromAFormerLeaderAreOverwritten) {
+  EXPECT_TRUE(rc::check([] {
+    TestMove move;
+    TestSet former_leader{1};
+    InodeId inode_id = 0;
+    for (TestSet* set : {&move.source, &former_leader}) {
+      inode_id = set->create_file("file", "initial");
+      TestMove::begin_on(*set);
+      set->write_first_chunk(inode_id, 0, "earlier");
+    }
+    move.source.write_first_chunk(inode_id, 0, "current");
+    const int first_index = *rc::gen::resize(100, rc::gen::inRange(0, 8));
+    for (int index = 0; index < 16; ++index) {
+      if (index >= first_index && *rc::gen::arbitrary<bool>())
+        move.send_batch_of_former_leader(former_leader);
+      move.send_next_batch();
+    }
+    move.finish();
+    RC_ASSERT(move.destination.read_first_chunk(inode_id) == "current");
+    RC_ASSERT(move.destination.list_keys(Table::kBlob).size() == 1U);
   }));
 }
 

@@ -35,6 +35,21 @@ TEST_F(EngineDamageTest, RepairsAReadFromAPeerDurably) {
   EXPECT_EQ(engine_->get_statistics().checksum_failure_count, 0U);
 }
 
+TEST_F(EngineDamageTest, BatchReadFailsWithoutAPeerAndOtherwiseReturnsEveryBlobInOrder) {
+  commit_on_both({{"Bdamaged", generate(4096)}, {"Binline", generate(16)}, {"Blarge", generate(kMiB)}});
+  restart_cleanly();
+  commit_on_both({{"Bcached", generate(4096)}});
+  engine_.damage_blob("Bdamaged");
+  std::vector<BlobRecord> blobs;
+  for (const auto& [key, content] : model_) blobs.push_back({key, engine_->get(key).value_or("")});
+  EXPECT_EQ(simulation_.run_task(engine_->read_blobs(blobs)).code(), ErrorCode::kCorruption);
+  engine_.set_peer(peer_);
+  const std::vector<Bytes> contents = *simulation_.run_task(engine_->read_blobs(blobs));
+  ASSERT_EQ(contents.size(), 4U);
+  for (std::size_t index = 0; index < blobs.size(); ++index)
+    EXPECT_EQ(contents[index].view(), model_[blobs[index].key]);
+}
+
 TEST_F(EngineDamageTest, RefusesADifferentBlobFromAPeer) {
   commit({{"Bkey", generate(4096)}});
   peer_.commit({{"Bkey", generate(4096)}});

@@ -1,0 +1,40 @@
+// Remembers how recent the source's state was when the scan of a move sent each key, so that the changes that
+// the scan has already delivered are not sent again. It is one leader's memory, and losing it costs only
+// time.
+//
+// Invariant: for each range, the destination has applied the scan of all keys from `first_key` to the scan's
+// cursor, with values that include every change up to `last_change_id`.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "proto/migration.pb.h"
+
+namespace shoal {
+
+class ScanHistory {
+ public:
+  // Call when any batch of the move has been built. `batch.next().batch_id()` must be unique.
+  void begin_batch(const pb::ImportBatch& batch, std::uint64_t last_change_id);
+  // Call with the destination's reply to that batch.
+  void finish_batch(const pb::ImportProgress& progress);
+
+  // Requires that the scan has finished.
+  [[nodiscard]] bool has_sent(std::string_view key, std::uint64_t change_id) const;
+
+ private:
+  struct Range {
+    std::string first_key;
+    std::uint64_t last_change_id = 0;
+  };
+
+  std::vector<Range> ranges_;           // Ascending in both fields.
+  std::optional<Range> pending_range_;  // Absent for a batch of changes.
+  std::string pending_progress_;
+};
+
+}  // namespace shoal
