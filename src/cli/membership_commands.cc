@@ -19,6 +19,12 @@ void add_server_selection_options(CLI::App& command, pb::AddServers& servers) {
       "Also form sets that one failure can make unavailable");
 }
 
+template <typename Change>
+void add_set_option(CLI::App& command, Change& change) {
+  const auto store_set_id = [&change](SetId set_id) { change.set_set_id(set_id); };
+  command.add_option_function<SetId>("SET", store_set_id, "Replica set id")->required();
+}
+
 void add_create_volume_command(CLI::App& parent) {
   const auto request = std::make_shared<pb::ConfigRequest>();
   CLI::App& command =
@@ -80,10 +86,7 @@ void add_drain_set_command(CLI::App& parent) {
        "shoal drain-set --config admin.toml 4 --cancel"},
       request);
   pb::DrainSet& drain = *request->mutable_drain_set();
-  command
-      .add_option_function<SetId>(
-          "SET", [&drain](SetId set_id) { drain.set_set_id(set_id); }, "Replica set id")
-      ->required();
+  add_set_option(command, drain);
   command.add_flag_callback(
       "--cancel", [&drain] { drain.set_cancel(true); }, "Stop draining the set and give it back its share");
 }
@@ -96,10 +99,7 @@ void add_revive_set_command(CLI::App& parent) {
        "shoal revive-set --config admin.toml 4 --lost host7 --lost host8 --accept-data-loss"},
       request);
   pb::ReviveSet& revive = *request->mutable_revive_set();
-  command
-      .add_option_function<SetId>(
-          "SET", [&revive](SetId set_id) { revive.set_set_id(set_id); }, "Replica set id")
-      ->required();
+  add_set_option(command, revive);
   const auto set_names = [&revive](const std::vector<std::string>& names) {
     revive.mutable_lost_server_names()->Assign(names.begin(), names.end());
   };

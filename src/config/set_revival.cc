@@ -15,9 +15,8 @@ namespace {
 constexpr Duration kMinSilence = 30s;
 
 bool is_voter(const pb::ReplicaStatus& replica, std::uint64_t member_id) {
-  return std::ranges::any_of(replica.members(), [&](const pb::MemberStatus& status) {
-    return status.is_voter() && status.member().id() == member_id;
-  });
+  const pb::MemberStatus* member = find_member_status(replica, member_id);
+  return member != nullptr && member->is_voter();
 }
 
 class RevivalPlanner {
@@ -118,7 +117,6 @@ class RevivalPlanner {
   // majority.
   [[nodiscard]] bool is_pending_replacement(const pb::RaftMember& member) const {
     const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member);
-
     return heartbeat != nullptr && heartbeat != survivor_ && !is_voter(survivor_->replica(), member.id());
   }
 
