@@ -9,16 +9,33 @@
 namespace shoal {
 namespace {
 
+std::int64_t to_seconds(std::uint64_t duration_ms) {
+  return std::chrono::ceil<std::chrono::seconds>(duration_ms * 1ms).count();
+}
+
+std::uint64_t get_peer_reservation_ms(const std::string& name, const std::vector<ProbedMember>& members) {
+  std::uint64_t remaining_ms = 0;
+  for (const ProbedMember& peer : members) {
+    if (peer.node && peer.node->peer_stop_reservation_ms().contains(name))
+      remaining_ms = std::max(remaining_ms, peer.node->peer_stop_reservation_ms().at(name));
+  }
+  return remaining_ms;
+}
+
 // Returns an empty string if the member is available.
-std::string describe_unavailability(const ProbedMember& probed, const std::set<std::string>& stopped_names) {
+std::string describe_unavailability(const ProbedMember& probed, const std::vector<ProbedMember>& members,
+                                    const std::set<std::string>& stopped_names) {
   if (stopped_names.contains(probed.member.name())) return "would be stopped";
   if (!probed.node) return "does not answer";
   const pb::ReplicaStatus& replica = probed.node->replica();
   if (replica.member_id() != probed.member.id()) return "has lost its data";
   if (probed.node->is_stopping()) return "is stopping";
+  if (const std::uint64_t remaining_ms = get_peer_reservation_ms(probed.member.name(), members);
+      remaining_ms > 0)
+    return fmt::format("is reserved by safe-to-stop until --cancel, or for {} s", to_seconds(remaining_ms));
   if (const std::uint64_t remaining_ms = probed.node->stop_reservation_ms(); remaining_ms > 0) {
     return fmt::format("is reserved by safe-to-stop until it restarts, or for {} s",
-                       std::chrono::ceil<std::chrono::seconds>(remaining_ms * 1ms).count());
+                       to_seconds(remaining_ms));
   }
   if (!probed.is_voter) return "";
   if (replica.is_rebuilding()) return "is being rebuilt";
@@ -34,7 +51,7 @@ Status check_group_tolerance(std::string_view group_name, const std::vector<Prob
                              const std::set<std::string>& stopped_names) {
   std::vector<std::string> reasons;
   for (const ProbedMember& probed : members) {
-    const std::string reason = describe_unavailability(probed, stopped_names);
+    const std::string reason = describe_unavailability(probed, members, stopped_names);
     if (!reason.empty()) reasons.push_back(fmt::format("{} {}", probed.member.name(), reason));
   }
   const auto smallest_count = std::min(std::ranges::count_if(members, &ProbedMember::is_desired),

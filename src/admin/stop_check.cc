@@ -89,37 +89,93 @@ Task<Result<pb::ClusterStatus>> check_store_and_groups(AdminClient& client, cons
   co_return status;
 }
 
-// Returns the error of each server that did not apply the request, by name.
-Task<std::map<std::string, Error>> send_reservation(Transport& transport, const pb::ClusterStatus& status,
-                                                    const ServerNames& server_names, std::uint64_t id,
-                                                    Duration duration) {
-  std::map<std::string, Address> addresses;
-  for (const pb::ServerStatus& server : status.servers()) {
-    addresses[server.server().name()] = server.server().address();
-  }
-  for (const pb::MemberStatus& member : status.config_replica().members()) {
-    addresses[member.member().name()] = member.member().address();
-  }
-  pb::NodeRequest request;
-  request.mutable_reserve_stop()->set_id(id);
-  request.mutable_reserve_stop()->set_duration_ms(duration / 1ms);
-  std::map<std::string, Error> errors;
-  std::vector<std::string> called_names;
-  std::vector<Task<Result<pb::NodeResponse>>> calls;
-  for (const std::string& name : server_names) {
-    if (!addresses.contains(name)) {
-      errors.emplace(name, Error{ErrorCode::kNotFound, "no server has registered under this name"});
-      continue;
+// Sends one reservation, or its end, to the servers that it concerns.
+class ReservationSender {
+ public:
+  ReservationSender(Transport& transport, const pb::ClusterStatus& status, std::uint64_t id,
+                    Duration duration)
+      : transport_(transport) {
+    reservation_.set_id(id);
+    reservation_.set_duration_ms(duration / 1ms);
+    for (const pb::ServerStatus& server : status.servers()) {
+      const auto set = std::ranges::find(status.sets(), server.set_id(), &pb::SetStatus::id);
+      targets_[server.server().name()] = {server.server().address(),
+                                          set == status.sets().end() ? nullptr : &set->members()};
     }
-    called_names.push_back(name);
-    calls.push_back(call_node(transport, addresses[name], request, kProbeTimeout));
+    const Members& store_members = status.config_replica().members();
+    for (const pb::MemberStatus& member : store_members)
+      targets_[member.member().name()] = {member.member().address(), &store_members};
   }
-  const auto responses = co_await await_all(transport.get_loop(), std::move(calls), kMaxConcurrentTaskCount);
-  for (std::size_t index = 0; index < responses.size(); ++index) {
-    if (!responses[index]) errors.emplace(called_names[index], responses[index].error());
+
+  // Tries every server, also after a failure.
+  Task<Result<ReservationHolders>> send_to_all(const ServerNames& server_names) const {
+    std::vector<Task<Result<ReservationHolder>>> tasks;
+    tasks.reserve(server_names.size());
+    for (const std::string& name : server_names) tasks.push_back(send_for_server(name, server_names));
+    const auto results = co_await await_all(transport_.get_loop(), std::move(tasks), kMaxConcurrentTaskCount);
+    ReservationHolders holders;
+    for (const std::string& name : server_names) {
+      const Result<ReservationHolder>& holder = results[holders.size()];
+      if (!holder) co_return make_error(holder.code(), "{}: {}", escape_name(name), holder.error().message);
+      holders[name] = *holder;
+    }
+    co_return holders;
   }
-  co_return errors;
-}
+
+ private:
+  struct Target {
+    Address address;
+    const Members* group_members = nullptr;  // Null for a spare.
+  };
+
+  [[nodiscard]] bool is_ending() const { return reservation_.duration_ms() == 0; }
+
+  Task<Result<ReservationHolder>> send_for_server(const std::string& name,
+                                                  const ServerNames& server_names) const {
+    if (!targets_.contains(name))
+      co_return Error{ErrorCode::kNotFound, "no server has registered under this name"};
+    const Target& target = targets_.at(name);
+    pb::NodeRequest request;
+    *request.mutable_reserve_stop() = reservation_;
+    const auto response = co_await call_node(transport_, target.address, request, kProbeTimeout);
+    // The restart that another caller has begun or reserved would end this reservation too.
+    const bool is_only_stop =
+        response && !response->status().is_stopping() && response->status().stop_reservation_ms() == 0;
+    if (target.group_members != nullptr && (is_ending() || !is_only_stop)) {
+      const Status status = co_await send_to_peers(name, *target.group_members, server_names);
+      if (status) co_return ReservationHolder::kPeers;
+      const bool is_optional =
+          is_ending() ? static_cast<bool>(response) : status.code() == ErrorCode::kUnsupported;
+      if (!is_optional) co_return status.error();
+    }
+    co_return response ? ReservationHolder::kServer : ReservationHolder::kNone;
+  }
+
+  // Every successful check hears from a majority, so a majority must hold the reservation.
+  Task<Status> send_to_peers(const std::string& name, const Members& members,
+                             const ServerNames& server_names) const {
+    pb::NodeRequest request;
+    *request.mutable_reserve_peer_stop() = reservation_;
+    request.mutable_reserve_peer_stop()->set_peer_name(name);
+    std::vector<Task<Result<pb::NodeResponse>>> calls;
+    for (const pb::MemberStatus& peer : members) {
+      if (is_ending() ? peer.member().name() != name : !server_names.contains(peer.member().name()))
+        calls.push_back(call_node(transport_, peer.member().address(), request, kProbeTimeout));
+    }
+    const auto responses = co_await await_all(transport_.get_loop(), std::move(calls));
+    const auto count_responses = [&](ErrorCode code) {
+      return std::ranges::count(responses, code, &Result<pb::NodeResponse>::code);
+    };
+    if (count_responses(ErrorCode::kOk) > members.size() / 2) co_return {};
+    co_return Error{
+        count_responses(ErrorCode::kUnsupported) > 0 ? ErrorCode::kUnsupported : ErrorCode::kNotPermitted,
+        "too few other members recorded the change of its reservation"};
+  }
+
+  Transport& transport_;
+  pb::ReserveStop reservation_;
+  std::map<std::string, Target> targets_;
+};
 
 }  // namespace
 
@@ -127,31 +183,27 @@ Task<Status> check_stop(AdminClient& client, ServerNames server_names) {
   co_return to_status(co_await check_store_and_groups(client, server_names));
 }
 
-Task<Result<std::vector<std::string>>> reserve_stop(AdminClient& client, ServerNames server_names,
-                                                    Duration duration) {
+Task<Result<ReservationHolders>> reserve_stop(AdminClient& client, ServerNames server_names,
+                                              Duration duration) {
   // The first check keeps a caller that must wait from blocking the others with its marks.
   SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await check_store_and_groups(client, server_names));
   Transport& transport = client.get_transport();
   const std::uint64_t id = transport.get_loop().generate_random() | 1;
-  const auto errors = co_await send_reservation(transport, status, server_names, id, duration);
-  if (const Status recheck = co_await check_affected_groups(transport, status, server_names); !recheck) {
-    // A mark that this fails to remove expires.
-    co_await send_reservation(transport, status, server_names, id, Duration::zero());
-    co_return recheck.error();
-  }
-  std::vector<std::string> unreserved_names;
-  unreserved_names.reserve(errors.size());
-  for (const auto& [name, error] : errors) unreserved_names.push_back(name);
-  co_return unreserved_names;
+  const ReservationSender reservation(transport, status, id, duration);
+  const Result<ReservationHolders> holders = co_await reservation.send_to_all(server_names);
+  Status recheck = to_status(holders);
+  if (holders) recheck = co_await check_affected_groups(transport, status, server_names);
+  if (recheck) co_return holders;
+  // A mark that this fails to remove expires.
+  const ReservationSender removal(transport, status, id, Duration::zero());
+  static_cast<void>(co_await removal.send_to_all(server_names));
+  co_return recheck.error();
 }
 
 Task<Status> cancel_stop(AdminClient& client, ServerNames server_names) {
   SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await client.get_status());
-  const auto errors =
-      co_await send_reservation(client.get_transport(), status, server_names, 0, Duration::zero());
-  if (errors.empty()) co_return {};
-  const auto& [name, error] = *errors.begin();
-  co_return make_error(error.code, "{}: {}", escape_name(name), error.to_string());
+  const ReservationSender removal(client.get_transport(), status, 0, Duration::zero());
+  co_return to_status(co_await removal.send_to_all(server_names));
 }
 
 }  // namespace shoal

@@ -3,8 +3,11 @@
 // A reservation is a mark in the memory of the server to be stopped, which then counts as unavailable in
 // every other check. Each caller sets its marks before it asks the other members, so of two concurrent
 // callers at least one sees the other's. Both may be refused.
+// If the server does not answer, or its next restart may be another caller's, the other members hold the
+// mark.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -17,10 +20,16 @@ namespace shoal {
 // server that stopped a moment ago, so the remaining members of each affected group are asked as well.
 Task<Status> check_stop(AdminClient& client, std::set<std::string> server_names);
 
-// As check_stop, and reserves each server until it restarts or `duration` has passed. Returns the names of
-// those that hold no reservation, because they do not answer.
-Task<Result<std::vector<std::string>>> reserve_stop(AdminClient& client, std::set<std::string> server_names,
-                                                    Duration duration);
+enum class ReservationHolder : std::uint8_t {
+  kServer,  // Until the server restarts.
+  kPeers,   // Until cancel_stop.
+  kNone,    // The server does not answer, and is in no group or in one with members of version 0.2.0.
+};
+using ReservationHolders = std::map<std::string, ReservationHolder>;  // By server name.
+
+// As check_stop, and reserves each server for at most `duration`.
+Task<Result<ReservationHolders>> reserve_stop(AdminClient& client, std::set<std::string> server_names,
+                                              Duration duration);
 
 // Ends every reservation of these servers.
 Task<Status> cancel_stop(AdminClient& client, std::set<std::string> server_names);

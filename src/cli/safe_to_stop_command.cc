@@ -28,8 +28,16 @@ Task<Status> run_cancellation(const AdminContext& context, StopOptions options) 
   co_return {};
 }
 
-// Returns the names of the servers that hold no reservation.
-Task<Result<std::vector<std::string>>> check_and_reserve(AdminClient& client, const StopOptions& options) {
+std::vector<std::string> list_servers(const ReservationHolders& holders, ReservationHolder selected_holder) {
+  std::vector<std::string> names;
+  for (const auto& [name, holder] : holders) {
+    if (holder == selected_holder) names.push_back(name);
+  }
+  return names;
+}
+
+// The result of a dry run is empty.
+Task<Result<ReservationHolders>> check_and_reserve(AdminClient& client, const StopOptions& options) {
   if (options.reservation_duration < 1s || options.reservation_duration > kMaxStopReservationDuration) {
     co_return make_error(ErrorCode::kInvalidArgument, "--reserve-for={} is not from 1s to {}",
                          format_duration(options.reservation_duration),
@@ -39,31 +47,36 @@ Task<Result<std::vector<std::string>>> check_and_reserve(AdminClient& client, co
     co_return co_await reserve_stop(client, options.get_names(), options.reservation_duration);
   }
   SHOAL_CO_TRY(co_await check_stop(client, options.get_names()));
-  co_return options.server_names;
+  co_return ReservationHolders();
 }
 
-void print_approval(const StopOptions& options, const std::vector<std::string>& unreserved_names) {
+void print_approval(const StopOptions& options, const ReservationHolders& holders) {
   fmt::print("Safe to stop: every replica set and the configuration store keep a majority.\n");
-  if (options.is_dry_run) return;
-  if (unreserved_names.size() < options.get_names().size()) {
-    fmt::print("The stop is reserved until the restart, or for {}.\n",
-               format_duration(options.reservation_duration));
+  const std::string duration = format_duration(options.reservation_duration);
+  if (!list_servers(holders, ReservationHolder::kServer).empty())
+    fmt::print("The stop is reserved until the restart, or for {}.\n", duration);
+  if (const auto names = list_servers(holders, ReservationHolder::kPeers); !names.empty()) {
+    fmt::print("Reserved for {} or until --cancel, because they are down, stopping or already reserved: {}\n",
+               duration, format_short_list(names));
   }
-  if (unreserved_names.empty()) return;
-  fmt::print("Not reserved, because they do not answer: {}\n", format_short_list(unreserved_names));
+  if (const auto names = list_servers(holders, ReservationHolder::kNone); !names.empty())
+    fmt::print("Not reserved, because they do not answer: {}\n", format_short_list(names));
 }
 
 Task<Status> run_stop_check(const AdminContext& context, StopOptions options) {
-  const Result<std::vector<std::string>> unreserved = co_await check_and_reserve(context.client, options);
-  if (unreserved.code() != ErrorCode::kNotPermitted) SHOAL_CO_TRY(unreserved);
+  const Result<ReservationHolders> result = co_await check_and_reserve(context.client, options);
+  if (result.code() != ErrorCode::kNotPermitted) SHOAL_CO_TRY(result);
+  const ReservationHolders holders = result ? *result : ReservationHolders();
   if (context.prints_json) {
-    print_json({{"safe", static_cast<bool>(unreserved)},
-                {"reason", unreserved ? "" : unreserved.error().message},
-                {"unreserved", unreserved ? *unreserved : options.server_names}});
-  } else if (unreserved) {
-    print_approval(options, *unreserved);
+    print_json({{"safe", static_cast<bool>(result)},
+                {"reason", result ? "" : result.error().message},
+                {"reserved_until_cancel", list_servers(holders, ReservationHolder::kPeers)},
+                {"unreserved",
+                 holders.empty() ? options.server_names : list_servers(holders, ReservationHolder::kNone)}});
+  } else if (result) {
+    print_approval(options, holders);
   }
-  co_return to_status(unreserved);
+  co_return to_status(result);
 }
 
 }  // namespace

@@ -35,7 +35,10 @@ Task<Status> NodeService::execute_request(Role role, Bytes body, pb::NodeRespons
     *response.mutable_status() = callbacks_.get_status();
     stop_reservations_.add_to_status(*response.mutable_status());
   } else if (request.has_reserve_stop()) {
+    stop_reservations_.add_to_status(*response.mutable_status());
     co_return stop_reservations_.update_reservation(request.reserve_stop());
+  } else if (request.has_reserve_peer_stop()) {
+    co_return stop_reservations_.update_reservation(request.reserve_peer_stop());
   } else if (request.has_compare_replicas()) {
     SHOAL_CO_ASSIGN(*response.mutable_comparison(),
                     co_await replica_.compare_replicas(request.compare_replicas().scrub()));

@@ -16,22 +16,27 @@ Status StopReservations::update_reservation(const pb::ReserveStop& request) {
                       kMaxDurationMs);
   }
   std::erase_if(expiry_times_, [&](const auto& item) {
-    return request.id() == 0 || item.first == request.id() || item.second <= loop_.now();
+    const auto& [peer_name, id] = item.first;
+    const bool is_replaced = peer_name == request.peer_name() && (request.id() == 0 || id == request.id());
+    return is_replaced || item.second <= loop_.now();
   });
   if (request.duration_ms() == 0) return {};
   if (expiry_times_.size() >= kMaxReservationCount) {
     return make_error(ErrorCode::kBusy, "too many stop reservations: max_count={}", kMaxReservationCount);
   }
-  expiry_times_[request.id()] = loop_.now() + std::chrono::milliseconds(request.duration_ms());
+  expiry_times_[{request.peer_name(), request.id()}] =
+      loop_.now() + std::chrono::milliseconds(request.duration_ms());
   return {};
 }
 
 void StopReservations::add_to_status(pb::NodeStatus& status) const {
-  Duration remaining_time{};
-  for (const auto& [id, expiry_time] : expiry_times_) {
-    remaining_time = std::max<Duration>(remaining_time, expiry_time - loop_.now());
+  auto& remaining_ms = *status.mutable_peer_stop_reservation_ms();
+  for (const auto& [key, expiry_time] : expiry_times_) {
+    const auto time_ms = std::chrono::ceil<std::chrono::milliseconds>(expiry_time - loop_.now()).count();
+    if (time_ms > 0) remaining_ms[key.first] = std::max<std::uint64_t>(remaining_ms[key.first], time_ms);
   }
-  status.set_stop_reservation_ms(std::chrono::ceil<std::chrono::milliseconds>(remaining_time).count());
+  status.set_stop_reservation_ms(remaining_ms[""]);
+  remaining_ms.erase("");
   status.set_is_stopping(is_stopping_);
 }
 

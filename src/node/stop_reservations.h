@@ -1,5 +1,5 @@
-// The reasons for which this process is about to stop: a termination signal, and the reservations of
-// `shoal safe-to-stop`. They are in memory only, so a restart ends them. admin/stop_check.h has the protocol.
+// The reasons for which this process or another member of its group is about to stop: a termination signal,
+// and the reservations of `shoal safe-to-stop`. They are in memory only. admin/stop_check.h has the protocol.
 #pragma once
 
 #include <map>
@@ -18,12 +18,13 @@ class StopReservations {
 
   Status update_reservation(const pb::ReserveStop& request);
   void mark_stopping() { is_stopping_ = true; }
-  // Sets is_stopping and stop_reservation_ms.
+  // Sets is_stopping, stop_reservation_ms and peer_stop_reservation_ms.
   void add_to_status(pb::NodeStatus& status) const;
 
  private:
   const EventLoop& loop_;
-  std::map<std::uint64_t, MonotonicTime> expiry_times_;  // By reservation id.
+  // By peer name, which is empty for this server, and reservation id.
+  std::map<std::pair<std::string, std::uint64_t>, MonotonicTime> expiry_times_;
   bool is_stopping_ = false;
 };
 

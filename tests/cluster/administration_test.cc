@@ -6,10 +6,19 @@
 namespace shoal {
 namespace {
 
-using AdministrationTest = ClusterFixture;
 using testing::AllOf;
 using testing::Contains;
 using testing::Not;
+
+class AdministrationTest : public ClusterFixture {
+ protected:
+  // Reserves the stop of server `name`.
+  bool wait_until_safe(const std::string& name) {
+    return cluster.wait_for_status([&](const nlohmann::json& /*status*/) {
+      return cluster.run_admin({"safe-to-stop", name}).exit_code == 0;
+    });
+  }
+};
 
 void expect_even_slot_counts(const nlohmann::json& status, std::size_t set_count) {
   ASSERT_EQ(status.at("replica_sets").size(), set_count);
@@ -100,9 +109,7 @@ TEST_F(AdministrationTest, RollingRestartUnderLoadCausesNoError) {
   EXPECT_THAT(cluster.run_admin({"safe-to-stop", "server-1", "server-2"}), FailsWith(1, "majority"));
   start_load();
   for (const std::string& name : get_members(0)) {
-    ASSERT_TRUE(cluster.wait_for_status([&](const nlohmann::json& /*status*/) {
-      return cluster.run_admin({"safe-to-stop", name}).exit_code == 0;
-    }));
+    ASSERT_TRUE(wait_until_safe(name));
     cluster.signal_nodes({name}, SIGTERM);
     ASSERT_TRUE(
         cluster.wait_for_status([&](const nlohmann::json& /*status*/) { return !cluster.is_running(name); }));
@@ -125,11 +132,6 @@ TEST_F(AdministrationTest, SafeToStopSeesAServerThatHasJustStopped) {
 
 TEST_F(AdministrationTest, SafeToStopReservesAServerUntilItRestarts) {
   ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
-  const auto wait_until_safe = [this](const std::string& name) {
-    return cluster.wait_for_status([&](const nlohmann::json& /*status*/) {
-      return cluster.run_admin({"safe-to-stop", name}).exit_code == 0;
-    });
-  };
   ASSERT_TRUE(wait_until_safe("server-1"));
   EXPECT_THAT(cluster.run_admin({"safe-to-stop", "server-2"}), FailsWith(1, "server-1 is reserved"));
   cluster.kill_nodes({"server-1"});
@@ -144,6 +146,30 @@ TEST_F(AdministrationTest, SafeToStopReservesAServerUntilItRestarts) {
   ASSERT_TRUE(wait_until_safe(store_members[0].at("address")));
   EXPECT_THAT(cluster.run_admin({"safe-to-stop", store_members[1].at("address")}),
               FailsWith(1, "is reserved"));
+}
+
+TEST_F(AdministrationTest, SafeToStopReservesAServerThatIsDownAndReturns) {
+  ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  std::vector<std::string> followers = get_members(0);
+  std::erase(followers, get_leader(0));
+  cluster.kill_nodes({followers[0]});
+  ASSERT_THAT(cluster.run_admin({"safe-to-stop", followers[0]}), Succeeds());
+  ASSERT_THAT(cluster.start(), Succeeds());
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_THAT(cluster.run_admin({"safe-to-stop", followers[1]}), FailsWith(1, followers[0] + " is reserved"));
+  ASSERT_THAT(cluster.run_admin({"safe-to-stop", followers[0], "--cancel"}), Succeeds());
+  EXPECT_TRUE(wait_until_safe(followers[1]));
+}
+
+TEST_F(AdministrationTest, OneRestartEndsOnlyOneOfTwoStopReservations) {
+  ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
+  ASSERT_TRUE(wait_until_safe("server-1"));
+  ASSERT_TRUE(wait_until_safe("server-1"));
+  cluster.kill_nodes({"server-1"});
+  ASSERT_THAT(cluster.start(), Succeeds());
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_THAT(cluster.run_admin({"safe-to-stop", "server-2"}), FailsWith(1, "server-1 is reserved"));
 }
 
 TEST_F(AdministrationTest, AtMostOneOfConcurrentStopChecksSucceeds) {
