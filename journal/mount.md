@@ -88,8 +88,26 @@ computes the fatal signals from the pending, blocked, ignored and caught masks.
 ## Locks
 
 A session sends its whole list of locks on a file with every change, so splitting and merging ranges exists only in the
-client, a renewal is the same request, and the set stores one record for each session and file. Waiters poll with reads,
-which needs no queue that would have to survive failover; the cost is no fairness and up to 100 ms of delay.
+client, a renewal is the same request, and the set stores one record for each session and file.
+
+Waiters poll with reads. At first they had no order, so a caller that locked again directly after its unlock nearly always won:
+among four such competitors, a waiter missed a 10 s limit in 20 of 20 simulator seeds. A queue in the log would cost a commit for
+each wait and a new format. The leader now keeps the order of the polls in memory and tells each waiter how many conflicting ones
+precede it. Grants do not depend on it, so losing it is safe, and `F_SETLK` never fails without a holder. A strict order would
+add deadlocks that Linux does not have, such as a reader that waits for a second reader behind a writer. Yielding therefore
+ends after 1 s without progress.
+
+`flock` and unlock in a loop on two mounts, three alternating runs of 2 s:
+
+| | No order | Ordered |
+|---|---|---|
+| One process, locks a second | 1,093, 942, 1,015 | 882, 819, 914 |
+| 16 processes, locks a second | 1,178, 1,017, 1,143 | 963, 921, 959 |
+| Fewest and most locks of a process | 86-222, 67-191, 101-192 | 120-121, 115-116, 119-121 |
+| Longest wait, ms | 249, 791, 477 | 33, 25, 31 |
+
+A blocking call pays one read before its commit. With polls 1 ms apart for each position, not 0.5 ms, 16 processes reached only
+650 to 690 a second.
 
 A client-side timeout alone does not protect the next holder: a client that was cut off repeats its write when the
 network heals. In the simulator that write succeeded in 10 of 10 seeds. An expired record now stays for 20 minutes and

@@ -8,8 +8,11 @@ namespace {
 
 constexpr Duration kRenewalPeriod = kFileLockTimeout / 5;
 constexpr Duration kLocalLockTimeout = kFileLockTimeout * (100 - kMaxClockRateErrorPercent) / 100;
-constexpr Duration kMinPollInterval = 1ms;
-constexpr Duration kMaxPollInterval = 100ms;
+constexpr Duration kMinPollInterval = 200us;
+constexpr Duration kPollIntervalPerPosition = 500us;
+constexpr int kStallDurationPerPollInterval = 8;
+// An earlier waiter may wait for a holder that waits for this caller, so yielding must end.
+constexpr Duration kYieldTimeout = 1s;
 
 }  // namespace
 
@@ -19,23 +22,29 @@ std::unique_ptr<FileLocks> Client::open_locks(InodeId inode_id) {
 
 FileLocks::FileLocks(Session& session, InodeId inode_id)
     : session_(session), loop_(session.get_loop()), inode_id_(inode_id), change_finished_(loop_) {
-  renewal_.spawn(renew_periodically());
+  background_tasks_.spawn(renew_periodically());
 }
 
 FileLocks::~FileLocks() {
   if (!locks_.empty()) session_.locked_inodes.erase(inode_id_);
 }
 
-Task<Result<std::optional<pb::FileLock>>> FileLocks::find_conflict(pb::FileLock lock) {
-  while (is_changing_) co_await change_finished_.wait();
-  SHOAL_CO_TRY(co_await check_locks());
-  if (const pb::FileLock* conflict = find_conflicting_lock(locks_, lock)) co_return std::optional(*conflict);
+Task<SetReply> FileLocks::query_conflict(const pb::FileLock& lock,
+                                         pb::FindLockConflict::QueueChange queue_change) {
   pb::SetRequest request;
   pb::FindLockConflict& query = *request.mutable_find_lock_conflict();
   query.set_inode_id(inode_id_);
   query.set_session_id(session_.id);
-  *query.mutable_lock() = std::move(lock);
-  SetReply reply = co_await session_.router.call_slot(get_slot(inode_id_), std::move(request));
+  *query.mutable_lock() = lock;
+  query.set_queue_change(queue_change);
+  return session_.router.call_slot(get_slot(inode_id_), std::move(request));
+}
+
+Task<Result<std::optional<pb::FileLock>>> FileLocks::find_conflict(pb::FileLock lock) {
+  while (is_changing_) co_await change_finished_.wait();
+  SHOAL_CO_TRY(co_await check_locks());
+  if (const pb::FileLock* conflict = find_conflicting_lock(locks_, lock)) co_return std::optional(*conflict);
+  SetReply reply = co_await query_conflict(lock, pb::FindLockConflict::NONE);
   SHOAL_CO_TRY(reply.get_status());
   if (!reply.response.has_conflicting_lock()) co_return std::optional<pb::FileLock>();
   reply.response.mutable_conflicting_lock()->clear_process_id();
@@ -44,18 +53,47 @@ Task<Result<std::optional<pb::FileLock>>> FileLocks::find_conflict(pb::FileLock 
 
 Task<Status> FileLocks::try_lock(pb::FileLock lock) { return run_change(acquire_lock(std::move(lock))); }
 
-// A waiter polls with reads, which cost no log entry.
+bool FileLocks::has_locks_of_owner(const pb::FileLock& lock) const {
+  return std::ranges::any_of(locks_, std::bind_front(have_same_owner, std::cref(lock)));
+}
+
 Task<Status> FileLocks::wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted) {
-  Duration poll_interval = kMinPollInterval;
-  Status status = co_await try_lock(lock);
-  while (status.code() == ErrorCode::kWouldBlock) {
-    co_await change_finished_.wait_for(poll_interval / 2 + generate_jitter(loop_, poll_interval / 2));
-    poll_interval = std::min(2 * poll_interval, kMaxPollInterval);
-    if (is_interrupted()) co_return ErrorCode::kInterrupted;
-    SHOAL_CO_ASSIGN(const std::optional<pb::FileLock> conflict, co_await find_conflict(lock));
-    if (!conflict) status = co_await try_lock(lock);
-  }
+  const Status status = co_await poll_for_lock(lock, std::move(is_interrupted));
+  if (!status) background_tasks_.spawn(query_conflict(lock, pb::FindLockConflict::LEAVE));
   co_return status;
+}
+
+// A waiter polls with reads, which cost no log entry. It polls often while it advances or is near the head.
+Task<Status> FileLocks::poll_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted) {
+  std::uint32_t position = 0;
+  MonotonicTime advanced_at = loop_.now();
+  MonotonicTime blocked_at = advanced_at;
+  while (true) {
+    SHOAL_CO_TRY(co_await check_locks());
+    const SetReply reply = co_await query_conflict(lock, pb::FindLockConflict::WAIT);
+    SHOAL_CO_TRY(reply.get_status());
+    if (reply.response.earlier_waiter_count() != position) advanced_at = loop_.now();
+    position = reply.response.earlier_waiter_count();
+    const bool is_last_attempt = is_interrupted();
+    if (reply.response.has_conflicting_lock() || find_conflicting_lock(locks_, lock) != nullptr) {
+      blocked_at = loop_.now();
+    } else if (position == 0 || is_last_attempt || has_locks_of_owner(lock) ||
+               loop_.now() - std::max(advanced_at, blocked_at) >= kYieldTimeout) {
+      const Status status = co_await try_lock(lock);
+      if (status.code() != ErrorCode::kWouldBlock) co_return status;
+    }
+    if (is_last_attempt) co_return ErrorCode::kInterrupted;
+    const Duration poll_interval =
+        std::min<Duration>(kMinPollInterval + position * kPollIntervalPerPosition +
+                               (loop_.now() - advanced_at) / kStallDurationPerPollInterval,
+                           kMaxLockPollInterval);
+    const Duration delay = poll_interval / 2 + generate_jitter(loop_, poll_interval / 2);
+    if (position == 0) {
+      co_await change_finished_.wait_for(delay);
+    } else {
+      co_await sleep_for(loop_, delay);
+    }
+  }
 }
 
 Task<Status> FileLocks::unlock(pb::FileLock range) { return run_change(release_range(std::move(range))); }

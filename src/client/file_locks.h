@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "client/lock_list.h"
+#include "routing/router.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -28,14 +29,18 @@ class FileLocks {
   // Fails with kWouldBlock on a conflict, and with kTooManyLocks beyond kMaxFileLockCount.
   Task<Status> try_lock(pb::FileLock lock);
   // Polls until the lock is acquired, or fails with kInterrupted soon after `is_interrupted` returns true.
+  // An owner without locks on the file yields to earlier waiters of all sessions.
   Task<Status> wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
   // Sends no request if the owner of `range` holds nothing in it.
   Task<Status> unlock(pb::FileLock range);
 
   // Succeeds if the locks are still held. Sends a request only if their renewal is overdue.
   Task<Status> check_locks();
+  [[nodiscard]] bool has_locks_of_owner(const pb::FileLock& lock) const;
 
  private:
+  Task<SetReply> query_conflict(const pb::FileLock& lock, pb::FindLockConflict::QueueChange queue_change);
+  Task<Status> poll_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
   // Runs one change at a time, because each request carries the whole list.
   Task<Status> run_change(Task<Status> change);
   Task<Status> acquire_lock(pb::FileLock lock);
@@ -53,7 +58,7 @@ class FileLocks {
   MonotonicTime renewed_at_;  // When the last successful request was sent.
   bool is_changing_ = false;
   Notifier change_finished_;
-  TaskScope renewal_;
+  TaskScope background_tasks_;
 };
 
 }  // namespace shoal

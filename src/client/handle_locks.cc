@@ -6,11 +6,13 @@ Task<Status> acquire_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock 
                                  std::function<bool()> is_interrupted) {
   // A conversion gives up an exclusive lock.
   SHOAL_CO_TRY(co_await file.sync());
-  const Status status = co_await locks.try_lock(lock);
-  if (status.code() != ErrorCode::kWouldBlock) co_return status;
-  // As on a local file system, a conversion drops the old flock, so two readers that upgrade do not deadlock.
-  if (lock.is_flock()) SHOAL_CO_TRY(co_await locks.unlock(lock));
-  if (!is_interrupted) co_return status;
+  if (!is_interrupted || locks.has_locks_of_owner(lock)) {
+    const Status status = co_await locks.try_lock(lock);
+    if (status.code() != ErrorCode::kWouldBlock) co_return status;
+    // As on a local disk, a conversion drops the old flock, so two readers that upgrade do not deadlock.
+    if (lock.is_flock()) SHOAL_CO_TRY(co_await locks.unlock(lock));
+    if (!is_interrupted) co_return status;
+  }
   co_return co_await locks.wait_for_lock(std::move(lock), std::move(is_interrupted));
 }
 

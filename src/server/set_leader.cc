@@ -77,6 +77,8 @@ Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& re
   co_await proposer_.propose(request, std::move(payloads), reply.response,
                              is_streaming ? Urgency::kStreaming : Urgency::kImmediate);
 
+  if (const pb::SetFileLocks& change = request.set_file_locks(); change.has_acquired() && reply.get_status())
+    lock_queues_.remove_waiter(change.inode_id(), request.retry_id().session_id(), change.acquired());
   if (const pb::Outcome& outcome = reply.response.outcome(); outcome.write_lease_id() != 0) {
     pb::WriteLease lease;
     lease.set_inode_id(outcome.attributes().inode_id());
@@ -120,7 +122,16 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
   SHOAL_CO_TRY(read_state(context_.state, context_.moves, request, reply.response));
   if (request.lease_interest() != pb::LEASE_INTEREST_NONE)
     leases_.grant_read_lease(request, connection_id, reply.response);
+  if (request.has_find_lock_conflict()) update_lock_queue(request.find_lock_conflict(), reply.response);
   co_return {};
+}
+
+void SetLeader::update_lock_queue(const pb::FindLockConflict& poll, pb::SetResponse& response) {
+  if (poll.queue_change() == pb::FindLockConflict::WAIT) {
+    response.set_earlier_waiter_count(lock_queues_.renew_waiter(poll, context_.loop.now()));
+  } else if (poll.queue_change() == pb::FindLockConflict::LEAVE) {
+    lock_queues_.remove_waiter(poll.inode_id(), poll.session_id(), poll.lock());
+  }
 }
 
 Task<Status> SetLeader::raise_clock(Timestamp timestamp) {

@@ -7,6 +7,7 @@
 #include "server/garbage_collector.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
+#include "server/lock_queues.h"
 #include "server/move_sender.h"
 #include "server/mutation_mix.h"
 #include "server/mutation_proposer.h"
@@ -36,6 +37,7 @@ class SetLeader {
   Task<Status> handle_pull_entries(const pb::SetRequest& request);
   Task<Status> admit_read(const pb::SetRequest& request);
   Task<Status> handle_read(ConnectionId connection_id, const pb::SetRequest& request, SetReply& reply);
+  void update_lock_queue(const pb::FindLockConflict& poll, pb::SetResponse& response);
   Task<Status> handle_resolve(pb::SetRequest& request);
   Task<Status> raise_clock(Timestamp timestamp);
 
@@ -46,6 +48,7 @@ class SetLeader {
   DirectoryWidener widener_;
   DirectoryTimeReporter directory_times_;
   MutationMix mutation_mix_;
+  LockQueues lock_queues_;
   GarbageCollector garbage_collector_;
   ChunkCollector chunk_collector_;
   MoveSender move_sender_;

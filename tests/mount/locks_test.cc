@@ -1,6 +1,7 @@
 #include <sys/file.h>
 #include <sys/syscall.h>
 
+#include <list>
 #include <thread>
 
 #include "mount/mount_test.h"
@@ -88,6 +89,27 @@ TEST_F(LocksTest, LockedIncrementsAreNotLost) {
   }
   threads.clear();
   EXPECT_EQ(read_file(second_ / "file"), std::to_string(4 * kIncrementCount));
+}
+
+TEST_F(LocksTest, WaitersGetTheLockInTheOrderOfTheirCalls) {
+  constexpr int kWaiterCount = 8;
+  const FileDescriptor holder = open_shared_file(first_);
+  ASSERT_EQ(set_flock(holder, LOCK_EX), 0);
+  std::list<ChildProcess> waiters;
+  for (int index = 0; index < kWaiterCount; ++index) {
+    waiters.emplace_back([&] {
+      const FileDescriptor file = open_shared_file(index % 2 == 0 ? second_ : first_);
+      const int result = set_flock(file, LOCK_EX);
+      write_at(file, get_status(file).st_size, std::to_string(index));
+      return result;
+    });
+    waiters.back().wait_for_system_call(SYS_flock);
+    // The mount sends this query after the waiter's first poll, to the same server.
+    set_lock(open_shared_file(index % 2 == 0 ? second_ : first_), F_GETLK, F_WRLCK);
+  }
+  ASSERT_EQ(set_flock(holder, LOCK_UN), 0);
+  for (ChildProcess& waiter : waiters) EXPECT_EQ(waiter.wait_for_exit(), 0);
+  EXPECT_EQ(read_content(holder), "01234567");
 }
 
 TEST_F(LocksTest, SignalInterruptsAWait) {

@@ -1,4 +1,6 @@
-#include "client/file_locks.h"
+#include <list>
+
+#include "client/handle_locks.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/test_bed.h"
@@ -115,12 +117,70 @@ void run_lock_through_failover_and_drain(Simulation& simulation) {
   expect_value(simulation.run_task(contender.locks->try_lock(make_exclusive_lock())), "the second lock");
 }
 
+pb::FileLock make_shared_lock() {
+  pb::FileLock lock = make_exclusive_lock();
+  lock.set_is_exclusive(false);
+  return lock;
+}
+
+Task<Status> wait_for_lock(const LockUser& user, pb::FileLock lock) {
+  return acquire_handle_lock(*user.file, *user.locks, std::move(lock), [] { return false; });
+}
+
+Task<> lock_repeatedly(const LockUser& user, pb::FileLock lock, Duration hold_duration) {
+  while (true) {
+    expect_value(co_await wait_for_lock(user, lock), "a competitor's lock");
+    co_await sleep_for(user.connection.machine.get_process().get_loop(), hold_duration);
+    expect_value(co_await user.locks->unlock(lock), "a competitor's unlock");
+  }
+}
+
+// Competitors lock again directly after each unlock, and their shared locks overlap.
+void run_lock_waiter_among_competitors(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()));
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const LockUser waiter(test_bed, "waiter", inode_id);
+  const std::array competing_locks{make_shared_lock(), make_exclusive_lock()};
+  const pb::FileLock competing_lock = simulation.get_random().choose_element(competing_locks);
+  std::list<LockUser> competitors;
+  TaskScope scope;
+  for (int index = 0; index < 4; ++index) {
+    competitors.emplace_back(test_bed, fmt::format("competitor-{}", index), inode_id);
+    scope.spawn(lock_repeatedly(competitors.back(), competing_lock, 300ms + index * 70ms));
+  }
+  for (int round_index = 0; round_index < 3; ++round_index) {
+    simulation.run_for(1s);
+    std::optional<Status> status;
+    scope.spawn(store_status(wait_for_lock(waiter, make_exclusive_lock()), status));
+    expect_true(simulation.run_until([&] { return status.has_value(); }, 10s), "the waiter starves");
+    expect_value(*status, "the waiter's lock");
+    expect_value(simulation.run_task(waiter.locks->unlock(make_exclusive_lock())), "the waiter's unlock");
+  }
+}
+
+// The first reader may be waiting for the second, which a local file system would admit.
+void run_shared_lock_behind_blocked_waiter(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()));
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const LockUser first_reader(test_bed, "first-reader", inode_id);
+  const LockUser second_reader(test_bed, "second-reader", inode_id);
+  const LockUser writer(test_bed, "writer", inode_id);
+  expect_value(simulation.run_task(wait_for_lock(first_reader, make_shared_lock())), "the first shared lock");
+  TaskScope scope;
+  scope.spawn(wait_for_lock(writer, make_exclusive_lock()));
+  simulation.run_for(1s);
+  expect_value(simulation.run_task(wait_for_lock(second_reader, make_shared_lock()), 10s),
+               "the second shared lock");
+}
+
 }  // namespace
 
 std::vector<Scenario> list_lock_scenarios() {
   return {{"write-under-expired-lock", run_write_under_expired_lock},
           {"read-after-expired-lock", run_read_after_expired_lock},
-          {"lock-through-failover-and-drain", run_lock_through_failover_and_drain}};
+          {"lock-through-failover-and-drain", run_lock_through_failover_and_drain},
+          {"lock-waiter-among-competitors", run_lock_waiter_among_competitors},
+          {"shared-lock-behind-blocked-waiter", run_shared_lock_behind_blocked_waiter}};
 }
 
 }  // namespace shoal::simulation

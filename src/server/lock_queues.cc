@@ -1,0 +1,34 @@
+#include "server/lock_queues.h"
+
+namespace shoal {
+
+bool LockQueues::Waiter::is_waiting_for(std::uint64_t other_session_id,
+                                        const pb::FileLock& other_lock) const {
+  return session_id == other_session_id && lock.owner_id() == other_lock.owner_id() &&
+         are_overlapping(lock, other_lock);
+}
+
+std::uint32_t LockQueues::renew_waiter(const pb::FindLockConflict& poll, MonotonicTime now) {
+  std::vector<Waiter>& queue = queues_[poll.inode_id()];
+  std::erase_if(queue, [now](const Waiter& waiter) { return now - waiter.polled_at >= kWaiterTimeout; });
+  std::uint32_t earlier_count = 0;
+  for (Waiter& waiter : queue) {
+    if (waiter.is_waiting_for(poll.session_id(), poll.lock())) {
+      waiter.lock = poll.lock();
+      waiter.polled_at = now;
+      return earlier_count;
+    }
+    if (are_conflicting(waiter.lock, poll.lock())) ++earlier_count;
+  }
+  if (queue.size() < kMaxWaiterCount) queue.push_back({poll.session_id(), poll.lock(), now});
+  return earlier_count;
+}
+
+void LockQueues::remove_waiter(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock) {
+  std::vector<Waiter>* queue = queues_.find(inode_id);
+  if (queue == nullptr) return;
+  std::erase_if(*queue, [&](const Waiter& waiter) { return waiter.is_waiting_for(session_id, lock); });
+  if (queue->empty()) queues_.erase(inode_id);
+}
+
+}  // namespace shoal
