@@ -23,7 +23,8 @@ class ReplicaReader {
   // Returns a member that is not excluded, or an empty address. Starts the probes that are due.
   Address choose_member(SetId set_id);
   // Fails unless the member returns every range in full. Without ranges, it is a probe.
-  Task<Result<std::vector<Bytes>>> fetch_blobs(SetId set_id, Address address, pb::BlobRangeList blobs);
+  Task<Result<std::vector<Bytes>>> fetch_blobs(SetId set_id, Address address, pb::BlobRangeList blobs,
+                                               Duration timeout);
 
   Transport& transport_;
   Router& router_;

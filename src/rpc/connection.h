@@ -55,6 +55,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool is_established() const { return state_ == State::kEstablished; }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
   [[nodiscard]] std::size_t get_unsent_size() const { return send_queue_.size() + unsent_ciphertext_.size(); }
+  // True while a message is partly received, or more than a TLS record is on its way to the peer.
+  [[nodiscard]] bool is_transferring() const {
+    return parser_.is_within_message() || get_unacknowledged_size(socket_) > kMaxTlsRecordSize;
+  }
 
  private:
   enum class State : std::uint8_t { kConnecting, kHandshaking, kEstablished, kClosed };

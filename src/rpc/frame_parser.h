@@ -17,6 +17,7 @@ class FrameParser {
   // Advances `input` to the end of the next frame and returns that frame, or exhausts `input` and returns
   // nothing. The parser must not be used after an error.
   Result<std::optional<Frame>> parse_frame(std::string_view& input);
+  [[nodiscard]] bool is_within_message() const { return field_ != Field::kHeader; }
 
  private:
   enum class Field : std::uint8_t { kHeader, kPayloadSizes, kBody, kPayload };

@@ -2,9 +2,10 @@
 
 namespace shoal {
 
-OutboundLink::OutboundLink(TransportContext& context, Address address)
+OutboundLink::OutboundLink(TransportContext& context, Address address, Channel channel)
     : context_(context),
       address_(std::move(address)),
+      is_bulk_(channel == Channel::kBulk || channel == Channel::kStream),
       calls_(context.loop, address_),
       connect_timer_(context.loop),
       liveness_timer_(context.loop) {}
@@ -70,6 +71,7 @@ void OutboundLink::handle_established(Role peer_role) { peer_ = {++context_.last
 void OutboundLink::handle_frame(Frame frame) {
   switch (frame.kind) {
     case FrameKind::kResponse:
+      if (is_bulk_) calls_.record_progress();
       return calls_.complete_call(frame.call_id, std::move(frame.message));
     case FrameKind::kNoResponse:
       return calls_.complete_call(
@@ -90,6 +92,7 @@ void OutboundLink::handle_frame(Frame frame) {
 }
 
 void OutboundLink::handle_bytes_received() {
+  if (is_bulk_ && !calls_.empty() && connection_->is_transferring()) calls_.record_progress();
   liveness_.has_received = true;
   liveness_.is_answer_owed = false;
 }

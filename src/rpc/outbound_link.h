@@ -11,7 +11,7 @@ namespace shoal {
 
 class OutboundLink final : private ConnectionObserver {
  public:
-  OutboundLink(TransportContext& context, Address address);
+  OutboundLink(TransportContext& context, Address address, Channel channel);
   ~OutboundLink() override;
 
   void start_call(Service service, Message request, Duration timeout, Promise<Result<Message>> reply);
@@ -33,6 +33,7 @@ class OutboundLink final : private ConnectionObserver {
 
   TransportContext& context_;
   const Address address_;
+  const bool is_bulk_;
   PendingCalls calls_;
   std::shared_ptr<Connection> connection_;
   Peer peer_;  // The connection id is 0 unless the connection is established.

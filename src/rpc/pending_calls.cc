@@ -7,19 +7,29 @@ namespace {
 
 // A scan visits every call, so it runs this long after the earliest deadline and expires calls in batches.
 constexpr Duration kTimeoutSlack = 20ms;
+constexpr Duration kMaxTimeoutExtension = 1min;
 
 }  // namespace
 
 std::uint64_t PendingCalls::add_call(Duration timeout, Promise<Result<Message>> reply) {
   const MonotonicTime current_time = loop_.now();
-  const MonotonicTime deadline = compute_deadline(current_time, timeout);
-  calls_.emplace(++last_call_id_, Call{deadline, std::move(reply)});
-  schedule_scan(deadline, current_time);
+  calls_.emplace(++last_call_id_, Call{current_time, timeout, std::move(reply)});
+  schedule_scan(compute_deadline(current_time, timeout), current_time);
   return last_call_id_;
 }
 
 void PendingCalls::complete_call(std::uint64_t call_id, Result<Message> result) {
-  if (const auto call = calls_.extract(call_id)) call.mapped().reply.set_value(std::move(result));
+  const auto call = calls_.extract(call_id);
+  if (!call) return;
+  answered_start_time_ = std::max(answered_start_time_, call.mapped().start_time);
+  call.mapped().reply.set_value(std::move(result));
+}
+
+MonotonicTime PendingCalls::get_deadline(const Call& call) const {
+  const MonotonicTime deadline = compute_deadline(call.start_time, call.timeout);
+  // A timely reply would have preceded that of a call which started after the deadline.
+  if (progress_time_ <= call.start_time || answered_start_time_ > deadline) return deadline;
+  return compute_deadline(std::min(progress_time_, call.start_time + kMaxTimeoutExtension), call.timeout);
 }
 
 void PendingCalls::fail_all_calls(const Error& error) {
@@ -31,10 +41,11 @@ void PendingCalls::remove_expired_calls() {
   MonotonicTime earliest_deadline = MonotonicTime::max();
   absl::erase_if(calls_, [&](const auto& entry) {
     const Call& call = entry.second;
-    if (call.deadline <= current_time) {
+    const MonotonicTime deadline = get_deadline(call);
+    if (deadline <= current_time) {
       call.reply.set_value(make_error(ErrorCode::kTimeout, "{}: call timed out", address_));
     }
-    if (!call.reply.has_value()) earliest_deadline = std::min(earliest_deadline, call.deadline);
+    if (!call.reply.has_value()) earliest_deadline = std::min(earliest_deadline, deadline);
     return call.reply.has_value();
   });
   if (calls_.empty()) calls_.rehash(0);

@@ -17,6 +17,8 @@ class PendingCalls {
   // Has no effect if the call has timed out.
   void complete_call(std::uint64_t call_id, Result<Message> result);
   void fail_all_calls(const Error& error);
+  // Restarts the timeouts of the calls that may be waiting behind other messages.
+  void record_progress() { progress_time_ = loop_.now(); }
   // Removes the calls that have timed out, and those that their callers have abandoned.
   void remove_expired_calls();
 
@@ -24,16 +26,20 @@ class PendingCalls {
 
  private:
   struct Call {
-    MonotonicTime deadline;
+    MonotonicTime start_time;
+    Duration timeout;
     Promise<Result<Message>> reply;
   };
 
+  [[nodiscard]] MonotonicTime get_deadline(const Call& call) const;
   void schedule_scan(MonotonicTime deadline, MonotonicTime current_time);
 
   EventLoop& loop_;
   const Address& address_;
   absl::flat_hash_map<std::uint64_t, Call> calls_;
   std::uint64_t last_call_id_ = 0;
+  MonotonicTime progress_time_;
+  MonotonicTime answered_start_time_;  // The latest start of a call that has been answered.
   Timer timer_;
   MonotonicTime scan_deadline_ = MonotonicTime::max();  // No call has an earlier deadline.
 };

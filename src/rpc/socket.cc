@@ -1,8 +1,10 @@
 #include "rpc/socket.h"
 
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -129,6 +131,12 @@ Status get_connect_status(const FileDescriptor& socket) {
   if (::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size) < 0) error_number = errno;
   if (error_number != 0) return make_socket_error(error_number, "connect");
   return {};
+}
+
+std::size_t get_unacknowledged_size(const FileDescriptor& socket) {
+  int size = 0;
+  ::ioctl(socket.get(), SIOCOUTQ, &size);
+  return size;
 }
 
 void set_silence_timeout(const FileDescriptor& socket, Duration timeout) {

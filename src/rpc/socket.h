@@ -35,6 +35,9 @@ Address get_remote_address(const FileDescriptor& socket);
 Result<FileDescriptor> start_connect(const SocketAddress& address);
 Status get_connect_status(const FileDescriptor& socket);
 
+// Returns the bytes that were written to `socket` and that the peer's host has not acknowledged.
+std::size_t get_unacknowledged_size(const FileDescriptor& socket);
+
 // Makes the kernel probe the peer's host, and fail `socket` once that acknowledges nothing for `timeout`.
 void set_silence_timeout(const FileDescriptor& socket, Duration timeout);
 

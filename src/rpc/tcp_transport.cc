@@ -23,7 +23,7 @@ struct TcpTransport::State {
 
   OutboundLink& get_link(const Address& address, Channel channel) {
     std::unique_ptr<OutboundLink>& link = outbound_links[address].at(static_cast<std::size_t>(channel));
-    if (!link) link = std::make_unique<OutboundLink>(context, address);
+    if (!link) link = std::make_unique<OutboundLink>(context, address, channel);
     return *link;
   }
 

@@ -62,7 +62,8 @@ class Transport {
 
   // Sets `reply` to the response, to kUnavailable as soon as the connection fails, to kAccessDenied if
   // either side rejects the other's credential, or to kTimeout. The caller may set `reply` earlier to
-  // abandon the call. Timeouts may fire up to 50 ms late.
+  // abandon the call. Timeouts may fire up to 50 ms late. On kBulk and kStream they fire up to a minute late
+  // while messages are being transferred, because a repeated call would add to the load of a saturated link.
   virtual void start_call(const Address& address, Channel channel, Service service, Message request,
                           Duration timeout, Promise<Result<Message>> reply) = 0;
 

@@ -1,0 +1,58 @@
+#include "rpc/pending_calls.h"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulation.h"
+
+namespace shoal {
+namespace {
+
+using namespace simulator;
+
+class PendingCallsTest : public ::testing::Test {
+ protected:
+  void record_progress_for(Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      simulation_.run_for(100ms);
+      calls_.record_progress();
+    }
+  }
+
+  Simulation simulation_{1};
+  EventLoop& loop_ = simulation_.add_machine("client:1").start_process().get_loop();
+  const Address address_ = "server:1";
+  PendingCalls calls_{loop_, address_};
+  Promise<Result<Message>> reply_{loop_};
+};
+
+TEST_F(PendingCallsTest, TimeoutCountsFromTheLastProgress) {
+  calls_.add_call(500ms, reply_);
+  record_progress_for(10s);
+  simulation_.run_for(400ms);
+  EXPECT_FALSE(reply_.has_value());
+  simulation_.run_for(200ms);
+  EXPECT_TRUE(reply_.has_value());
+}
+
+TEST_F(PendingCallsTest, ProgressExtendsATimeoutByAtMostOneMinute) {
+  calls_.add_call(500ms, reply_);
+  record_progress_for(59s);
+  EXPECT_FALSE(reply_.has_value());
+  record_progress_for(3s);
+  EXPECT_TRUE(reply_.has_value());
+}
+
+TEST_F(PendingCallsTest, ReplyToACallThatStartedAfterTheDeadlineEndsTheExtension) {
+  const auto add_other_call = [this] { return calls_.add_call(500ms, Promise<Result<Message>>(loop_)); };
+  calls_.add_call(500ms, reply_);
+  record_progress_for(300ms);
+  calls_.complete_call(add_other_call(), Message());
+  record_progress_for(2s);
+  EXPECT_FALSE(reply_.has_value());
+  calls_.complete_call(add_other_call(), Message());
+  record_progress_for(600ms);
+  EXPECT_TRUE(reply_.has_value());
+}
+
+}  // namespace
+}  // namespace shoal
