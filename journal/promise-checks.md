@@ -11,7 +11,7 @@ Every object has one sequence of updates, and each result is decoded into the se
 the least feasible version for each observation then decides linearizability without a search, so a record of 5 million calls
 is checked in under a minute. A general search over concurrent writers was not built; contention has its own rules instead
 (exclusive creates and renames, removals of one name, concurrent appends, locks). The cost: two overwrites of the same bytes, or two
-replacing renames to one name, never race here.
+replacing renames of different content to one name, never race here.
 
 The unit tests plant a violation for each rule. Once, files of a live run were also changed behind the recorder's back
 (flipped bits, extra names, other modes): 19 of the 21 workloads of that time reported a wrong answer. `hot-name` and
@@ -40,8 +40,24 @@ The documents of release 0.2.0 were compared with the rules. These promises had 
 - 4,000 missing names cost 4,002 to 4,055 requests; the excess renews path leases. The servers' own `trim_chunks` requests (up to 53)
   were counted at first, and are now left out.
 
-Still unchecked here, and left to the simulator and to `tests/mount`: hard links, extended attributes, holes, locks on parts of a
-file, the 1 s bound on a wide directory's times, and the mount option `page_cache`.
+### Third review of the promises
+
+For 0.2.1, the design, `guarantees.md`, `posix.md` and `shoal.h` were compared with the workloads again. P1 to P6 each had a rule.
+These promises had no check. The additions use the existing rules, and no violation was planted for them.
+
+| Promise | Check added |
+|---|---|
+| `shoal_publish` is atomic and durable. It is the library's call for the main job, and no workload made it | `replace-atomic` |
+| Racing renames over one name all succeed, and the name is never missing | `contended-replace`. The racers have equal content, so their order is not checked |
+| P3 when a name changes between a file and a directory | `hot-type` |
+| P1 and P3 for hard links, symbolic links, extended attributes, holes and `O_TRUNC` | A workload each |
+| Rename and migration keep an inode number; file times never run backwards | Otherwise a `stat` in `rename-*`, or in `append*` and `truncate*`, matches no version |
+
+`ENOSPC` on a full disk is allowed for the new calls that create or write: `link`, `symlink`, `setxattr` and `shoal_publish`.
+
+Still unchecked here, and left to the simulator and the other tests: locks on parts of a file, a file that stays open long after its
+unlink, inode numbers that are never reused, the 1 s bound on a wide directory's times, `ETIMEDOUT` after `request_timeout`, a failed
+`fsync`, a volume that is created again, users other than root, and the mount option `page_cache`. Stalls are reported, not asserted.
 
 ## Runs
 
@@ -83,6 +99,7 @@ except for a damaged index.
 | 1 | 4315d69 | All 27 | 3,701,970 | 0 |
 | 8 | 4315d69 | Network | 4,241,912 | 0 |
 | 8 | 4315d69 | Crashes | 4,819,163 | 0 |
+| 1, of 8 cores | 2c65712, with the third review's workloads | All 27 | 3,846,250 | 0 |
 
 - **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
   holder; growth while a server is cut off and a mount is paused for 28 s; wall clock jumps of up to 5 hours.

@@ -1,6 +1,7 @@
 #include "promises/checker.h"
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <functional>
 #include <map>
@@ -46,9 +47,10 @@ bool is_lost_claim(const Call& call) {
 bool is_error_allowed(const Call& call, const Call& fault) {
   if (precedes(call, fault) || precedes(fault, call)) return false;
   if (fault.object == kDiskFull) {
+    constexpr auto kAllocatingOperations = std::to_array<std::string_view>(
+        {"create", "mkdir", "link", "symlink", "publish", "write", "append", "setxattr"});
     return call.error_number == ENOSPC &&
-           (call.operation == "create" || call.operation == "mkdir" || call.operation == "write" ||
-            call.operation == "append" || call.kind == CallKind::kSync);
+           (std::ranges::count(kAllocatingOperations, call.operation) > 0 || call.kind == CallKind::kSync);
   }
   if (call.client != fault.client || call.error_number != EIO) return false;
   if (fault.object == kClientKilled) return true;
@@ -67,8 +69,8 @@ bool is_expired_open_file(const Call& call, const Call& fault, const CallList& c
          std::min(call.end_time, fault.end_time) - std::max(call.start_time, fault.start_time) >=
              kContactTimeout &&
          find_call(calls, [&](const Call& other) {
-           return other.operation == "rename" && other.path == call.path && !precedes(other, call) &&
-                  !precedes(call, other);
+           return (other.operation == "rename" || other.operation == "publish") && other.path == call.path &&
+                  !precedes(other, call) && !precedes(call, other);
          }) != nullptr;
 }
 

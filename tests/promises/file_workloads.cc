@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include <array>
 
 #include "promises/workloads.h"
@@ -6,6 +8,11 @@ namespace shoal::promises {
 namespace {
 
 constexpr std::size_t kAtomicSize = 1 * kMiB;  // Reads and writes are atomic within each aligned chunk.
+
+VersionSet parse_version(const std::string& text) {
+  Version version = 0;
+  return absl::SimpleAtoi(text, &version) ? VersionSet{{version}} : VersionSet();
+}
 
 // Version 1 publishes the file.
 class FileObject : public TestObject {
@@ -53,17 +60,107 @@ class FileObject : public TestObject {
   std::size_t max_size_;
 };
 
-class ReplaceObject final : public FileObject {
+class ReplaceObject : public FileObject {
  public:
   ReplaceObject(std::string directory, std::size_t size) : FileObject(std::move(directory), 1000, size) {}
 
   void observe(const RecordingClient& client) override { verify(client); }
 
- private:
+ protected:
   Status change_file(const RecordingClient& client, Version version) override {
     return publish_file(client, get_path(), version, get_content(version));
   }
   [[nodiscard]] bool is_atomic() const override { return true; }
+};
+
+class AtomicReplaceObject final : public ReplaceObject {
+ public:
+  using ReplaceObject::ReplaceObject;
+
+ private:
+  Status change_file(const RecordingClient& client, Version version) override {
+    const std::string content = get_content(version);
+    return client.record_change(
+        describe_call(CallKind::kUpdate, "publish", get_path(), version),
+        [&](FileSystem& file_system) { return file_system.publish_file(get_path(), content); });
+  }
+};
+
+// After each update, every client replaces the file at once, with the same content.
+class ContendedReplaceObject final : public ReplaceObject {
+ public:
+  ContendedReplaceObject(std::string directory, const ClientList& clients)
+      : ReplaceObject(std::move(directory), 2000), clients_(clients) {}
+
+ private:
+  Status change_file(const RecordingClient& first_client, Version version) override {
+    SHOAL_TRY(ReplaceObject::change_file(first_client, version));
+    const auto get_source_path = [&](std::size_t index) {
+      return fmt::format("{}.{}-{}", get_path(), version, index);
+    };
+    for (std::size_t index = 0; index < clients_.size(); ++index) {
+      SHOAL_TRY(
+          create_file(first_client, CallKind::kStep, get_source_path(index), version, get_content(version)));
+    }
+    run_concurrently(clients_, clients_.size(), [&](const RecordingClient& client, std::size_t index) {
+      static_cast<void>(client.record_change(
+          describe_call(CallKind::kStep, "rename", get_path()), [&](FileSystem& file_system) {
+            return file_system.rename(get_source_path(index), get_path(), RenameMode::kReplace);
+          }));
+    });
+    return {};
+  }
+
+  const ClientList& clients_;
+};
+
+// Odd versions write the file, and even ones empty it with O_TRUNC.
+class RewriteObject final : public FileObject {
+ public:
+  explicit RewriteObject(std::string directory) : FileObject(std::move(directory), 1000, 3000) {}
+
+ private:
+  Status change_file(const RecordingClient& client, Version version) override {
+    if (version % 2 == 1) return write_file(client, {get_path()}, version, get_content(version));
+    return client.record_change(
+        describe_call(CallKind::kUpdate, "create", get_path(), version), [&](FileSystem& file_system) {
+          return to_status(file_system.open_file(get_path(), O_WRONLY | O_CREAT | O_TRUNC, 0644));
+        });
+  }
+
+  [[nodiscard]] VersionSet find_versions(const std::string& content) const override {
+    return content.empty() ? VersionSet{{2, kMaxVersion, 2}} : FileObject::find_versions(content);
+  }
+};
+
+// Odd versions write the file, and even ones punch a hole in its middle half.
+class HoleObject final : public FileObject {
+ public:
+  HoleObject(std::string directory, std::size_t size)
+      : FileObject(std::move(directory), 1000, size), size_(size) {}
+
+ private:
+  Status change_file(const RecordingClient& client, Version version) override {
+    if (version % 2 == 1) return write_file(client, {get_path()}, version, get_content(version));
+    SHOAL_ASSIGN(const auto file, open_file(client, get_path(), O_WRONLY));
+    return client.record_change(describe_call(CallKind::kUpdate, "punch-hole", get_path(), version),
+                                [&](FileSystem&) { return file->punch_hole(size_ / 4, size_ / 2); });
+  }
+
+  [[nodiscard]] std::string get_content(Version version) const override {
+    if (version % 2 == 1) return FileObject::get_content(version);
+    return FileObject::get_content(version - 1).replace(size_ / 4, size_ / 2, size_ / 2, '\0');
+  }
+
+  [[nodiscard]] VersionSet find_versions(const std::string& content) const override {
+    const Version written_version = get_leading_version(content);
+    for (const Version version : {written_version, written_version + 1}) {
+      if (content == get_content(version)) return {{version}};
+    }
+    return {};
+  }
+
+  std::size_t size_;
 };
 
 class OverwriteObject final : public FileObject {
@@ -80,15 +177,19 @@ class OverwriteObject final : public FileObject {
   std::size_t writes_per_sync_;
 };
 
-// Each version has another size, so stat identifies it too.
+// Each version has another size, so stat identifies it too. The modification time must never decrease.
 class ResizingObject : public FileObject {
  public:
   using FileObject::FileObject;
 
   void observe(const RecordingClient& client) final {
     if (generate_random(2) == 0) return FileObject::observe(client);
-    observe_status(client, get_probe(),
-                   [&](const FileStatus& status) { return find_versions_of_size(status.size); });
+    const std::int64_t earlier_time_ns = observed_time_ns_;
+    observe_status(client, get_probe(), [&](const FileStatus& status) {
+      observed_time_ns_ = status.modification_time_ns;
+      return status.modification_time_ns < earlier_time_ns ? VersionSet()
+                                                           : find_versions_of_size(status.size);
+    });
   }
 
  protected:
@@ -106,6 +207,8 @@ class ResizingObject : public FileObject {
     const VersionSet versions = find_versions_of_size(content.size());
     return !versions.empty() && content == get_content(versions[0].first) ? versions : VersionSet();
   }
+
+  std::atomic<std::int64_t> observed_time_ns_ = 0;
 };
 
 class AppendObject final : public ResizingObject {
@@ -181,6 +284,92 @@ class PermissionsObject final : public FileObject {
   }
 };
 
+// The link count rises by one in each version up to kMaxLinkCount, and then falls to 1.
+class HardLinkObject final : public FileObject {
+ public:
+  HardLinkObject(std::string directory, std::string parent)
+      : FileObject(std::move(directory), 2 * kMaxLinkCount - 1, 8), parent_(std::move(parent)) {}
+
+  void observe(const RecordingClient& client) override { verify(client); }
+  void verify(const RecordingClient& client) override {
+    observe_status(client, get_probe(), [](const FileStatus& status) {
+      if (status.link_count == 0 || status.link_count > kMaxLinkCount) return VersionSet();
+      return VersionSet{{status.link_count}, {2 * kMaxLinkCount - status.link_count}};
+    });
+  }
+
+ private:
+  static constexpr Version kMaxLinkCount = 30;
+
+  // Removals alternate between an unlink and a replacing rename.
+  Status change_file(const RecordingClient& client, Version version) override {
+    const bool adds_link = version <= kMaxLinkCount;
+    const std::string path =
+        fmt::format("{}/{}{}", parent_, get_name_prefix(), adds_link ? version : version - kMaxLinkCount + 1);
+    if (!adds_link && version % 2 == 0) return publish_file(client, path, version, "");
+    return client.record_change(
+        describe_call(CallKind::kUpdate, adds_link ? "link" : "unlink", path, version),
+        [&](FileSystem& file_system) {
+          return adds_link ? file_system.create_hard_link(get_path(), path) : file_system.unlink(path);
+        });
+  }
+
+  std::string parent_;
+};
+
+// The value of an extended attribute is the version. Version 1 sets it before the file gets its name.
+class ExtendedAttributeObject final : public TestObject {
+ public:
+  explicit ExtendedAttributeObject(std::string directory) : TestObject(std::move(directory), 1000) {}
+
+  Status update(const RecordingClient& client, Version version) override {
+    const auto set_attribute = [&](CallKind kind, const std::string& path) {
+      return client.record_change(describe_call(kind, "setxattr", path, version),
+                                  [&](FileSystem& file_system) {
+                                    return file_system.set_extended_attribute(path, std::to_string(version));
+                                  });
+    };
+    if (version > 1) return set_attribute(CallKind::kUpdate, path_);
+    const std::string temporary_path = path_ + ".tmp";
+    SHOAL_TRY(create_file(client, CallKind::kStep, temporary_path, version, ""));
+    SHOAL_TRY(set_attribute(CallKind::kStep, temporary_path));
+    return rename_file(client, temporary_path, path_, version);
+  }
+
+  void observe(const RecordingClient& client) override {
+    observe_text(
+        client, "getxattr", {path_},
+        [&](FileSystem& file_system) { return file_system.get_extended_attribute(path_); }, parse_version);
+  }
+
+ private:
+  std::string path_ = get_directory() + "/file";
+};
+
+// The target of a symbolic link is the version.
+class SymbolicLinkObject final : public TestObject {
+ public:
+  explicit SymbolicLinkObject(std::string directory) : TestObject(std::move(directory), 1000) {}
+
+  Status update(const RecordingClient& client, Version version) override {
+    const std::string temporary_path = path_ + ".tmp";
+    SHOAL_TRY(client.record_change(
+        describe_call(CallKind::kStep, "symlink", temporary_path), [&](FileSystem& file_system) {
+          return file_system.create_symbolic_link(std::to_string(version), temporary_path);
+        }));
+    return rename_file(client, temporary_path, path_, version);
+  }
+
+  void observe(const RecordingClient& client) override {
+    observe_text(
+        client, "readlink", {path_},
+        [&](FileSystem& file_system) { return file_system.read_symbolic_link(path_); }, parse_version);
+  }
+
+ private:
+  std::string path_ = get_directory() + "/link";
+};
+
 // One region of a file whose other regions have other writers. Each writer creates the file if it is missing.
 class RegionObject final : public TestObject {
  public:
@@ -232,6 +421,34 @@ ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit)
 
 ObjectPointer make_permissions_object(std::string directory) {
   return std::make_unique<PermissionsObject>(std::move(directory));
+}
+
+ObjectPointer make_atomic_replace_object(std::string directory, std::size_t size) {
+  return std::make_unique<AtomicReplaceObject>(std::move(directory), size);
+}
+
+ObjectPointer make_contended_replace_object(std::string directory, const ClientList& clients) {
+  return std::make_unique<ContendedReplaceObject>(std::move(directory), clients);
+}
+
+ObjectPointer make_rewrite_object(std::string directory) {
+  return std::make_unique<RewriteObject>(std::move(directory));
+}
+
+ObjectPointer make_hole_object(std::string directory, std::size_t size) {
+  return std::make_unique<HoleObject>(std::move(directory), size);
+}
+
+ObjectPointer make_hard_link_object(std::string directory, std::string parent) {
+  return std::make_unique<HardLinkObject>(std::move(directory), std::move(parent));
+}
+
+ObjectPointer make_extended_attribute_object(std::string directory) {
+  return std::make_unique<ExtendedAttributeObject>(std::move(directory));
+}
+
+ObjectPointer make_symbolic_link_object(std::string directory) {
+  return std::make_unique<SymbolicLinkObject>(std::move(directory));
 }
 
 }  // namespace shoal::promises

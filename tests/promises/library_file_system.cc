@@ -35,6 +35,10 @@ class LibraryFile final : public File {
                                        : shoal_pwrite(file_, content.data(), content.size(), offset));
   }
 
+  Status punch_hole(std::uint64_t offset, std::uint64_t length) override {
+    return check_return_value(shoal_punch_hole(file_, offset, length));
+  }
+
   Status set_lock(LockKind kind, int type) override {
     return check_return_value(kind == LockKind::kFile ? shoal_lock_file(file_, type, kNoTimeout)
                                                       : shoal_lock_range(file_, type, 0, 0, kNoTimeout));
@@ -63,7 +67,7 @@ class LibraryFileSystem final : public FileSystem {
   Result<FileStatus> get_status(const std::string& path) override {
     struct stat status = {};
     SHOAL_TRY(check_return_value(shoal_stat(client_, path.c_str(), &status)));
-    return FileStatus{status.st_mode & 07777, static_cast<std::uint64_t>(status.st_size)};
+    return FileStatus(status);
   }
 
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
@@ -102,6 +106,38 @@ class LibraryFileSystem final : public FileSystem {
 
   Status truncate(const std::string& path, std::uint64_t size) override {
     return check_return_value(shoal_truncate(client_, path.c_str(), size));
+  }
+
+  Status publish_file(const std::string& path, const std::string& content) override {
+    return check_return_value(shoal_publish(client_, path.c_str(), content.data(), content.size(), 0644, 0));
+  }
+
+  Status create_hard_link(const std::string& source, const std::string& destination) override {
+    return check_return_value(shoal_link(client_, source.c_str(), destination.c_str()));
+  }
+
+  Status create_symbolic_link(const std::string& target, const std::string& path) override {
+    return check_return_value(shoal_symlink(client_, target.c_str(), path.c_str()));
+  }
+
+  Result<std::string> read_symbolic_link(const std::string& path) override {
+    std::string target(kMaxTextSize, '\0');
+    const ssize_t byte_count = shoal_readlink(client_, path.c_str(), target.data(), target.size());
+    SHOAL_TRY(check_return_value(byte_count));
+    return target.substr(0, byte_count);
+  }
+
+  Status set_extended_attribute(const std::string& path, const std::string& value) override {
+    return check_return_value(
+        shoal_setxattr(client_, path.c_str(), kExtendedAttributeName, value.data(), value.size(), 0));
+  }
+
+  Result<std::string> get_extended_attribute(const std::string& path) override {
+    std::string value(kMaxTextSize, '\0');
+    const ssize_t byte_count =
+        shoal_getxattr(client_, path.c_str(), kExtendedAttributeName, value.data(), value.size());
+    SHOAL_TRY(check_return_value(byte_count));
+    return value.substr(0, byte_count);
   }
 
  private:

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -52,6 +53,11 @@ class MountFile final : public File {
     return {};
   }
 
+  Status punch_hole(std::uint64_t offset, std::uint64_t length) override {
+    return check_return_value(
+        fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length), "fallocate");
+  }
+
   Status set_lock(LockKind kind, int type) override {
     if (kind == LockKind::kRange) {
       struct flock range = {};
@@ -84,7 +90,7 @@ class MountFileSystem final : public FileSystem {
   Result<FileStatus> get_status(const std::string& path) override {
     struct stat status = {};
     SHOAL_TRY(call_at_root("stat", [&](int root) { return fstatat(root, path.c_str(), &status, 0); }));
-    return FileStatus{status.st_mode & 07777, static_cast<std::uint64_t>(status.st_size)};
+    return FileStatus(status);
   }
 
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
@@ -134,6 +140,48 @@ class MountFileSystem final : public FileSystem {
     MountFile file(descriptor);
     SHOAL_TRY(check_return_value(ftruncate(descriptor, size), "ftruncate"));
     return file.close();
+  }
+
+  Status publish_file(const std::string& path, const std::string& content) override {
+    const std::string temporary_path = path + ".tmp";
+    SHOAL_ASSIGN(const auto file, open_file(temporary_path, kExclusiveCreateFlags, 0644));
+    SHOAL_TRY(file->write(0, content));
+    SHOAL_TRY(file->close());
+    return rename(temporary_path, path, RenameMode::kReplace);
+  }
+
+  Status create_hard_link(const std::string& source, const std::string& destination) override {
+    return to_status(call_at_root(
+        "link", [&](int root) { return linkat(root, source.c_str(), root, destination.c_str(), 0); }));
+  }
+
+  Status create_symbolic_link(const std::string& target, const std::string& path) override {
+    return to_status(
+        call_at_root("symlink", [&](int root) { return symlinkat(target.c_str(), root, path.c_str()); }));
+  }
+
+  Result<std::string> read_symbolic_link(const std::string& path) override {
+    std::string target(kMaxTextSize, '\0');
+    SHOAL_ASSIGN(const int byte_count, call_at_root("readlink", [&](int root) {
+                   return readlinkat(root, path.c_str(), target.data(), target.size());
+                 }));
+    return target.substr(0, byte_count);
+  }
+
+  Status set_extended_attribute(const std::string& path, const std::string& value) override {
+    SHOAL_ASSIGN(const int descriptor, open_descriptor(path, O_RDONLY, 0));
+    const MountFile file(descriptor);
+    return check_return_value(fsetxattr(descriptor, kExtendedAttributeName, value.data(), value.size(), 0),
+                              "fsetxattr");
+  }
+
+  Result<std::string> get_extended_attribute(const std::string& path) override {
+    SHOAL_ASSIGN(const int descriptor, open_descriptor(path, O_RDONLY, 0));
+    const MountFile file(descriptor);
+    std::string value(kMaxTextSize, '\0');
+    const ssize_t byte_count = fgetxattr(descriptor, kExtendedAttributeName, value.data(), value.size());
+    SHOAL_TRY(check_return_value(byte_count, "fgetxattr"));
+    return value.substr(0, byte_count);
   }
 
  private:

@@ -103,7 +103,7 @@ Status make_directory(const RecordingClient& client, Call call) {
                               [&](FileSystem& file_system) { return file_system.create_directory(path); });
 }
 
-// In version N, the only name is number N.
+// In version N, the only name is number N. A file must keep its inode number.
 class RenameObject final : public TestObject {
  public:
   RenameObject(std::string directory, Names parents, bool is_directory, Version final_version)
@@ -144,8 +144,10 @@ class RenameObject final : public TestObject {
   void observe_name(const RecordingClient& client, Version version) {
     // A path through a directory uses the client's cache of ancestors.
     const std::string path = get_path(version) + (is_directory_ && generate_random(4) > 0 ? "/child" : "");
-    observe_status(client, {path, exclude_version(version)},
-                   [&](const FileStatus&) { return VersionSet{{version}}; });
+    observe_status(client, {path, exclude_version(version)}, [&](const FileStatus& status) {
+      const std::uint64_t earlier_id = is_directory_ ? 0 : inode_id_.exchange(status.inode_id);
+      return earlier_id == 0 || earlier_id == status.inode_id ? VersionSet{{version}} : VersionSet();
+    });
   }
 
   void observe_parent(const RecordingClient& client, std::size_t parent_index) {
@@ -164,26 +166,25 @@ class RenameObject final : public TestObject {
   Names parents_;
   std::string prefix_;
   bool is_directory_;
+  std::atomic<std::uint64_t> inode_id_ = 0;
 };
 
 // The name exists in odd versions.
 class HotNameObject final : public TestObject {
  public:
-  HotNameObject(std::string directory, bool is_directory)
-      : TestObject(std::move(directory), 1001),
-        path_(get_directory() + "/name"),
-        is_directory_(is_directory) {}
+  HotNameObject(std::string directory, HotNameType type)
+      : TestObject(std::move(directory), 1001), path_(get_directory() + "/name"), type_(type) {}
 
   Status update(const RecordingClient& client, Version version) override {
     if (version % 2 == 1) {
-      if (is_directory_)
+      if (is_directory(version))
         return make_directory(client, describe_call(CallKind::kUpdate, "mkdir", path_, version));
       return create_file(client, CallKind::kUpdate, path_, version, "");
     }
     return client.record_change(
-        describe_call(CallKind::kUpdate, is_directory_ ? "rmdir" : "unlink", path_, version),
+        describe_call(CallKind::kUpdate, is_directory(version - 1) ? "rmdir" : "unlink", path_, version),
         [&](FileSystem& file_system) {
-          return is_directory_ ? file_system.remove_directory(path_) : file_system.unlink(path_);
+          return is_directory(version - 1) ? file_system.remove_directory(path_) : file_system.unlink(path_);
         });
   }
 
@@ -191,15 +192,22 @@ class HotNameObject final : public TestObject {
     const VersionSet even_versions = {{0, kMaxVersion, 2}};
     VersionSet odd_versions = {{1, kMaxVersion, 2}};
     if (generate_random(10) > 0) {
-      return observe_status(client, {path_, even_versions}, [&](const FileStatus&) { return odd_versions; });
+      return observe_status(client, {path_, even_versions}, [&](const FileStatus& status) {
+        if (type_ != HotNameType::kAlternating) return odd_versions;
+        return VersionSet{{status.is_directory ? 3U : 1U, kMaxVersion, 4}};
+      });
     }
     observe_listing(client, {get_directory()},
                     [&](const Names& names) { return names.empty() ? even_versions : odd_versions; });
   }
 
  private:
+  [[nodiscard]] bool is_directory(Version odd_version) const {
+    return type_ == HotNameType::kAlternating ? odd_version % 4 == 3 : type_ == HotNameType::kDirectory;
+  }
+
   std::string path_;
-  bool is_directory_;
+  HotNameType type_;
 };
 
 }  // namespace
@@ -214,8 +222,8 @@ ObjectPointer make_rename_object(std::string directory, Names parents, bool is_d
                                         final_version);
 }
 
-ObjectPointer make_hot_name_object(std::string directory, bool is_directory) {
-  return std::make_unique<HotNameObject>(std::move(directory), is_directory);
+ObjectPointer make_hot_name_object(std::string directory, HotNameType type) {
+  return std::make_unique<HotNameObject>(std::move(directory), type);
 }
 
 }  // namespace shoal::promises

@@ -67,8 +67,15 @@ class LanePlan {
 
   void add_name_workloads() {
     const std::string large = get_large_directory(recorder_name_);
-    add_cached_lanes("hot-name", [](auto directory) { return make_hot_name_object(directory, false); });
-    add_cached_lanes("hot-directory", [](auto directory) { return make_hot_name_object(directory, true); });
+    add_cached_lanes("hot-name",
+                     [](auto directory) { return make_hot_name_object(directory, HotNameType::kFile); });
+    add_cached_lanes("hot-directory",
+                     [](auto directory) { return make_hot_name_object(directory, HotNameType::kDirectory); });
+    add_lane("hot-type",
+             [](auto directory) { return make_hot_name_object(directory, HotNameType::kAlternating); });
+    add_lane("hard-link", [](auto directory) { return make_hard_link_object(directory, directory); }, 2);
+    add_lane("hard-link-large", [=](auto directory) { return make_hard_link_object(directory, large); }, 2);
+    add_lane("symbolic-link", make_symbolic_link_object);
     add_cached_lanes("rename-small",
                      [](auto directory) { return make_rename_object(directory, {directory}, false, 1000); });
     add_lane_pair(
@@ -118,6 +125,14 @@ class LanePlan {
     add_buffered_lanes("append-buffered", [](auto directory) { return make_append_object(directory, 40); });
     add_cached_lanes("truncate", [](auto directory) { return make_truncate_object(directory, 1); });
     add_cached_lanes("permissions", make_permissions_object);
+    // Client 0 is a library client, if there is one.
+    add_lane("replace-atomic", [](auto directory) {
+      return make_atomic_replace_object(directory, 5000);
+    }).updater_index = 0;
+    add_lane("rewrite", make_rewrite_object);
+    add_lane("extended-attribute", make_extended_attribute_object);
+    add_lane("hole", [](auto directory) { return make_hole_object(directory, 20'000); });
+    add_lane("hole-striped", [](auto directory) { return make_hole_object(directory, kStripedSize); }, 40);
     add_lane(
         "replace-striped", [](auto directory) { return make_replace_object(directory, kStripedSize); }, 40);
     add_lane(
@@ -170,6 +185,9 @@ class LanePlan {
           return make_contended_removal_object(directory, clients, large);
         },
         4);
+    add_lane(
+        "contended-replace",
+        [&clients](auto directory) { return make_contended_replace_object(directory, clients); }, 2);
     add_lane("contended-rmdir",
              [&clients](auto directory) { return make_contended_rmdir_object(directory, clients); });
     const auto add_append_lane = [&](std::string_view workload, AppendOptions options,

@@ -9,14 +9,10 @@
 namespace shoal::promises {
 namespace {
 
-Version get_leading_version(const std::string& content) {
-  Version version = 0;
-  std::memcpy(&version, content.data(), std::min(content.size(), sizeof(version)));
-  return version;
-}
-
 std::string describe_result(const FileStatus& status) {
-  return fmt::format("size={} permissions={:o}", status.size, status.permissions);
+  return fmt::format("size={} permissions={:o} link_count={} inode_id={} modification_time_ns={}",
+                     status.size, status.permissions, status.link_count, status.inode_id,
+                     status.modification_time_ns);
 }
 
 std::string describe_result(const std::string& content) {
@@ -38,6 +34,12 @@ Result<std::string> read_file(FileSystem& file_system, const std::string& path, 
 }
 
 }  // namespace
+
+Version get_leading_version(const std::string& content) {
+  Version version = 0;
+  std::memcpy(&version, content.data(), std::min(content.size(), sizeof(version)));
+  return version;
+}
 
 std::uint64_t generate_random(std::uint64_t limit) {
   thread_local std::mt19937_64 generator(std::random_device{}());
@@ -207,6 +209,12 @@ void TestObject::observe_open_file(const RecordingClient& client, const Probe& p
         decode);
     std::this_thread::sleep_for(10ms);
   }
+}
+
+void TestObject::observe_text(const RecordingClient& client, std::string operation, const Probe& probe,
+                              const std::function<Result<std::string>(FileSystem&)>& function,
+                              const Decoder<std::string>& decode) {
+  observe_result<std::string>(client, std::move(operation), probe, function, decode);
 }
 
 void TestObject::observe_listing(const RecordingClient& client, const Probe& probe,

@@ -9,6 +9,9 @@
 
 namespace shoal::promises {
 
+// Returns the version that generated content begins with.
+Version get_leading_version(const std::string& content);
+
 // Returns a uniformly distributed value in [0, limit). Thread-safe.
 std::uint64_t generate_random(std::uint64_t limit);
 
@@ -88,6 +91,9 @@ class TestObject {
   // Reads repeatedly through one descriptor. The file must exist and must never be replaced.
   void observe_open_file(const RecordingClient& client, const Probe& probe, std::size_t max_size,
                          const Decoder<std::string>& decode);
+  void observe_text(const RecordingClient& client, std::string operation, const Probe& probe,
+                    const std::function<Result<std::string>(FileSystem&)>& function,
+                    const Decoder<std::string>& decode);
   // A listing that repeats a name matches no version.
   void observe_listing(const RecordingClient& client, const Probe& probe,
                        const Decoder<std::vector<std::string>>& decode);

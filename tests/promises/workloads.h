@@ -18,17 +18,27 @@ ObjectPointer make_publish_object(std::string directory, std::string parent, Ver
 // Renames one file or directory to a new name each time, in each of `parents` in turn.
 ObjectPointer make_rename_object(std::string directory, std::vector<std::string> parents, bool is_directory,
                                  Version final_version);
+enum class HotNameType : std::uint8_t { kFile, kDirectory, kAlternating };
 // Creates and removes one name.
-ObjectPointer make_hot_name_object(std::string directory, bool is_directory);
+ObjectPointer make_hot_name_object(std::string directory, HotNameType type);
 
 // One file: file_workloads.cc.
 
 ObjectPointer make_replace_object(std::string directory, std::size_t size);
+// Replaces the file with one call of FileSystem::publish_file.
+ObjectPointer make_atomic_replace_object(std::string directory, std::size_t size);
+ObjectPointer make_contended_replace_object(std::string directory, const ClientList& clients);
+ObjectPointer make_rewrite_object(std::string directory);
+ObjectPointer make_hole_object(std::string directory, std::size_t size);
 ObjectPointer make_overwrite_object(std::string directory, std::size_t size, std::size_t writes_per_sync = 1);
 ObjectPointer make_append_object(std::string directory, std::size_t writes_per_sync = 1);
 // Writes, shrinks and extends in turn. Sizes are up to 4,000 times `size_unit`.
 ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit);
 ObjectPointer make_permissions_object(std::string directory);
+// Creates and removes further names of the file in `parent`.
+ObjectPointer make_hard_link_object(std::string directory, std::string parent);
+ObjectPointer make_extended_attribute_object(std::string directory);
+ObjectPointer make_symbolic_link_object(std::string directory);
 // Overwrites kRegionSize bytes at `offset` of `path`, which several objects share.
 constexpr std::size_t kRegionSize = 10'000;
 ObjectPointer make_region_object(std::string directory, std::string path, std::uint64_t offset,
