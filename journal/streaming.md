@@ -121,6 +121,54 @@ the first chunk has 256 KiB or more. From the servers' counters:
 | The same with 128 KiB | All on the leader, in one round trip |
 | One mount reads a file of 4 KiB, or of 1 MiB, 5,000 times | 3; the rest under its lease |
 
+## Capped links
+
+Counters show that every replica serves reads, but not that their bandwidth adds up. That was measured with 0.2.0 and default
+settings on virtual machines: 2 cores for each server machine, and four client machines of 3 or 4 cores for each volume. Each
+server machine was capped at 400 Mbit/s each way, where `iperf3` gives 47.5 MiB/s. Clients were not capped. Traffic goes
+through tunnels that use the machines' cores, a round trip takes at least 2 ms, and processors differ by up to a factor of 2.
+
+- **Streams:** `dd bs=1M` through a new mount reads one file of 2 GiB, which `cmp` then checks. Four readers start at the same
+  moment, and their rate is 8 GiB over the slowest one's time. A write is 512 MiB with `conv=fsync`.
+- **Small files:** connected library sessions, a quarter on each client machine, open and read one file once, at the same moment,
+  and check every byte. The rate is all bytes over the time until the last read ends. Such a file is on one set, whatever the
+  number of servers.
+
+Three runs each, in MiB/s:
+
+| Load | Machines, one server each | Leaders' links | All replicas' links | Measured |
+|---|--:|--:|--:|---|
+| One stream reads | 3 | 48 | 142 | 124, 125, 121 |
+| | 6 | 95 | 285 | 169, 165, 161; 210 to 236 without the cap |
+| Four clients read that file | 3 | 48 | 142 | 73, 69, 74 |
+| | 6 | 95 | 285 | 180, 185, 171 |
+| 48 sessions read 1 MiB | 3 | 48 | 142 | 71, 79, 69 |
+| | 6 | 48 | 142 | 94, 107, 107 |
+| 512 sessions read 1 MiB | 3 | 48 | 142 | 33, 12, 16 |
+| | 6 | 48 | 142 | 20, 15, 10 |
+| 512 sessions read 256 KiB | 3 | 48 | 142 | 67, 39, 56 |
+| 512 sessions read 128 KiB, which only the leader serves | 3 | 48 | 142 | 33, 30, 34 |
+
+One stream uses every replica. Many readers do not, once the links are saturated, because content is sent more than once. By the
+interfaces' counters:
+
+- Each of four readers received 2,470 to 2,630 MiB for 2,048 on three servers. In about the first 75 s the leader sent 3,598 MiB, and its
+  followers 1,365 and 1,783.
+- For 512 reads of 1 MiB, a set sent 1,796 MiB, and 1,996 in another run. The median read took 9 s. Over plain TCP, the same 512
+  transfers from three capped machines took a median of 2.6 s and at most 6.0 s (85 MiB/s), so the cap does not explain it.
+
+A leader sends each written byte to both followers, so a machine's link carries half its rate of the writes that it leads:
+
+| One stream writes | Limit of the leaders' links | Limit if every link were used | Measured |
+|---|--:|--:|---|
+| 3 machines, one server each | 24 | 48 | 24, 24, 25 |
+| 6 machines, one server each | 48 | 95 | 47, 43, 40 |
+| 3 machines, three servers each; one leader on each | 71 | 48 | 41, 41, 41 |
+| 6 machines, three servers each; one machine led three of the six sets | 48 | 95 | 44, 42, 41 |
+
+With several servers on a machine, writes use every link only if the leaders are spread over the machines. In the last row they
+were not, 40 s after the volume's creation.
+
 ## Rebuilding a replica that is more than half full
 
 On three 1 GiB tmpfs volumes with 600 MiB of data, a follower that missed the retained log filled its disk, discarded
