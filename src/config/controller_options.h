@@ -10,7 +10,7 @@ struct ControllerOptions {
   Duration liveness_timeout = 5s;
   // A dead member is replaced from the spares after this long. It should exceed the time of a reboot.
   Duration replacement_delay = 10min;
-  // Heavy slots are moved once a set's bytes have been far from its share for this long.
+  // Heavy slots are moved once a set's bytes have been far from its share for this long, at first.
   Duration leveling_delay = 30s;
   // The minimum time between two changes by the controller. Everything that is due goes into one change.
   Duration batch_interval = 50ms;

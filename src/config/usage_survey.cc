@@ -15,6 +15,8 @@ constexpr Duration kPageInterval = 5ms;
 // Surveys that find nothing to move are repeated, so the time between two grows with their duration.
 constexpr int kMinIntervalInDurations = 20;
 constexpr int kMaxLevelingRoundCount = 8;
+// Each leveling adds intervals to the layout and doubles the delay, so that short-lived files cause few.
+constexpr Duration kMaxLevelingDelay = 1h;
 
 }  // namespace
 
@@ -51,6 +53,12 @@ void UsageSurvey::update(bool is_rebalancing) {
     remaining_round_count_ = kMaxLevelingRoundCount;
     tasks_.spawn(run_survey());
   }
+}
+
+void UsageSurvey::finish_leveling_round(bool has_moves) {
+  if (has_moves && remaining_round_count_ == kMaxLevelingRoundCount)
+    leveling_delay_ = std::min(2 * leveling_delay_, kMaxLevelingDelay);
+  remaining_round_count_ = has_moves ? remaining_round_count_ - 1 : 0;
 }
 
 bool UsageSurvey::delays_moves() const {

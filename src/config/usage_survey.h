@@ -30,9 +30,7 @@ class UsageSurvey {
 
   // True if there is a result, which was requested because of uneven bytes and has rounds of moves left.
   [[nodiscard]] bool is_leveling() const { return usage_ && remaining_round_count_ > 0; }
-  void finish_leveling_round(bool has_moves) {
-    remaining_round_count_ = has_moves ? remaining_round_count_ - 1 : 0;
-  }
+  void finish_leveling_round(bool has_moves);
 
  private:
   [[nodiscard]] std::uint64_t get_stored_bytes(SetId set_id) const;
@@ -43,7 +41,7 @@ class UsageSurvey {
 
   EventLoop& loop_;
   const ServerMonitor& monitor_;
-  const Duration leveling_delay_;
+  Duration leveling_delay_;
   SetCaller call_set_;
   std::function<void()> on_finished_;
   std::optional<SlotUsage> usage_;

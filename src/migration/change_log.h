@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "layout/interval_set.h"
+#include "layout/placement.h"
 #include "storage/store.h"
 
 namespace shoal {
@@ -15,6 +16,7 @@ class ChangeLoggingStore final : public Store {
 
   // Logs the changes to `slots` from now on; none if it is empty.
   void set_logged_slots(SlotSet slots);
+  [[nodiscard]] bool is_logged(Slot slot) const { return logged_slots_.contains(slot); }
   // Change ids start at 1 in each move.
   [[nodiscard]] std::uint64_t get_last_change_id() const { return last_change_id_; }
   // For writes that are not changes: imports and purges.

@@ -21,6 +21,7 @@ class MoveState {
 
   [[nodiscard]] const std::optional<pb::OutgoingMove>& get_outgoing() const { return outgoing_; }
   [[nodiscard]] std::uint64_t get_last_change_id() const { return store_.get_last_change_id(); }
+  [[nodiscard]] bool is_copying(Slot slot) const { return store_.is_logged(slot); }
   // True if this set has seen `move`, or a later move of its slots, change their owner.
   [[nodiscard]] bool has_passed(const pb::Move& move) const;
 

@@ -9,23 +9,15 @@ namespace {
 
 constexpr Duration kReplyDelay = 500ms;
 constexpr Duration kRetryDelay = 50ms;
-// A batch is one log entry at the destination; its size determines how long it delays other commits.
-constexpr std::uint64_t kMaxBatchBytes = kMiB;
-// Under a rate limit, batches shrink so that the rate is even.
-constexpr std::uint64_t kMinBatchBytes = 4 * kKiB;
-constexpr std::uint64_t kLimitedBatchesPerSecond = 10;
 // The slots are unavailable while this many changes are sent.
 constexpr std::uint64_t kHandoffBacklog = 1024;
-// If writes outrun the copy for this many batches, the handoff stops them.
+// If small writes outrun the copy for this many batches, the handoff stops them.
 constexpr int kMaxStalledBatchCount = 64;
-// A set that serves this many requests during one batch is busy, and rests for as long as the batch took.
-// Batches take longer when the sets are loaded, so the rate follows foreground latency.
-constexpr std::uint64_t kBusyRequestCount = 8;
 
 }  // namespace
 
 MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases)
-    : context_(context), leases_(leases), phase_changed_(context.loop) {
+    : context_(context), leases_(leases), phase_changed_(context.loop), pacer_(context.loop) {
   tasks_.spawn(run_outgoing_moves());
 }
 
@@ -48,7 +40,7 @@ bool MoveSender::is_recorded(const pb::Move& move) const {
 Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request) {
   const pb::Move& move = request.run_move().move();
   is_paused_ = request.run_move().paused();
-  max_bytes_per_second_ = request.run_move().max_bytes_per_second();
+  pacer_.set_rate_limit(request.run_move().max_bytes_per_second());
   if (!context_.moves.get_outgoing() && !is_transferred(move)) {
     pb::SetCommand command;
     *command.mutable_request() = request;
@@ -71,6 +63,13 @@ Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request)
   co_return status;
 }
 
+bool MoveSender::try_admit_request(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
+  if (!request.has_slot()) return true;
+  pacer_.count_request();
+  return payloads.empty() || !context_.moves.is_copying(request.slot()) ||
+         pacer_.try_admit_write(payloads.front().size());
+}
+
 Task<> MoveSender::run_outgoing_moves() {
   Transfer transfer;
   while (true) {
@@ -88,29 +87,27 @@ Task<> MoveSender::run_outgoing_moves() {
   }
 }
 
-bool MoveSender::is_ready_for_handoff(Transfer& transfer) const {
+bool MoveSender::is_ready_for_handoff(Transfer& transfer, std::uint64_t batch_change_id) const {
   if (!transfer.progress.scan_finished()) return false;
   const std::uint64_t last_change_id = context_.moves.get_last_change_id();
   const std::uint64_t backlog = last_change_id - std::min(last_change_id, transfer.progress.change_id());
   transfer.stalled_batch_count = backlog < transfer.smallest_backlog ? 0 : transfer.stalled_batch_count + 1;
   transfer.smallest_backlog = std::min(transfer.smallest_backlog, backlog);
-  return backlog <= kHandoffBacklog || transfer.stalled_batch_count >= kMaxStalledBatchCount;
-}
-
-std::uint64_t MoveSender::get_scan_batch_bytes() const {
-  if (max_bytes_per_second_ == 0) return kMaxBatchBytes;
-  return std::clamp(max_bytes_per_second_ / kLimitedBatchesPerSecond, kMinBatchBytes, kMaxBatchBytes);
+  // A change can be a chunk, so the count alone does not bound the backlog. One period's writes do.
+  const bool has_caught_up = transfer.progress.change_id() >= batch_change_id && backlog <= kHandoffBacklog;
+  return has_caught_up || transfer.stalled_batch_count >= kMaxStalledBatchCount;
 }
 
 Task<Status> MoveSender::send_batch(Transfer& transfer) {
-  const MonotonicTime start_time = context_.loop.now();
-  const std::uint64_t start_request_count = request_count_;
+  pacer_.begin_batch();
   const bool is_scanning = !transfer.progress.scan_finished();
+  const bool is_handed_off = context_.moves.get_outgoing()->phase() == pb::MOVE_PHASE_HANDED_OFF;
+  const std::uint64_t last_change_id = context_.moves.get_last_change_id();
   ExportBatch output =
       build_export_batch(context_.state, context_.moves, transfer.scan_history, transfer.progress,
-                         is_scanning ? get_scan_batch_bytes() : kMaxBatchBytes);
+                         is_handed_off ? MovePacer::kMaxBatchBytes : pacer_.get_batch_bytes(is_scanning));
   output.batch.mutable_next()->set_batch_id(context_.loop.generate_random());
-  transfer.scan_history.begin_batch(output.batch, context_.moves.get_last_change_id());
+  transfer.scan_history.begin_batch(output.batch, last_change_id);
   SHOAL_CO_ASSIGN(std::vector<Bytes> payloads,
                   co_await context_.state.store.read_blobs(std::move(output.blobs)));
   const pb::ReplicaSet destination = output.batch.move().destination();
@@ -127,10 +124,11 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
   transfer.scan_history.finish_batch(transfer.progress);
   const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
   if (!outgoing || outgoing->phase() != pb::MOVE_PHASE_COPYING) co_return {};
+  pacer_.finish_batch(is_scanning);
   // Changes are sent at full speed: a limit below the rate of writes would keep the move from finishing.
   if (is_scanning) {
-    co_await throttle(start_time, start_request_count, output.byte_count);
-  } else if (is_ready_for_handoff(transfer)) {
+    co_await pacer_.throttle(output.byte_count);
+  } else if (is_ready_for_handoff(transfer, last_change_id)) {
     co_return co_await hand_off(SlotSet(outgoing->move().slots()));
   }
   co_return {};
@@ -141,16 +139,16 @@ Task<Status> MoveSender::hand_off(SlotSet slots) {
   if (co_await leases_.drain(std::move(slots))) co_return {};
   const Status status = co_await advance(pb::MOVE_PHASE_HANDED_OFF);
   leases_.resume_grants();
+  pacer_.admit_all_writes();
   co_return status;
 }
 
 Task<Status> MoveSender::purge_batch() {
   // Until then, the move's record is what tells clients the destination's servers.
   if (!is_recorded(context_.moves.get_outgoing()->move())) co_return ErrorCode::kUnavailable;
-  const MonotonicTime start_time = context_.loop.now();
-  const std::uint64_t start_request_count = request_count_;
+  pacer_.begin_batch();
   SHOAL_CO_TRY(co_await advance(pb::MOVE_PHASE_TRANSFERRED));
-  co_await throttle(start_time, start_request_count, 0);
+  co_await pacer_.throttle(0);
   co_return {};
 }
 
@@ -164,21 +162,6 @@ Task<Status> MoveSender::advance(pb::MovePhase phase) {
   const pb::SetResponse response = co_await context_.propose(command);
   if (!outgoing || outgoing->phase() != previous_phase) phase_changed_.notify_all();
   co_return to_status(response.outcome());
-}
-
-Task<> MoveSender::throttle(MonotonicTime start_time, std::uint64_t start_request_count,
-                            std::uint64_t byte_count) {
-  EventLoop& loop = context_.loop;
-  if (request_count_ - start_request_count >= kBusyRequestCount) {
-    co_await sleep_for(loop, std::min<Duration>(loop.now() - start_time, 100ms));
-  }
-  // Each request of the controller ends the wait, because it may carry another limit.
-  while (max_bytes_per_second_ != 0) {
-    const Duration delay =
-        start_time + Duration(Duration(1s).count() * byte_count / max_bytes_per_second_) - loop.now();
-    if (delay <= 0s) break;
-    co_await phase_changed_.wait_for(delay);
-  }
 }
 
 }  // namespace shoal

@@ -5,6 +5,7 @@
 #include "migration/scan_history.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
+#include "server/move_pacer.h"
 
 namespace shoal {
 
@@ -14,8 +15,9 @@ class MoveSender {
 
   // Starts the move if it is new, and waits briefly for its transfer.
   Task<Result<pb::MoveStatus>> run_move(const pb::SetRequest& request);
-  // Counts foreground requests; a busy set gives migration a smaller share of its time.
-  void count_request() { ++request_count_; }
+  // Call for every request. If it returns false, await wait_for_admission and repeat.
+  bool try_admit_request(const pb::SetRequest& request, const std::vector<Bytes>& payloads);
+  Task<> wait_for_admission() { return pacer_.wait_for_period(); }
 
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return exported_bytes_; }
 
@@ -30,22 +32,19 @@ class MoveSender {
 
   [[nodiscard]] bool is_transferred(const pb::Move& move) const;
   [[nodiscard]] bool is_recorded(const pb::Move& move) const;
-  [[nodiscard]] std::uint64_t get_scan_batch_bytes() const;
   Task<> run_outgoing_moves();
   Task<Status> send_batch(Transfer& transfer);
-  bool is_ready_for_handoff(Transfer& transfer) const;
+  // `batch_change_id` was the last change id when the last batch was built.
+  bool is_ready_for_handoff(Transfer& transfer, std::uint64_t batch_change_id) const;
   Task<Status> hand_off(SlotSet slots);
   Task<Status> purge_batch();
   Task<Status> advance(pb::MovePhase phase);
-  // Sleeps after a batch that started at `start_time`, to keep to the rate limit and the share of time.
-  Task<> throttle(MonotonicTime start_time, std::uint64_t start_request_count, std::uint64_t byte_count);
 
   LeaderContext& context_;
   LeaseManager& leases_;
   Notifier phase_changed_;
+  MovePacer pacer_;
   bool is_paused_ = false;
-  std::uint64_t max_bytes_per_second_ = 0;
-  std::uint64_t request_count_ = 0;
   std::uint64_t exported_bytes_ = 0;
   std::uint64_t exported_bytes_at_start_ = 0;
   TaskScope tasks_;

@@ -37,7 +37,13 @@ void SetLeader::handle_applied_command() {
 
 Task<> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest& request,
                                  std::vector<Bytes> payloads, SetReply& reply) {
-  if (request.has_slot()) move_sender_.count_request();
+  if (!move_sender_.try_admit_request(request, payloads))
+    return handle_delayed_request(connection_id, request, std::move(payloads), reply);
+  return dispatch_request(connection_id, request, std::move(payloads), reply);
+}
+
+Task<> SetLeader::dispatch_request(ConnectionId connection_id, pb::SetRequest& request,
+                                   std::vector<Bytes> payloads, SetReply& reply) {
   if (request.has_write_chunk() || request.has_trim_chunks())
     return handle_chunk_change(request, std::move(payloads), reply);
   if (request.has_retry_id()) return handle_mutation(connection_id, request, std::move(payloads), reply);
@@ -65,6 +71,12 @@ Task<> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest& req
     default:
       return reply_with_status(handle_read(connection_id, request, reply), reply);
   }
+}
+
+Task<> SetLeader::handle_delayed_request(ConnectionId connection_id, pb::SetRequest& request,
+                                         std::vector<Bytes> payloads, SetReply& reply) {
+  while (!move_sender_.try_admit_request(request, payloads)) co_await move_sender_.wait_for_admission();
+  co_await dispatch_request(connection_id, request, std::move(payloads), reply);
 }
 
 Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& request,

@@ -29,6 +29,10 @@ class SetLeader {
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return move_sender_.get_exported_bytes(); }
 
  private:
+  Task<> dispatch_request(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
+                          SetReply& reply);
+  Task<> handle_delayed_request(ConnectionId connection_id, pb::SetRequest& request,
+                                std::vector<Bytes> payloads, SetReply& reply);
   Task<> handle_mutation(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
                          SetReply& reply);
   Task<> handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply);

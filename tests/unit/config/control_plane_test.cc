@@ -143,6 +143,17 @@ TEST_P(ControlPlaneTest, UnevenBytesAreLeveledAfterTheDelayAndThenNothingMoves) 
   expect_balanced_and_intact(3);
 }
 
+TEST_P(ControlPlaneTest, SecondLevelingWaitsTwiceAsLong) {
+  fill_set(1, 18);
+  simulation_.run_for(70s);
+  fill_set(2, 18);
+  const std::uint64_t layout_version = fetch_layout().get_version();
+  simulation_.run_for(45s);
+  EXPECT_EQ(fetch_layout().get_version(), layout_version);
+  simulation_.run_for(60s);
+  expect_stored_bytes_within(kMiB);
+}
+
 TEST_P(ControlPlaneTest, SetWithoutALeaderDoesNotRestartTheLevelingDelay) {
   fill_set(1, 18);
   const std::uint64_t layout_version = fetch_layout().get_version();
