@@ -17,8 +17,8 @@ class Rename {
         source_(std::move(source)),
         destination_(std::move(destination)),
         may_replace_(mode == RenameMode::kReplace),
-        source_hint_(session.find_hint(source_)),
-        target_(session.find_hint(destination_)) {}
+        source_hint_(session.take_hint(source_)),
+        target_(session.take_hint(destination_)) {}
 
   Task<Status> try_once(Transaction& transaction) {
     pb::Step remove =
@@ -59,11 +59,8 @@ class Rename {
       target_.reset();
       SHOAL_CO_TRY(co_await prepare_drop_link(transaction, replaced_id));
     }
-    std::vector<Task<Status>> requests;
-    requests.push_back(transaction.commit({std::move(insert)}));
-    if (untouched_inode_id_ != 0) requests.push_back(touch_inode());
-    co_return record_refusal(transaction,
-                             (co_await await_all(session_.get_loop(), std::move(requests))).front());
+    Task<Status> commit = transaction.commit({std::move(insert)});
+    co_return record_refusal(transaction, co_await commit_and_touch_inode(std::move(commit)));
   }
 
   // Updates the change time of the renamed inode, if no server has. The rename does not depend on it.
@@ -77,19 +74,22 @@ class Rename {
     return S_ISDIR(entry.file_type()) && source_.directory_id != destination_.directory_id;
   }
 
+  // Runs both at once, and returns the status of `commit`.
+  Task<Status> commit_and_touch_inode(Task<Status> commit) {
+    std::vector<Task<Status>> requests;
+    requests.push_back(std::move(commit));
+    requests.push_back(touch_inode());
+    co_return (co_await await_all(session_.get_loop(), std::move(requests))).front();
+  }
+
   Task<Status> rename_in_parallel(Transaction& transaction, pb::Step remove, pb::Step insert) {
     const InodeId inode_id = source_hint_->inode_id();
     const bool is_inode_remote = !session_.is_same_set(get_step_slot(remove), get_slot(inode_id));
     remove.mutable_remove_entry()->set_removed_inode_id(inode_id);
     *insert.mutable_insert_entry()->mutable_entry() = *source_hint_;
-    std::vector<Task<Status>> requests;
-    requests.push_back(transaction.commit_in_parallel(std::move(remove), std::move(insert)));
-    if (is_inode_remote) {
-      untouched_inode_id_ = inode_id;
-      requests.push_back(touch_inode());
-    }
-    const std::vector<Status> statuses = co_await await_all(session_.get_loop(), std::move(requests));
-    SHOAL_CO_TRY(statuses.front());
+    untouched_inode_id_ = is_inode_remote ? inode_id : 0;
+    SHOAL_CO_TRY(co_await commit_and_touch_inode(
+        transaction.commit_in_parallel(std::move(remove), std::move(insert))));
     if (!is_inode_remote) untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
     co_return {};
   }
@@ -153,8 +153,6 @@ Task<Status> Client::rename(Location source, Location destination, RenameMode mo
     co_return mode == RenameMode::kNoReplace ? ErrorCode::kExists : Status();
   }
   Rename rename(*this, *session_, source, destination, mode);
-  session_->set_hint(source, nullptr);
-  session_->set_hint(destination, nullptr);
   const Status status = co_await Transaction::run(
       *session_, [&](Transaction& transaction) { return rename.try_once(transaction); });
   // Two links of one file both stay, as POSIX specifies.
