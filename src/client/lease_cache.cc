@@ -48,6 +48,10 @@ bool LeaseCache::count_content_read(InodeId inode_id) {
   return count_read(make_cache_key(inode_id, {})).recent_read_count >= kFileReadCount;
 }
 
+void LeaseCache::reset_read_count(InodeId directory_id, std::string_view name) {
+  if (Item* item = items_.find(make_cache_key(directory_id, name))) item->recent_read_count = 0;
+}
+
 Task<LeaseCache::Answer> LeaseCache::read(Slot slot, pb::SetRequest request, bool is_hot) {
   const MonotonicTime now = router_.get_loop().now();
   std::string key = make_cache_key(request);

@@ -27,6 +27,7 @@ class LeaseCache {
   Task<Answer> read(Slot slot, pb::SetRequest request, bool is_hot = false);
   // Counts a read of a file's content, and returns true if the file is read often enough to be leased.
   bool count_content_read(InodeId inode_id);
+  void reset_read_count(InodeId directory_id, std::string_view name);
   void drop(const pb::Recall& recall);
 
  private:

@@ -73,8 +73,7 @@ Task<Status> try_remove_directory(Transaction& transaction, const Location& loca
 
 Task<Status> remove_name(Session& session, Location location, decltype(try_unlink)* try_remove) {
   SHOAL_CO_TRY(validate_name(location.name));
-  Expectation expectation{.entry = session.find_hint(location)};
-  session.set_hint(location, nullptr);
+  Expectation expectation{.entry = session.take_hint(location)};
   co_return co_await Transaction::run(
       session, [&](Transaction& transaction) { return try_remove(transaction, location, expectation); });
 }

@@ -97,12 +97,15 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
   return result;
 }
 
-std::optional<pb::Entry> Session::find_hint(const Location& location) {
-  const Hint* hint = hints_.find(hash_name(location.directory_id, location.name));
+std::optional<pb::Entry> Session::take_hint(const Location& location) {
+  leases.reset_read_count(location.directory_id, location.name);
+  const std::uint64_t hash = hash_name(location.directory_id, location.name);
+  const Hint* hint = hints_.find(hash);
   if (hint == nullptr) return std::nullopt;
   pb::Entry entry;
   entry.set_inode_id(hint->inode_id);
   entry.set_file_type(hint->file_type);
+  hints_.erase(hash);
   return entry;
 }
 

@@ -44,8 +44,9 @@ class Session {
   Attributes import_attributes(const pb::Attributes& attributes);
 
   // What a name last referred to. A hint saves a round trip when a plan is made, and servers verify it.
-  std::optional<pb::Entry> find_hint(const Location& location);
   void set_hint(const Location& location, const pb::Entry* entry);
+  // For a name that the session is about to change. Its earlier lookups no longer count towards a lease.
+  std::optional<pb::Entry> take_hint(const Location& location);
 
   // An inode with an open handle is renewed, so that it outlives its last link.
   void add_handle(InodeId inode_id);
