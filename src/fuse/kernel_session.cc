@@ -31,6 +31,7 @@ std::uint64_t get_kernel_flags(const fuse_buf& init_request) {
 
 KernelSession::~KernelSession() {
   watch_.reset();
+  if (reply_writer_) reply_writer_->finish_writes();
   std::free(buffer_.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
@@ -56,15 +57,16 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
     co_return make_error(ErrorCode::kIo, "cannot mount on {}: it takes /dev/fuse, and root or fusermount3",
                          mount_point.string());
   }
-  const fuse_custom_io io = {.writev =
-                                 [](int descriptor, iovec* parts, int part_count, void* session) {
-                                   return static_cast<KernelSession*>(session)->write_reply(descriptor, parts,
-                                                                                            part_count);
-                                 },
-                             .read = [](int descriptor, void* buffer, std::size_t size,
-                                        void* /*session*/) { return ::read(descriptor, buffer, size); }};
+  const fuse_custom_io io = {
+      .writev =
+          [](int /*descriptor*/, iovec* parts, int part_count, void* session) {
+            return static_cast<KernelSession*>(session)->write_reply(std::span(parts, part_count));
+          },
+      .read = [](int descriptor, void* buffer, std::size_t size,
+                 void* /*session*/) { return ::read(descriptor, buffer, size); }};
   const int descriptor = fuse_session_fd(session_);
   SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
+  reply_writer_.emplace(loop_, descriptor);
   watch_ = loop_.watch_descriptor(descriptor, [this] { read_requests(); });
   co_return co_await initialized_.get_future();
 }
@@ -95,25 +97,22 @@ void KernelSession::read_requests() {
       stop_reading();
       return;
     }
-    if (timer_ != nullptr) {
-      const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
-      timer_->record_request(header->unique, header->opcode, loop_.now());
-    }
+    const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
+    if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
+    reply_writer_->record_request(*header);
     fuse_session_process_buf(session_, &buffer_);
   }
 }
 
-ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count) {
-  if (const std::uint64_t flags = std::exchange(extra_init_flags_, 0); flags != 0 && part_count == 2) {
+ssize_t KernelSession::write_reply(std::span<iovec> parts) {
+  if (const std::uint64_t flags = std::exchange(extra_init_flags_, 0); flags != 0 && parts.size() == 2) {
     auto* init = static_cast<fuse_init_out*>(parts[1].iov_base);
     init->flags |= static_cast<std::uint32_t>(flags);
     init->flags2 |= static_cast<std::uint32_t>(flags >> kSecondFlagsShift);
   }
-  if (timer_ != nullptr) {
-    const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
-    timer_->record_reply(header->unique, -header->error, loop_.now());
-  }
-  return ::writev(descriptor, parts, part_count);
+  const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
+  if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
+  return reply_writer_->write_reply(parts, loop_.get_spin_duration());
 }
 
 }  // namespace shoal

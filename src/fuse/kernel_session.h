@@ -1,15 +1,18 @@
-// The connection to the kernel. It reads /dev/fuse on the event loop's thread, and operations reply from the
-// same thread when they finish, so any number of requests are in progress at once.
+// The connection to the kernel. It reads /dev/fuse on the event loop's thread, and operations reply when
+// they finish, so any number of requests are in progress at once.
 // Lifetime: destroy the FileSystem first, because its unfinished operations reply when they are cancelled.
 #pragma once
 
 #include <filesystem>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "fuse/file_system.h"
 #include "fuse/libfuse.h"
+#include "fuse/reply_writer.h"
 #include "fuse/request_timer.h"
 #include "runtime/asio_event_loop.h"
 
@@ -39,7 +42,7 @@ class KernelSession {
  private:
   Status create_session(const std::vector<std::string>& options);
   void read_requests();
-  ssize_t write_reply(int descriptor, iovec* parts, int part_count);
+  ssize_t write_reply(std::span<iovec> parts);
 
   AsioEventLoop& loop_;
   FileSystem* file_system_ = nullptr;
@@ -47,6 +50,7 @@ class KernelSession {
   fuse_session* session_ = nullptr;
   fuse_buf buffer_ = {};
   std::unique_ptr<DescriptorWatch> watch_;
+  std::optional<ReplyWriter> reply_writer_;
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.
   std::uint64_t extra_init_flags_ = 0;
   Promise<Status> initialized_;

@@ -1,5 +1,7 @@
 #include "fuse/thread_status.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/syscall.h>
@@ -11,6 +13,10 @@
 #include <iterator>
 #include <sstream>
 #include <string>
+#include <vector>
+
+#include "common/units.h"
+#include "runtime/whole_file.h"
 
 namespace shoal {
 namespace {
@@ -67,6 +73,19 @@ bool is_runnable(pid_t thread_id) {
   char state = 0;
   read_status_field(thread_id, "State:") >> state;
   return state == 'R';
+}
+
+std::optional<unsigned> find_last_cpu(pid_t thread_id) {
+  // The index of "processor" in proc_pid_stat(5), counted from the command name, which may contain spaces.
+  constexpr std::size_t kCpuFieldIndex = 37;
+  const Result<std::string> content =
+      read_whole_file(fmt::format("/proc/{0}/task/{0}/stat", thread_id), 4 * kKiB);
+  if (!content) return std::nullopt;
+  const std::vector<std::string> fields = absl::StrSplit(content->substr(content->rfind(')') + 1), ' ');
+  unsigned cpu_index = 0;
+  if (fields.size() <= kCpuFieldIndex || !absl::SimpleAtoi(fields[kCpuFieldIndex], &cpu_index))
+    return std::nullopt;
+  return cpu_index;
 }
 
 bool has_fatal_signal(pid_t thread_id) {

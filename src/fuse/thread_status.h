@@ -14,6 +14,9 @@ bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id);
 bool has_fatal_signal(pid_t thread_id);
 bool is_runnable(pid_t thread_id);
 
+// Returns the index of the CPU on which the thread ran last.
+std::optional<unsigned> find_last_cpu(pid_t thread_id);
+
 struct CreatingCall {
   bool is_mknod = false;
   std::optional<int> open_flags;  // Present for creat, and for open and openat with O_CREAT.

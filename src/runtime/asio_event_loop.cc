@@ -15,6 +15,7 @@
 #include <random>
 #include <vector>
 
+#include "runtime/machine_load.h"
 #include "runtime/timer_queue.h"
 
 namespace shoal {
@@ -143,6 +144,12 @@ class AsioEventLoop::Implementation {
     queues.rearming.run_generation();
   }
 
+  Duration get_spin_duration() {
+    const MonotonicTime time = std::chrono::steady_clock::now();
+    const Duration duration = spin_policy.get_spin_duration(time, expected_completion_count > 0);
+    return duration > 0s && machine_load_.has_spare_core(time) ? duration : 0s;
+  }
+
   void set_termination_handler(Callback callback) {
     on_termination_ = std::move(callback);
     if (signals_) return;
@@ -174,8 +181,8 @@ class AsioEventLoop::Implementation {
   void wait_for_events() {
     if (queues.posted.empty() && queues.deferred.empty() && !has_expired_timer()) {
       spin_then_block(
-          spin_policy, machine_load_, expected_completion_count > 0,
-          [this] { return context.poll() > 0 || has_expired_timer(); }, [this] { block_until_event(); });
+          spin_policy, get_spin_duration(), [this] { return context.poll() > 0 || has_expired_timer(); },
+          [this] { block_until_event(); });
     }
     context.poll();
   }
@@ -265,6 +272,8 @@ void AsioEventLoop::set_termination_handler(Callback callback) {
 void AsioEventLoop::set_spin_options(SpinOptions options) {
   implementation_->spin_policy = SpinPolicy(options);
 }
+
+Duration AsioEventLoop::get_spin_duration() { return implementation_->get_spin_duration(); }
 
 void AsioEventLoop::add_expected_completions(int count) {
   implementation_->expected_completion_count += count;

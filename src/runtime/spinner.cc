@@ -70,13 +70,10 @@ void SpinPolicy::record_contention(MonotonicTime start_time, MonotonicTime end_t
   resume_time_ = end_time + pause_duration_;
 }
 
-void spin_then_block(SpinPolicy& policy, MachineLoad& load, bool is_completion_expected,
-                     absl::FunctionRef<bool()> poll, absl::FunctionRef<void()> block) {
+void spin_then_block(SpinPolicy& policy, Duration spin_duration, absl::FunctionRef<bool()> poll,
+                     absl::FunctionRef<void()> block) {
   const MonotonicTime start_time = get_time();
-  const Duration timeout = policy.get_spin_duration(start_time, is_completion_expected);
-  if (timeout == 0s || !load.has_spare_core(start_time) ||
-      !poll_until_timeout(policy, start_time, timeout, poll))
-    block();
+  if (!poll_until_timeout(policy, start_time, spin_duration, poll)) block();
   policy.record_wait(start_time, get_time());
 }
 

@@ -7,7 +7,6 @@
 #include <absl/functional/function_ref.h>
 
 #include "common/units.h"
-#include "runtime/machine_load.h"
 
 namespace shoal {
 
@@ -49,7 +48,7 @@ class SpinPolicy {
 };
 
 // Returns once `poll` has returned true, or else after calling `block`.
-void spin_then_block(SpinPolicy& policy, MachineLoad& load, bool is_completion_expected,
-                     absl::FunctionRef<bool()> poll, absl::FunctionRef<void()> block);
+void spin_then_block(SpinPolicy& policy, Duration spin_duration, absl::FunctionRef<bool()> poll,
+                     absl::FunctionRef<void()> block);
 
 }  // namespace shoal

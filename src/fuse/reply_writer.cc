@@ -1,0 +1,61 @@
+#include "fuse/reply_writer.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace shoal {
+namespace {
+
+// Keeps the two copies of a reply much cheaper than a wakeup.
+constexpr std::size_t kMaxSubmittedSize = 17 * kKiB;
+constexpr Duration kFlushTimeout = 30us;
+
+}  // namespace
+
+void ReplyWriter::record_request(const fuse_in_header& header) {
+  flush_reply();
+  if (header.opcode == FUSE_FORGET || header.opcode == FUSE_BATCH_FORGET || header.opcode == FUSE_INTERRUPT)
+    return;
+  unanswered_request_ids_.insert(header.unique);
+  // A background request, or a caller outside the mount's pid namespace.
+  if (header.pid == 0) return;
+  if (std::exchange(last_caller_request_, header).pid != header.pid) consecutive_request_count_ = 0;
+  consecutive_request_count_ = std::min(consecutive_request_count_ + 1, kMinConsecutiveRequestCount);
+}
+
+ssize_t ReplyWriter::write_reply(std::span<const iovec> parts, Duration spin_duration) {
+  const auto* header = static_cast<const fuse_out_header*>(parts.front().iov_base);
+  unanswered_request_ids_.erase(header->unique);
+  const bool is_only_caller = unanswered_request_ids_.empty() &&
+                              header->unique == last_caller_request_.unique &&
+                              consecutive_request_count_ == kMinConsecutiveRequestCount;
+  const bool uses_thread = is_only_caller && spin_duration > 0s && header->len <= kMaxSubmittedSize;
+  if (uses_thread && thread_.is_polling()) {
+    for (const iovec& part : parts)
+      unflushed_reply_.append(static_cast<const char*>(part.iov_base), part.iov_len);
+    thread_.submit_reply(unflushed_reply_);
+    flush_timer_.start(kFlushTimeout, [this] { flush_reply(); });
+  }
+  const ssize_t written_size = unflushed_reply_.empty()
+                                   ? ::writev(descriptor_, parts.data(), static_cast<int>(parts.size()))
+                                   : header->len;
+  if (uses_thread && written_size > 0)
+    thread_.start_polling(static_cast<pid_t>(last_caller_request_.pid), 2 * spin_duration);
+  return written_size;
+}
+
+void ReplyWriter::finish_writes() {
+  flush_reply();
+  thread_.stop_polling();
+}
+
+void ReplyWriter::flush_reply() {
+  if (unflushed_reply_.empty()) return;
+  flush_timer_.cancel();
+  thread_.cancel_reply();
+  std::ignore = ::write(descriptor_, unflushed_reply_.data(), unflushed_reply_.size());
+  unflushed_reply_.clear();
+}
+
+}  // namespace shoal
