@@ -123,7 +123,7 @@ the first chunk has 256 KiB or more. From the servers' counters:
 
 ## Capped links
 
-Counters show that every replica serves reads, but not that their bandwidth adds up. That was measured with 0.2.0 and default
+Counters show that every replica serves reads, but not that their bandwidth adds up. That was measured with default
 settings on virtual machines: 2 cores for each server machine, and four client machines of 3 or 4 cores for each volume. Each
 server machine was capped at 400 Mbit/s each way, where `iperf3` gives 47.5 MiB/s. Clients were not capped. Traffic goes
 through tunnels that use the machines' cores, a round trip takes at least 2 ms, and processors differ by up to a factor of 2.
@@ -134,30 +134,51 @@ through tunnels that use the machines' cores, a round trip takes at least 2 ms, 
   and check every byte. The rate is all bytes over the time until the last read ends. Such a file is on one set, whatever the
   number of servers.
 
-Three runs each, in MiB/s:
+Three runs each, in MiB/s. The two versions ran on different machines of the same sizes, not alternately.
 
-| Load | Machines, one server each | Leaders' links | All replicas' links | Measured |
-|---|--:|--:|--:|---|
-| One stream reads | 3 | 48 | 142 | 124, 125, 121 |
-| | 6 | 95 | 285 | 169, 165, 161; 210 to 236 without the cap |
-| Four clients read that file | 3 | 48 | 142 | 73, 69, 74 |
-| | 6 | 95 | 285 | 180, 185, 171 |
-| 48 sessions read 1 MiB | 3 | 48 | 142 | 71, 79, 69 |
-| | 6 | 48 | 142 | 94, 107, 107 |
-| 512 sessions read 1 MiB | 3 | 48 | 142 | 33, 12, 16 |
-| | 6 | 48 | 142 | 20, 15, 10 |
-| 512 sessions read 256 KiB | 3 | 48 | 142 | 67, 39, 56 |
-| 512 sessions read 128 KiB, which only the leader serves | 3 | 48 | 142 | 33, 30, 34 |
+| Load | Machines, one server each | Leaders' links | All replicas' links | 0.2.0 | b390fd4 |
+|---|--:|--:|--:|---|---|
+| One stream reads | 3 | 48 | 142 | 124, 125, 121 | 131, 127, 127 |
+| | 6 | 95 | 285 | 169, 165, 161 | 165, 182, 190 |
+| The same without the cap, so the client machine is the limit | 6 | | | 210, 236, 224 | 141 (one run) |
+| Four clients read that file | 3 | 48 | 142 | 73, 69, 74 | 138, 137, 137 |
+| | 6 | 95 | 285 | 180, 185, 171 | 254, 259, 250 |
+| 48 sessions read 1 MiB | 3 | 48 | 142 | 71, 79, 69 | 109, 89, 137 |
+| | 6 | 48 | 142 | 94, 107, 107 | 117, 123, 107 |
+| 512 sessions read 1 MiB | 3 | 48 | 142 | 33, 12, 16 | 82, 89, 63 |
+| | 6 | 48 | 142 | 20, 15, 10 | 66, 91, 72 |
+| 512 sessions read 256 KiB | 3 | 48 | 142 | 67, 39, 56 | 74, 73, 70 |
+| 512 sessions read 128 KiB, which only the leader serves | 3 | 48 | 142 | 33, 30, 34 | |
 
-One stream uses every replica. Many readers do not, once the links are saturated, because content is sent more than once. By the
-interfaces' counters:
+In 0.2.0, one stream used every replica. Many readers did not, once the links were saturated, because content was sent more than
+once. By the interfaces' counters:
 
 - Each of four readers received 2,470 to 2,630 MiB for 2,048 on three servers. In about the first 75 s the leader sent 3,598 MiB, and its
   followers 1,365 and 1,783.
 - For 512 reads of 1 MiB, a set sent 1,796 MiB, and 1,996 in another run. The median read took 9 s. Over plain TCP, the same 512
   transfers from three capped machines took a median of 2.6 s and at most 6.0 s (85 MiB/s), so the cap does not explain it.
 
-A leader sends each written byte to both followers, so a machine's link carries half its rate of the writes that it leads:
+The cause was the client's timeout for each attempt: it repeated calls that were only queued on the link. Since 402cdd4, the
+timeout of a large call restarts while its connection transfers bytes. Each reader then received 2,053 MiB, and the median of the 512
+reads was under 3 s. `scripts/scale.sh capped-links` shows the same on one machine, with `tc`:
+
+| MiB/s | Limit | 0.2.0 | 402cdd4 |
+|---|--:|--:|--:|
+| 512 sessions read 1 MiB | 143 | 22.5 | 84 to 120 |
+| The same with shared connections | 143 | 11.9 | 122 |
+| 8 streams read | 143 | 50 | 132 |
+| 16 streams write | 47.7 | 23.8; 933 MiB sent for 512 | 41; 516 MiB sent |
+
+Writes to one saturated set are still repeated. Four mounts wrote 96 MiB each, with old and new mounts alternately on new servers:
+
+| Machines | Limit | 0.2.0 | MiB sent by each | b390fd4 | MiB sent by each |
+|---|--:|---|---|---|---|
+| 3 | 24 | 17, 18, 13 | 175 to 289 | 20, 20, 18 | 135 to 211 |
+| 6 | 48 | 43, 46, 48 | 100 to 115 | 45, 43, 45 | 102 to 124 |
+
+Our guess, not traced: those chunks have arrived and wait for replication, so the client's connection is idle when the timeout expires.
+
+A leader sends each written byte to both followers, so it accepts at most half its link's rate. With 0.2.0:
 
 | One stream writes | Limit of the leaders' links | Limit if every link were used | Measured |
 |---|--:|--:|---|
@@ -166,8 +187,9 @@ A leader sends each written byte to both followers, so a machine's link carries 
 | 3 machines, three servers each; one leader on each | 71 | 48 | 41, 41, 41 |
 | 6 machines, three servers each; one machine led three of the six sets | 48 | 95 | 44, 42, 41 |
 
-With several servers on a machine, writes use every link only if the leaders are spread over the machines. In the last row they
-were not, 40 s after the volume's creation.
+With several servers on a machine, writes use every link only if the leaders are spread over the machines. Nothing spreads
+them: the election jitter chooses the first ones, and a rolling restart leaves none on the last machine. After one (b390fd4), the three
+machines led 1, 2 and 0 sets, and a stream of 256 MiB wrote 32, 33 and 33 MiB/s. The six led 2, 1, 0, 3, 0 and 0, and it wrote 43, 41 and 41.
 
 ## Rebuilding a replica that is more than half full
 
