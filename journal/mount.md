@@ -40,6 +40,11 @@ the test read old bytes. The mount therefore reports ctime as mtime in the GETAT
 application sees. One race remains: the kernel discards a GETATTR reply if another reply for the inode was applied
 meanwhile, even an older one.
 
+A model check of random operations through two mounts found that `sendfile` and `copy_file_range` returned overwritten bytes on
+Linux 6.18.44, whose `splice` fills the page cache of a file with direct I/O. The mount now implements COPY_FILE_RANGE, which also
+took `cp` of 500 MiB from 1.74, 1.75 and 1.74 s to 1.44, 1.12 and 0.99 s. For `sendfile` it has no remedy. Dropping the pages after
+each READ races with the caller, refusing the READ breaks programs without a fallback, and neither corrects the size.
+
 ## Flags that libfuse 3.14 does not pass on
 
 It sets `FUSE_CAP_PARALLEL_DIROPS` by default and then leaves it out of the INIT reply. The mount patches the reply
@@ -109,6 +114,12 @@ ends after 1 s without progress.
 A blocking call pays one read before its commit. With polls 1 ms apart for each position, not 0.5 ms, 16 processes reached only
 650 to 690 a second.
 
+The kernel sends RELEASE after the last `close` has returned, so a `flock(LOCK_NB)` on another mount directly afterwards failed 16
+times in 500. FLUSH is synchronous but does not say whether it is the last. It now announces a possible release to the leader,
+which holds a conflicting request for up to 250 ms. Repeating every failed attempt instead would slow a scan of locked files. The
+first version waited for the announcement without a limit, and a test hung: during an outage, `exec` could not close its descriptors.
+With a limit of 100 ms it still hung, for an older reason: the unlock in every FLUSH queued behind a renewal, even with nothing to unlock.
+
 A client-side timeout alone does not protect the next holder: a client that was cut off repeats its write when the
 network heals. In the simulator that write succeeded in 10 of 10 seeds. An expired record now stays for 20 minutes and
 refuses it. Only writes of a session that holds locks pay for that check.
@@ -143,3 +154,6 @@ A GETATTR now waits until the truncation is answered and its caller has run, whi
 attributes again. It waits for one truncation only, or a thread that truncates in a loop would starve it. A reproducer
 went from 6 wrong sizes in 66,700 observations to 0 in 58,684 and 52,667. The mount cannot see a truncation before the
 kernel has sent it, so a window of one request's delivery remains. Giving `stat` another node meanwhile would not help `fstat`.
+
+In Linux 6.12, `fuse_do_getattr` gives `stat` the size in the reply even if it does not cache it. On 6.18, a mount without this wait
+gave no wrong size in 58,372 observations. The source of 7.3 was not available, so the cause there is inferred from its behaviour.

@@ -13,6 +13,8 @@ constexpr Duration kPollIntervalPerPosition = 500us;
 constexpr int kStallDurationPerPollInterval = 8;
 // An earlier waiter may wait for a holder that waits for this caller, so yielding must end.
 constexpr Duration kYieldTimeout = 1s;
+// Every exec closes descriptors, and must not wait for the end of an outage.
+constexpr Duration kAnnouncementTimeout = 100ms;
 
 }  // namespace
 
@@ -96,7 +98,26 @@ Task<Status> FileLocks::poll_for_lock(pb::FileLock lock, std::function<bool()> i
   }
 }
 
-Task<Status> FileLocks::unlock(pb::FileLock range) { return run_change(release_range(std::move(range))); }
+Task<Status> FileLocks::unlock(pb::FileLock range) {
+  // Every close calls this, and a renewal in progress lasts as long as an outage.
+  if (!has_locks_of_owner(range)) return make_ready_task(Status());
+  return run_change(release_range(std::move(range)));
+}
+
+Task<> FileLocks::announce_release(pb::FileLock range) {
+  const bool is_set_silent = unanswered_since_ && loop_.now() - *unanswered_since_ >= kAnnouncementTimeout;
+  if (has_expired_ || is_set_silent || !has_locks_of_owner(range)) co_return;
+  const auto answered = std::make_shared<Notifier>(loop_);
+  background_tasks_.spawn(send_announcement(std::move(range), answered));
+  co_await answered->wait_for(kAnnouncementTimeout);
+}
+
+Task<> FileLocks::send_announcement(pb::FileLock range, std::shared_ptr<Notifier> answered) {
+  if (!unanswered_since_) unanswered_since_ = loop_.now();
+  co_await query_conflict(range, pb::FindLockConflict::ANNOUNCE_RELEASE);
+  unanswered_since_.reset();
+  answered->notify_all();
+}
 
 Task<Status> FileLocks::check_locks() {
   if (!locks_.empty() && loop_.now() - renewed_at_ >= kLocalLockTimeout) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "client/lock_list.h"
@@ -33,6 +34,8 @@ class FileLocks {
   Task<Status> wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
   // Sends no request if the owner of `range` holds nothing in it.
   Task<Status> unlock(pb::FileLock range);
+  // For an unlock that may follow in the background. Other sessions' requests then wait briefly for it.
+  Task<> announce_release(pb::FileLock range);
 
   // Succeeds if the locks are still held. Sends a request only if their renewal is overdue.
   Task<Status> check_locks();
@@ -41,6 +44,7 @@ class FileLocks {
  private:
   Task<SetReply> query_conflict(const pb::FileLock& lock, pb::FindLockConflict::QueueChange queue_change);
   Task<Status> poll_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
+  Task<> send_announcement(pb::FileLock range, std::shared_ptr<Notifier> answered);
   // Runs one change at a time, because each request carries the whole list.
   Task<Status> run_change(Task<Status> change);
   Task<Status> acquire_lock(pb::FileLock lock);
@@ -54,8 +58,9 @@ class FileLocks {
   EventLoop& loop_;
   InodeId inode_id_;
   FileLockList locks_;
-  bool has_expired_ = false;  // Then `locks_` names the marked owners.
-  MonotonicTime renewed_at_;  // When the last successful request was sent.
+  bool has_expired_ = false;                       // Then `locks_` names the marked owners.
+  MonotonicTime renewed_at_;                       // When the last successful request was sent.
+  std::optional<MonotonicTime> unanswered_since_;  // Of announcements.
   bool is_changing_ = false;
   Notifier change_finished_;
   TaskScope background_tasks_;

@@ -9,6 +9,9 @@ namespace {
 // The kernel's __FMODE_EXEC: the file is opened by execve.
 constexpr int kOpenForExecution = 040;
 
+// The reply has 32 bits for the number of copied bytes. This is the limit of read and write too.
+constexpr std::uint64_t kMaxCopyLength = 0x7ffff000;
+
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 int get_access_mask(int flags) {
@@ -18,6 +21,12 @@ int get_access_mask(int flags) {
 
 Task<Status> check_locks(const OpenInode& inode) {
   co_return inode.locks ? co_await inode.locks->check_locks() : Status();
+}
+
+Task<Result<Bytes>> read_content(const OpenDescription& handle, std::uint64_t offset, std::size_t length) {
+  SHOAL_CO_ASSIGN(Bytes content, co_await handle.file->read(offset, length));
+  SHOAL_CO_TRY(co_await check_locks(*handle.inode));
+  co_return content;
 }
 
 }  // namespace
@@ -62,8 +71,7 @@ Task<Status> FileSystem::read_file(Request& request, std::uint64_t handle_id, st
                                    std::size_t length) {
   request.enable_abandonment();
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await handle->file->read(offset, length)));
-  SHOAL_CO_TRY(co_await check_locks(*handle->inode));
+  SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   co_return {};
 }
@@ -93,6 +101,38 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   }
   if ((flags & O_DSYNC) != 0) SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
   request.send_reply(fuse_reply_write, length);
+  co_return {};
+}
+
+Task<Result<std::size_t>> FileSystem::copy_chunk(const Caller& caller, FilePosition source,
+                                                 FilePosition destination, std::uint64_t max_length) {
+  const std::shared_ptr<OpenDescription> input = files_.get_handle(source.handle_id);
+  const std::shared_ptr<OpenDescription> output = files_.get_handle(destination.handle_id);
+  const auto length = std::min<std::uint64_t>(max_length, kChunkSize - destination.offset % kChunkSize);
+  SHOAL_CO_ASSIGN(const Bytes content, co_await read_content(*input, source.offset, length));
+  if (content.empty()) co_return 0;
+  SHOAL_CO_TRY(co_await check_locks(*output->inode));
+  SHOAL_CO_TRY(co_await clear_privilege_bits(caller, *output->inode));
+  SHOAL_CO_TRY(co_await output->file->write(destination.offset, content));
+  co_return content.size();
+}
+
+// Without this operation, the kernel copies from its page cache, which may be outdated.
+Task<Status> FileSystem::copy_range(Request& request, FilePosition source, FilePosition destination,
+                                    std::uint64_t length) {
+  length = std::min(length, kMaxCopyLength);
+  std::uint64_t total_size = 0;
+  while (total_size < length) {
+    const Result<std::size_t> size = map_missing_inode(
+        co_await copy_chunk(request.get_caller(), source, destination, length - total_size));
+    if (!size && total_size == 0) co_return size.error();
+    if (!size || *size == 0) break;
+    source.offset += *size;
+    destination.offset += *size;
+    total_size += *size;
+    if (request.is_interrupted()) break;
+  }
+  request.send_reply(fuse_reply_write, total_size);
   co_return {};
 }
 
@@ -129,6 +169,10 @@ Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
   if (handle->inode->locks) {
     SHOAL_CO_TRY(
         co_await handle->inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));
+    // If this is the last close, it returns before release_file has unlocked.
+    const auto lock_owners = handle->lock_owners;
+    for (const auto& [owner_id, is_flock] : lock_owners)
+      co_await handle->inode->locks->announce_release(make_whole_file_lock(owner_id, is_flock));
   }
   co_return synced;
 }

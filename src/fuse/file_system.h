@@ -34,6 +34,11 @@ struct FileSystemOptions {
   bool commits_create_in_open = true;
 };
 
+struct FilePosition {
+  std::uint64_t handle_id = 0;
+  std::uint64_t offset = 0;
+};
+
 class FileSystem {
  public:
   FileSystem(EventLoop& loop, Client& client, FileSystemOptions options);
@@ -70,6 +75,8 @@ class FileSystem {
   Task<Status> open_file(Request& request, NodeId node_id, int flags);
   Task<Status> read_file(Request& request, std::uint64_t handle_id, std::uint64_t offset, std::size_t length);
   Task<Status> write_file(Request& request, fuse_file_info info, std::uint64_t offset, Bytes content);
+  Task<Status> copy_range(Request& request, FilePosition source, FilePosition destination,
+                          std::uint64_t length);
   Task<Status> allocate_range(Request& request, std::uint64_t handle_id, int mode, std::uint64_t offset,
                               std::uint64_t length);
   Task<Status> seek_file(Request& request, std::uint64_t handle_id, std::uint64_t offset, SeekTarget target);
@@ -149,6 +156,9 @@ class FileSystem {
   fuse_file_info add_file_handle(const Attributes& permissions, int flags);
   void reply_open(Request& request, const Attributes& permissions, int flags);
   Task<Status> clear_privilege_bits(const Caller& caller, const OpenInode& inode);
+  // Stops at the end of the destination's chunk. Returns the number of copied bytes.
+  Task<Result<std::size_t>> copy_chunk(const Caller& caller, FilePosition source, FilePosition destination,
+                                       std::uint64_t max_length);
   Task<> close_file_handle(std::uint64_t handle_id);
 
   EventLoop& loop_;

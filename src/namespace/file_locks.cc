@@ -12,8 +12,14 @@ std::string make_locks_key(InodeId inode_id, std::uint64_t session_id) {
   return make_key(Table::kFileLocks, inode_id, session_id);
 }
 
-std::optional<pb::FileLock> find_conflict(SetState& state, InodeId inode_id, std::uint64_t session_id,
-                                          const pb::FileLock& lock) {
+Error make_expiry_error(InodeId inode_id) {
+  return make_error(ErrorCode::kLockExpired, "the locks on inode {} have expired", inode_id);
+}
+
+}  // namespace
+
+std::optional<pb::FileLock> find_lock_conflict(SetState& state, InodeId inode_id, std::uint64_t session_id,
+                                               const pb::FileLock& lock) {
   const std::string own_key = make_locks_key(inode_id, session_id);
   std::optional<pb::FileLock> conflict;
   scan_prefix(state.store, make_key(Table::kFileLocks, inode_id),
@@ -28,16 +34,6 @@ std::optional<pb::FileLock> find_conflict(SetState& state, InodeId inode_id, std
   return conflict;
 }
 
-Error make_expiry_error(InodeId inode_id) {
-  return make_error(ErrorCode::kLockExpired, "the locks on inode {} have expired", inode_id);
-}
-
-}  // namespace
-
-std::optional<pb::FileLock> find_lock_conflict(SetState& state, const pb::FindLockConflict& request) {
-  return find_conflict(state, request.inode_id(), request.session_id(), request.lock());
-}
-
 Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id) {
   const std::string key = make_locks_key(request.inode_id(), retry_id.session_id());
   auto record = get_record<pb::HeldFileLocks>(state.store, key).value_or(pb::HeldFileLocks());
@@ -45,7 +41,7 @@ Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb
   if (record.sequence() > retry_id.sequence()) return ErrorCode::kRetryExpired;
   if (request.was_holding() && record.locks().empty()) return make_expiry_error(request.inode_id());
   if (request.has_acquired() &&
-      (find_conflict(state, request.inode_id(), retry_id.session_id(), request.acquired()) ||
+      (find_lock_conflict(state, request.inode_id(), retry_id.session_id(), request.acquired()) ||
        is_being_fenced(state, request.inode_id()))) {
     return ErrorCode::kWouldBlock;
   }

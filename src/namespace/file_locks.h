@@ -12,8 +12,9 @@
 
 namespace shoal {
 
-// Returns a lock of another session that conflicts with the request's.
-std::optional<pb::FileLock> find_lock_conflict(SetState& state, const pb::FindLockConflict& request);
+// Returns a lock of another session that conflicts with `lock`.
+std::optional<pb::FileLock> find_lock_conflict(SetState& state, InodeId inode_id, std::uint64_t session_id,
+                                               const pb::FileLock& lock);
 
 Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id);
 void expire_file_locks(SetState& state, const pb::ExpireFileLocks& request);

@@ -31,4 +31,18 @@ void LockQueues::remove_waiter(InodeId inode_id, std::uint64_t session_id, const
   if (queue->empty()) queues_.erase(inode_id);
 }
 
+void LockQueues::record_grant(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock) {
+  remove_waiter(inode_id, session_id, lock);
+  release_deadlines_.erase({inode_id, lock.owner_id()});
+}
+
+void LockQueues::announce_release(InodeId inode_id, const pb::FileLock& lock, MonotonicTime now) {
+  release_deadlines_[{inode_id, lock.owner_id()}] = now + kReleaseTimeout;
+}
+
+MonotonicTime LockQueues::get_release_deadline(InodeId inode_id, const pb::FileLock& lock) {
+  const MonotonicTime* deadline = release_deadlines_.find({inode_id, lock.owner_id()});
+  return deadline != nullptr ? *deadline : MonotonicTime();
+}
+
 }  // namespace shoal

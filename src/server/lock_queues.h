@@ -1,5 +1,6 @@
 // The order in which the callers that poll for a file lock began to wait (journal/mount.md).
-// It is advice to clients and never decides a grant, so it lives in the leader's memory alone.
+// It also has the releases that clients have announced. Both only delay requests and never decide a grant, so
+// they live in the leader's memory alone.
 #pragma once
 
 #include <vector>
@@ -15,10 +16,16 @@ class LockQueues {
   static constexpr Duration kWaiterTimeout = 5 * kMaxLockPollInterval;
   // Of one file. Further waiters come after these, in no order.
   static constexpr std::size_t kMaxWaiterCount = 1024;
+  static constexpr Duration kReleaseTimeout = 250ms;
 
   // Appends the sender if it is new. Returns the number of earlier waiters whose locks conflict with its own.
   std::uint32_t renew_waiter(const pb::FindLockConflict& poll, MonotonicTime now);
   void remove_waiter(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
+  void record_grant(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
+
+  void announce_release(InodeId inode_id, const pb::FileLock& lock, MonotonicTime now);
+  // Returns the time until which the release of `lock` is expected, which is in the past if it is not.
+  MonotonicTime get_release_deadline(InodeId inode_id, const pb::FileLock& lock);
 
  private:
   static constexpr std::size_t kMinFileCount = 4096;
@@ -32,6 +39,8 @@ class LockQueues {
   };
 
   GenerationCache<InodeId, std::vector<Waiter>> queues_{kMinFileCount};
+  GenerationCache<std::pair<InodeId, std::uint64_t /*owner_id*/>, MonotonicTime> release_deadlines_{
+      kMinFileCount};
 };
 
 }  // namespace shoal

@@ -130,8 +130,9 @@ Status read_state(SetState& state, const MoveState& moves, const pb::SetRequest&
     case pb::SetRequest::kFetchDirectory:
       return fetch_directory(state, request.fetch_directory(), response);
     case pb::SetRequest::kFindLockConflict:
-      if (const std::optional<pb::FileLock> conflict =
-              find_lock_conflict(state, request.find_lock_conflict())) {
+      if (const pb::FindLockConflict& query = request.find_lock_conflict();
+          const auto conflict =
+              find_lock_conflict(state, query.inode_id(), query.session_id(), query.lock())) {
         *response.mutable_conflicting_lock() = *conflict;
       }
       return {};

@@ -1,6 +1,7 @@
 #include "server/set_leader.h"
 
 #include "common/safety_rule.h"
+#include "namespace/file_locks.h"
 #include "namespace/leases.h"
 #include "server/read_operations.h"
 
@@ -85,12 +86,16 @@ Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& re
   if (insertion.is_contended()) co_await insertion.wait_for_freeze();
   const bool is_streaming = request.write_inode().has_data_epoch() || request.has_reserve_chunks();
   if (!is_streaming && !has_bulk_content(payloads)) mutation_mix_.record_small_mutation(context_.loop.now());
+  const pb::SetFileLocks& lock_change = request.set_file_locks();
+  const std::uint64_t session_id = request.retry_id().session_id();
+  if (lock_change.has_acquired())
+    co_await wait_for_announced_releases(lock_change.inode_id(), session_id, lock_change.acquired());
 
   co_await proposer_.propose(request, std::move(payloads), reply.response,
                              is_streaming ? Urgency::kStreaming : Urgency::kImmediate);
 
-  if (const pb::SetFileLocks& change = request.set_file_locks(); change.has_acquired() && reply.get_status())
-    lock_queues_.remove_waiter(change.inode_id(), request.retry_id().session_id(), change.acquired());
+  if (lock_change.has_acquired() && reply.get_status())
+    lock_queues_.record_grant(lock_change.inode_id(), session_id, lock_change.acquired());
   if (const pb::Outcome& outcome = reply.response.outcome(); outcome.write_lease_id() != 0) {
     pb::WriteLease lease;
     lease.set_inode_id(outcome.attributes().inode_id());
@@ -123,6 +128,10 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
   }
   if (request.read_chunk().fence_epoch() != 0)
     SHOAL_CO_TRY(co_await chunk_collector_.apply_fence(request.read_chunk()));
+  if (const pb::FindLockConflict& query = request.find_lock_conflict();
+      query.has_lock() && query.queue_change() == pb::FindLockConflict::NONE) {
+    co_await wait_for_announced_releases(query.inode_id(), query.session_id(), query.lock());
+  }
   SHOAL_CO_TRY(co_await admit_read(request));
   if (request.has_renew_write_lease())
     co_return leases_.renew_write_lease(request.renew_write_lease(), connection_id);
@@ -138,11 +147,24 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
   co_return {};
 }
 
+Task<> SetLeader::wait_for_announced_releases(InodeId inode_id, std::uint64_t session_id,
+                                              const pb::FileLock& lock) {
+  const MonotonicTime latest_deadline = context_.loop.now() + LockQueues::kReleaseTimeout;
+  while (const auto conflict = find_lock_conflict(context_.state, inode_id, session_id, lock)) {
+    const MonotonicTime deadline =
+        std::min(lock_queues_.get_release_deadline(inode_id, *conflict), latest_deadline);
+    if (deadline <= context_.loop.now()) break;
+    co_await context_.command_applied.wait_for(deadline - context_.loop.now());
+  }
+}
+
 void SetLeader::update_lock_queue(const pb::FindLockConflict& poll, pb::SetResponse& response) {
   if (poll.queue_change() == pb::FindLockConflict::WAIT) {
     response.set_earlier_waiter_count(lock_queues_.renew_waiter(poll, context_.loop.now()));
   } else if (poll.queue_change() == pb::FindLockConflict::LEAVE) {
     lock_queues_.remove_waiter(poll.inode_id(), poll.session_id(), poll.lock());
+  } else if (poll.queue_change() == pb::FindLockConflict::ANNOUNCE_RELEASE) {
+    lock_queues_.announce_release(poll.inode_id(), poll.lock(), context_.loop.now());
   }
 }
 

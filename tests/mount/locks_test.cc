@@ -71,6 +71,23 @@ TEST_F(LocksTest, DescriptionLocksLastUntilTheLastClose) {
   EXPECT_EQ(set_lock(contender, F_SETLKW, F_WRLCK), 0);
 }
 
+TEST_F(LocksTest, DescriptionLocksAreFreeOnceTheLastCloseReturns) {
+  const FileDescriptor contender = open_shared_file(second_);
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    FileDescriptor holder = open_shared_file(first_);
+    ASSERT_EQ(set_flock(holder, LOCK_EX), 0);
+    ASSERT_EQ(set_lock(holder, F_OFD_SETLK, F_WRLCK), 0);
+    holder = FileDescriptor();
+    if (iteration % 2 == 0) {
+      struct flock conflict = make_range(F_WRLCK, 0, 0);
+      ASSERT_EQ(::fcntl(contender.get(), F_GETLK, &conflict), 0);
+      ASSERT_EQ(conflict.l_type, F_UNLCK);
+    }
+    ASSERT_EQ(set_flock(contender, LOCK_EX | LOCK_NB), 0);
+    ASSERT_EQ(set_flock(contender, LOCK_UN), 0);
+  }
+}
+
 TEST_F(LocksTest, LockedIncrementsAreNotLost) {
   constexpr int kIncrementCount = 50;
   write_file(first_ / "file", "0");

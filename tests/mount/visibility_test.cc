@@ -132,5 +132,23 @@ TEST_F(VisibilityTest, RenamedDirectoryIsFoundOnlyAtItsNewPath) {
   EXPECT_EQ(read_file(second_ / "c/b/file"), "content");
 }
 
+TEST_F(VisibilityTest, CopyFileRangeSeesAnOverwriteThroughAnOpenDescriptor) {
+  constexpr std::size_t kSize = 2'500'000;
+  const FileDescriptor writer = open_file(first_ / "source", O_CREAT | O_WRONLY);
+  ASSERT_EQ(::ftruncate(writer.get(), kSize), 0);
+  const FileDescriptor source = open_file(second_ / "source", O_RDONLY);
+  const FileDescriptor destination = open_file(second_ / "destination", O_CREAT | O_WRONLY);
+  for (const unsigned seed : {1, 2}) {
+    const std::string content = generate_content(kSize, seed);
+    write_at(writer, 0, content);
+    off_t source_offset = 7;
+    off_t destination_offset = 3;
+    ASSERT_EQ(
+        ::copy_file_range(source.get(), &source_offset, destination.get(), &destination_offset, 2 * kSize, 0),
+        kSize - 7);
+    EXPECT_TRUE(read_file(first_ / "destination") == std::string(3, '\0') + content.substr(7)) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace shoal::mount_test

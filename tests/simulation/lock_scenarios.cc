@@ -106,6 +106,11 @@ void run_lock_through_failover_and_drain(Simulation& simulation) {
 
   for (Node* node : cluster.list_members(set_id)) node->machine.lose_power();
   simulation.run_for(2 * kFileLockTimeout);
+  // As the close of an inherited descriptor does, while a renewal is in progress.
+  pb::FileLock range_of_other_owner = make_exclusive_lock();
+  range_of_other_owner.set_owner_id(1);
+  expect_value(simulation.run_task(holder.locks->unlock(range_of_other_owner), 1s),
+               "an unlock without locks");
   cluster.start_all_nodes();
   expect_lock_held("locking after an outage");
   expect_value(simulation.run_task(cluster.drain_set(set_id)), "drain");
