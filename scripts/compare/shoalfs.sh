@@ -76,10 +76,6 @@ run_growth() {
   run_fsck
 }
 
-kill_first_leader() {
-  kill_processes "$(get_server_pid "$(get_first_leader)")"
-}
-
 # Usage: print_growth_ratio NAME RESULT_FILE. Divides the mean rate of the seconds that overlap the growth by that of
 # the earlier ones, without the first.
 print_growth_ratio() {

@@ -47,6 +47,7 @@ Controller::Controller(Transport& transport, Replica& replica, ConfigStore& stor
       monitor_(loop_, configuration_, options.liveness_timeout),
       updater_(transport, store, monitor_),
       rebalancer_(transport, store, monitor_, options.leveling_delay, [this] { request_pass(); }),
+      leader_balancer_(loop_, monitor_),
       pass_requested_(loop_) {
   tasks_.spawn(run_passes());
   tasks_.spawn(store_high_water_marks_periodically());
@@ -106,6 +107,8 @@ Status Controller::handle_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId
   SHOAL_TRY(monitor_.record_heartbeat(heartbeat, connection_id));
   if (needs_pass) request_pass();
   *response.mutable_update() = updater_.make_reply(heartbeat);
+  response.mutable_update()->set_successor_id(
+      leader_balancer_.take_successor_id(heartbeat.server().member_id()));
   return {};
 }
 

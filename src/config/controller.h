@@ -4,6 +4,7 @@
 
 #include "config/config_store.h"
 #include "config/controller_options.h"
+#include "config/leader_balancer.h"
 #include "config/rebalancer.h"
 #include "config/server_monitor.h"
 #include "config/server_updater.h"
@@ -45,6 +46,7 @@ class Controller {
   ServerMonitor monitor_;
   ServerUpdater updater_;
   Rebalancer rebalancer_;
+  LeaderBalancer leader_balancer_;
   bool is_pass_requested_ = false;
   Notifier pass_requested_;
 

@@ -29,6 +29,8 @@ class Leader {
   // Holds new proposals back, and steps down in favour of `successor_id`, or of any voter for 0, once that
   // has the whole log. Resumes if it has not within election_timeout. Returns false if no voter is available.
   bool start_transfer(MemberId successor_id = 0);
+  // See Replica::suggest_handover.
+  void suggest_handover(MemberId successor_id);
 
   void request_heartbeats() { heartbeats_.request_round(); }
   void announce_handover() { heartbeats_.announce_handover(); }

@@ -22,6 +22,16 @@ void Leader::check_load() {
   handover_.spawn(hand_over_to(successor_id));
 }
 
+void Leader::suggest_handover(MemberId successor_id) {
+  const RemoteMember* successor = quorum_.find(successor_id);
+  if (successor == nullptr || !successor->is_voter || !is_caught_up(*successor) || !is_serving_ ||
+      is_transferring_ || !handover_.empty())
+    return;
+  node_.loop.get_logger().info("raft: handing over to {} to even out the hosts",
+                               successor->replicator.get_member().name());
+  handover_.spawn(hand_over_to(successor_id));
+}
+
 Task<> Leader::hand_over_to(MemberId successor_id) {
   co_await node_.prepare_handover();
   if (!start_transfer(successor_id)) abandon_transfer();

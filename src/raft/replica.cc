@@ -67,6 +67,10 @@ void Replica::found_group_by_addresses(std::vector<Address> addresses, const Add
   node_->spawn(raft::found_group_by_addresses(*node_, std::move(addresses), own_address));
 }
 
+void Replica::suggest_handover(std::uint64_t successor_id) {
+  if (node_->leader) node_->leader->suggest_handover(successor_id);
+}
+
 void Replica::set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members) {
   if (const Status status = raft::validate_members(members); !status) {
     node_->loop.get_logger().error("raft: ignored desired members: version={}: {}", version,

@@ -34,6 +34,8 @@ class Replica final : public ReplicatedLog {
   // Hands leadership over, if this replica leads, and never campaigns again. Takes at most 1 s after
   // StateMachine::prepare_handover.
   Task<> prepare_to_stop();
+  // Hands leadership over, if this replica leads and `successor_id` is a voter that has caught up.
+  void suggest_handover(std::uint64_t successor_id);
 
   // Returns once the id is durable and may be published.
   Task<std::uint64_t> get_member_id();

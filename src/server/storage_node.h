@@ -30,6 +30,7 @@ class StorageNode {
   // Passes the desired members and the marks to the replica. With `may_found`, a founder founds its set.
   void follow_set(const pb::SetRecord& set, bool may_found);
   void add_high_water_mark(const pb::HighWaterMark& mark) { replica_.add_high_water_mark(mark); }
+  void suggest_handover(std::uint64_t successor_id) { replica_.suggest_handover(successor_id); }
   void revoke() { replica_.revoke(); }
   void request_heartbeat();
   Task<> prepare_to_stop();

@@ -69,6 +69,7 @@ class RunningStorageServer final : public StorageServer {
     layout_.merge(update.layout_delta());
     if (layout_.get_version() < update.layout_delta().version()) node_->request_heartbeat();
     for (const pb::HighWaterMark& mark : update.high_water_marks()) node_->add_high_water_mark(mark);
+    if (update.successor_id() != 0) node_->suggest_handover(update.successor_id());
     // The store's version also advances with changes that do not concern this server.
     bool must_save = std::exchange(saved_layout_version_, layout_.get_version()) != layout_.get_version();
     if (must_save) loop_.get_logger().info("received the layout: version={}", layout_.get_version());

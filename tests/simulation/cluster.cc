@@ -1,5 +1,7 @@
 #include "simulation/cluster.h"
 
+#include "rpc/address.h"
+
 #include "admin/fsck.h"
 #include "runtime/async.h"
 #include "simulation/failure.h"
@@ -91,7 +93,10 @@ Cluster::Cluster(Simulation& simulation, ClusterOptions options)
 }
 
 Node& Cluster::add_node(std::string name, bool is_config_server) {
-  Machine& machine = simulation_.add_machine(name + ":1");
+  Machine& machine = simulation_.add_machine(
+      is_config_server || options_.host_count == 0
+          ? name + ":1"
+          : fmt::format("host{}:{}", nodes_.size() % options_.host_count, nodes_.size()));
   machine.get_disk_conditions().capacity_bytes = options_.disk_capacity_bytes;
   constexpr int kMaxDrift = simulator::kMaxClockDriftPpm;
   if (options_.has_clock_drift)
@@ -174,7 +179,9 @@ Status Cluster::open_server(Node& node) {
   };
   if (node.is_config_server)
     return open(node.config_server, ConfigServerOptions{.controller = options_.controller});
-  return open(node.storage_server, StorageServerOptions{.name = node.name});
+  return open(
+      node.storage_server,
+      StorageServerOptions{.name = node.name, .failure_domain = parse_address(node.get_address())->host});
 }
 
 void Cluster::handle_fatal_error(Node& node, const Error& error) {

@@ -25,6 +25,7 @@ struct ClusterOptions {
 
   std::size_t set_count = 2;
   std::size_t spare_count = 0;
+  std::size_t host_count = 0;  // The storage servers' addresses name this many hosts in turn; 0: one each.
   std::uint32_t widening_threshold = 0;
   bool has_clock_drift = false;
   std::uint64_t disk_capacity_bytes = simulator::DiskConditions().capacity_bytes;
