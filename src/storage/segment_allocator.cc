@@ -73,8 +73,13 @@ std::uint64_t SegmentAllocator::get_base_size() const {
                     context_.options.min_segment_bytes, get_max_size());
 }
 
+bool SegmentAllocator::has_high_write_rate() const {
+  return std::max(previous_interval_bytes_, current_interval_bytes_) >=
+         kBusyRate * context_.options.min_segment_bytes;
+}
+
 bool SegmentAllocator::is_busy() const {
-  if (previous_interval_bytes_ >= kBusyRate * context_.options.min_segment_bytes) return true;
+  if (has_high_write_rate()) return true;
   return previous_interval_bytes_ > 0 && tick_count_ % kLightLoadReclaimPeriod != 0;
 }
 

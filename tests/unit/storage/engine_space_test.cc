@@ -52,6 +52,43 @@ TEST_F(EngineSpaceTest, CompactsSparseSmallBlobsAndThenStops) {
   EXPECT_TRUE(engine_.read_state() == model_);
 }
 
+TEST_F(EngineSpaceTest, PunchesTheUnusedEndOfALargeSegmentWithoutCopying) {
+  StorageOptions options = make_small_options();
+  options.min_segment_bytes = options.max_segment_bytes = 32 * kMiB;
+  EngineFixture engine(simulation_, "large-segments", options);
+  Operations blobs;
+  for (int index = 0; index < 200; ++index) blobs.push_back({fmt::format("B{}", index), generate(32 * kKiB)});
+  engine.commit(blobs);
+  apply_to_model(model_, blobs);
+  engine.restart();  // Starts a new segment.
+  engine.commit({});
+  simulation_.run_for(5s);
+  EXPECT_LT(engine->get_statistics().segment_bytes, options.max_segment_bytes + 8 * kMiB);
+  EXPECT_EQ(engine->get_statistics().compacted_bytes, 0U);
+  EXPECT_TRUE(engine.read_state() == model_);
+}
+
+TEST_F(EngineSpaceTest, SuspendsCompactionWhenALoadStarts) {
+  constexpr int kBlobCount = 2000;
+  constexpr std::uint64_t kBlobSize = 500;
+  StorageOptions options = make_small_options();
+  options.reclaim_interval = 1s;
+  EngineFixture engine(simulation_, "long-interval", options);
+  for (int index = 0; index < kBlobCount; ++index)
+    engine.commit({{fmt::format("B{}", index), generate(kBlobSize)}});
+  const auto get_compacted_bytes = [&] { return engine->get_statistics().compacted_bytes; };
+  ASSERT_EQ(get_compacted_bytes(), 0U);
+  while (get_compacted_bytes() == 0) simulation_.run_for(1ms);
+  // Bulk blobs leave too little garbage for a pass of their own.
+  for (int index = 0; index < 20; ++index) {
+    engine.commit({{fmt::format("Bbulk{}", index), generate(512 * kKiB)}});
+    simulation_.run_for(50ms);
+  }
+  EXPECT_LT(get_compacted_bytes(), kBlobCount * kBlobSize / 2);
+  simulation_.run_for(5s);
+  EXPECT_GT(get_compacted_bytes(), kBlobCount * kBlobSize * 3 / 4);
+}
+
 TEST_F(EngineSpaceTest, FreesTheSegmentsOfInlineBlobsWithoutCopying) {
   commit_blobs("B", 1000, make_small_options().max_inline_blob_bytes);
   simulation_.run_for(2s);
