@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <spawn.h>
+#include <sys/ioctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +14,7 @@
 #include <thread>
 
 #include "cli/node/pid_file.h"
+#include "runtime/file_descriptor.h"
 
 namespace shoal {
 namespace {
@@ -19,11 +22,27 @@ namespace {
 constexpr Duration kExitPollInterval = 10ms;
 constexpr Duration kKillTimeout = 60s;
 
+// Like `chattr +T`: ext4 then puts the subdirectories in different block groups, so that the syncs of
+// different nodes do not wait for the same inode block (journal/library-latency.md). It is only a hint.
+void set_top_directory_flag(const std::filesystem::path& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  int flags = 0;
+  if (!directory || ::ioctl(directory.get(), FS_IOC_GETFLAGS, &flags) < 0) return;
+  flags |= FS_TOPDIR_FL;
+  ::ioctl(directory.get(), FS_IOC_SETFLAGS, &flags);
+}
+
+Status create_node_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path.parent_path(), error))
+    set_top_directory_flag(path.parent_path());
+  std::filesystem::create_directories(path, error);
+  if (error) return make_system_error(error.value(), "cannot create directory " + path.string());
+  return {};
+}
+
 Result<pid_t> spawn_node(const LocalNode& node) {
-  std::error_code directory_error;
-  std::filesystem::create_directories(node.directory, directory_error);
-  if (directory_error)
-    return make_system_error(directory_error.value(), "cannot create directory " + node.directory.string());
+  SHOAL_TRY(create_node_directory(node.directory));
 
   posix_spawn_file_actions_t actions;
   posix_spawnattr_t attributes;
