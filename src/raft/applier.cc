@@ -36,12 +36,18 @@ bool Applier::has_applicable_entry() const {
          get_applied_index() < std::min(commit_index_, node_.engine.get_durable_index());
 }
 
+// No reply waits for a follower to apply, so it first starts its write and sends its acknowledgement. A
+// leader first sends and writes its later entries, so that their syncs overlap with the applying and the
+// replies.
+bool Applier::should_replicate_first() const {
+  return !node_.leader || node_.engine.get_unsynced_bytes() > 0;
+}
+
 void Applier::apply_entries() {
   if (!continuation_.empty()) return;
   for (int entry_count = 0; has_applicable_entry(); ++entry_count) {
     const LogEntryPointer entry = node_.engine.find_cached_entry(get_applied_index() + 1);
-    // No reply waits for a follower to apply, so it first starts its write and sends its acknowledgement.
-    if (!entry || entry_count == kMaxBatchEntryCount || !node_.leader) {
+    if (!entry || entry_count == kMaxBatchEntryCount || should_replicate_first()) {
       continuation_.spawn(continue_later());
       return;
     }

@@ -26,6 +26,7 @@ class Applier {
 
  private:
   [[nodiscard]] bool has_applicable_entry() const;
+  [[nodiscard]] bool should_replicate_first() const;
   void apply_entry(const LogEntry& entry);
   Task<> continue_later();
 

@@ -26,6 +26,7 @@ constexpr double kFilterBitsPerKey = 10;
 // A table is compacted early if any window of its keys holds this many tombstones.
 constexpr std::size_t kTombstoneWindowSize = 8192;
 constexpr std::size_t kTombstoneTriggerCount = 4096;
+constexpr std::size_t kBatchOverheadBytesPerWrite = 8;
 
 Status convert_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return {};
@@ -68,7 +69,10 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   }
 
   Status write(std::span<const IndexWrite> writes) override {
-    rocksdb::WriteBatch batch;
+    std::size_t batch_bytes = 0;
+    for (const IndexWrite& write : writes)
+      batch_bytes += write.key.size() + write.value.value_or("").size() + kBatchOverheadBytesPerWrite;
+    rocksdb::WriteBatch batch(batch_bytes);
     for (const IndexWrite& write : writes) {
       SHOAL_TRY(convert_status(write.value ? batch.Put(write.key, *write.value) : batch.Delete(write.key),
                                "write"));

@@ -8,7 +8,7 @@ namespace {
 
 // A frame takes no further entry once it holds this much.
 constexpr std::uint64_t kTargetFrameBytes = 8 * kMiB;
-constexpr std::uint64_t kMaxEventLoopFrameBytes = 128 * kKiB;
+constexpr std::uint64_t kMaxEventLoopFrameBytes = kMiB;
 constexpr std::uint64_t kCachedEntryOverheadBytes = 512;
 // Fractions of StorageOptions::memory_bytes. Unapplied entries are about to be read, so they stay longer.
 constexpr std::uint64_t kAppliedCacheDivisor = 4;
