@@ -37,6 +37,9 @@ Idle 32-core machine, three alternating runs. Each variant is a change of one li
 In traces, batched reads took a batch's reading from 22 to 8 ms. Skipping took the records after the scan from 20,700 to 39,900 a move down to 7,500 to 12,400.
 Without load, 300,000 files rebalance in 3.2 and 3.0 s instead of 5.8 and 4.7. Ignoring bytes would save a second, and give up [even sets](placement.md#even-bytes).
 
+Two loads that nothing was tuned to, one run each of `publish` in a closed loop: 12 to 15 servers with 520,000 files kept 0.86 of the rate for
+25 s, and 3 to 6 servers with 100-byte files kept 0.60 for 30 s. No operation took more than 0.21 s.
+
 The first design of the skipping could lose a write. A deposed leader may still send a batch with older values, and the destination's
 progress did not tell whose batch it had applied. Each batch now has a random id that the progress repeats, and any other progress
 makes the source forget its history. That holds after the scan too, which the second design had missed.
