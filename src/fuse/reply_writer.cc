@@ -30,7 +30,10 @@ ssize_t ReplyWriter::write_reply(std::span<const iovec> parts, Duration spin_dur
   const bool is_only_caller = unanswered_request_ids_.empty() &&
                               header->unique == last_caller_request_.unique &&
                               consecutive_request_count_ == kMinConsecutiveRequestCount;
-  const bool uses_thread = is_only_caller && spin_duration > 0s && header->len <= kMaxSubmittedSize;
+  // TruncationTracker needs the caller to be awake after a SETATTR's reply, and the thread can be preempted
+  // inside its write.
+  const bool uses_thread = is_only_caller && last_caller_request_.opcode != FUSE_SETATTR &&
+                           spin_duration > 0s && header->len <= kMaxSubmittedSize;
   if (uses_thread && thread_.is_polling()) {
     for (const iovec& part : parts)
       unflushed_reply_.append(static_cast<const char*>(part.iov_base), part.iov_len);

@@ -1,8 +1,7 @@
-// Writes replies to the kernel, through a ReplyThread while one thread makes all calls.
+// Writes replies to the kernel, through a ReplyThread while one thread makes all requests, one at a time.
 //
-// That thread can be starved, so the event loop writes each of its replies again: before the next request is
-// handled, and at the latest after a short timeout. The kernel refuses whichever copy comes second. No other
-// request is in progress meanwhile, so no operation can observe the delay.
+// The ReplyThread can be starved, so the event loop writes each of its replies again: before the next request
+// is handled, and at the latest after a short timeout. The kernel refuses whichever copy comes second.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

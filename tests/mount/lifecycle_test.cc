@@ -23,6 +23,18 @@ TEST_F(MountLifecycleTest, SigtermSavesOpenFilesAndUnmounts) {
   EXPECT_EQ(read_file(second_ / "file"), "content");
 }
 
+TEST_F(MountLifecycleTest, SigtermEndsTheMountOfOneBusyCaller) {
+  const FileDescriptor file = open_file(first_ / "file", O_WRONLY | O_CREAT);
+  const pid_t process_id = get_mount_process(first_);
+  struct stat status = {};
+  for (int index = 0; index < 5000; ++index) ASSERT_EQ(::fstat(file.get(), &status), 0);
+  ::kill(process_id, SIGTERM);
+  int error_number = 0;
+  while (error_number == 0) error_number = get_errno(::fstat(file.get(), &status));
+  EXPECT_TRUE(error_number == ECONNABORTED || error_number == ENOTCONN) << error_number;
+  wait_for_process_end(process_id);
+}
+
 TEST_F(MountLifecycleTest, ReadOnlyMountRefusesChanges) {
   const path reader = add_mount({"-o", "defaults,ro,_netdev"});
   write_file(first_ / "file", "content");

@@ -110,6 +110,11 @@ TEST_F(ReplyWriterTest, ThreadIsNotUsedWhileAnotherRequestIsUnanswered) {
   EXPECT_FALSE(is_reply_duplicated(add_request()));
 }
 
+TEST_F(ReplyWriterTest, ThreadIsNotUsedForAnAttributeChange) {
+  wait_until_thread_replies();
+  EXPECT_FALSE(is_reply_duplicated(add_request(::gettid(), FUSE_SETATTR)));
+}
+
 TEST(FindLastCpuTest, SkipsACommandNameWithDelimiters) {
   std::thread([] {
     pthread_setname_np(pthread_self(), "a) b (c) 1");
