@@ -53,6 +53,7 @@ void print_plan_json(const pb::ConfigRequest& request, const pb::ConfigResponse&
   print_json({{"dry_run", request.dry_run()},
               {"config_version", response.config_version()},
               {"replica_sets", sets},
+              {"shared_domain_set_ids", response.plan().shared_domain_set_ids()},
               {"spares", response.plan().spare_names()},
               {"moves", moves},
               {"moved_slot_count", response.plan().moved_slot_count()}});
@@ -65,10 +66,15 @@ void print_plan_text(const pb::ConfigRequest& request, const pb::ConfigResponse&
                fmt::join(get_member_names(set), ", "));
     if (request.has_revive_set()) print_revival(set.revival());
   }
+  if (!plan.shared_domain_set_ids().empty()) {
+    fmt::print("Warning: sets with two members in one failure domain: {}\n",
+               fmt::join(plan.shared_domain_set_ids(), ", "));
+  }
   if (!plan.spare_names().empty()) fmt::print("Spares: {}\n", fmt::join(plan.spare_names(), ", "));
   if (plan.moved_slot_count() > 0) {
-    fmt::print("Rebalance: {} slots ({:.1f}% of the volume) in {} moves\n", plan.moved_slot_count(),
-               100.0 * plan.moved_slot_count() / kSlotCount, plan.moves_size());
+    fmt::print("Rebalance: {} slots ({:.1f}% of the volume) in {} move{}\n", plan.moved_slot_count(),
+               100.0 * plan.moved_slot_count() / kSlotCount, plan.moves_size(),
+               plan.moves_size() == 1 ? "" : "s");
   }
   if (request.dry_run()) {
     fmt::print("Dry run: nothing was changed. To apply exactly this plan, pass --expected-version {}.\n",

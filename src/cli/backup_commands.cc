@@ -32,6 +32,7 @@ Task<Status> restore_backup(const AdminContext& context, std::filesystem::path p
     print_json({{"config_version", response->config_version()}});
   } else {
     fmt::print("Restored. The configuration version is {}.\n", response->config_version());
+    fmt::print("Spares that were added or removed since the backup must be added or removed again.\n");
   }
   co_return {};
 }

@@ -99,7 +99,6 @@ std::string format_rebalance(const pb::ClusterStatus& status) {
 std::string format_member(const pb::SetStatus& set, const pb::MemberStatus& member) {
   const std::string& name = member.member().name();
   if (name == set.leader_name()) return name + "*";
-  if (set.leader_name().empty()) return name;
   if (!member.is_alive()) return name + "(down)";
   if (member.is_rebuilding()) return name + "(rebuilding)";
   if (member.is_out_of_space()) return name + "(full)";
@@ -113,7 +112,8 @@ void print_sets(const std::vector<const pb::SetStatus*>& sets) {
     for (const pb::MemberStatus& member : set->members()) members.push_back(format_member(*set, member));
     rows.push_back({std::to_string(set->id()),
                     get_name(set->health()) + (set->is_draining() ? ",draining" : ""),
-                    std::to_string(set->slot_count()), format_rounded_size(set->stored_bytes()),
+                    std::to_string(set->slot_count()),
+                    set->leader_name().empty() ? "unknown" : format_rounded_size(set->stored_bytes()),
                     fmt::format("{}", fmt::join(members, " "))});
   }
   print_table(rows);
@@ -180,7 +180,10 @@ Json to_json(const pb::ClusterStatus& status) {
 void print_status_summary(const pb::ClusterStatus& status) {
   const std::vector<std::string> down_names = list_server_names(status, is_down);
   const std::vector<std::string> near_full_names = list_server_names(status, is_near_full);
-  const auto shared_count = std::ranges::count_if(status.sets(), &pb::SetStatus::shares_failure_domain);
+  std::vector<std::string> shared_domain_set_ids;
+  for (const pb::SetStatus& set : status.sets()) {
+    if (set.shares_failure_domain()) shared_domain_set_ids.push_back(std::to_string(set.id()));
+  }
   std::vector<TableRow> rows{
       {"Health:", get_health_name(status)},
       {"Configuration:", format_store(status)},
@@ -192,8 +195,10 @@ void print_status_summary(const pb::ClusterStatus& status) {
   if (status.has_volume()) rows.push_back({"Rebalance:", format_rebalance(status)});
   if (!down_names.empty()) rows.push_back({"Down:", format_short_list(down_names)});
   if (!near_full_names.empty()) rows.push_back({"Near full:", format_short_list(near_full_names)});
-  if (shared_count > 0)
-    rows.push_back({"Warning:", fmt::format("{} sets have two members in one failure domain", shared_count)});
+  if (!shared_domain_set_ids.empty()) {
+    rows.push_back({"Warning:", "sets with two members in one failure domain: " +
+                                    format_short_list(shared_domain_set_ids)});
+  }
   print_table(rows);
   print_least_healthy_sets(status);
 }

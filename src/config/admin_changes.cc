@@ -260,6 +260,9 @@ pb::ChangePlan describe_change(const Configuration& configuration, const pb::Con
   SHOAL_CHECK(next.apply_change(change));
   pb::ChangePlan plan;
   *plan.mutable_sets() = change.sets();
+  for (const pb::SetRecord& set : change.sets()) {
+    if (next.shares_failure_domain(set)) plan.add_shared_domain_set_ids(set.id());
+  }
   for (const pb::ServerRecord& server : change.servers()) {
     if (server.is_added() && next.find_set_of_member(server.member_id()) == nullptr) {
       plan.add_spare_names(server.name());

@@ -1,7 +1,6 @@
 #include "config/cluster_status.h"
 
 #include <algorithm>
-#include <set>
 
 namespace shoal {
 namespace {
@@ -53,7 +52,7 @@ pb::SetStatus build_set_status(const ServerMonitor& monitor, const pb::SetRecord
     status.set_leader_name(leader->server().name());
     status.set_stored_bytes(leader->stored_bytes());
   }
-  std::set<std::string> domains;
+  status.set_shares_failure_domain(monitor.get_configuration().shares_failure_domain(set));
   for (const pb::RaftMember& member : set.members()) {
     pb::MemberStatus& member_status = *status.add_members();
     const auto* leader_view =
@@ -64,10 +63,6 @@ pb::SetStatus build_set_status(const ServerMonitor& monitor, const pb::SetRecord
       member_status.set_is_alive(monitor.find_heartbeat(member) != nullptr);
     }
     *member_status.mutable_member() = member;
-    const pb::ServerRecord* server = monitor.get_configuration().find_server(member.name());
-    if (server != nullptr && !domains.insert(server->failure_domain()).second) {
-      status.set_shares_failure_domain(true);
-    }
   }
   status.set_health(assess_health(set, status));
   return status;

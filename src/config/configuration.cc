@@ -1,6 +1,7 @@
 #include "config/configuration.h"
 
 #include <algorithm>
+#include <set>
 
 #include "node/checksummed_record.h"
 
@@ -140,6 +141,14 @@ const pb::SetRecord* Configuration::find_set(SetId set_id) const {
 const pb::SetRecord* Configuration::find_set_of_member(std::uint64_t member_id) const {
   const auto position = set_id_by_member_id_.find(member_id);
   return position == set_id_by_member_id_.end() ? nullptr : find_set(position->second);
+}
+
+bool Configuration::shares_failure_domain(const pb::SetRecord& set) const {
+  std::set<std::string> domains;
+  return std::ranges::any_of(set.members(), [&](const pb::RaftMember& member) {
+    const pb::ServerRecord* server = find_server(member.name());
+    return server != nullptr && !domains.insert(server->failure_domain()).second;
+  });
 }
 
 std::optional<std::uint64_t> Configuration::find_request_version(std::uint64_t request_id) const {

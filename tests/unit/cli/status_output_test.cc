@@ -38,6 +38,17 @@ TEST(StatusOutputTest, NamesDownAndNearFullServersButNoRemovedOne) {
   EXPECT_EQ(to_json(status).at("servers").at(3).at("near_full"), true);
 }
 
+TEST(StatusOutputTest, ASetWithoutALeaderShowsItsDownMembersAndNoSize) {
+  pb::ClusterStatus status;
+  pb::SetStatus& set = *status.add_sets();
+  set.set_id(4);
+  set.set_shares_failure_domain(true);
+  for (const char* name : {"a", "b", "c"}) set.add_members()->mutable_member()->set_name(name);
+  set.mutable_members(0)->set_is_alive(true);
+  EXPECT_THAT(capture_summary(status), ContainsRegex(R"(unknown +a b\(down\) c\(down\))"));
+  EXPECT_THAT(capture_summary(status), HasSubstr("failure domain: 4\n"));
+}
+
 TEST(StatusOutputTest, AThousandServersWithEveryWarningFitOneScreen) {
   pb::ClusterStatus status;
   status.mutable_volume();

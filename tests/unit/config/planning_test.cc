@@ -150,9 +150,11 @@ TEST_F(PlanningTest, FortyServersInUnevenDomainsFormThirteenSetsAndOneSpare) {
 TEST_F(PlanningTest, SharedFailureDomainsNeedPermission) {
   for (const char* name : {"s1", "s2", "s3"}) start_server(name, "host");
   EXPECT_THAT(create_volume().error().message, HasSubstr("different failure domains"));
-  ASSERT_TRUE(execute([](auto& request) {
+  const auto plan = execute([](auto& request) {
     request.mutable_create_volume()->mutable_servers()->set_allow_shared_failure_domains(true);
-  }));
+  });
+  ASSERT_TRUE(plan);
+  EXPECT_THAT(plan->shared_domain_set_ids(), ElementsAre(1));
   EXPECT_TRUE(build_cluster_status(monitor_, {}).sets(0).shares_failure_domain());
 }
 
