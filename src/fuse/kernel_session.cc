@@ -31,7 +31,7 @@ std::uint64_t get_kernel_flags(const fuse_buf& init_request) {
 
 KernelSession::~KernelSession() {
   watch_.reset();
-  reply_writer_.reset();
+  if (reply_writer_) reply_writer_->finish_writes();
   std::free(buffer_.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
@@ -99,7 +99,7 @@ void KernelSession::read_requests() {
     }
     const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
     if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
-    reply_writer_->record_request(header->unique, static_cast<pid_t>(header->pid));
+    reply_writer_->record_request(*header);
     fuse_session_process_buf(session_, &buffer_);
   }
 }
@@ -112,7 +112,7 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   }
   const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
   if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
-  return reply_writer_->write_reply(header->unique, parts);
+  return reply_writer_->write_reply(parts, loop_.get_spin_duration());
 }
 
 }  // namespace shoal
