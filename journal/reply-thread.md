@@ -63,7 +63,9 @@ scheduler waking them and the caller on shared CPUs, so the thread kept migratin
 `sched_vcpu_pack` setting. Other kernels, physical machines and remote servers were not measured.
 
 Loads of 64 threads do not use the thread, and stayed within 2%. Beside 16, 36 and 80 threads that compute in bursts, one
-caller's slowest `stat` took 6 to 15 ms with it and 7 to 15 without.
+caller's slowest `stat` took 6 to 15 ms with it and 7 to 15 without. The event loop's copy cannot help in two cases, which those
+runs did not show: the thread is preempted inside its `write`, or while it holds a lock of the memory allocator. It is not pinned, so
+that an idle CPU can then take it.
 
 ## Many callers
 

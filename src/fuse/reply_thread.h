@@ -3,7 +3,7 @@
 // A reply from another CPU wakes the caller with an inter-processor interrupt, which takes about 50 us in a
 // virtual machine. The scheduler treats a CPU that runs only a SCHED_IDLE thread as idle, so a reply from
 // this thread wakes the caller on the same CPU, with one context switch.
-// Thread safety: all functions belong to one other thread. There is no mutex, because this thread could be
+// Thread safety: all functions belong to one other thread. They take no mutex, because this thread could be
 // starved while it holds one.
 #pragma once
 

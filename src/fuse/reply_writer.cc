@@ -25,6 +25,7 @@ void ReplyWriter::record_request(const fuse_in_header& header) {
 }
 
 ssize_t ReplyWriter::write_reply(std::span<const iovec> parts, Duration spin_duration) {
+  flush_reply();
   const auto* header = static_cast<const fuse_out_header*>(parts.front().iov_base);
   unanswered_request_ids_.erase(header->unique);
   const bool is_only_caller = unanswered_request_ids_.empty() &&

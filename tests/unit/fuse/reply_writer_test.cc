@@ -87,6 +87,14 @@ TEST_F(ReplyWriterTest, ReplyIsWrittenAfterTheTimeout) {
   EXPECT_GE(count_copies(request_id), 1U);
 }
 
+TEST_F(ReplyWriterTest, NotificationFollowsTheReply) {
+  wait_until_thread_replies();
+  write_reply(add_request());
+  write_reply(0);
+  EXPECT_GE(count_copies(last_request_id_), 1U);
+  EXPECT_EQ(count_copies(0), 1U);
+}
+
 TEST_F(ReplyWriterTest, FinishWritesTheLastReply) {
   wait_until_thread_replies();
   write_reply(add_request());
