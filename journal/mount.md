@@ -42,7 +42,9 @@ meanwhile, even an older one.
 
 A model check of random operations through two mounts found that `sendfile` and `copy_file_range` returned overwritten bytes on
 Linux 6.18.44, whose `splice` fills the page cache of a file with direct I/O. The mount now implements COPY_FILE_RANGE, which also
-took `cp` of 500 MiB from 1.74, 1.75 and 1.74 s to 1.44, 1.12 and 0.99 s. For `sendfile` it has no remedy. Dropping the pages after
+took `cp` of 500 MiB from 1.74, 1.75 and 1.74 s to 1.44, 1.12 and 0.99 s. Its first version lost acknowledged bytes of an
+`O_SYNC` file when the mount was killed, because the request has no open flags; every copy now ends with a sync.
+For `sendfile` the mount has no remedy. Dropping the pages after
 each READ races with the caller, refusing the READ breaks programs without a fallback, and neither corrects the size.
 
 ## Flags that libfuse 3.14 does not pass on

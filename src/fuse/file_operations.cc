@@ -130,8 +130,10 @@ Task<Status> FileSystem::copy_range(Request& request, FilePosition source, FileP
     source.offset += *size;
     destination.offset += *size;
     total_size += *size;
-    if (request.is_interrupted()) break;
+    if (is_closing_ || request.is_interrupted()) break;
   }
+  // The request shows neither O_SYNC nor the mount option sync.
+  SHOAL_CO_TRY(co_await sync_file(request, destination.handle_id));
   request.send_reply(fuse_reply_write, total_size);
   co_return {};
 }

@@ -20,10 +20,11 @@ Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id,
                                       bool is_blocking) {
   FileLocks& locks = files_.get_locks(handle_id);
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  handle->lock_owners.emplace(lock.owner_id(), lock.is_flock());
   std::function<bool()> is_interrupted;
   if (is_blocking) is_interrupted = [&] { return is_closing_ || request.is_interrupted(); };
-  const Status status = co_await acquire_handle_lock(*handle->file, locks, std::move(lock), is_interrupted);
+  const Status status = co_await acquire_handle_lock(*handle->file, locks, lock, is_interrupted);
+  // Not before the wait, during which another thread may close the descriptor.
+  handle->lock_owners.emplace(lock.owner_id(), lock.is_flock());
   // The kernel turns EINTR into a restart of the call, which is right only after a signal.
   if (is_blocking && is_closing_) request.send_reply(fuse_reply_err, ENOTCONN);
   co_return status;

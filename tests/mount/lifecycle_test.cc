@@ -57,6 +57,20 @@ TEST_F(MountLifecycleTest, ErrorsNameTheirCause) {
   EXPECT_FALSE(is_mounted(directory));
 }
 
+TEST_F(MountLifecycleTest, CopyToASynchronousDescriptorSurvivesTheMountProcess) {
+  const std::string content = generate_content(2'500'000, 1);
+  write_file(first_ / "source", content);
+  const FileDescriptor source = open_file(first_ / "source", O_RDONLY);
+  const pid_t mount_process = get_mount_process(first_);
+  const FileDescriptor destination = open_file(first_ / "destination", O_CREAT | O_WRONLY | O_SYNC);
+  ASSERT_EQ(::copy_file_range(source.get(), nullptr, destination.get(), nullptr, content.size(), 0),
+            content.size());
+  ::kill(mount_process, SIGKILL);
+  wait_for_process_end(mount_process);
+  const std::string copy = read_file(second_ / "destination");
+  EXPECT_TRUE(copy == content) << "size=" << copy.size();
+}
+
 TEST_F(MountLifecycleTest, OutageDelaysCallsAndOnlyAFatalSignalEndsThem) {
   write_file(first_ / "file", "content");
   cluster_.kill_nodes(cluster_.list_nodes());

@@ -58,6 +58,26 @@ TEST_F(LocksTest, ClosingAnyDescriptorReleasesTheLocksOfTheProcess) {
   EXPECT_EQ(set_lock(contender, F_SETLK, F_WRLCK), 0);
 }
 
+TEST_F(LocksTest, LockThatIsGrantedAfterTheCloseOfItsDescriptorIsReleased) {
+  const FileDescriptor holder = open_shared_file(first_);
+  const FileDescriptor other_handle = open_shared_file(second_);
+  ASSERT_EQ(set_lock(holder, F_SETLK, F_WRLCK), 0);
+  FileDescriptor closed = open_shared_file(second_);
+  std::jthread waiter([descriptor = closed.get()] {
+    struct flock range = make_range(F_WRLCK, 0, 0);
+    EXPECT_EQ(get_errno(::fcntl(descriptor, F_SETLKW, &range)), EBADF);
+  });
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  closed = FileDescriptor();
+  ASSERT_EQ(set_lock(holder, F_SETLK, F_UNLCK), 0);
+  waiter.join();
+  ChildProcess contender([&] {
+    ::alarm(10);
+    return set_lock(holder, F_SETLKW, F_WRLCK);
+  });
+  EXPECT_EQ(contender.wait_for_exit(), 0);
+}
+
 TEST_F(LocksTest, DescriptionLocksLastUntilTheLastClose) {
   FileDescriptor holder = open_shared_file(first_);
   const FileDescriptor contender = open_shared_file(second_);
