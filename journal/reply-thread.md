@@ -67,6 +67,10 @@ caller's slowest `stat` took 6 to 15 ms with it and 7 to 15 without. The event l
 runs did not show: the thread is preempted inside its `write`, or while it holds a lock of the memory allocator. It is not pinned, so
 that an idle CPU can then take it.
 
+With the mount, a caller of `fstat` and a busy loop confined to one CPU (two runs of 2.5 s), the slowest call took 7 to 10 ms,
+against 7 on 0.2.0. The exit after SIGTERM took 0.7 s instead of 0.02 or less. On two idle CPUs the mount used 1.5 cores instead
+of 0.95, so a quota of one core would throttle it; that was not measured.
+
 ## Many callers
 
 Change in rate through 4 mounts with 64 threads, each option by itself. **None was kept, and rename and unlink still miss their

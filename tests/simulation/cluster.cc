@@ -1,8 +1,7 @@
 #include "simulation/cluster.h"
 
-#include "rpc/address.h"
-
 #include "admin/fsck.h"
+#include "rpc/address.h"
 #include "runtime/async.h"
 #include "simulation/failure.h"
 
