@@ -10,7 +10,7 @@ namespace shoal::raft {
 namespace {
 
 // While the majority keeps up, the minority's batch waits for this many entries or ticks of minority_delay.
-constexpr LogIndex kMinorityBatchEntryCount = 32;
+constexpr LogIndex kMinorityBatchEntryCount = 192;
 constexpr int kMaxTickCount = 5;
 
 }  // namespace
