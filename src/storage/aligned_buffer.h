@@ -26,6 +26,9 @@ class AlignedBuffer {
     return {memory_.get(), size};
   }
 
+  // Invalidates earlier results, and makes later ones physically contiguous at the cost of a huge page.
+  void use_huge_pages() { allocate(kHugePageSize); }
+
   [[nodiscard]] Bytes get_bytes(std::size_t size) const { return {memory_, {memory_.get(), size}}; }
 
  private:

@@ -143,7 +143,7 @@ Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t sa
   while (directory.get_applied_index() < applied.index()) directory.pop_unapplied_entry();
 
   SHOAL_ASSIGN(WritableSegment segment,
-               create_log_segment(*files.segments, new_segment_id, first_segment_bytes, false));
+               create_log_segment(*files.segments, new_segment_id, first_segment_bytes));
   return LoadedGeneration{std::move(files),
                           {applied.index(), applied.term(), applied.record()},
                           std::move(usage_table),

@@ -36,8 +36,10 @@ struct Frame {
 };
 
 // Requires the entries and the header's position, previous_end and first_index, and sets the rest of
-// `frame`. The result points into `buffer`.
-std::string_view encode_frame(Frame& frame, std::uint64_t salt, AlignedBuffer& buffer);
+// `frame`. The result points into `buffer`, and is extended with zeros to `min_size`, a multiple of
+// kDiskBlockSize.
+std::string_view encode_frame(Frame& frame, std::uint64_t salt, AlignedBuffer& buffer,
+                              std::uint64_t min_size = 0);
 
 // `input` starts at `position`. Returns nothing unless it starts with a valid header.
 std::optional<FrameHeader> parse_frame_header(std::string_view input, SegmentPosition position,

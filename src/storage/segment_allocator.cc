@@ -8,11 +8,10 @@ namespace shoal::storage {
 namespace {
 
 // A sync of blocks that were written before needs no extent update, which lowers its latency. Writing them
-// twice only pays while frames are small (journal/storage.md).
-constexpr std::uint64_t kMaxZeroFillFrameBytes = 16 * kKiB;
-constexpr std::uint64_t kMaxZeroFillSegmentBytes = 32 * kMiB;
-// A commit can wait behind one of these writes in the device.
-constexpr std::uint64_t kZeroFillWriteBytes = 128 * kKiB;
+// twice only pays while frames are small (journal/library-latency.md). They grow when the disk is saturated.
+constexpr std::uint64_t kMaxZeroFillMeanFrameBytes = 32 * kKiB;
+constexpr std::uint64_t kAveragedFrameCount = 16;
+constexpr std::uint64_t kZeroFillBytes = 128 * kKiB;
 
 constexpr std::uint64_t kIntervalsPerSegment = 4;
 constexpr std::uint64_t kMinSegmentsPerDisk = 64;
@@ -25,23 +24,11 @@ constexpr std::uint64_t kLightLoadReclaimPeriod = 30;
 // In units of the base size.
 constexpr std::uint64_t kMaxIdleSize = 4;
 
-Status write_zeros(File& file, std::uint64_t size) {
-  AlignedBuffer buffer;
-  const std::span<char> zeros = buffer.allocate(std::min(size, kZeroFillWriteBytes));
-  std::ranges::fill(zeros, 0);
-  for (std::uint64_t offset = 0; offset < size; offset += zeros.size()) {
-    SHOAL_TRY(file.write(offset, {zeros.data(), std::min(zeros.size(), size - offset)}));
-  }
-  return {};
-}
-
 }  // namespace
 
-Result<WritableSegment> create_log_segment(SegmentFiles& files, SegmentId segment_id, std::uint64_t size,
-                                           bool zero_fill) {
+Result<WritableSegment> create_log_segment(SegmentFiles& files, SegmentId segment_id, std::uint64_t size) {
   SHOAL_ASSIGN(std::shared_ptr<File> file, files.create_segment(segment_id));
   Status status = file->allocate(size);
-  if (status && zero_fill) status = write_zeros(*file, size);
   if (status.code() == ErrorCode::kNoSpace) {
     size = 0;
     status = file->truncate(0);
@@ -87,15 +74,26 @@ SegmentPosition SegmentAllocator::begin_frame() {
   if (spare_ && (is_replacing_ || offset_ >= std::max(active_.size, context_.options.min_segment_bytes))) {
     active_ = *std::exchange(spare_, std::nullopt);
     offset_ = 0;
-    frame_count_ = 0;
+    zero_fill_end_ = 0;
     is_replacing_ = false;
   }
   return {active_.id, offset_};
 }
 
+std::uint64_t SegmentAllocator::plan_zero_fill(std::uint64_t estimated_frame_size) {
+  if (offset_ + estimated_frame_size < zero_fill_end_ || mean_frame_bytes_ > kMaxZeroFillMeanFrameBytes ||
+      estimated_frame_size > kZeroFillBytes / 2) {
+    return 0;
+  }
+  const std::uint64_t write_size =
+      std::min(align_up(estimated_frame_size) + kZeroFillBytes, align_down(get_preallocated_bytes()));
+  zero_fill_end_ = offset_ + write_size;
+  return write_size;
+}
+
 void SegmentAllocator::finish_frame(std::uint64_t frame_size) {
   offset_ += frame_size;
-  ++frame_count_;
+  mean_frame_bytes_ = (mean_frame_bytes_ * (kAveragedFrameCount - 1) + frame_size) / kAveragedFrameCount;
   current_interval_bytes_ += frame_size;
   if (offset_ > active_.size) catalog_.modify_usage(active_.id).allocated_bytes = offset_;
   if (!spare_ && preparation_.empty() &&
@@ -126,13 +124,11 @@ void SegmentAllocator::handle_tick() {
 }
 
 Task<> SegmentAllocator::prepare_spare(std::uint64_t size) {
-  const bool zero_fill = offset_ <= frame_count_ * kMaxZeroFillFrameBytes;
-  size = align_up(zero_fill ? std::min(size, kMaxZeroFillSegmentBytes) : size);
+  size = align_up(size);
   const SegmentId segment_id = next_segment_id_++;
-  Result<WritableSegment> segment =
-      co_await context_.run_on_disk(DiskQueue::kBackground, [files = files_, segment_id, size, zero_fill] {
-        return create_log_segment(*files, segment_id, size, zero_fill);
-      });
+  Result<WritableSegment> segment = co_await context_.run_on_disk(
+      DiskQueue::kBackground,
+      [files = files_, segment_id, size] { return create_log_segment(*files, segment_id, size); });
   catalog_.modify_usage(segment_id).allocated_bytes = segment ? segment->size : 0;
   if (segment) {
     spare_ = *std::move(segment);

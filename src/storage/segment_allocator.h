@@ -17,8 +17,7 @@ struct WritableSegment {
 };
 
 // Blocks. On a full disk the result has less preallocated space than `size`.
-Result<WritableSegment> create_log_segment(SegmentFiles& files, SegmentId segment_id, std::uint64_t size,
-                                           bool zero_fill);
+Result<WritableSegment> create_log_segment(SegmentFiles& files, SegmentId segment_id, std::uint64_t size);
 
 class SegmentAllocator {
  public:
@@ -32,6 +31,9 @@ class SegmentAllocator {
   [[nodiscard]] std::uint64_t get_preallocated_bytes() const {
     return active_.size - std::min(offset_, active_.size);
   }
+  // Returns the size to which the write of that frame is extended with zeros, for later frames to overwrite.
+  // It is 0 or at most get_preallocated_bytes().
+  std::uint64_t plan_zero_fill(std::uint64_t estimated_frame_size);
   void finish_frame(std::uint64_t frame_size);
 
   // Call once per reclaim_interval. While the load is low, replaces an oversized or mostly dead segment,
@@ -58,7 +60,8 @@ class SegmentAllocator {
   BlobCatalog& catalog_;
   WritableSegment active_;
   std::uint64_t offset_ = 0;
-  std::uint64_t frame_count_ = 0;  // In the active segment.
+  std::uint64_t zero_fill_end_ = 0;     // In the active segment.
+  std::uint64_t mean_frame_bytes_ = 0;  // A moving average.
   std::optional<WritableSegment> spare_;
   SegmentId next_segment_id_;
   bool is_replacing_ = false;

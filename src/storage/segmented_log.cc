@@ -174,12 +174,14 @@ Task<Result<Frame>> SegmentedLog::write_frame(Frame frame) {
 // A small frame goes from the event loop to the device. A large one would take the loop too long to encode,
 // and the kernel does not extend a file asynchronously.
 Future<Status> SegmentedLog::start_write(const std::shared_ptr<Frame>& frame) {
-  auto encode = [frame, file = allocator_.get_file(), salt = salt_, buffer = frame_buffer_] {
-    const std::size_t size = encode_frame(*frame, salt, *buffer).size();
-    return SyncedWrite{file, frame->header.position.offset, buffer->get_bytes(size)};
-  };
   std::uint64_t byte_count = 0;
   for (const LogEntryPointer& entry : frame->entries) byte_count += get_cache_charge(*entry);
+  if (allocator_.has_high_write_rate()) frame_buffer_->use_huge_pages();
+  auto encode = [frame, file = allocator_.get_file(), salt = salt_, buffer = frame_buffer_,
+                 min_size = allocator_.plan_zero_fill(byte_count)] {
+    const std::size_t size = encode_frame(*frame, salt, *buffer, min_size).size();
+    return SyncedWrite{file, frame->header.position.offset, buffer->get_bytes(size)};
+  };
   if (byte_count > kMaxEventLoopFrameBytes)
     return context_.run_on_disk(DiskQueue::kLog, [encode] { return write_and_sync(encode()); });
   SyncedWrite write = encode();

@@ -26,6 +26,27 @@ TEST_F(EngineLogTest, SyncsTheEntriesOfOneIterationTogether) {
   EXPECT_EQ(engine_->get_unsynced_bytes(), 0U);
 }
 
+TEST_F(EngineLogTest, WritesZerosOnlyAfterASmallFrameAndWithinTheSegment) {
+  constexpr std::uint64_t kSegmentBytes = 96 * kKiB;
+  StorageOptions options = make_small_options();
+  options.min_segment_bytes = kSegmentBytes;
+  for (const bool is_small : {true, false}) {
+    EngineFixture engine(simulation_, is_small ? "small-frame" : "large-frame", options);
+    simulator::FileContent& segment =
+        engine.get_machine().get_disk_image().find_node(fmt::format("segments/1-{:016x}", 1))->content;
+    segment.flip_bit(kSegmentBytes - 1, 0);
+    const std::string content = generate(is_small ? kKiB : 80 * kKiB);
+    engine.commit({{"Bkey", content}});
+    char last_byte = 0;
+    segment.read(kSegmentBytes - 1, {&last_byte, 1});
+    EXPECT_EQ(last_byte == 0, is_small);
+    EXPECT_EQ(segment.get_size(), kSegmentBytes);
+    engine.restart();
+    EXPECT_FALSE(engine->get_recovery_report().has_data_loss);
+    EXPECT_TRUE(engine.read_blob("Bkey")->view() == content);
+  }
+}
+
 TEST_F(EngineLogTest, StoresAnEntryLargerThanASegmentWithThousandsOfPayloads) {
   Operations operations{{"Blarge", generate(3 * kMiB)}};
   for (int index = 0; index < 3000; ++index)
