@@ -60,6 +60,15 @@ struct shoal_client {  // NOLINT(readability-identifier-naming): declared in the
     return thread.run_task([&] { return make_task(connection->volume); });
   }
 
+  // As run_task, for a task that resolves a path. Repeats it while inodes are freed after their lookup.
+  auto run_path_task(const auto& make_task) {
+    constexpr int kMaxAttemptCount = 100;
+    for (int attempt_count = 1;; ++attempt_count) {
+      auto result = run_task(make_task);
+      if (result.code() != shoal::ErrorCode::kStaleHandle || attempt_count == kMaxAttemptCount) return result;
+    }
+  }
+
   shoal::c_api::LoopThread thread;
   std::unique_ptr<shoal::c_api::Connection> connection;
   std::atomic<std::size_t> open_handle_count = 0;

@@ -18,7 +18,7 @@ extern "C" int shoal_opendir(shoal_client* client, const char* path, shoal_direc
     SHOAL_TRY(
         check_not_null({{"client", client}, {"path", path}, {"directory", static_cast<void*>(directory)}}));
     SHOAL_ASSIGN(std::unique_ptr<DirectoryStream> stream,
-                 client->run_task([&](Volume& volume) { return volume.open_directory(path); }));
+                 client->run_path_task([&](Volume& volume) { return volume.open_directory(path); }));
     *directory = new shoal_directory{.client = *client, .stream = std::move(stream)};
     ++client->open_handle_count;
     return {};

@@ -38,7 +38,7 @@ extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mod
     if ((flags & ~kSupportedOpenFlags) != 0 || (flags & O_ACCMODE) == O_ACCMODE) {
       return make_error(ErrorCode::kInvalidArgument, "flags={:#o} includes an unsupported flag", flags);
     }
-    return client->run_task([&](Volume& volume) -> Task<Status> {
+    return client->run_path_task([&](Volume& volume) -> Task<Status> {
       SHOAL_CO_ASSIGN(const Attributes inode, co_await volume.prepare_open(path, flags, mode));
       *file = new shoal_file{*client, flags, inode, volume.get_client().open_file(inode.inode_id), {}};
       ++client->open_handle_count;

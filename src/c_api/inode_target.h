@@ -17,9 +17,9 @@ struct PathTarget {
 
   template <typename TaskFactory>
   [[nodiscard]] auto run_task(const TaskFactory& make_task) const {
-    return client->run_task([&](Volume& volume) -> InodeTask<TaskFactory> {
+    return client->run_path_task([&](Volume& volume) -> InodeTask<TaskFactory> {
       SHOAL_CO_ASSIGN(Attributes inode, co_await volume.get_attributes(path, last_symlink));
-      co_return co_await make_task(volume, inode);
+      co_return map_missing_inode(co_await make_task(volume, inode));
     });
   }
 

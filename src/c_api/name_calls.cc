@@ -9,15 +9,16 @@ namespace {
 Status get_file_status(shoal_client* client, const char* path, LastSymlink last_symlink,
                        struct stat* status) {
   SHOAL_TRY(check_not_null({{"client", client}, {"path", path}, {"status", status}}));
-  SHOAL_ASSIGN(const Attributes inode,
-               client->run_task([&](Volume& volume) { return volume.get_attributes(path, last_symlink); }));
+  SHOAL_ASSIGN(const Attributes inode, client->run_path_task([&](Volume& volume) {
+    return volume.get_attributes(path, last_symlink);
+  }));
   *status = to_stat(inode);
   return {};
 }
 
 Status create_inode(shoal_client* client, const char* path, const NewFile& file) {
   SHOAL_TRY(check_not_null({{"client", client}, {"path", path}}));
-  return to_status(client->run_task([&](Volume& volume) { return volume.create_inode(path, file); }));
+  return to_status(client->run_path_task([&](Volume& volume) { return volume.create_inode(path, file); }));
 }
 
 }  // namespace
@@ -30,7 +31,7 @@ extern "C" int shoal_publish(shoal_client* client, const char* path, const void*
     SHOAL_ASSIGN(const RenameMode rename_mode, parse_rename_flags(flags));
     const Publication publication{
         path, {static_cast<const char*>(content), length}, mode & ALLPERMS, rename_mode};
-    return client->run_task(
+    return client->run_path_task(
         [&](Volume& volume) { return publish_file(client->thread.get_loop(), volume, publication); });
   });
 }
@@ -64,14 +65,14 @@ extern "C" int shoal_symlink(shoal_client* client, const char* target, const cha
 extern "C" int shoal_rmdir(shoal_client* client, const char* path) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"client", client}, {"path", path}}));
-    return client->run_task([&](Volume& volume) { return volume.remove_directory(path); });
+    return client->run_path_task([&](Volume& volume) { return volume.remove_directory(path); });
   });
 }
 
 extern "C" int shoal_unlink(shoal_client* client, const char* path) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"client", client}, {"path", path}}));
-    return client->run_task([&](Volume& volume) { return volume.remove_file(path); });
+    return client->run_path_task([&](Volume& volume) { return volume.remove_file(path); });
   });
 }
 
@@ -80,14 +81,15 @@ extern "C" int shoal_rename(shoal_client* client, const char* old_path, const ch
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"client", client}, {"old_path", old_path}, {"new_path", new_path}}));
     SHOAL_ASSIGN(const RenameMode mode, parse_rename_flags(flags));
-    return client->run_task([&](Volume& volume) { return volume.rename_entry(old_path, new_path, mode); });
+    return client->run_path_task(
+        [&](Volume& volume) { return volume.rename_entry(old_path, new_path, mode); });
   });
 }
 
 extern "C" int shoal_link(shoal_client* client, const char* old_path, const char* new_path) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"client", client}, {"old_path", old_path}, {"new_path", new_path}}));
-    return client->run_task([&](Volume& volume) { return volume.create_link(old_path, new_path); });
+    return client->run_path_task([&](Volume& volume) { return volume.create_link(old_path, new_path); });
   });
 }
 
@@ -96,7 +98,7 @@ extern "C" ssize_t shoal_readlink(shoal_client* client, const char* path, char* 
     SHOAL_TRY(check_not_null({{"client", client}, {"path", path}, {"buffer", buffer}}));
     if (size == 0) return Error{ErrorCode::kInvalidArgument, "size must be greater than 0"};
     SHOAL_ASSIGN(const std::string target,
-                 client->run_task([&](Volume& volume) { return volume.read_symlink(path); }));
+                 client->run_path_task([&](Volume& volume) { return volume.read_symlink(path); }));
     return target.copy(buffer, size);
   });
 }

@@ -35,7 +35,7 @@ Status PathWalker::push_components(std::string_view path) {
 
 Task<Status> PathWalker::push_link_target(InodeId inode_id) {
   if (++followed_link_count_ > kMaxFollowedLinkCount) co_return ErrorCode::kSymlinkLoop;
-  SHOAL_CO_ASSIGN(const std::string target, co_await client_.read_symlink(inode_id));
+  SHOAL_CO_ASSIGN(const std::string target, map_missing_inode(co_await client_.read_symlink(inode_id)));
   co_return push_components(target);
 }
 
@@ -78,7 +78,8 @@ Task<Result<std::optional<Attributes>>> PathWalker::find_inode(LastSymlink last_
     SHOAL_CO_TRY(co_await push_link_target(inode->inode_id));
     SHOAL_CO_TRY(co_await resolve_components());
   }
-  SHOAL_CO_ASSIGN(const Attributes directory, co_await client_.get_attributes(get_directory().inode_id));
+  SHOAL_CO_ASSIGN(const Attributes directory,
+                  map_missing_inode(co_await client_.get_attributes(get_directory().inode_id)));
   co_return std::optional(directory);
 }
 

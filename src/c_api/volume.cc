@@ -46,7 +46,7 @@ Task<Result<Attributes>> Volume::get_attributes(std::string_view path, LastSymli
 
 Task<Result<std::string>> Volume::read_symlink(std::string_view path) {
   SHOAL_CO_ASSIGN(const Attributes inode, co_await get_attributes(path, LastSymlink::kNoFollow));
-  co_return co_await client_.read_symlink(inode.inode_id);
+  co_return map_missing_inode(co_await client_.read_symlink(inode.inode_id));
 }
 
 Task<Result<std::unique_ptr<DirectoryStream>>> Volume::open_directory(std::string_view path) {
@@ -64,7 +64,7 @@ Task<Result<Attributes>> Volume::prepare_open(std::string_view path, int flags, 
   // Repeats when another client creates the name between the lookup and the create.
   while (true) {
     SHOAL_CO_ASSIGN(const std::optional<Attributes> inode, co_await walker.find_inode(last_symlink));
-    if (inode) co_return co_await open_existing_file(*inode, flags);
+    if (inode) co_return map_missing_inode(co_await open_existing_file(*inode, flags));
     if ((flags & O_CREAT) == 0) co_return ErrorCode::kNotFound;
     SHOAL_CO_TRY(check_new_name(walker, new_file.mode));
     const Result<Attributes> created =

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/result.h"
 #include "layout/placement.h"
 
 namespace shoal {
@@ -72,5 +73,12 @@ enum class SeekTarget : std::uint8_t { kData, kHole };
 enum class RenameMode : std::uint8_t { kReplace, kNoReplace };
 
 enum class ExtendedAttributeMode : std::uint8_t { kCreateOrReplace, kCreate, kReplace };
+
+// For a request that names an inode, not a directory entry. The path may name another inode by now, so a
+// missing one is kStaleHandle, on which the kernel or the C API resolves the path again.
+template <typename T>
+Result<T> map_missing_inode(Result<T> result) {
+  return result.code() == ErrorCode::kNotFound ? Result<T>(ErrorCode::kStaleHandle) : std::move(result);
+}
 
 }  // namespace shoal

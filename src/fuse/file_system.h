@@ -113,13 +113,6 @@ class FileSystem {
   Request make_request(fuse_req_t handle);
   void finish_request(Request& request, const Status& status);
 
-  // For a request that names an inode, not a directory entry: a missing inode is ESTALE, on which the
-  // kernel resolves the caller's path again.
-  template <typename T>
-  static Result<T> map_missing_inode(Result<T> result) {
-    return result.code() == ErrorCode::kNotFound ? Result<T>(ErrorCode::kStaleHandle) : std::move(result);
-  }
-
   // As map_missing_inode, but a missing directory has the attributes that were seen last.
   Result<Attributes> map_missing_node(NodeId node_id, Result<Attributes> fetched) const;
 

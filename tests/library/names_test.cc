@@ -1,3 +1,6 @@
+#include <atomic>
+#include <thread>
+
 #include "library/library_test.h"
 #include "rpc/credentials.h"
 #include "settings/client_settings.h"
@@ -51,6 +54,20 @@ TEST_F(LibraryTest, InvalidPathsFailAsOnLinux) {
   EXPECT_EQ(shoal_unlink(client_, "file/"), -ENOTDIR);
   EXPECT_EQ(shoal_rename(client_, "file", "other/", 0), -ENOTDIR);
   EXPECT_EQ(try_open(client_, "other/", O_WRONLY | O_CREAT), -EISDIR);
+}
+
+// A replaced directory is freed at once, as any other inode is 20 s after its replacement.
+TEST_F(LibraryTest, PathIsResolvedAgainIfItsInodeIsFreedDuringTheCall) {
+  ASSERT_EQ(shoal_mkdir(client_, "/name", 0777), 0);
+  std::atomic<bool> is_finished = false;
+  const std::jthread replacer([&] {
+    for (int index = 0; index < 90; ++index) {
+      EXPECT_EQ(shoal_mkdir(client_, "/new", 0777), 0);
+      EXPECT_EQ(shoal_rename(client_, "/new", "/name", 0), 0);
+    }
+    is_finished = true;
+  });
+  while (!is_finished) ASSERT_EQ(shoal_chmod(observer_, "/name", 0700), 0) << shoal_get_last_error();
 }
 
 TEST_F(LibraryTest, LinksRenamesAndRemovesNames) {
