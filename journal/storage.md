@@ -22,6 +22,7 @@ alternating runs, p50 was 290, 364 and 708 µs with zero fill, and 398, 1,654 an
 1.48 MB for each entry against 1.05 MB and gained nothing (0.54, 0.67, 0.85 GB/s against 0.62, 0.64, 0.86).
 
 Choice: zero-fill the next segment only while frames average 32 KiB or less. The threshold itself was not tuned.
+Small frames now write the zeros themselves ([library-latency.md](library-latency.md)).
 Recycling dead segments would avoid the second write, but was not built: payloads stay in their segments, so few die
 whole at the rate at which new ones are needed.
 

@@ -32,7 +32,7 @@ class SegmentAllocator {
     return active_.size - std::min(offset_, active_.size);
   }
   // Returns the size to which the write of that frame is extended with zeros, for later frames to overwrite.
-  // It is 0 or at most get_preallocated_bytes().
+  // It is 0 or at most get_preallocated_bytes(). No later frame may start before this write has completed.
   std::uint64_t plan_zero_fill(std::uint64_t estimated_frame_size);
   void finish_frame(std::uint64_t frame_size);
 
