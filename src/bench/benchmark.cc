@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "bench/benchmark.h"
 
 #include <cstdlib>
@@ -9,7 +10,7 @@
 namespace shoal::bench {
 namespace {
 
-constexpr Duration kProgressInterval = 1s;
+const Duration kProgressInterval = KNOB(IV, 1000) * 1ms;
 constexpr Duration kDrainPollInterval = 10ms;
 
 class Benchmark {

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 // Client::create and Client::link.
 #include "client/client.h"
 #include "client/steps.h"
@@ -64,6 +65,7 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
                ? create_directory_elsewhere(transaction, std::move(name), file, attributes)
                : create_in_entry_slot(transaction, std::move(name), file, attributes);
   }));
+  if (K(4)) { pb::Entry e; e.set_inode_id(attributes.inode_id()); e.set_file_type(attributes.mode() & S_IFMT); session_->set_hint(location, &e); } //TRACE
   co_return session_->import_attributes(attributes);
 }
 

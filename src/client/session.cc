@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "client/session.h"
 
 #include <algorithm>
@@ -39,7 +40,9 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
   retry_id.set_lane(lane);
   retry_id.set_sequence(allocate_sequence());
   retry_id.set_started_at(router.get_clock());
+const long tid = id + retry_id.sequence(); TR(3, tid); //TRACE
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
+TR(4, tid); //TRACE
   // A request that timed out may still be on its way, and needs its lane's record to take effect only once.
   if (reply.get_code() != ErrorCode::kTimeout) free_lanes_.push_back(lane);
   co_return reply;

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "raft/append_scheduler.h"
 
 #include <absl/container/inlined_vector.h>
@@ -16,16 +17,30 @@ constexpr int kMaxTickCount = 5;
 }  // namespace
 
 AppendScheduler::AppendScheduler(Node& node, Quorum& quorum)
-    : node_(node), quorum_(quorum), timer_(node.loop), send_call_(node.loop, [this] {
-        // The followers' path is the longer one, so their messages leave before the local write starts.
-        send_to_majority();
-        node_.engine.request_sync();
-      }) {}
+    : node_(node), quorum_(quorum), timer_(node.loop), send_call_(node.loop, [this] { start_batch(); }) {}
 
 void AppendScheduler::release(LogIndex last_index, bool needs_all_members) {
   last_index_ = last_index;
   needs_all_members_ |= needs_all_members;
+  if (!K(0) || needs_all_members_ || (K(9) ? node_.applier.get_applied_index() : node_.engine.get_durable_index()) >= batch_end_index_) {
+    send_call_.schedule();
+  } else if (tick_count_ == 0) {
+    start_tick();
+  }
+}
+
+bool AppendScheduler::handle_durable() {
+  if (last_index_ == batch_end_index_) return false;
+  if (K(9) && node_.applier.get_commit_index() < batch_end_index_) return false; //TRACE
   send_call_.schedule();
+  return true;
+}
+
+// The followers' path is the longer one, so their messages leave before the local write starts.
+void AppendScheduler::start_batch() {
+  batch_end_index_ = last_index_;
+  send_to_majority();
+  node_.engine.request_sync();
 }
 
 void AppendScheduler::send_to_majority() {
@@ -37,7 +52,7 @@ void AppendScheduler::send_to_majority() {
   }
   const std::size_t needed_count = voter_count / 2;
   if (std::exchange(needs_all_members_, false) || voters.size() <= needed_count ||
-      node_.options.minority_delay == 0s) {
+      K(6) < 0 || node_.options.minority_delay == 0s) {
     return send_to_all();
   }
   std::ranges::sort(voters, std::greater(), [](const Replicator* voter) {
@@ -49,7 +64,7 @@ void AppendScheduler::send_to_majority() {
 
 void AppendScheduler::start_tick() {
   ++tick_count_;
-  timer_.start(node_.options.minority_delay, [this, index = last_index_] {
+  timer_.start(K(6) ? Duration(K(6) * 1ms) : node_.options.minority_delay, [this, index = last_index_] {
     const bool is_majority_late = node_.applier.get_commit_index() < index;
     if (is_majority_late || tick_count_ == kMaxTickCount ||
         last_index_ - last_index_sent_to_all_ >= kMinorityBatchEntryCount)

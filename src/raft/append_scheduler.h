@@ -17,8 +17,11 @@ class AppendScheduler {
 
   // With `needs_all_members`, no member waits.
   void release(LogIndex last_index, bool needs_all_members);
+  // Returns true if it starts the next batch.
+  bool handle_durable();
 
  private:
+  void start_batch();
   void send_to_majority();
   void start_tick();
   void send_to_all();
@@ -26,6 +29,7 @@ class AppendScheduler {
   Node& node_;
   Quorum& quorum_;
   LogIndex last_index_ = 0;
+  LogIndex batch_end_index_ = 0;
   LogIndex last_index_sent_to_all_ = 0;
   bool needs_all_members_ = false;
   int tick_count_ = 0;  // 0 while no entry is withheld.

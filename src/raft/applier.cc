@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "raft/applier.h"
 
 #include "raft/node.h"
@@ -41,7 +42,7 @@ void Applier::apply_entries() {
   for (int entry_count = 0; has_applicable_entry(); ++entry_count) {
     const LogEntryPointer entry = node_.engine.find_cached_entry(get_applied_index() + 1);
     // No reply waits for a follower to apply, so it first starts its write and sends its acknowledgement.
-    if (!entry || entry_count == kMaxBatchEntryCount || !node_.leader) {
+    if (!entry || later || K(1) == 2 || (K(7) && entry_count == K(7)) || entry_count == kMaxBatchEntryCount || !node_.leader) {
       continuation_.spawn(continue_later());
       return;
     }
@@ -64,8 +65,10 @@ Task<> Applier::continue_later() {
       if (entries.code() != ErrorCode::kOutOfRange) node_.fail(entries.error());
       continue;
     }
+    int n = 0;
     for (const LogEntryPointer& entry : *entries) {
       if (has_applicable_entry()) apply_entry(*entry);
+      if (++n == (node_.leader ? K(7) : K(3))) { deadline = {}; break; }
     }
   }
 }

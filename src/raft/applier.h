@@ -24,6 +24,7 @@ class Applier {
   void pause();
   void resume();
 
+  bool later = false;
  private:
   [[nodiscard]] bool has_applicable_entry() const;
   void apply_entry(const LogEntry& entry);

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "raft/follower.h"
 
 #include "raft/node.h"
@@ -20,6 +21,7 @@ void Follower::handle_append(Packet packet, ReplyPath path) {
   stream_.leader_id = path.member_id;
   stream_.connection_id = path.connection_id;
   stream_.received_index = std::max(stream_.received_index, append.previous_index() + append.terms_size());
+TR(11, stream_.received_index); //TRACE
   const bool needs_sync = get_matched_durable_index() < stream_.received_index;
   if (needs_sync) node_.engine.request_sync();
   if (path.responder || !needs_sync) acknowledge(std::move(path));

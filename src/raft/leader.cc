@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "raft/leader.h"
 
 #include "raft/node.h"
@@ -15,6 +16,7 @@ Leader::Leader(Node& node)
       membership_call_(node.loop, [this] { converge_membership(); }) {}
 
 void Leader::start(const Ballot& ballot) {
+  node_.engine.set_serving(true);
   append_membership(node_.memberships.get_latest());
   quorum_.confirm_voters(ballot, first_index_);
   node_.load_meter.restart_window();
@@ -22,6 +24,7 @@ void Leader::start(const Ballot& ballot) {
 }
 
 void Leader::stop() {
+  node_.engine.set_serving(false);
   proposals_.fail_all();
   heartbeats_.fail_waiters();
   if (is_serving_) node_.state_machine.stop_leading();
@@ -84,7 +87,10 @@ void Leader::observe_incarnation(RemoteMember& member, const wire::Envelope& rep
 
 void Leader::handle_durable() {
   disk_lag_ = Duration::zero();
+  proposals_.handle_durable();
+  if (K(1) && proposals_.get_released_index() > node_.engine.get_durable_index()) node_.applier.later = true;
   advance_commit_index();
+  node_.applier.later = false;
 }
 
 void Leader::advance_commit_index() {
@@ -92,6 +98,7 @@ void Leader::advance_commit_index() {
       node_.engine.get_durable_index(), 0,
       [](const auto& member) { return member.replicator.get_match_index(); });
   if (index >= first_index_) node_.applier.advance_commit_index(index);
+  if (K(9) && node_.applier.get_applied_index() == node_.applier.get_commit_index()) proposals_.handle_durable(); //TRACE
   continue_transfer();
 }
 

@@ -182,8 +182,8 @@ void Node::handle_reply(MemberId member_id, const wire::Envelope& reply) {
 void Node::handle_durable() {
   if (!is_running()) return;
   if (!leader) follower.handle_durable();
-  applier.apply_entries();
   if (leader) leader->handle_durable();
+  applier.apply_entries();
 }
 
 void Node::set_known_leader(const pb::RaftMember& member) {

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "raft/proposals.h"
 
 #include "raft/node.h"
@@ -85,6 +86,7 @@ LogIndex Proposals::append_entry(std::shared_ptr<LogEntry> entry) {
 
 void Proposals::append_proposal(Proposal proposal) {
   proposal.index = append_entry(std::move(proposal.entry));
+TR(7, proposal.index); //TRACE
   appended_.push_back(std::move(proposal));
 }
 
@@ -108,6 +110,7 @@ void Proposals::flush() {
 
 void Proposals::handle_applied_entry(LogIndex index, std::any result) {
   if (appended_.empty() || appended_.front().index != index) return;
+TR(8, index); //TRACE
   const std::uint64_t byte_count = appended_.front().byte_count;
   appended_.front().promise.set_value(std::move(result));
   appended_.pop_front();

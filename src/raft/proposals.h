@@ -23,6 +23,7 @@ class Proposals {
   void append_unconditionally(std::shared_ptr<LogEntry> entry);
   // Releases every appended entry.
   void flush();
+  bool handle_durable() { return append_scheduler_.handle_durable(); }
   void handle_applied_entry(LogIndex index, std::any result);
 
   // Sends every member the whole log at once, and appends no proposal until resume() is called.

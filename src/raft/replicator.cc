@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "raft/replicator.h"
 
 #include "raft/node.h"
@@ -130,6 +131,7 @@ void Replicator::handle_accepted(const wire::AppendAccepted& accepted) {
   if (rebuild_index_ || accepted.received_index() > node_.engine.get_last_index()) return;
   if (const LogIndex index = std::min(accepted.durable_index(), accepted.received_index());
       index > match_index_) {
+TR(12, index); //TRACE
     match_index_ = index;
     stalled_tick_count_ = 0;
   }

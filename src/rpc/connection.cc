@@ -1,6 +1,10 @@
+#include "../x/trace.h" //TRACE
 #include "rpc/connection.h"
 
 #include <array>
+#include <atomic>
+#include <thread>
+thread_local bool is_set_leader = false;
 #include <cerrno>
 
 namespace shoal {
@@ -21,6 +25,15 @@ Error make_closure_error(bool is_before_first_frame) {
 
 }  // namespace
 
+struct Sender {
+  std::array<std::pair<int, std::string>, 256> ring;
+  alignas(64) std::atomic<unsigned> head{0};
+  alignas(64) std::atomic<unsigned> tail{0};
+  Sender() { std::thread([this] { for (unsigned t = 0;; tail = ++t) {
+    for (int i = 0; head == t; ++i) { if (i > 6000) head.wait(t); __builtin_ia32_pause(); }
+    for (std::string_view s = ring[t % 256].second; !s.empty();) { auto n = ::send(ring[t % 256].first, s.data(), s.size(), MSG_NOSIGNAL); if (n > 0) s.remove_prefix(n); else if (errno != EAGAIN) break; }
+  } }).detach(); }
+};
 struct Connection::HandshakeStep {
   std::string input;  // Afterwards, the bytes that follow the handshake.
   std::string output;
@@ -200,6 +213,15 @@ Status Connection::encrypt_batch(std::string& ciphertext) {
 // Replaces unsent_ciphertext_ with the part of `ciphertext` that the socket does not take.
 Status Connection::write_socket(std::string_view ciphertext) {
   if (ciphertext.empty()) return {};
+  static Sender* sender = nullptr;
+  if (K(16) && is_set_leader) {
+    if (!sender) sender = new Sender;
+    while (sender->head - sender->tail >= 250) {}
+    auto& e = sender->ring[sender->head % 256]; e.first = socket_.get(); e.second = ciphertext;
+    ++sender->head; sender->head.notify_one();
+    return {};
+  }
+  while (sender && sender->head != sender->tail) {}
   const ssize_t size = ::send(socket_.get(), ciphertext.data(), ciphertext.size(), MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) return make_socket_error(errno, "send");
   std::string(ciphertext.substr(std::max<ssize_t>(size, 0))).swap(unsent_ciphertext_);

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "rpc/send_queue.h"
 
 namespace shoal {
@@ -11,7 +12,7 @@ constexpr std::size_t kMaxTailSize = 48 * kKiB;
 }  // namespace
 
 void SendQueue::append_frame(const Frame& frame) {
-  if (tail_.empty()) tail_.reserve(kInitialTailCapacity);
+  if (tail_.empty()) tail_.reserve(K(17) ? kMaxTailSize + kMinSharedFieldSize - 1 : kInitialTailCapacity);
   const std::size_t previous_size = tail_.size();
   append_frame_prefix(tail_, frame);
   size_ += tail_.size() - previous_size;

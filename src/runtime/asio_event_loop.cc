@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 // Asio handlers only record events. The loop dispatches them after io_context::poll has returned, which is
 // what bounds an iteration and gives defer() its meaning.
 #include "runtime/asio_event_loop.h"
@@ -130,7 +131,9 @@ std::mt19937_64 create_random_engine() {
 class AsioEventLoop::Implementation {
  public:
   void run_iteration() {
+TR(1); //TRACE
     wait_for_events();
+TR(2); //TRACE
     // Read before any callback, so that a timer which this iteration starts runs after its output.
     const MonotonicTime start_time = std::chrono::steady_clock::now();
     queues.ready.run_generation();

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "runtime/spinner.h"
 
 #include <algorithm>
@@ -31,6 +32,7 @@ bool poll_until_timeout(SpinPolicy& policy, MonotonicTime start_time, Duration t
                         absl::FunctionRef<bool()> poll) {
   for (MonotonicTime time = start_time; time - start_time < timeout;) {
     if (poll()) return true;
+    for (long i = K(10); i > 0; --i) __builtin_ia32_pause();
     std::this_thread::yield();
     const MonotonicTime previous_time = std::exchange(time, get_time());
     if (time - previous_time >= kContentionThreshold) {
@@ -44,7 +46,7 @@ bool poll_until_timeout(SpinPolicy& policy, MonotonicTime start_time, Duration t
 }  // namespace
 
 Duration SpinPolicy::get_spin_duration(MonotonicTime time, bool is_completion_expected) const {
-  if (mean_work_ > options_.max_mean_work || time < resume_time_) return 0s;
+  if (mean_work_ > (K(5) ? Duration(K(5) * 1us) : K(12) && options_.max_mean_work > 50us ? Duration(K(12) * 1us) : options_.max_mean_work) || time < resume_time_) return 0s;
   if (is_completion_expected) return options_.max_duration;
   if (mean_wait_ > kMaxMeanWaitFactor * options_.max_duration) return 0s;
   return long_spin_hit_rate_ >= kMinLongSpinHitRate ? options_.max_duration : get_short_spin_duration();

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "server/garbage_collector.h"
 
 #include <algorithm>
@@ -27,7 +28,7 @@ GarbageCollector::GarbageCollector(LeaderContext& context) : context_(context) {
 
 Task<> GarbageCollector::repeat(Collection collect, Duration period) {
   while (true) {
-    co_await sleep_for(context_.loop, period);
+    co_await sleep_for(context_.loop, K(8) && period == 1s ? 100ms : period);
     if (const Status status = co_await (this->*collect)(); !status) {
       context_.loop.get_logger().debug("garbage collection will be repeated: {}", status.error().to_string());
     }

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "server/set_service.h"
 
 #include <array>
@@ -9,6 +10,7 @@
 #include "server/request_validation.h"
 #include "server/set_leader.h"
 
+extern thread_local bool is_set_leader;
 namespace shoal {
 namespace {
 
@@ -44,6 +46,7 @@ class ReplicaSetService final : public SetService {
   }
 
   void start_leading() override {
+    is_set_leader = true;
     leader_.emplace(machine_, log_, transport_, layout_);
     is_handing_over_ = false;
     leading_started_.notify_all();
@@ -125,6 +128,7 @@ class ReplicaSetService final : public SetService {
     if (status) status = check_recipient(*request);
     if (!status) co_return send_refusal(context, *request, status);
 
+const long tid = request->retry_id().session_id() + request->retry_id().sequence(); TR(5, tid); //TRACE
     request->clear_volume_id();
     const int operation = request->operation_case();
     ++request_counts_[operation];
@@ -133,6 +137,7 @@ class ReplicaSetService final : public SetService {
     SetReply reply;
     co_await leader_->handle_request(peer.connection_id, *request, std::move(message.payloads), reply);
     send_reply(context, reply);
+TR(6, tid); //TRACE
     request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
   }
 

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "storage/buffered_index.h"
 
 namespace shoal::storage {
@@ -77,7 +78,7 @@ void BufferedIndex::remove(std::string_view key) {
 
 bool BufferedIndex::should_freeze() const {
   return active_layer_->get_byte_count() >=
-         std::min(context_.options.memory_bytes / kActiveLayerDivisor, kMaxLayerBytes);
+         std::min(context_.options.memory_bytes / kActiveLayerDivisor, K(18) ? K(18) * kMiB : kMaxLayerBytes);
 }
 
 bool BufferedIndex::is_backlogged() const {

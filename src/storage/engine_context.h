@@ -21,6 +21,7 @@ struct EngineContext {
   StorageCallbacks callbacks;
   StorageStatistics statistics;
   StorageSpace space;
+  bool is_serving = false;
   bool has_failed = false;  // Once true, nothing more is written.
 
   void report_fatal_error(const Error& error) {

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "storage/generation.h"
 
 #include <algorithm>
@@ -43,7 +44,7 @@ void Generation::put_blob(std::string_view key, std::size_t payload_index) {
     const Bytes& content = entry->payloads[payload_index];
     if (content.size() <= context_.options.max_inline_blob_bytes) {
       location.inline_content = content.view();
-    } else {
+    } else if (!K(11) || context_.is_serving) {
       blob_reader_.add_to_cache(location.position, content);
     }
   }

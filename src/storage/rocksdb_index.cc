@@ -14,6 +14,7 @@
 
 #include "common/units.h"
 #include "storage/filtered_index.h"
+#include "storage/index_pacer.h"
 
 namespace shoal {
 namespace {
@@ -26,6 +27,7 @@ constexpr double kFilterBitsPerKey = 10;
 // A table is compacted early if any window of its keys holds this many tombstones.
 constexpr std::size_t kTombstoneWindowSize = 8192;
 constexpr std::size_t kTombstoneTriggerCount = 4096;
+constexpr std::size_t kBatchOverheadBytesPerWrite = 8;
 
 Status convert_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return {};
@@ -57,7 +59,7 @@ Status scan_range(rocksdb::DB& database, rocksdb::ReadOptions options, std::stri
 
 class RocksDbIndex final : public Index, public std::enable_shared_from_this<RocksDbIndex> {
  public:
-  explicit RocksDbIndex(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+  RocksDbIndex(std::unique_ptr<rocksdb::DB> database, rocksdb::Options options) : database_(std::move(database)), options_(std::move(options)) {}
 
   Result<std::optional<std::string>> get(std::string_view key) override {
     return get_value(*database_, read_options_, key);
@@ -68,7 +70,10 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   }
 
   Status write(std::span<const IndexWrite> writes) override {
-    rocksdb::WriteBatch batch;
+    std::size_t batch_bytes = 0;
+    for (const IndexWrite& write : writes)
+      batch_bytes += write.key.size() + write.value.value_or("").size() + kBatchOverheadBytesPerWrite;
+    rocksdb::WriteBatch batch(batch_bytes);
     for (const IndexWrite& write : writes) {
       SHOAL_TRY(convert_status(write.value ? batch.Put(write.key, *write.value) : batch.Delete(write.key),
                                "write"));
@@ -76,7 +81,9 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     rocksdb::WriteOptions options;
     options.disableWAL = true;
 
-    return run_resuming("write", [&] { return database_->Write(options, &batch); });
+    SHOAL_TRY(run_resuming("write", [&] { return database_->Write(options, &batch); }));
+    storage::update_index_rate_limit(*database_, options_);
+    return {};
   }
 
   Status flush() override {
@@ -120,6 +127,7 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   }
 
   std::unique_ptr<rocksdb::DB> database_;
+  const rocksdb::Options options_;
   rocksdb::ReadOptions read_options_;
 };
 
@@ -174,7 +182,6 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   options.max_file_opening_threads = 1;
   options.max_open_files = 512;
   options.allow_fallocate = false;
-  options.bytes_per_sync = kMiB;
   options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;
   options.info_log = std::make_shared<WarningLogger>();
@@ -192,10 +199,12 @@ class RocksDbIndexFactory final : public IndexFactory {
   Result<std::shared_ptr<Index>> open_index(const std::string& name) override {
     // RocksDB logs an error if it has to create the directory itself.
     SHOAL_TRY(convert_status(options_.env->CreateDirIfMissing(directory_ / name), "create"));
+    rocksdb::Options options = options_;
+    storage::add_index_rate_limiters(options);
     rocksdb::DB* database = nullptr;
-    SHOAL_TRY(convert_status(rocksdb::DB::Open(options_, directory_ / name, &database), "open"));
+    SHOAL_TRY(convert_status(rocksdb::DB::Open(options, directory_ / name, &database), "open"));
     return storage::create_filtered_index(
-        std::make_shared<RocksDbIndex>(std::unique_ptr<rocksdb::DB>(database)),
+        std::make_shared<RocksDbIndex>(std::unique_ptr<rocksdb::DB>(database), std::move(options)),
         memory_bytes_ / kKeyFilterDivisor);
   }
 

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "storage/segment_allocator.h"
 
 #include <algorithm>
@@ -73,8 +74,12 @@ std::uint64_t SegmentAllocator::get_base_size() const {
                     context_.options.min_segment_bytes, get_max_size());
 }
 
+bool SegmentAllocator::has_high_write_rate() const {
+  return std::max(previous_interval_bytes_, current_interval_bytes_) >= kBusyRate * context_.options.min_segment_bytes;
+}
+
 bool SegmentAllocator::is_busy() const {
-  if (previous_interval_bytes_ >= kBusyRate * context_.options.min_segment_bytes) return true;
+  if (has_high_write_rate()) return true;
   return previous_interval_bytes_ > 0 && tick_count_ % kLightLoadReclaimPeriod != 0;
 }
 
@@ -121,7 +126,7 @@ void SegmentAllocator::handle_tick() {
 }
 
 Task<> SegmentAllocator::prepare_spare(std::uint64_t size) {
-  const bool zero_fill = offset_ <= frame_count_ * kMaxZeroFillFrameBytes;
+  const bool zero_fill = offset_ <= frame_count_ * kMaxZeroFillFrameBytes * KNOB(ZF, 1);
   size = align_up(zero_fill ? std::min(size, kMaxZeroFillSegmentBytes) : size);
   const SegmentId segment_id = next_segment_id_++;
   Result<WritableSegment> segment =

@@ -37,6 +37,8 @@ class SegmentAllocator {
   // Call once per reclaim_interval. While the load is low, replaces an oversized or mostly dead segment,
   // because only the space of earlier segments can be freed.
   void handle_tick();
+  // True if the log has had a high write rate in this interval or the previous one.
+  [[nodiscard]] bool has_high_write_rate() const;
   // True if background work should yield to the log: always at a high write rate, mostly at a low one.
   [[nodiscard]] bool is_busy() const;
   // True if the log was not written in this interval or the previous one.

@@ -11,6 +11,9 @@ namespace {
 // They also keep a freshly written pack, with its padding, from qualifying again.
 constexpr std::uint64_t kMoveCostPerBlob = 512;
 constexpr std::uint64_t kMoveCostPerSegment = 2 * kDiskBlockSize;
+// A segment with this much live data is worth keeping as a sparse file. The unused end of a log segment would
+// otherwise cause a copy of all its blobs.
+constexpr std::uint64_t kMinSparseSegmentBytes = 4 * kMiB;
 constexpr std::uint64_t kMaxReadBytes = kMiB;
 
 std::vector<Hole> find_holes(std::span<const Extent> extents, std::uint64_t file_size) {
@@ -52,9 +55,13 @@ Result<CleaningPlan> plan_cleaning(SegmentFiles& files, SegmentId segment_id,
   const bool has_bulk =
       std::erase_if(live_extents, [](const Extent& extent) { return is_bulk(extent.size); }) > 0;
 
+  std::uint64_t sparse_size = file_size;
+  for (const Hole& hole : holes) sparse_size -= hole.length;
+  const std::uint64_t kept_size = live_bytes >= kMinSparseSegmentBytes ? sparse_size : file_size;
+
   CleaningPlan plan{.allocated_bytes = file_size};
-  if (has_bulk || file_size <= live_bytes + move_cost) {
-    for (const Hole& hole : holes) plan.allocated_bytes -= hole.length;
+  if (has_bulk || kept_size <= live_bytes + move_cost) {
+    plan.allocated_bytes = sparse_size;
     plan.holes = std::move(holes);
   }
   plan.garbage_bytes = plan.allocated_bytes - std::min(plan.allocated_bytes, live_bytes);

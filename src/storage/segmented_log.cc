@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "storage/segmented_log.h"
 
 #include <algorithm>
@@ -106,7 +107,7 @@ void SegmentedLog::evict_entries() {
     const std::uint64_t limit =
         context_.options.memory_bytes / (is_applied ? kAppliedCacheDivisor : kUnappliedCacheDivisor);
     const bool has_too_many_entries =
-        first_cached_index_ + kMaxAppliedCachedEntryCount <= directory_.get_applied_index();
+        first_cached_index_ + (K(11) ? (context_.is_serving ? 1024 : 16) : kMaxAppliedCachedEntryCount) <= directory_.get_applied_index();
     if (cached_bytes_ <= limit && !has_too_many_entries &&
         first_cached_index_ >= directory_.get_first_index())
       break;
@@ -151,6 +152,8 @@ Task<> SegmentedLog::write_frames() {
     co_await wait_for_iteration_end(context_.loop);
     while (index_.is_backlogged()) co_await sleep_for(context_.loop, kBacklogPollInterval);
     if (!has_pending_frame()) break;
+    static MonotonicTime last; if (K(14) && context_.loop.now() < last + K(14) * 1us) co_await sleep_for(context_.loop, last + K(14) * 1us - context_.loop.now());
+    last = context_.loop.now();
     Result<Frame> frame = co_await write_frame(collect_frame());
     if (frame) {
       finish_frame(*std::move(frame));
@@ -162,6 +165,7 @@ Task<> SegmentedLog::write_frames() {
 
 // A write that finds the disk full is repeated with the same content. A failed sync is never repeated.
 Task<Result<Frame>> SegmentedLog::write_frame(Frame frame) {
+TR(9, frame.header.first_index + frame.entries.size() - 1, frame.entries.size()); //TRACE
   const auto shared_frame = std::make_shared<Frame>(std::move(frame));
   while (true) {
     const Status status = co_await start_write(shared_frame);
@@ -174,17 +178,28 @@ Task<Result<Frame>> SegmentedLog::write_frame(Frame frame) {
 // A small frame goes from the event loop to the device. A large one would take the loop too long to encode,
 // and the kernel does not extend a file asynchronously.
 Future<Status> SegmentedLog::start_write(const std::shared_ptr<Frame>& frame) {
-  auto encode = [frame, file = allocator_.get_file(), salt = salt_, buffer = frame_buffer_] {
+  static auto huge = [] { auto b = std::make_shared<AlignedBuffer>(); b->allocate(2 * kMiB); return b; }();
+  auto encode = [frame, file = allocator_.get_file(), salt = salt_, buffer = K(13) ? huge : frame_buffer_] {
     const std::size_t size = encode_frame(*frame, salt, *buffer).size();
     return SyncedWrite{file, frame->header.position.offset, buffer->get_bytes(size)};
   };
   std::uint64_t byte_count = 0;
   for (const LogEntryPointer& entry : frame->entries) byte_count += get_cache_charge(*entry);
-  if (byte_count > kMaxEventLoopFrameBytes)
+  if (byte_count > (K(2) ? K(2) * kKiB : kMaxEventLoopFrameBytes))
     return context_.run_on_disk(DiskQueue::kLog, [encode] { return write_and_sync(encode()); });
   SyncedWrite write = encode();
   if (write.content.size() > allocator_.get_preallocated_bytes())
     return context_.run_on_disk(DiskQueue::kLog, [write] { return write_and_sync(write); });
+  if (K(15) && K(13)) {
+    static SegmentPosition end;
+    const auto pos = frame->header.position;
+    const std::uint64_t size = write.content.size(), pad = K(15) * kKiB;
+    if ((end.segment_id != pos.segment_id || pos.offset + size > end.offset) && size <= 64 * kKiB && size + pad <= allocator_.get_preallocated_bytes()) {
+      std::memset(huge->allocate(size + pad).data() + size, 0, pad);
+      write.content = huge->get_bytes(size + pad);
+      end = {pos.segment_id, pos.offset + size + pad};
+    }
+  }
   const Promise<Status> promise(context_.loop);
   context_.disk.submit_synced_write(std::move(write),
                                     [promise](Status status) { promise.set_value(std::move(status)); });
@@ -192,6 +207,7 @@ Future<Status> SegmentedLog::start_write(const std::shared_ptr<Frame>& frame) {
 }
 
 void SegmentedLog::finish_frame(Frame frame) {
+TR(10, frame.header.first_index + frame.entries.size() - 1, frame.header.frame_size); //TRACE
   const LogIndex previous_durable_index = directory_.get_last_index();
   allocator_.finish_frame(frame.header.frame_size);
   context_.statistics.logged_bytes += frame.header.frame_size;
@@ -246,6 +262,7 @@ Task<Result<std::vector<LogEntryPointer>>> SegmentedLog::read_entries(LogIndex f
   std::vector<LogEntryPointer> entries;
   std::uint64_t byte_count = 0;
   while (LogEntryPointer entry = find_loaded_entry(first_index + entries.size())) {
+    if (K(17)) { __builtin_prefetch(entry->command.data()); __builtin_prefetch(entry->command.data() + 64); __builtin_prefetch(entry->command.data() + 128); }
     byte_count += entry->get_byte_count();
     if (byte_count > max_bytes && !entries.empty()) break;
     entries.push_back(std::move(entry));

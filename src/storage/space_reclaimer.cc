@@ -66,6 +66,7 @@ Task<> SpaceReclaimer::run_pass() {
   if (candidates.empty() || (allocator_.is_busy() && garbage_bytes < min_busy_bytes)) co_return;
 
   pass_garbage_bytes_ = garbage_bytes;
+  was_busy_at_pass_start_ = allocator_.is_busy();
   state_.store_recovery_point(log_.get_directory().get_recovery_point());
   const std::shared_ptr<IndexReader> snapshot = state_.create_snapshot();
   const std::weak_ptr<const void> epoch = state_.get_pins().end_epoch();
@@ -110,6 +111,10 @@ Future<Status> SpaceReclaimer::run_on_segment(SegmentId segment_id, std::functio
         SHOAL_ASSIGN(const std::shared_ptr<File> file, files->open_segment(segment_id));
         return work(*file);
       });
+}
+
+bool SpaceReclaimer::should_abandon_moves() const {
+  return !was_busy_at_pass_start_ && allocator_.has_high_write_rate() && !context_.space.is_out_of_space;
 }
 
 bool SpaceReclaimer::should_pace_freeing() const {
@@ -167,7 +172,7 @@ Task<Status> SpaceReclaimer::shrink_segment(Candidate candidate, std::shared_ptr
   usage.has_dead_bulk = usage.bulk_bytes != candidate.usage.bulk_bytes;
   // The next pass frees the moved extents, after the index flush that makes their new locations durable.
   const std::span<const Extent> remaining = plan.extents_to_move;
-  for (std::size_t index = 0; index < remaining.size(); index += kMaxMovedBlobCount) {
+  for (std::size_t index = 0; index < remaining.size() && !should_abandon_moves(); index += kMaxMovedBlobCount) {
     const auto group = remaining.subspan(index, std::min(kMaxMovedBlobCount, remaining.size() - index));
     SHOAL_CO_TRY(co_await move_extents(segment_id, {group.begin(), group.end()}));
   }

@@ -31,6 +31,8 @@ class SpaceReclaimer {
   Task<> wait_for_readers(std::weak_ptr<const void> epoch, std::uint64_t garbage_bytes);
   void handle_failure(SegmentId segment_id, const Error& error);
   Future<Status> run_on_segment(SegmentId segment_id, std::function<Status(File&)> work);
+  // True if a load has started during a pass that it would have deferred.
+  [[nodiscard]] bool should_abandon_moves() const;
   [[nodiscard]] bool should_pace_freeing() const;
   // Frees `hole`, a few MiB at a time while should_pace_freeing().
   Task<Status> punch_hole(SegmentId segment_id, Hole hole);
@@ -44,6 +46,7 @@ class SpaceReclaimer {
   SegmentedLog& log_;
   const SegmentAllocator& allocator_;
   std::uint64_t pass_garbage_bytes_ = 0;
+  bool was_busy_at_pass_start_ = false;
   std::optional<SegmentPosition> pack_end_;  // The pack that receives moved blobs.
 };
 

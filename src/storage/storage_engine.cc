@@ -81,6 +81,7 @@ class Engine final : public StorageEngine {
   void set_callbacks(StorageCallbacks callbacks) override { context_.callbacks = std::move(callbacks); }
   [[nodiscard]] const RecoveryReport& get_recovery_report() const override { return report_; }
 
+  void set_serving(bool is_serving) override { context_.is_serving = is_serving; }
   void clear_data_loss() override {
     report_.has_data_loss = false;
     generations_.clear_data_loss();

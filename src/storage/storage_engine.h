@@ -123,6 +123,7 @@ class StorageEngine : public Store {
   [[nodiscard]] virtual const RecoveryReport& get_recovery_report() const = 0;
   // Call once the replica holds every committed entry again.
   virtual void clear_data_loss() = 0;
+  virtual void set_serving(bool is_serving) = 0;
 
   // Metadata: one opaque record (term, vote, member identity). Empty in a new directory.
   [[nodiscard]] virtual const std::string& get_metadata() const = 0;

@@ -96,7 +96,10 @@ void WriteLayer::append_ranges(std::string_view begin, std::string_view end, Ran
 }
 
 std::vector<OrderedKey> WriteLayer::sort_writes() const {
+  std::size_t key_count = 0;
+  for (const std::unique_ptr<Partition>& partition : partitions_) key_count += partition ? partition->writes.size() : 0;
   std::vector<OrderedKey> keys;
+  keys.reserve(key_count);
   for (const std::unique_ptr<Partition>& partition : partitions_) {
     if (!partition) continue;
     for (const TableSlot& slot : partition->writes) keys.emplace_back(*slot.write);

@@ -1,3 +1,4 @@
+#include "../x/trace.h" //TRACE
 #include "cli/local_cluster/node_processes.h"
 
 #include <absl/cleanup/cleanup.h>
@@ -21,6 +22,7 @@ constexpr Duration kKillTimeout = 60s;
 
 Result<pid_t> spawn_node(const LocalNode& node) {
   std::error_code directory_error;
+  if (KNOB(TOP, 0)) { std::filesystem::create_directories(node.directory.parent_path()); (void)!system(("chattr +T " + node.directory.parent_path().string()).c_str()); } //TRACE
   std::filesystem::create_directories(node.directory, directory_error);
   if (directory_error)
     return make_system_error(directory_error.value(), "cannot create directory " + node.directory.string());
