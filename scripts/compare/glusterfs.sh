@@ -11,6 +11,7 @@ run_gluster() {
 start_system() {
   # The sockets, pid files and logs have fixed paths. These mounts exist only in the namespace.
   mkdir -p state bricks logs /var/log/glusterfs
+  spread_subdirectories bricks
   mount --types tmpfs tmpfs /run
   mkdir /run/gluster
   mount --bind logs /var/log/glusterfs

@@ -78,6 +78,11 @@ stop_system() {
   return "$exit_code"
 }
 
+# Has ext4 put the subdirectories of $1 in different block groups, as `shoal cluster up` does for its servers.
+spread_subdirectories() {
+  chattr +T "$1" 2>/dev/null || true
+}
+
 (($(ip -oneline address | wc -l) == 0)) || exit_with_error "run scripts/compare.sh instead: it creates the namespaces"
 system=$1
 for argument in "${@:2}"; do parameters[${argument%%=*}]=${argument#*=}; done
@@ -92,6 +97,7 @@ ip link set lo up
 ip address add "$SERVER_ADDRESS/32" dev lo
 create_work_directory
 trap 'stop_system; remove_work_directory' EXIT
+spread_subdirectories .
 sync --file-system . # Completes the previous system's deletions.
 
 print_figure system "$system"
