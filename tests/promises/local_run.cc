@@ -46,6 +46,7 @@ std::vector<std::string> get_recorder_arguments(const LoadOptions& load, const f
                                         fmt::format("--library-clients={}", load.library_client_count),
                                         fmt::format("--widening-threshold={}", load.widening_threshold),
                                         fmt::format("--interval-scale={}", load.interval_scale)};
+  if (load.has_single_caller) arguments.emplace_back("--single-caller");
   for (const std::string& name : cluster.get_mount_names())
     arguments.push_back("--mount=" + (directory / name).string());
   return arguments;

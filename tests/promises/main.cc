@@ -14,6 +14,8 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
       ->check(CLI::Range(1, 16384));
   command.add_option("--interval-scale", options.interval_scale, "Multiplies the pauses between calls")
       ->check(CLI::Range(1, 1000));
+  command.add_flag("--single-caller", options.has_single_caller,
+                   "Make all calls on a mount from one thread, and omit the locks");
 }
 
 CLI::App* add_run_command(CLI::App& app, LocalRunOptions& options) {

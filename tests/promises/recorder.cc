@@ -24,7 +24,8 @@ class LanePlan {
     add_widening_workloads();
     add_file_workloads();
     add_shared_file_workloads();
-    add_lock_workloads();
+    // A single caller that waits for a lock could not unlock it for another lane.
+    if (!load.has_single_caller) add_lock_workloads();
     add_contended_workloads(clients);
   }
 
@@ -230,6 +231,7 @@ Result<ClientList> connect_clients(const RecorderOptions& options, RecordWriter&
   }
   for (const std::filesystem::path& mount_point : options.mount_points) {
     clients.emplace_back(mount_point.filename(), open_mount(mount_point), record);
+    if (options.load.has_single_caller) clients.back().start_caller_thread();
   }
   return clients;
 }

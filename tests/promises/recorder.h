@@ -13,6 +13,7 @@ struct LoadOptions {
   std::size_t library_client_count = 2;
   std::size_t widening_threshold = 2048;  // That of the volume.
   unsigned interval_scale = 1;            // Multiplies the pauses between calls.
+  bool has_single_caller = false;         // One thread makes all calls on each mount.
 };
 
 struct RecorderOptions {

@@ -3,9 +3,11 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "promises/caller_thread.h"
 #include "promises/file_system.h"
 #include "promises/record.h"
 
@@ -21,6 +23,9 @@ class RecordingClient {
   RecordingClient(std::string name, std::unique_ptr<FileSystem> file_system, RecordWriter& record)
       : name_(std::move(name)), file_system_(std::move(file_system)), record_(record) {}
 
+  // From now on, one thread makes all calls. Their times exclude the wait for it.
+  void start_caller_thread() { caller_thread_ = std::make_unique<CallerThread>(); }
+
   // Runs `function` and records it as `call`.
   Status record_change(Call call, const std::function<Status(FileSystem&)>& function) const {
     return to_status(record_observation(std::move(call), [&](FileSystem& file_system) -> Result<Observation> {
@@ -31,6 +36,21 @@ class RecordingClient {
 
   Result<Observation> record_observation(
       Call call, const std::function<Result<Observation>(FileSystem&)>& function) const {
+    if (!caller_thread_) return run_call(std::move(call), function);
+    std::optional<Result<Observation>> observation;
+    caller_thread_->run_function([&] { observation.emplace(run_call(std::move(call), function)); });
+    return *std::move(observation);
+  }
+
+  // Records a call whose times and result are already set.
+  void record_call(Call call) const {
+    call.client = name_;
+    record_.write_call(call);
+  }
+
+ private:
+  Result<Observation> run_call(Call call,
+                               const std::function<Result<Observation>(FileSystem&)>& function) const {
     call.client = name_;
     const auto pending_call = record_.begin_call(std::move(call));
     Result<Observation> observation = function(*file_system_);
@@ -42,16 +62,10 @@ class RecordingClient {
     return observation;
   }
 
-  // Records a call whose times and result are already set.
-  void record_call(Call call) const {
-    call.client = name_;
-    record_.write_call(call);
-  }
-
- private:
   std::string name_;
   std::unique_ptr<FileSystem> file_system_;
   RecordWriter& record_;
+  std::unique_ptr<CallerThread> caller_thread_;
 };
 
 using ClientList = std::vector<RecordingClient>;
