@@ -100,6 +100,16 @@ except for a damaged index.
 | 8 | 4315d69 | Network | 4,241,912 | 0 |
 | 8 | 4315d69 | Crashes | 4,819,163 | 0 |
 | 1, of 8 cores | 2c65712, with the third review's workloads | All 27 | 3,846,250 | 0 |
+| 8 | 9228a47 | Network | 3,201,566 | 0 |
+| 8 | 9228a47 | Upgrade | 3,178,423 | 0 |
+| 8 | 9228a47 | Crashes | 4,019,291 | 0 |
+| 8 | e790a8a | Crashes | 4,395,877 | 0 |
+| 1, of 8 cores | e790a8a; the file became 7823967 for the last restarts | All 27 | 3,099,064 | 0 |
+| 8 | 7823967 | Network | 2,535,180 | 1 of finding 9 |
+| 8 | 7823967 | Upgrade | 3,207,319 | 0 |
+| 1, of 8 cores | 7823967 | Single caller | 247,272 | 0 |
+| 1, of 8 cores | c2d74bd | Single caller | 295,854 | 0 |
+| 8 | c2d74bd | Four power losses of every server, growth, and each client cut off for 22 s | 1,841,341 | 0 |
 
 - **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
   holder; growth while a server is cut off and a mount is paused for 28 s; wall clock jumps of up to 5 hours.
@@ -110,6 +120,12 @@ except for a damaged index.
   These machines keep a completed `O_DIRECT` write and tear no 4 KiB block, so they cannot show a missing flush of the log.
   `strace` on a local cluster (db2942a) did instead: all 1,507 `io_submit` calls on segments had `RWF_DSYNC`, and an `fdatasync`
   followed the 580 plain writes.
+- **Upgrade:** 0.2.0 servers are upgraded one failure domain at a time, under old and new mounts and libraries. While the versions
+  are mixed: partitions, rebuilds of old and of new members, growth, a drain and power losses.
+- **Single caller:** `--single-caller` with killed, stopped and paused mounts, lost leaders, growth and `kill-all`. Each mount's
+  [reply thread](reply-thread.md) used 13% to 21% of a core, so it was active.
+- From 9228a47 on, the eight machines have four mounts. Network also drains a set under packet loss, and Crashes includes
+  three power losses on slow disks.
 - **Mixed:** four of those faults in 105 s: the split with a client on each side, the cut-off lease holder, the power loss with
   two replicas returning, and growth with two power losses.
 
@@ -125,6 +141,8 @@ except for a damaged index.
 | 6 | About 23 s pass after a full disk's files are removed until half of the space is reported free | Remains |
 | 7 | Lock waiters poll, so one can starve: 42 s under slow disks and power losses, while other clients took that lock about 60 times | Remains, and is documented |
 | 8 | While one thread was in `ftruncate`, a `stat` on the same mount returned the old size, after both mounts had seen the new one | Narrowed in 1db9e36; a small window remains and is documented ([mount](mount.md)). The rule was not relaxed |
+| 9 | `shoal_readlink` returned `ENOENT` for a link that was only ever replaced. Its client was cut off for 22 s during the call, and the inode that it had looked up was freed | Fixed in c2d74bd: every path call of the library resolves the path again. Four such calls across a later cut-off were right, but we cannot tell whether any was between its two requests |
+| 10 | A reader waited 27 s for a writer whose mount was paused for 28 s, during a partition and a growth | Not traced. Probably finding 5, since leaders changed and slots moved meanwhile |
 
 Finding 8 was 1 call in 2.5 million. A loop of truncations beside six threads of `stat` and `read` made it 407 in 43,066, without
 any fault. The first guess, a stale cache in the mount, was wrong: none of 58,000 logged GETATTR replies was stale, and the kernel

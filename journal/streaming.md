@@ -176,7 +176,8 @@ Writes to one saturated set are still repeated. Four mounts wrote 96 MiB each, w
 | 3 | 24 | 17, 18, 13 | 175 to 289 | 20, 20, 18 | 135 to 211 |
 | 6 | 48 | 43, 46, 48 | 100 to 115 | 45, 43, 45 | 102 to 124 |
 
-Our guess, not traced: those chunks have arrived and wait for replication, so the client's connection is idle when the timeout expires.
+Two guesses, neither traced: the leader refuses chunks beyond 64 MiB of pending proposals; or the chunks wait for replication, so
+the client's connection is idle when the timeout expires.
 
 A leader sends each written byte to both followers, so it accepts at most half its link's rate. With 0.2.0:
 
@@ -187,9 +188,12 @@ A leader sends each written byte to both followers, so it accepts at most half i
 | 3 machines, three servers each; one leader on each | 71 | 48 | 41, 41, 41 |
 | 6 machines, three servers each; one machine led three of the six sets | 48 | 95 | 44, 42, 41 |
 
-With several servers on a machine, writes use every link only if the leaders are spread over the machines. Nothing spreads
-them: the election jitter chooses the first ones, and a rolling restart leaves none on the last machine. After one (b390fd4), the three
+With several servers on a machine, writes use every link only if the leaders are spread over the machines. Nothing spread
+them: the election jitter chose the first ones, and a rolling restart left none on the last machine. After one (b390fd4), the three
 machines led 1, 2 and 0 sets, and a stream of 256 MiB wrote 32, 33 and 33 MiB/s. The six led 2, 1, 0, 3, 0 and 0, and it wrote 43, 41 and 41.
+
+Since 6aa4e28 the controller evens them out. On 7823967, each of the six machines led one set about 10 s after a rolling restart under
+load, and a stream of 512 MiB wrote 67, 72 and 71 MiB/s: 75% of the limit. What limits the rest was not investigated.
 
 ## Rebuilding a replica that is more than half full
 
