@@ -104,11 +104,12 @@ except for a damaged index.
 | 8 | 9228a47 | Upgrade | 3,178,423 | 0 |
 | 8 | 9228a47 | Crashes | 4,019,291 | 0 |
 | 8 | e790a8a | Crashes | 4,395,877 | 0 |
-| 1, of 8 cores | e790a8a; the file became 7823967 for the last restarts | All 27 | 3,099,064 | 0 |
+| 1, of 8 cores | e790a8a; 7823967 replaced the executable near the end | All 27 | 3,099,064 | 0 |
 | 8 | 7823967 | Network | 2,535,180 | 1 of finding 9 |
 | 8 | 7823967 | Upgrade | 3,207,319 | 0 |
 | 1, of 8 cores | 7823967 | Single caller | 247,272 | 0 |
 | 1, of 8 cores | c2d74bd | Single caller | 295,854 | 0 |
+| 1, of 8 cores | c2d74bd | All 27 | 3,759,671 | 0 |
 | 8 | c2d74bd | Four power losses of every server, growth, and each client cut off for 22 s | 1,841,341 | 0 |
 
 - **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
