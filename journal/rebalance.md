@@ -35,7 +35,7 @@ Idle 32-core machine, three alternating runs. Each variant is a change of one li
 | The same as chosen, and a purge that sleeps three times as long | 19.5, 9.3, 8.4 | 0.91, 0.89, 0.81 |
 
 In traces, batched reads took a batch's reading from 22 to 8 ms. Skipping took the records after the scan from 20,700 to 39,900 a move down to 7,500 to 12,400.
-Without load, 300,000 files rebalance in 3.2 and 3.0 s instead of 5.8 and 4.7. Ignoring bytes would save a second, and give up [even sets](placement.md#even-bytes).
+Without load, 300,000 files rebalance in 3.2, 3.0 and 3.0 s instead of 4.8, 4.6 and 5.6, and read 342 MiB instead of 1,239 to 1,386. Ignoring bytes would save a second, and give up [even sets](placement.md#even-bytes).
 
 Two loads that nothing was tuned to, one run each of `publish` in a closed loop: 12 to 15 servers with 520,000 files kept 0.86 of the rate for
 25 s, and 3 to 6 servers with 100-byte files kept 0.60 for 30 s. No operation took more than 0.21 s.
@@ -46,12 +46,17 @@ makes the source forget its history. That holds after the scan too, which the se
 
 ## Streams
 
-Trying other workloads found two faults that the main job does not show. One run each, with other work on the machine:
+Trying other workloads found two faults that the main job does not show. Idle machine, three alternating runs, each cut off after 40 s:
 
-| Workload | Before | After |
-|---|---|---|
-| 2 writers at 330 MiB/s, 3 to 6 servers | Not finished after 40 s; the writers kept their rate | 8.5 s; the writers got about 135 MiB/s |
-| 4 writers and readers, 12 to 15 servers | 14.3 and 14.8 s, with stalls of 1.9 and 1.6 s near the end | 6.7 s, longest stall 0.36 s |
+| Workload | Figure | 0.2.0 | After |
+|---|---|---|---|
+| 2 writers at about 280 MiB/s, 3 to 6 servers | Duration, s | Never finished | 7.4, 8.1, 7.2 |
+| | Rate meanwhile, over the steady rate | 0.72, 0.68, 0.77 | 0.61, 0.55, 0.70 |
+| 4 writers and readers, 12 to 15 servers | Duration, s | 30; twice not finished | 22, 31, 31 |
+| | Longest operation, s | 3.0, 4.8, 5.8 | 0.99, 0.86, 0.90 |
+
+In both versions, the second workload falls to a fifth of its rate for most seconds after about the eighth. That was not investigated; it also deletes
+what it writes, on a disk that all servers share. On the development machine it did not, and its growth took 6.7 s instead of 14.
 
 Batches of 1 MiB, one at a time, cannot outrun a stream. And the handoff began at a backlog of 1,024 changes, which can be 300 chunks.
 
