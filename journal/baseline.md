@@ -13,56 +13,74 @@ generates the loads on its mounts. [docs/performance.md](../docs/performance.md)
 
 ## Figures
 
-The baseline and commit `c4c8a6e` ("final") ran alternately, three times each, on one otherwise idle virtual machine (32 AMD
-EPYC cores, 125 GiB, one virtual disk). No run had an error or a wrong answer. The virtual CPUs waited 3, 112 and 9 s for the
-host in the final commit's runs. They waited 17, 109 and 88 s in the baseline's, counting the other systems that ran before
-each. The baseline ran without the groups `stream` and `patterns`.
+The baseline and commit `8569d28` ("final") ran alternately, three times each, on one otherwise idle virtual machine (32 AMD
+EPYC cores, 125 GiB, one virtual disk). No run had an error or a wrong answer. The virtual CPUs waited 54, 24 and 42 s for the
+host in the final commit's runs, and 2, 3 and 3 s in the baseline's. Both count the other systems that ran after
+each. The baseline ran without the groups `stream` and `patterns`, and without separate ext4 block groups for its servers.
 
-| Figure | Baseline, each run | Final, each run | Ratio of the medians |
-|---|---|---|---|
-| create/s | 1,611 / 1,676 / 1,604 | 9,250 / 6,807 / 9,278 | 5.74 |
-| publish/s | 858 / 860 / 882 | 2,575 / 2,471 / 2,566 | 2.98 |
-| CPU for a publish, µs | 5,599 / 5,393 / 5,428 | 4,636 / 4,746 / 4,549 | 0.85 |
-| create/s, 32 mounts | 5,856 / 6,006 / 6,286 | 19,910 / 9,325 / 20,538 | 3.32 |
-| publish/s, 32 mounts | 2,393 / 2,436 / 2,400 | 6,562 / 3,104 / 7,063 | 2.73 |
-| create, 1 thread, p50 ms | 3.24 / 3.08 / 3.28 | 1.39 / 1.39 / 1.25 | 0.43 |
-| publish, 1 thread, p50 ms | 6.29 / 5.57 / 5.31 | 2.23 / 2.13 / 1.87 | 0.38 |
-| cold stat/s | 18,570 / 17,455 / 17,902 | 33,377 / 35,702 / 40,302 | 1.99 |
-| missing stat/s | 30,933 / 29,304 / 32,672 | 60,387 / 62,277 / 67,289 | 2.01 |
-| cold 4 KiB read/s | 10,543 / 11,015 / 12,258 | 17,557 / 17,160 / 15,733 | 1.56 |
-| readdir, entries/s | 999,490 / 1,027,326 / 1,095,855 | 4,256,004 / 2,814,634 / 3,808,839 | 3.71 |
-| rename/s | 914 / 985 / 903 | 3,616 / 3,369 / 3,410 | 3.73 |
-| unlink/s | 1,525 / 1,802 / 1,586 | 4,523 / 4,249 / 4,418 | 2.79 |
-| mkdir/s | 1,518 / 1,516 / 1,606 | 4,774 / 4,797 / 4,818 | 3.16 |
-| pipeline steps/s | 7,964 / 7,777 / 8,370 | 15,101 / 10,389 / 12,447 | 1.56 |
-| library create/s | 35,602 / 37,102 / 33,767 | 55,428 / 49,872 / 57,177 | 1.56 |
-| library publish/s | 16,716 / 16,260 / 16,029 | 41,541 / 31,859 / 34,214 | 2.10 |
-| CPU for a library publish, µs | 598 / 576 / 631 | 319 / 369 / 410 | 0.62 |
-| p99 at half of the peak rate, wide directory, ms | 75.5 / 118 / 87 | 19.4 / 58.7 / 20.2 | 0.23 |
-| p99 at half of the peak rate, new directory, ms | 254 / 306 / 239 | 21.8 / 45.1 / 25.2 | 0.10 |
-| p99 at 2,000 publishes/s, ms | 53 / 32 / 47.7 | 7.73 / 7.01 / 6.69 | 0.15 |
-| p99 at 2,000 publishes/s beside a stream, ms | 23.1 / 32.8 / 25.7 | 9.31 / 19.7 / 11.7 | 0.46 |
-| that stream, MiB/s | 69.5 / 70.7 / 78.6 | 260 / 194 / 237 | 3.35 |
-| main job, library: rate during growth / steady | 1.01 / 1.01 / 0.991 | 1 / 0.986 / 0.99 | 0.98 |
-| main job, library: p99 ms | 258 / 161 / 229 | 19.1 / 12.2 / 13 | 0.06 |
-| main job, library: p99.9 ms | 407 / 369 / 377 | 131 / 105 / 80.7 | 0.28 |
-| main job, library: maximum latency, ms | 457 / 463 / 431 | 169 / 154 / 115 | 0.34 |
-| main job, mounts: rate during growth / steady | 1.04 / 1.03 / 0.967 | 0.818 / 0.895 / 0.91 | 0.87 |
-| main job, mounts: p99 ms | 403 / 466 / 331 | 21.5 / 14.7 / 12.5 | 0.04 |
-| main job, mounts: p99.9 ms | 445 / 570 / 403 | 157 / 185 / 145 | 0.35 |
-| main job, mounts: longest stall, ms | 484 / 472 / 409 | 208 / 270 / 312 | 0.57 |
-| main job, closed loop: operations/s | 25,875 / 15,738 / 22,807 | 42,579 / 34,835 / 32,382 | 1.53 |
-| main job, closed loop: rate during growth / steady | 0.839 / 0.797 / 0.767 | 0.803 / 0.788 / 0.712 | 0.99 |
-| main job, closed loop: duration of the growth, s | 2.81 / 5.71 / 5.61 | 28.6 / 24.3 / 56.7 | 5.10 |
+The last column is an earlier pass: commit `c4c8a6e`, shortly before release 0.2.0, on another machine of the same type, with waits
+of 3, 112 and 9 s. Its ratios are to the baseline's runs in that pass.
 
-What did not improve:
+| Figure | Baseline, each run | Final, each run | Ratio of the medians | 0.2.0, each run (ratio) |
+|---|---|---|---|---|
+| create/s | 1,852 / 1,735 / 1,675 | 9,722 / 9,529 / 9,186 | 5.49 | 9,250 / 6,807 / 9,278 (5.74) |
+| publish/s | 880 / 896 / 874 | 2,505 / 2,448 / 2,610 | 2.85 | 2,575 / 2,471 / 2,566 (2.98) |
+| CPU for a publish, µs | 5,451 / 5,185 / 5,112 | 4,687 / 4,754 / 4,479 | 0.90 | 4,636 / 4,746 / 4,549 (0.85) |
+| create/s, 32 mounts | 6,256 / 6,022 / 6,210 | 13,808 / 16,149 / 18,175 | 2.60 | 19,910 / 9,325 / 20,538 (3.32) |
+| publish/s, 32 mounts | 2,477 / 2,515 / 2,752 | 5,624 / 5,260 / 5,824 | 2.24 | 6,562 / 3,104 / 7,063 (2.73) |
+| create, 1 thread, p50 ms | 2.72 / 2.56 / 2.82 | 1.07 / 1.1 / 1.08 | 0.40 | 1.39 / 1.39 / 1.25 (0.43) |
+| publish, 1 thread, p50 ms | 4.52 / 4.72 / 4.85 | 1.7 / 1.82 / 1.64 | 0.36 | 2.23 / 2.13 / 1.87 (0.38) |
+| cold stat/s | 19,410 / 19,898 / 22,056 | 36,660 / 41,426 / 31,613 | 1.84 | 33,377 / 35,702 / 40,302 (1.99) |
+| missing stat/s | 30,923 / 33,963 / 36,940 | 60,832 / 65,621 / 61,897 | 1.82 | 60,387 / 62,277 / 67,289 (2.01) |
+| cold 4 KiB read/s | 10,317 / 11,480 / 11,911 | 16,934 / 15,709 / 16,309 | 1.42 | 17,557 / 17,160 / 15,733 (1.56) |
+| readdir, entries/s | 1,084,694 / 1,081,449 / 762,510 | 3,486,315 / 4,167,830 / 4,026,831 | 3.72 | 4,256,004 / 2,814,634 / 3,808,839 (3.71) |
+| rename/s | 1,040 / 955 / 941 | 3,441 / 3,411 / 3,594 | 3.60 | 3,616 / 3,369 / 3,410 (3.73) |
+| unlink/s | 1,985 / 1,711 / 1,614 | 4,250 / 4,418 / 4,441 | 2.58 | 4,523 / 4,249 / 4,418 (2.79) |
+| mkdir/s | 1,631 / 1,609 / 1,602 | 4,384 / 4,496 / 4,789 | 2.79 | 4,774 / 4,797 / 4,818 (3.16) |
+| pipeline steps/s | 8,900 / 8,448 / 8,622 | 14,110 / 13,350 / 14,335 | 1.64 | 15,101 / 10,389 / 12,447 (1.56) |
+| library create/s | 37,557 / 35,239 / 38,945 | 26,766 / 35,100 / 64,301 | 0.93 | 55,428 / 49,872 / 57,177 (1.56) |
+| library publish/s | 18,162 / 16,973 / 19,089 | 36,512 / 24,249 / 38,452 | 2.01 | 41,541 / 31,859 / 34,214 (2.10) |
+| CPU for a library publish, µs | 521 / 560 / 515 | 331 / 337 / 371 | 0.65 | 319 / 369 / 410 (0.62) |
+| p99 at half of the peak rate, wide directory, ms | 69.2 / 96.5 / 71.3 | 19.4 / 74.4 / 12.2 | 0.27 | 19.4 / 58.7 / 20.2 (0.23) |
+| p99 at half of the peak rate, new directory, ms | 128 / 149 / 224 | 22.3 / 23.3 / 24.1 | 0.16 | 21.8 / 45.1 / 25.2 (0.10) |
+| p99 at 2,000 publishes/s, ms | 27.5 / 33.3 / 21.8 | 5.31 / 9.18 / 3.41 | 0.19 | 7.73 / 7.01 / 6.69 (0.15) |
+| p99 at 2,000 publishes/s beside a stream, ms | 19.4 / 21.5 / 18.6 | 10.6 / 29.9 / 11.5 | 0.59 | 9.31 / 19.7 / 11.7 (0.46) |
+| that stream, MiB/s | 85 / 81.5 / 90.4 | 225 / 91.2 / 238 | 2.65 | 260 / 194 / 237 (3.35) |
+| main job, library: rate during growth / steady | 1.01 / 1.02 / 0.991 | 1.01 / 1.01 / 1.02 | 1.00 | 1 / 0.986 / 0.99 (0.98) |
+| main job, library: p99 ms | 201 / 294 / 99.6 | 14.5 / 25.4 / 12.2 | 0.07 | 19.1 / 12.2 / 13 (0.06) |
+| main job, library: p99.9 ms | 411 / 428 / 340 | 128 / 151 / 84.9 | 0.31 | 131 / 105 / 80.7 (0.28) |
+| main job, library: maximum latency, ms | 463 / 479 / 394 | 170 / 186 / 120 | 0.37 | 169 / 154 / 115 (0.34) |
+| main job, mounts: rate during growth / steady | 1.03 / 0.995 / 0.984 | 1.02 / 0.982 / 0.952 | 0.99 | 0.818 / 0.895 / 0.91 (0.87) |
+| main job, mounts: p99 ms | 394 / 369 / 323 | 17 / 16.3 / 39.8 | 0.05 | 21.5 / 14.7 / 12.5 (0.04) |
+| main job, mounts: p99.9 ms | 449 / 461 / 394 | 306 / 145 / 348 | 0.68 | 157 / 185 / 145 (0.35) |
+| main job, mounts: longest stall, ms | 446 / 440 / 394 | 407 / 154 / 455 | 0.93 | 208 / 270 / 312 (0.57) |
+| main job, closed loop: operations/s | 23,812 / 24,845 / 25,147 | 43,870 / 47,204 / 44,374 | 1.79 | 42,579 / 34,835 / 32,382 (1.53) |
+| main job, closed loop: rate during growth / steady | 0.871 / 0.826 / 0.809 | 0.929 / 0.918 / 0.967 | 1.12 | 0.803 / 0.788 / 0.712 (0.99) |
+| main job, closed loop: duration of the growth, s | 4.42 / 2.65 / 2.05 | 7.67 / 5.85 / 8.49 | 2.89 | 28.6 / 24.3 / 56.7 (5.10) |
 
-- Growth under the closed loop takes 5 times as long, while the job's rate is only 1.5 times as high. The job keeps 79% of
-  its rate, as in the baseline. At `eaa6994`, on another machine of this type, growth took 8.5 to 9.2 s and the job kept
-  90% to 101%. The cause of that regression was not investigated.
-- In the open loop, the mounts' rate during growth is 82% to 91% of their steady rate, against 97% to 104%, although their
-  p99 is far lower. That was not investigated either.
-- The contended run halved the rates through 32 mounts, where the baseline's hardly changed between runs.
+What did not improve on the baseline:
+
+- Growth under the closed loop takes 2.9 times as long, under a job whose rate is 1.8 times as high. In 0.2.0 it took 24 to 57 s,
+  a regression from 8.5 to 9.2 s at `eaa6994`. [rebalance.md](rebalance.md) has the diagnosis and the fix. It also
+  [explains](rebalance.md#the-open-loop-through-mounts) the mounts' 82% to 91% during growth in 0.2.0, a sample of two seconds.
+- The library's create rate was below the baseline's in two of three runs, and above every run of 0.2.0 in the third.
+- The mounts' longest stall, with a leader killed, was as long as the baseline's in two of three runs.
+
+Medians that are notably worse than in the 0.2.0 column:
+
+| Figure | 0.2.0 | Final | The baseline in the same two passes |
+|---|--:|--:|---|
+| library create/s | 55,428 | 35,100 | 35,602, then 37,557 |
+| create/s, 32 mounts | 19,910 | 16,149 | 6,006, then 6,210 |
+| publish/s, 32 mounts | 6,562 | 5,624 | 2,400, then 2,515 |
+| main job, mounts: p99.9 ms | 157 | 306 | 445, then 449 |
+| main job, mounts: longest stall, ms | 270 | 407 | 472, then 440 |
+
+The main job's other tail latencies rose by 10% to 22%, and other rates fell by at most 6%. In all these rows the ranges overlap, and the two versions did
+not run alternately, so a regression is neither shown nor excluded. The causes were not investigated. This machine's disk wrote 1,416 MiB/s
+against 1,865, and the log now [writes more zeros](library-latency.md#kept), which is one guess for the rates.
+
+The median p99 beside a stream is unchanged, but it now misses its goal of twice the p99 alone, which fell from 7.0 to 5.3 ms.
 
 The baseline's p99 is higher alone than beside a stream. The run alone directly follows the heavier runs, so it may
 include their background work; that was not investigated.
@@ -85,7 +103,6 @@ ShoalFS, and 74 and 171 s for GlusterFS), and GlusterFS created only 680 files a
   operation. Through the library, only `max_ms` is comparable between the two.
 - An open loop below the peak rate completes whatever is offered, so its ratio of growth to steady rate is about 1 whatever
   growth costs. The closed-loop run was added for that ratio.
-
-One closed-loop growth was then traced on a busy machine, without `--files 100`. The usage survey took 60 ms, so it does not explain
-the duration: the four moves took 15 s, at about 35 MiB/s, and the job kept about 95% of its rate. The throttle is unchanged, and the
-job now writes half again as fast into the slots that are being copied. That is our guess for the cause; it is not confirmed.
+- A first trace of 0.2.0's slow growth, on a busy machine and without `--files 100`, excluded only the usage survey (60 ms). The four
+  moves took 15 s, at about 35 MiB/s, and the job kept about 95% of its rate. Finding the causes took a
+  [trace of every batch](rebalance.md#problem).
