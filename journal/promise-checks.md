@@ -111,6 +111,11 @@ except for a damaged index.
 | 1, of 8 cores | c2d74bd | Single caller | 295,854 | 0 |
 | 1, of 8 cores | c2d74bd | All 27 | 3,759,671 | 0 |
 | 8 | c2d74bd | Four power losses of every server, growth, and each client cut off for 22 s | 1,841,341 | 0 |
+| 8 | 9e88025 | Crashes | 4,135,002 | 0 |
+| 8 | 9e88025 | Network | 2,879,592 | 0 |
+| 8 | 9e88025 | Upgrade | 3,119,182 | 0 |
+| 1, of 8 cores | 9e88025 | Single caller | 343,757 | 0 |
+| 1, of 8 cores | 9e88025 | All 27 | 3,769,011 | 0 |
 
 - **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
   holder; growth while a server is cut off and a mount is paused for 28 s; wall clock jumps of up to 5 hours.
@@ -149,6 +154,10 @@ Finding 8 was 1 call in 2.5 million. A loop of truncations beside six threads of
 any fault. The first guess, a stale cache in the mount, was wrong: none of 58,000 logged GETATTR replies was stale, and the kernel
 ignored their size. With the truncation's reply delayed, `stat` also missed another mount's finished append, which breaks P3. After
 the change, four such loops gave 0 wrong results in 298,754. The earlier runs missed it, because each workload pauses between calls.
+
+On 9e88025, finding 10 did not recur: the longest call during that pause took 13.3 s. A read across `kill-all` and
+`kill-all-wipe-leaders` took 24.1 s, as in finding 5. The five runs on that commit, 14.2 million calls, showed neither of the two
+failures that the [simulator](simulator.md#100000-seeds) found in it.
 
 ## Stalls
 
