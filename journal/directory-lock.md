@@ -57,6 +57,11 @@ The first attempt waits 20 ms and the last 5 s. A failure now needs one file tha
 after the first wait, directly followed by one that outlives the second. The three race tests of 4,500 calls failed before and
 pass now. The cost is 20 ms under the directory's lock for such a caller that loses a race.
 
+Under AddressSanitizer and load, the `openat2` test then failed once, and 16 repeats did not reproduce that. By reading, a lookup that found
+the name ended the retry, although the same retry can miss the name in its next lookup; its MKNOD then waited only 20 ms. A retry now ends with
+an open, a create or a fifth successful lookup. With the first wait set to 0, the test failed in 3 of 84 runs before and in none of 84 after,
+which supports that cause without proving it. The cost: an unidentified `O_EXCL` caller that loses two races in a row can wait up to 5 s.
+
 The same work found a worse fault. A worker thread of `io_uring` copies the registers of the thread that starts it, which can
 happen at the end of any system call. `/proc` then shows that call for the worker's whole life: in an experiment, two of three
 workers showed an unrelated `openat`. The mount would have used its flags in a conflict, so ignored `O_EXCL` or applied

@@ -22,6 +22,7 @@ class CreateConflicts {
   // The kernel may hold the directory's lock during the wait.
   static constexpr Duration kFirstAttemptTimeout = 20ms;
   static constexpr Duration kLastAttemptTimeout = 5s;
+  static constexpr int kMaxLookupsPerRetry = 4;
 
   using ExistenceCheck = std::function<Task<Status>()>;
 
@@ -29,16 +30,25 @@ class CreateConflicts {
 
   // Succeeds once `check_existence` fails with kNotFound. After the timeout it fails with kStaleHandle.
   Task<Status> wait_for_removal(pid_t thread_id, NodeLocation location, ExistenceCheck check_existence);
-  // The thread has found or created the name, so its next create of it belongs to another system call.
-  void record_success(pid_t thread_id, const NodeLocation& location);
+  // The thread has created or opened a file, so its next create belongs to another system call.
+  void record_success(pid_t thread_id) { retries_.erase(thread_id); }
+  // A retry can find the name and then miss it. One that fails with EEXIST has no last request, so only more
+  // lookups than a retry sends show that it has ended.
+  void record_found_name(pid_t thread_id, const NodeLocation& location);
 
  private:
   static constexpr std::size_t kCapacity = 1024;
 
-  [[nodiscard]] bool is_retrying(pid_t thread_id, const NodeLocation& location);
+  struct Retry {
+    NodeLocation location;
+    int found_count = 0;
+  };
+
+  // Returns null unless the thread may be in the retry of a create of `location`.
+  [[nodiscard]] Retry* find_retry(pid_t thread_id, const NodeLocation& location);
 
   EventLoop& loop_;
-  GenerationCache<pid_t, NodeLocation> retried_locations_{kCapacity};  // By thread id.
+  GenerationCache<pid_t, Retry> retries_{kCapacity};  // By thread id.
 };
 
 }  // namespace shoal

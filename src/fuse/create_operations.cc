@@ -20,7 +20,7 @@ Task<Status> FileSystem::wait_for_removal(const FileCreation& creation) {
 Task<Result<Attributes>> FileSystem::commit_creation(const FileCreation& creation) {
   const Result<Attributes> created =
       co_await create_inode(creation.caller, creation.location, {.mode = creation.mode});
-  if (created) create_conflicts_.record_success(creation.thread_id, creation.location);
+  if (created) create_conflicts_.record_success(creation.thread_id);
   co_return created;
 }
 

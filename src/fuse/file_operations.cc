@@ -46,6 +46,7 @@ fuse_file_info FileSystem::add_file_handle(const Attributes& permissions, int fl
 }
 
 void FileSystem::reply_open(Request& request, const Attributes& permissions, int flags) {
+  create_conflicts_.record_success(request.get_thread_id());
   const fuse_file_info info = add_file_handle(permissions, flags);
   if (!request.send_reply(fuse_reply_open, &info)) files_.remove_handle(info.fh);
 }

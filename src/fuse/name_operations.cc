@@ -18,7 +18,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (lookups.latest.location != location) lookups.previous = std::move(lookups.latest);
   lookups.latest = {.location = std::move(location), .finished_at = loop_.now()};
   if (resolved) {
-    create_conflicts_.record_success(request.get_thread_id(), lookups.latest.location);
+    create_conflicts_.record_found_name(request.get_thread_id(), lookups.latest.location);
     lookups.latest.node_id = add_node(lookups.latest.location, resolved->attributes, lookups.previous);
     lookups.latest.attributes = resolved->attributes;
     reply_entry(request, lookups.latest.node_id, resolved->attributes);

@@ -31,7 +31,16 @@ TEST_F(CreateConflictsTest, OnlyTheLastAttemptOfACallWaitsLong) {
   EXPECT_EQ(wait_for_removal(kThreadId + 1, 1s), ErrorCode::kStaleHandle);
   EXPECT_EQ(wait_for_removal(kThreadId, 1s), ErrorCode::kOk);
   EXPECT_EQ(wait_for_removal(kThreadId, 1min), ErrorCode::kStaleHandle);
-  conflicts_.record_success(kThreadId, location_);
+  conflicts_.record_success(kThreadId);
+  EXPECT_EQ(wait_for_removal(kThreadId, 1s), ErrorCode::kStaleHandle);
+}
+
+TEST_F(CreateConflictsTest, RetryEndsOnlyAfterMoreLookupsThanItCanSend) {
+  EXPECT_EQ(wait_for_removal(kThreadId, 1s), ErrorCode::kStaleHandle);
+  for (int index = 0; index < CreateConflicts::kMaxLookupsPerRetry; ++index)
+    conflicts_.record_found_name(kThreadId, location_);
+  EXPECT_EQ(wait_for_removal(kThreadId, 1s), ErrorCode::kOk);
+  conflicts_.record_found_name(kThreadId, location_);
   EXPECT_EQ(wait_for_removal(kThreadId, 1s), ErrorCode::kStaleHandle);
 }
 
