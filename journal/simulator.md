@@ -84,8 +84,8 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
 | 12267ba | 37752 | One member was wiped while a second lagged and had a full disk. The second discarded its state to make room for a rebuild, which counts as data loss, and the leader stepped down before it had rejoined | Fixed: the member keeps its vote ([raft.md](raft.md#discarding-a-state-without-losing-the-vote)) |
 | 1db9e36 | 23923 | A server whose index had just failed aborted in the check of a widening directory's removal, instead of stopping cleanly | Fixed |
 | 1db9e36 | 29419, 57232 | The search exceeded its budget: a wholly discarded chunk write and one that never happened were different states | They are now one state. Both histories are linearizable, in 2.4 and 3.2 s. 57232 shows the documented split of a stalled write that crosses the end of the file |
-| 9e88025 | 49801 | Set 6 was drained before it was initialized. Two of its servers erased their data; the third did not, and never joined set 4 as a replacement, even after a restart. Set 4 stayed in the state `REBUILDING` | Open. The description is from the log alone |
-| 9e88025 | 69683 | A write of 15 bytes across the 2 MiB boundary of a 70-byte file timed out during a set outage. Its client's next read showed a larger size, which no other operation explains. After another unfinished write and a truncation beyond both, the last 9 bytes were present and the first 6 were zeros | Open. The cause is not traced |
+| 9e88025 | 49801 | Set 6 was drained before it was initialized. Two of its servers erased their data; the third did not, and never joined set 4 as a replacement, even after a restart. Set 4 stayed in the state `REBUILDING` | The controller had only a heartbeat from before the founding, and so took that disk for empty. A member whose disk belongs to a removed set now erases it |
+| 9e88025 | 69683 | A write of 15 bytes across the 2 MiB boundary of a 70-byte file timed out during a set outage. Its client's next read showed a larger size, which no other operation explains. After another unfinished write and a truncation beyond both, the last 9 bytes were present and the first 6 were zeros | A trace showed that the write was buffered under another handle's lease and saved as one run for each chunk. The first timed out, and `fsync` reported that. Writes are atomic only within a chunk, so no promise broke. The history had not marked this write as unsynced ([test-changes.md](test-changes.md)). Publishing the runs in order was not built: it would serialize a stream's commits |
 
 The directed scenarios passed 48 seeds each on 88cd2a6, and all 68 passed 256 seeds each on 1db9e36, as did 1,024 seeds of
 `corrupt-requests`. On 4315d69, with those fixes, 100,800 random seeds and 112 seeds of each directed scenario passed.

@@ -163,9 +163,13 @@ pb::Assignment make_server_assignment(const Configuration& configuration, const 
   pb::Assignment assignment;
   assignment.set_version(configuration.get_version());
   assignment.set_member_id(member_id);
-  if (const pb::SetRecord* set = configuration.find_set_of_member(member_id)) {
+  const pb::SetRecord* set = configuration.find_set_of_member(member_id);
+  const pb::SetRecord* former_set = configuration.find_set(heartbeat.replica().group_id());
+  // An outdated heartbeat can make a founder of a removed set look like a spare. Its disk can join no other
+  // set.
+  if (set != nullptr && (former_set == nullptr || !is_removed(*former_set))) {
     *assignment.mutable_set() = *set;
-  } else if (const pb::SetRecord* former_set = configuration.find_set(heartbeat.replica().group_id())) {
+  } else if (former_set != nullptr) {
     const bool is_of_volume = heartbeat.volume_id() == configuration.get_volume().id();
     assignment.set_is_revoked(former_set->has_revival() && is_of_volume);
     // A set that still has its founders has no former members.

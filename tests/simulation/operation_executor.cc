@@ -106,6 +106,7 @@ Task<Status> OperationExecutor::call_file(Operation& operation) {
     const Status status = operation.is_mutation() ? co_await file->sync() : Status();
     // The error may be that of another buffered write of the session.
     if (status.code() == ErrorCode::kNoSpace && operation.type != kPunchHole) record_possible_loss(operation);
+    if (status.code() == ErrorCode::kTimeout && operation.type == kWrite) record_possible_loss(operation);
     co_return status;
   }
   if (!file_) file_ = client_.open_file(open_inode_id_ = operation.inode_id);

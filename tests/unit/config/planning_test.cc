@@ -130,6 +130,16 @@ class PlanningTest : public testing::Test {
   std::uint64_t last_member_id_ = 0;
 };
 
+TEST_F(PlanningTest, MemberWhoseDiskFoundedARemovedSetMustErase) {
+  create_one_set();
+  pb::ConfigurationChange change = configuration_.begin_change();
+  *change.add_sets() = make_removed_set(2, change.version());
+  ASSERT_TRUE(configuration_.apply_change(change));
+  EXPECT_FALSE(must_erase("c1"));
+  heartbeats_.at("c1").mutable_replica()->set_group_id(2);
+  EXPECT_TRUE(must_erase("c1"));
+}
+
 TEST_F(PlanningTest, FortyServersInUnevenDomainsFormThirteenSetsAndOneSpare) {
   for (int index = 0; index < 40; ++index) {
     start_server(fmt::format("s{}", index), index < 13 ? "large" : fmt::format("rack{}", index % 4));
