@@ -106,3 +106,18 @@ ShoalFS, and 74 and 171 s for GlusterFS), and GlusterFS created only 680 files a
 - A first trace of 0.2.0's slow growth, on a busy machine and without `--files 100`, excluded only the usage survey (60 ms). The four
   moves took 15 s, at about 35 MiB/s, and the job kept about 95% of its rate. Finding the causes took a
   [trace of every batch](rebalance.md#problem).
+
+## Against release 0.2.0
+
+The library's creates and the rates through 32 mounts looked lower than 0.2.0's on another machine. Four alternating runs on one machine show no
+regression. In the last run of 0.2.1 the virtual CPUs waited 16 s for the host, against at most 3.4 s in the others.
+
+| Figure | 0.2.0 | 0.2.1 |
+|---|---|---|
+| create/s, 32 mounts | 19,304 / 18,625 / 20,347 / 20,353 | 20,272 / 19,885 / 21,119 / 14,311 |
+| publish/s, 32 mounts | 6,947 / 6,357 / 6,840 / 6,782 | 7,264 / 6,927 / 7,092 / 4,711 |
+| library create/s | 63,650 / 69,969 / 74,269 / 67,674 | 72,145 / 74,633 / 78,197 / 54,364 |
+| library publish/s | 41,172 / 41,598 / 43,582 / 42,050 | 45,111 / 45,576 / 47,789 / 22,858 |
+| CPU for a library publish, µs | 311 / 294 / 294 / 302 | 271 / 274 / 268 / 457 |
+| p99 at half of the peak rate, ms | 16.3 / 22 / 17 / 18.1 | 14.9 / 13.8 / 15.9 / 8.3 |
+| p99 at 2,000 publishes/s, ms | 7.9 / 7.0 / 6.6 / 10.5 | 4.5 / 4.4 / 4.0 / 6.0 |
