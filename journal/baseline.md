@@ -77,8 +77,8 @@ Medians that are notably worse than in the 0.2.0 column:
 | main job, mounts: longest stall, ms | 270 | 407 | 472, then 440 |
 
 The main job's other tail latencies rose by 10% to 22%, and other rates fell by at most 6%. In all these rows the ranges overlap, and the two versions did
-not run alternately, so a regression is neither shown nor excluded. The causes were not investigated. This machine's disk wrote 1,416 MiB/s
-against 1,865, and the log now [writes more zeros](library-latency.md#kept), which is one guess for the rates.
+not run alternately, but [later runs](#against-release-020) were, except for the main job. The causes were not investigated. This machine's disk wrote 1,416 MiB/s
+against 1,865.
 
 The median p99 beside a stream is unchanged, but it now misses its goal of twice the p99 alone, which fell from 7.0 to 5.3 ms.
 
