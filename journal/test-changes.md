@@ -95,4 +95,4 @@ Checked from the trace and the source, without a run, by a model that had not wr
 
 | Commit | Change | Verdict |
 |---|---|---|
-| `5a3d464` | A write whose own `fsync` times out is recorded as unsynced, as it already was for a file that stays open | **Weaker, within the guarantees of `08cbbdb`: the test was wrong.** P1 needs a successful `fsync`, and a write is atomic only within a chunk. This one lay wholly beyond the end of the file, so the order for a write across the end does not apply. No longer detected: such a write that begins beyond the first chunk and crosses a chunk boundary shows only one of its two parts, or both at different times in either order, even if it was not buffered. A torn chunk, a repeated write and a loss after a successful `fsync` still fail. **Also narrower, by accident:** `record_possible_loss` and `record_return` both count the write as indeterminate, so two such writes instead of four end a seed's namespace and file operations and its client restarts. It should count once |
+| `5a3d464` | A write whose own `fsync` times out is recorded as unsynced, as it already was for a file that stays open | **Weaker, within the guarantees of `08cbbdb`: the test was wrong.** P1 needs a successful `fsync`, and a write is atomic only within a chunk. This one lay wholly beyond the end of the file, so the order for a write across the end does not apply. No longer detected: such a write that begins beyond the first chunk and crosses a chunk boundary shows only one of its two parts, or both at different times in either order, even if it was not buffered. A torn chunk, a repeated write and a loss after a successful `fsync` still fail. That commit also counted the write twice towards the limit of indeterminate operations, which could shorten a seed. It counts once again, and seed 69683 passes with its original 147 operations |

@@ -116,7 +116,7 @@ void History::record_return(Operation& operation, ErrorCode code, Duration now) 
   operation.code = code;
   if (code == ErrorCode::kTimeout ||
       (code == ErrorCode::kIo && operation.is_mutation() && operation.type >= kWrite)) {
-    indeterminate_count_ += operation.is_mutation() ? 1 : 0;
+    indeterminate_count_ += operation.is_mutation() && !operation.may_be_lost ? 1 : 0;
     return;
   }
   if (!operation.may_be_delayed) operation.return_order = ++last_order_;
