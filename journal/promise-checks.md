@@ -116,6 +116,11 @@ except for a damaged index.
 | 8 | 9e88025 | Upgrade | 3,119,182 | 0 |
 | 1, of 8 cores | 9e88025 | Single caller | 343,757 | 0 |
 | 1, of 8 cores | 9e88025 | All 27 | 3,769,011 | 0 |
+| 8 | 84426d6 | Crashes | 4,338,969 | 0 |
+| 8 | 84426d6 | Network | 3,067,902 | 0 |
+| 8 | 84426d6 | Upgrade | 3,140,651 | 0 |
+| 1, of 8 cores | 84426d6 | Single caller | 251,664 | 0 |
+| 1, of 8 cores | 84426d6 | All 27 | 3,168,140 | 0 |
 
 - **Network:** two-way and both one-way partitions; a split with a client on each side; no majority in any set; a cut-off lease
   holder; growth while a server is cut off and a mount is paused for 28 s; wall clock jumps of up to 5 hours.
@@ -158,6 +163,11 @@ the change, four such loops gave 0 wrong results in 298,754. The earlier runs mi
 On 9e88025, finding 10 did not recur: the longest call during that pause took 13.3 s. A read across `kill-all` and
 `kill-all-wipe-leaders` took 24.1 s, as in finding 5. The five runs on that commit, 14.2 million calls, showed neither of the two
 failures that the [simulator](simulator.md#100000-seeds) found in it.
+
+The five runs on 84426d6, 14.0 million calls, had no violation, but three long waits, which the checker does not assert. Finding 10
+recurred, with 26.7 s. In Crashes, a mount was killed at 23 s, a growth began at 33 s, and power losses followed at 38, 44, 60, 80 and
+100 s. Readers of a file that the mount was writing waited up to 57 s, and seven callers waited 101 to 104 s for one lock. All of
+these calls succeeded. Probably each new leader restarted the wait for the dead mount, as in finding 5; neither wait was traced.
 
 ## Stalls
 
