@@ -194,3 +194,6 @@ replicas returned, which includes about 1 s until the restart.
 - **It passed code that had two client bugs.** On 88cd2a6, 6 of 100,000 random seeds of the [simulator](simulator.md) failed, which
   led to 73ba391 (a client kept waiting for a removed set) and 12267ba (a buffered write across chunks was saved in part).
   The three runs on that commit, 8.9 million calls, showed neither.
+
+On a24a035, the author of the last fix repeated the first 45 s of the 8-machine crash plan (four power losses, growth, no configuration store):
+1,025,285 calls, no violation, and a clean fsck. All 100,800 random seeds and the directed scenarios passed on it too.
