@@ -1,10 +1,11 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
+list(FILTER sources EXCLUDE REGEX "(/main|_test|_scenarios)\\.cc$")
 add_library(shoal_simulation STATIC ${sources})
 target_link_libraries(shoal_simulation PUBLIC shoal_simulator shoal_admin shoal_client shoal_config shoal_server
                       PRIVATE shoal_warnings)
 
-add_executable(shoal_simulate main.cc)
+file(GLOB scenario_sources CONFIGURE_DEPENDS *_scenarios.cc)
+add_executable(shoal_simulate main.cc ${scenario_sources})
 target_link_libraries(shoal_simulate PRIVATE shoal_simulation shoal_warnings CLI11::CLI11)
 if(NOT SHOAL_SANITIZER)
   target_link_libraries(shoal_simulate PRIVATE ${TCMALLOC_LIBRARY})
@@ -22,32 +23,32 @@ add_test(NAME Simulation.determinism COMMAND shoal_simulate --seeds 1001..1030 -
 add_test(NAME Simulation.corrupt-requests COMMAND shoal_simulate --scenario corrupt-requests --seeds 1..30)
 add_test(NAME Simulation.directed COMMAND shoal_simulate --scenario directed --seeds 1..5)
 
-# Each safety rule, and a scenario that fails without it.
-foreach(pair
-    BreakTransactionDeadlock:opposite-renames
-    CheckDataEpoch:random
-    CheckDirectoryLayout:random
-    CheckDirectoryVersion:listing-with-rename
-    CheckRetryRecord:random
-    ConfirmTermBeforeRejoin:deposed-leader-and-rollback
-    FenceAttach:late-attachment
-    FenceChunkBeforeRead:late-buffered-write
-    FenceWideningInstall:late-widening-copy
-    FlushIndexBeforeSegmentDeletion:power-loss-after-reclaim
-    KeepCommitDecisionUntilResolved:late-parallel-resolution
-    KeepCommitDecisionUntilResolved:late-resolution
-    LockAncestors:crossing-moves
-    MoveIdCounter:random
-    RaiseClockBeforeListing:listing-with-lagging-clock
-    RebuildFromOneIndex:rebuild-under-load
-    RecordAbortDecision:late-commit
-    RecordAbortDecision:late-parallel-commit
-    RefuseDuplicateImport:repeated-import
-    StopServingAtHandoff:random
-    WaitOutPreviousLeases:cut-off-reader)
-  string(REPLACE ":" ";" pair ${pair})
-  list(GET pair 0 rule)
-  list(GET pair 1 scenario)
+# Without `rule`, `scenario` must fail with output that matches the regular expression `expected_failure`.
+function(add_rule_test rule scenario expected_failure)
   add_test(NAME Simulation.without.${rule}.${scenario}
-           COMMAND shoal_simulate --scenario ${scenario} --seeds 1..400 --disable-rule ${rule} --expect-failure)
-endforeach()
+           COMMAND shoal_simulate --scenario ${scenario} --seeds 1..400 --disable-rule ${rule}
+                   --expect-failure "${expected_failure}")
+endfunction()
+
+set(unexplained "no linearization explains: .*")
+add_rule_test(BreakTransactionDeadlock opposite-renames "an operation did not return: .* rename")
+add_rule_test(CheckDataEpoch random "${unexplained} read")
+add_rule_test(CheckDirectoryLayout random "a listing shows|${unexplained} (list|lookup|create)")
+add_rule_test(CheckDirectoryVersion listing-with-rename "${unexplained} list")
+add_rule_test(CheckRetryRecord random "a publish operation failed: (No such file|File exists)")
+add_rule_test(ConfirmTermBeforeRejoin deposed-leader-and-rollback "inode id .* was issued twice")
+add_rule_test(FenceAttach late-attachment "${unexplained} create")
+add_rule_test(FenceChunkBeforeRead late-buffered-write "read .* -> ok .late")
+add_rule_test(FenceWideningInstall late-widening-copy "${unexplained} list")
+add_rule_test(FlushIndexBeforeSegmentDeletion power-loss-after-reclaim "blob is damaged and no peer supplied a copy")
+add_rule_test(KeepCommitDecisionUntilResolved late-parallel-resolution "${unexplained} lookup")
+add_rule_test(KeepCommitDecisionUntilResolved late-resolution "${unexplained} lookup")
+add_rule_test(LockAncestors crossing-moves "${unexplained} rename")
+add_rule_test(MoveIdCounter random "fsck: id_counter|was issued twice")
+add_rule_test(RaiseClockBeforeListing listing-with-lagging-clock "${unexplained} list")
+add_rule_test(RebuildFromOneIndex rebuild-under-load "fsck: replica_mismatch")
+add_rule_test(RecordAbortDecision late-commit "${unexplained} list")
+add_rule_test(RecordAbortDecision late-parallel-commit "${unexplained} list")
+add_rule_test(RefuseDuplicateImport repeated-import "${unexplained} (list|lookup|getattr|read)")
+add_rule_test(StopServingAtHandoff random "${unexplained}|a publish operation failed: No such file")
+add_rule_test(WaitOutPreviousLeases cut-off-reader "${unexplained} (resolve|lookup|getattr|read)")

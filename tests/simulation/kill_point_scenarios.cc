@@ -170,14 +170,12 @@ void run_killed_move(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+const DirectedScenarios kScenarios{
+    {"killed-file-rename", run_killed_operation<prepare_replacing_rename<S_IFREG>, false>},
+    {"killed-directory-rename", run_killed_operation<prepare_replacing_rename<S_IFDIR>, false>},
+    {"killed-parallel-rename", run_killed_operation<prepare_rename, true>},
+    {"killed-parallel-unlink", run_killed_operation<prepare_unlink, true>},
+    {"killed-move", run_killed_move}};
+
 }  // namespace
-
-std::vector<Scenario> list_kill_point_scenarios() {
-  return {{"killed-file-rename", run_killed_operation<prepare_replacing_rename<S_IFREG>, false>},
-          {"killed-directory-rename", run_killed_operation<prepare_replacing_rename<S_IFDIR>, false>},
-          {"killed-parallel-rename", run_killed_operation<prepare_rename, true>},
-          {"killed-parallel-unlink", run_killed_operation<prepare_unlink, true>},
-          {"killed-move", run_killed_move}};
-}
-
 }  // namespace shoal::simulation

@@ -139,13 +139,10 @@ void run_buffering_writer(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+const DirectedScenarios kScenarios{{"cut-off-reader", run_cut_off_reader},
+                                   {"append-after-fence", run_append_after_fence},
+                                   {"recalled-writer", run_buffering_writer<false>},
+                                   {"cut-off-writer", run_buffering_writer<true>}};
+
 }  // namespace
-
-std::vector<Scenario> list_lease_scenarios() {
-  return {{"cut-off-reader", run_cut_off_reader},
-          {"append-after-fence", run_append_after_fence},
-          {"recalled-writer", run_buffering_writer<false>},
-          {"cut-off-writer", run_buffering_writer<true>}};
-}
-
 }  // namespace shoal::simulation

@@ -105,12 +105,9 @@ void run_listing_across_growth(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+const DirectedScenarios kScenarios{{"listing-with-rename", run_listing_with_rename},
+                                   {"listing-without-changes", run_listing_without_changes},
+                                   {"listing-across-growth", run_listing_across_growth}};
+
 }  // namespace
-
-std::vector<Scenario> list_listing_scenarios() {
-  return {{"listing-with-rename", run_listing_with_rename},
-          {"listing-without-changes", run_listing_without_changes},
-          {"listing-across-growth", run_listing_across_growth}};
-}
-
 }  // namespace shoal::simulation

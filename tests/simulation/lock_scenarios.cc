@@ -178,14 +178,12 @@ void run_shared_lock_behind_blocked_waiter(Simulation& simulation) {
                "the second shared lock");
 }
 
+const DirectedScenarios kScenarios{
+    {"write-under-expired-lock", run_write_under_expired_lock},
+    {"read-after-expired-lock", run_read_after_expired_lock},
+    {"lock-through-failover-and-drain", run_lock_through_failover_and_drain},
+    {"lock-waiter-among-competitors", run_lock_waiter_among_competitors},
+    {"shared-lock-behind-blocked-waiter", run_shared_lock_behind_blocked_waiter}};
+
 }  // namespace
-
-std::vector<Scenario> list_lock_scenarios() {
-  return {{"write-under-expired-lock", run_write_under_expired_lock},
-          {"read-after-expired-lock", run_read_after_expired_lock},
-          {"lock-through-failover-and-drain", run_lock_through_failover_and_drain},
-          {"lock-waiter-among-competitors", run_lock_waiter_among_competitors},
-          {"shared-lock-behind-blocked-waiter", run_shared_lock_behind_blocked_waiter}};
-}
-
 }  // namespace shoal::simulation

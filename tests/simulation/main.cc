@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <map>
+#include <regex>
 
 #include "common/safety_rule.h"
 #include "simulation/seed_runner.h"
@@ -38,14 +39,9 @@ std::map<std::string, std::vector<Scenario>> get_scenarios_by_name() {
   std::map<std::string, std::vector<Scenario>> scenarios{
       {"random", {{"random", run_random_faults}}},
       {"corrupt-requests", {{"corrupt-requests", run_corrupt_requests}}}};
-  for (const auto& group :
-       {list_outage_scenarios(), list_kill_point_scenarios(), list_race_scenarios(), list_lease_scenarios(),
-        list_listing_scenarios(), list_lock_scenarios(), list_replica_read_scenarios(),
-        list_revival_scenarios(), list_striped_write_scenarios(), list_widening_scenarios()}) {
-    for (const Scenario& scenario : group) {
-      scenarios[std::string(scenario.name)].push_back(scenario);
-      scenarios["directed"].push_back(scenario);
-    }
+  for (const Scenario& scenario : DirectedScenarios::get_all()) {
+    scenarios[std::string(scenario.name)].push_back(scenario);
+    scenarios["directed"].push_back(scenario);
   }
   return scenarios;
 }
@@ -59,13 +55,22 @@ void parse_seed_range(const std::string& text, RunOptions& options) {
   }
 }
 
+bool match_failures(const std::vector<std::string>& failures, const std::string& pattern) {
+  const auto is_expected = [expression = std::regex(pattern)](const std::string& output) {
+    return std::regex_search(output, expression);
+  };
+  if (!failures.empty() && std::ranges::all_of(failures, is_expected)) return true;
+  fmt::print("expected a failure that matches \"{}\", and no other\n", pattern);
+  return false;
+}
+
 int run_command(int argument_count, char** arguments) {
   const std::map<std::string, std::vector<Scenario>> scenarios = get_scenarios_by_name();
   const std::map<std::string, SafetyRule> rules = get_rules_by_name();
   RunOptions options;
   std::string scenario_name = "random";
   std::string rule_name;
-  bool expects_failure = false;
+  std::optional<std::string> expected_failure;
   bool is_verbose = false;
 
   CLI::App app("Runs whole ShoalFS clusters in a deterministic simulator.");
@@ -80,17 +85,18 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--disable-rule", rule_name, "Run without one safety rule")->check(CLI::IsMember(rules));
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare the traces");
-  app.add_flag("--expect-failure", expects_failure,
-               "Stop at the first failed seed; exit with 0 if there is one");
+  app.add_option("--expect-failure", expected_failure,
+                 "Stop at the first failed seed; exit with 0 if its output matches this regular expression");
   CLI11_PARSE(app, argument_count, arguments);
 
   if (!rule_name.empty()) disabled_safety_rule = rules.at(rule_name);
   if (is_verbose) options.log_level = spdlog::level::debug;
-  if (expects_failure) options.max_failure_count = 1;
-  bool has_failure = false;
+  if (expected_failure) options.max_failure_count = 1;
+  std::vector<std::string> failures;
   for (const Scenario& scenario : scenarios.at(scenario_name))
-    has_failure |= run_seeds(scenario, options) > 0;
-  return has_failure == expects_failure ? EXIT_SUCCESS : EXIT_FAILURE;
+    std::ranges::move(run_seeds(scenario, options), std::back_inserter(failures));
+  const bool has_passed = expected_failure ? match_failures(failures, *expected_failure) : failures.empty();
+  return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 }  // namespace

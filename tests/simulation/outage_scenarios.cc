@@ -425,34 +425,31 @@ void run_open_unlinked_file(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+const DirectedScenarios kScenarios{{"destroyed-replicas", run_destroyed_replicas},
+                                   {"power-loss-two-return", run_power_loss_two_return},
+                                   {"power-loss-after-reclaim", run_power_loss_after_reclaim},
+                                   {"leader-without-majority", run_leader_without_majority},
+                                   {"server-with-old-layout", run_server_with_old_layout},
+                                   {"paused-client", run_paused_client},
+                                   {"config-store-down", run_config_store_down},
+                                   {"storage-empty-disk", run_storage_disk_loss<DiskLoss::kEmpty>},
+                                   {"storage-old-copy", run_storage_disk_loss<DiskLoss::kOldCopy>},
+                                   {"storage-old-snapshot", run_storage_disk_loss<DiskLoss::kOldSnapshot>},
+                                   {"config-empty-disk", run_config_disk_loss<DiskLoss::kEmpty>},
+                                   {"config-old-copy", run_config_disk_loss<DiskLoss::kOldCopy>},
+                                   {"config-old-snapshot", run_config_disk_loss<DiskLoss::kOldSnapshot>},
+                                   {"storage-replaced-disk", run_copy_of_replaced_disk<false>},
+                                   {"config-replaced-disk", run_copy_of_replaced_disk<true>},
+                                   {"flipped-bits", run_flipped_bits},
+                                   {"rebuild-under-load", run_rebuild_under_load},
+                                   {"discard-beside-lost-disk", run_discard_beside_lost_disk},
+                                   {"full-disk", run_full_disk},
+                                   {"failover", run_failover},
+                                   {"killed-leader", run_killed_leader},
+                                   {"killed-leader-after-rebuild", run_killed_leader_after_rebuild},
+                                   {"planned-stop", run_planned_stop},
+                                   {"concurrent-changes", run_concurrent_changes},
+                                   {"open-unlinked-file", run_open_unlinked_file}};
+
 }  // namespace
-
-std::vector<Scenario> list_outage_scenarios() {
-  return {{"destroyed-replicas", run_destroyed_replicas},
-          {"power-loss-two-return", run_power_loss_two_return},
-          {"power-loss-after-reclaim", run_power_loss_after_reclaim},
-          {"leader-without-majority", run_leader_without_majority},
-          {"server-with-old-layout", run_server_with_old_layout},
-          {"paused-client", run_paused_client},
-          {"config-store-down", run_config_store_down},
-          {"storage-empty-disk", run_storage_disk_loss<DiskLoss::kEmpty>},
-          {"storage-old-copy", run_storage_disk_loss<DiskLoss::kOldCopy>},
-          {"storage-old-snapshot", run_storage_disk_loss<DiskLoss::kOldSnapshot>},
-          {"config-empty-disk", run_config_disk_loss<DiskLoss::kEmpty>},
-          {"config-old-copy", run_config_disk_loss<DiskLoss::kOldCopy>},
-          {"config-old-snapshot", run_config_disk_loss<DiskLoss::kOldSnapshot>},
-          {"storage-replaced-disk", run_copy_of_replaced_disk<false>},
-          {"config-replaced-disk", run_copy_of_replaced_disk<true>},
-          {"flipped-bits", run_flipped_bits},
-          {"rebuild-under-load", run_rebuild_under_load},
-          {"discard-beside-lost-disk", run_discard_beside_lost_disk},
-          {"full-disk", run_full_disk},
-          {"failover", run_failover},
-          {"killed-leader", run_killed_leader},
-          {"killed-leader-after-rebuild", run_killed_leader_after_rebuild},
-          {"planned-stop", run_planned_stop},
-          {"concurrent-changes", run_concurrent_changes},
-          {"open-unlinked-file", run_open_unlinked_file}};
-}
-
 }  // namespace shoal::simulation

@@ -233,20 +233,17 @@ void run_deposed_leader_and_rollback(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+const DirectedScenarios kScenarios{{"late-commit", run_late_commit<false>},
+                                   {"late-parallel-commit", run_late_commit<true>},
+                                   {"late-resolution", run_late_resolution<false>},
+                                   {"late-parallel-resolution", run_late_resolution<true>},
+                                   {"late-attachment", run_late_attachment},
+                                   {"repeated-import", run_repeated_import},
+                                   {"opposite-renames", run_opposite_renames},
+                                   {"removal-against-rename", run_removal_against_rename},
+                                   {"crossing-moves", run_crossing_moves},
+                                   {"listing-with-lagging-clock", run_listing_with_lagging_clock},
+                                   {"deposed-leader-and-rollback", run_deposed_leader_and_rollback}};
+
 }  // namespace
-
-std::vector<Scenario> list_race_scenarios() {
-  return {{"late-commit", run_late_commit<false>},
-          {"late-parallel-commit", run_late_commit<true>},
-          {"late-resolution", run_late_resolution<false>},
-          {"late-parallel-resolution", run_late_resolution<true>},
-          {"late-attachment", run_late_attachment},
-          {"repeated-import", run_repeated_import},
-          {"opposite-renames", run_opposite_renames},
-          {"removal-against-rename", run_removal_against_rename},
-          {"crossing-moves", run_crossing_moves},
-          {"listing-with-lagging-clock", run_listing_with_lagging_clock},
-          {"deposed-leader-and-rollback", run_deposed_leader_and_rollback}};
-}
-
 }  // namespace shoal::simulation

@@ -90,11 +90,8 @@ void run_stale_follower(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+const DirectedScenarios kScenarios{{"read-with-lagging-follower", run_stale_follower<true>},
+                                   {"read-with-dead-follower", run_stale_follower<false>}};
+
 }  // namespace
-
-std::vector<Scenario> list_replica_read_scenarios() {
-  return {{"read-with-lagging-follower", run_stale_follower<true>},
-          {"read-with-dead-follower", run_stale_follower<false>}};
-}
-
 }  // namespace shoal::simulation

@@ -192,15 +192,12 @@ void run_restore_from_last_config_server(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+const DirectedScenarios kScenarios{{"refused-revival", run_refused_revival},
+                                   {"restore-from-last-config-server", run_restore_from_last_config_server},
+                                   {"revival-after-quick-return", run_revival_after_quick_return},
+                                   {"interrupted-revival", run_interrupted_revival},
+                                   {"return-after-revival", run_return_after_revival},
+                                   {"revival-from-lagging-member", run_revival_from_lagging_member}};
+
 }  // namespace
-
-std::vector<Scenario> list_revival_scenarios() {
-  return {{"refused-revival", run_refused_revival},
-          {"restore-from-last-config-server", run_restore_from_last_config_server},
-          {"revival-after-quick-return", run_revival_after_quick_return},
-          {"interrupted-revival", run_interrupted_revival},
-          {"return-after-revival", run_return_after_revival},
-          {"revival-from-lagging-member", run_revival_from_lagging_member}};
-}
-
 }  // namespace shoal::simulation

@@ -43,24 +43,26 @@ std::uint64_t run_scenario(const Scenario& scenario, std::uint64_t seed, const R
   std::exit(EXIT_SUCCESS);
 }
 
-void print_failure(const Scenario& scenario, const Child& child, int wait_status) {
+// Returns the output of `child`.
+std::string report_failure(const Scenario& scenario, const Child& child, int wait_status) {
   std::string output(kMaxOutputBytes, '\0');
   output.resize(std::max<ssize_t>(0, pread(child.output_descriptor, output.data(), output.size(), 0)));
   if (WIFSIGNALED(wait_status)) output += fmt::format("{}\n", strsignal(WTERMSIG(wait_status)));
   fmt::print("FAILED --scenario {} --seed {}: {}", scenario.name, child.seed, output.empty() ? "\n" : output);
   std::fflush(stdout);
+  return output;
 }
 
 }  // namespace
 
-std::size_t run_seeds(const Scenario& scenario, const RunOptions& options) {
+std::vector<std::string> run_seeds(const Scenario& scenario, const RunOptions& options) {
   std::map<pid_t, Child> children;
   std::uint64_t started_count = 0;
-  std::size_t failure_count = 0;
+  std::vector<std::string> failures;
   std::chrono::duration<double> cpu_time{0};
   while (true) {
     while (started_count <= options.last_seed - options.first_seed && children.size() < options.job_count &&
-           failure_count < options.max_failure_count) {
+           failures.size() < options.max_failure_count) {
       const Child child{options.first_seed + started_count++, memfd_create("output", 0)};
       const pid_t pid = fork();
       SHOAL_CHECK(child.output_descriptor >= 0 && pid >= 0, "cannot start a child: {}", std::strerror(errno));
@@ -73,16 +75,13 @@ std::size_t run_seeds(const Scenario& scenario, const RunOptions& options) {
     const Child child = children.extract(wait4(-1, &wait_status, 0, &usage)).mapped();
     for (const timeval& time : {usage.ru_utime, usage.ru_stime})
       cpu_time += time.tv_sec * 1s + time.tv_usec * 1us;
-    if (wait_status != 0) {
-      ++failure_count;
-      print_failure(scenario, child, wait_status);
-    }
+    if (wait_status != 0) failures.push_back(report_failure(scenario, child, wait_status));
     close(child.output_descriptor);
   }
-  fmt::print("{}: {} seeds, {} failed, {:.3f} s of CPU a seed\n", scenario.name, started_count, failure_count,
-             cpu_time.count() / started_count);
+  fmt::print("{}: {} seeds, {} failed, {:.3f} s of CPU a seed\n", scenario.name, started_count,
+             failures.size(), cpu_time.count() / started_count);
   std::fflush(stdout);
-  return failure_count;
+  return failures;
 }
 
 }  // namespace shoal::simulation

@@ -4,6 +4,8 @@
 #include <spdlog/common.h>
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "simulation/scenario.h"
 
@@ -18,7 +20,7 @@ struct RunOptions {
   spdlog::level::level_enum log_level = spdlog::level::off;
 };
 
-// Prints each failure and a summary. Returns the number of failed seeds.
-std::size_t run_seeds(const Scenario& scenario, const RunOptions& options);
+// Prints each failure and a summary. Returns the output of each failed seed.
+std::vector<std::string> run_seeds(const Scenario& scenario, const RunOptions& options);
 
 }  // namespace shoal::simulation

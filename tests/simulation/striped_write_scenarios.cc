@@ -132,14 +132,11 @@ void run_huge_sparse_file(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+const DirectedScenarios kScenarios{{"overwritten-open-write", run_overwritten_open_write},
+                                   {"truncated-open-write", run_truncated_open_write},
+                                   {"late-buffered-write", run_late_buffered_write},
+                                   {"chunk-after-removal", run_chunk_after_removal},
+                                   {"huge-sparse-file", run_huge_sparse_file}};
+
 }  // namespace
-
-std::vector<Scenario> list_striped_write_scenarios() {
-  return {{"overwritten-open-write", run_overwritten_open_write},
-          {"truncated-open-write", run_truncated_open_write},
-          {"late-buffered-write", run_late_buffered_write},
-          {"chunk-after-removal", run_chunk_after_removal},
-          {"huge-sparse-file", run_huge_sparse_file}};
-}
-
 }  // namespace shoal::simulation

@@ -142,14 +142,12 @@ void run_contended_directory(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+const DirectedScenarios kScenarios{
+    {"late-widening-copy", [](Simulation& simulation) { run_late_copy(simulation, false); }},
+    {"late-copy-of-aborted-widening", [](Simulation& simulation) { run_late_copy(simulation, true); }},
+    {"stalled-widening", run_stalled_widening},
+    {"removal-after-aborted-widening", run_removal_after_aborted_widening},
+    {"contended-directory", run_contended_directory}};
+
 }  // namespace
-
-std::vector<Scenario> list_widening_scenarios() {
-  return {{"late-widening-copy", [](Simulation& simulation) { run_late_copy(simulation, false); }},
-          {"late-copy-of-aborted-widening", [](Simulation& simulation) { run_late_copy(simulation, true); }},
-          {"stalled-widening", run_stalled_widening},
-          {"removal-after-aborted-widening", run_removal_after_aborted_widening},
-          {"contended-directory", run_contended_directory}};
-}
-
 }  // namespace shoal::simulation
