@@ -18,6 +18,8 @@ enum class SafetyRule : std::uint8_t {
   kRefuseDuplicateImport,
   kRebuildFromOneIndex,
   kConfirmTermBeforeRejoin,
+  kRequireProofOfDisk,
+  kCheckMemberEpoch,
   kFenceAttach,
   kWaitOutPreviousLeases,
   kRaiseClockBeforeListing,

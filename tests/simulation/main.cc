@@ -24,6 +24,8 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"RefuseDuplicateImport", kRefuseDuplicateImport},
           {"RebuildFromOneIndex", kRebuildFromOneIndex},
           {"ConfirmTermBeforeRejoin", kConfirmTermBeforeRejoin},
+          {"RequireProofOfDisk", kRequireProofOfDisk},
+          {"CheckMemberEpoch", kCheckMemberEpoch},
           {"FenceAttach", kFenceAttach},
           {"WaitOutPreviousLeases", kWaitOutPreviousLeases},
           {"RaiseClockBeforeListing", kRaiseClockBeforeListing},
