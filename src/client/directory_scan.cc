@@ -6,8 +6,6 @@ namespace shoal {
 namespace {
 
 constexpr std::uint32_t kMinLimit = 64;
-// One page occupies a leader's event loop for about a millisecond.
-constexpr std::uint32_t kMaxLimit = 4096;
 
 }  // namespace
 
@@ -26,20 +24,16 @@ Status append_entries(const pb::ListingPage& page, std::vector<DirectoryEntry>& 
   return {};
 }
 
-DirectoryScan::DirectoryScan(Router& router, const pb::ListingId& listing,
-                             std::span<const pb::DirectoryShare> shares, std::optional<Timestamp> timestamp)
+DirectoryScan::DirectoryScan(Router& router, const pb::ListWideDirectory& request,
+                             std::span<const pb::DirectoryShare> shares)
     : router_(router) {
   for (const pb::DirectoryShare& share : shares) {
     Read& read = waiting_reads_.emplace_back();
     read.slots = SlotSet(share.slots());
-    *read.request.mutable_listing() = listing;
+    read.request = request;
     read.request.set_limit(
-        std::clamp<std::uint64_t>(2 * share.estimated_entry_count(), kMinLimit, kMaxLimit));
-    if (timestamp) {
-      read.request.set_timestamp(*timestamp);
-    } else {
-      *read.request.mutable_version() = share.version();
-    }
+        std::clamp<std::uint64_t>(2 * share.estimated_entry_count(), kMinLimit, kEntryPageSize));
+    if (!request.has_timestamp()) *read.request.mutable_version() = share.version();
   }
   start_waiting_reads();
 }
@@ -89,7 +83,7 @@ Task<Result<DirectoryScan::Batch>> DirectoryScan::fetch_batch(const Read& read) 
     if (!page.has_next_cursor()) continue;
     Read& next = batch.next_reads.emplace_back(Read{SlotSet(page.remaining_slots()), read.request});
     *next.request.mutable_start() = page.next_cursor();
-    next.request.set_limit(kMaxLimit);
+    next.request.set_limit(kEntryPageSize);
   }
   co_return batch;
 }

@@ -1,4 +1,4 @@
-// Reads one snapshot of a wide directory from all of its sets in parallel, ahead of the caller.
+// Reads one snapshot of a directory from all of its sets in parallel, ahead of the caller.
 // Each set's share has its own cursor, which stays valid across failover and migration. Replies are consumed
 // in the order of the requests, so the order of an unchanged directory's entries does not depend on timing.
 #pragma once
@@ -22,9 +22,10 @@ class DirectoryScan {
   // Bounds the entries that have been requested and not yet returned.
   static constexpr std::uint32_t kMaxPrefetchedEntryCount = 32768;
 
-  // Reads at `timestamp`, which `listing` has pinned, or without one at the versions of `shares`.
-  DirectoryScan(Router& router, const pb::ListingId& listing, std::span<const pb::DirectoryShare> shares,
-                std::optional<Timestamp> timestamp);
+  // Reads at the timestamp of `request`, which its listing has pinned, or without one at the versions of
+  // `shares`.
+  DirectoryScan(Router& router, const pb::ListWideDirectory& request,
+                std::span<const pb::DirectoryShare> shares);
 
   [[nodiscard]] bool is_finished() const { return active_reads_.empty(); }
   // Returns the entries of the next request, which may be none. Requires !is_finished().

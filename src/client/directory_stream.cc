@@ -1,5 +1,6 @@
-// Client::open_directory. A narrow directory is one reply. For a wide one, every set first reports the
-// version and the approximate size of its share.
+// Client::open_directory. A narrow directory is one reply, or if it exceeds one page, is pinned at its home
+// and read in pages. For a wide one, every set first reports the version and the approximate size of its
+// share.
 //
 // A small directory is then read whole. If every share still has its version, the entries are those of the
 // moment between the two rounds, and nothing was logged.
@@ -49,14 +50,16 @@ class Listing final : public DirectoryStream {
     const bool is_known_wide = session_.is_wide(id_.directory_id());
     if (is_known_wide) calls.push_back(fetch_shares());
     const std::vector<Status> statuses = co_await await_all(session_.get_loop(), std::move(calls));
-    if (statuses.front().code() != ErrorCode::kDirectoryIsWide) co_return statuses.front();
+    Status status = statuses.front();
+    if (status && narrow_timestamp_) status = co_await start_narrow_scan();
+    if (status.code() != ErrorCode::kDirectoryIsWide) co_return status;
     session_.record_wide_directory(id_.directory_id());
     SHOAL_CO_TRY(is_known_wide ? statuses.back() : co_await fetch_shares());
 
-    const Status status = co_await list_unchanged_directory();
+    status = co_await list_unchanged_directory();
     if (status) co_return {};
     page_.clear();
-    co_return status.code() == ErrorCode::kConflict ? co_await start_pinned_scan() : status;
+    co_return status.code() == ErrorCode::kConflict ? co_await start_wide_scan() : status;
   }
 
   Task<Status> list_narrow_directory() {
@@ -65,7 +68,35 @@ class Listing final : public DirectoryStream {
     const SetReply reply =
         co_await session_.router.call_slot(get_slot(id_.directory_id()), std::move(request));
     SHOAL_CO_TRY(reply.get_status());
-    co_return append_entries(reply.response.listing_page(), page_);
+    const pb::ListingPage& page = reply.response.listing_page();
+    narrow_timestamp_.reset();
+    if (page.has_snapshot_timestamp()) narrow_timestamp_ = page.snapshot_timestamp();
+    co_return append_entries(page, page_);
+  }
+
+  // The timestamp must follow the pin, so the home is asked again. The directory may have shrunk or widened.
+  Task<Status> start_narrow_scan() {
+    const Slot home_slot = get_slot(id_.directory_id());
+    pinned_slots_ = SlotSet({home_slot, home_slot + 1});
+    Status status = co_await pin_directory();
+    if (status) status = co_await list_narrow_directory();
+    if (!status || !narrow_timestamp_) {
+      release_pins();
+      co_return status;
+    }
+    shares_.assign(1, {});
+    *shares_.front().mutable_slots() = pinned_slots_.to_slot_list();
+    shares_.front().set_estimated_entry_count(kEntryPageSize);
+    pb::ListWideDirectory request = make_scan_request();
+    request.set_is_narrow(true);
+    start_pinned_scan(std::move(request), *narrow_timestamp_);
+    co_return {};
+  }
+
+  [[nodiscard]] pb::ListWideDirectory make_scan_request() const {
+    pb::ListWideDirectory request;
+    *request.mutable_listing() = id_;
+    return request;
   }
 
   Task<Status> fetch_shares() {
@@ -82,17 +113,22 @@ class Listing final : public DirectoryStream {
     std::uint64_t estimated_count = 0;
     for (const pb::DirectoryShare& share : shares_) estimated_count += share.estimated_entry_count();
     if (estimated_count > kMaxUnpinnedEntryCount) co_return ErrorCode::kConflict;
-    DirectoryScan scan(session_.router, id_, shares_, std::nullopt);
+    DirectoryScan scan(session_.router, make_scan_request(), shares_);
     SHOAL_CO_TRY(co_await fill_page(scan, 2 * kMaxUnpinnedEntryCount));
     co_return scan.is_finished() ? Status() : ErrorCode::kConflict;
   }
 
-  Task<Status> start_pinned_scan() {
-    is_pinned_ = true;
+  Task<Status> start_wide_scan() {
+    pinned_slots_ = kAllSlots;
     SHOAL_CO_TRY(co_await pin_directory());
-    pinned_scan_.emplace(session_.router, id_, shares_, session_.router.get_clock());
-    renewal_.spawn(renew_pins());
+    start_pinned_scan(make_scan_request(), session_.router.get_clock());
     co_return {};
+  }
+
+  void start_pinned_scan(pb::ListWideDirectory request, Timestamp timestamp) {
+    request.set_timestamp(timestamp);
+    pinned_scan_.emplace(session_.router, request, shares_);
+    renewal_.spawn(renew_pins());
   }
 
   Task<Status> fill_page(DirectoryScan& scan, std::size_t min_entry_count) {
@@ -110,7 +146,7 @@ class Listing final : public DirectoryStream {
   Task<Status> pin_directory() {
     pb::SetRequest request;
     *request.mutable_pin_listing() = id_;
-    co_return to_status(co_await session_.router.call_owners(kAllSlots, std::move(request)));
+    co_return to_status(co_await session_.router.call_owners(pinned_slots_, std::move(request)));
   }
 
   Task<> renew_pins() {
@@ -121,11 +157,13 @@ class Listing final : public DirectoryStream {
   }
 
   void release_pins() {
-    if (!std::exchange(is_pinned_, false)) return;
+    if (pinned_slots_.empty()) return;
     renewal_.cancel_all();
     pb::SetRequest request;
     *request.mutable_unpin_listing() = id_;
-    session_.send_cleanup(kAllSlots, std::move(request));
+    session_.send_cleanup(std::exchange(pinned_slots_, {}), std::move(request));
+    // That request must not release a later pin.
+    id_.set_listing_id(session_.get_loop().generate_random());
   }
 
   Session& session_;
@@ -133,7 +171,8 @@ class Listing final : public DirectoryStream {
   std::vector<pb::DirectoryShare> shares_;
   Page page_;  // Read, and not yet returned.
   bool is_started_ = false;
-  bool is_pinned_ = false;
+  SlotSet pinned_slots_;
+  std::optional<Timestamp> narrow_timestamp_;  // Present if the directory is narrow and exceeds one page.
   std::optional<DirectoryScan> pinned_scan_;
   TaskScope renewal_;
 };

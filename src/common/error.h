@@ -56,6 +56,8 @@ enum class ErrorCode : std::uint8_t {
   kNeedsTransaction = 98,
   kStaleDataEpoch = 99,
   kSameFile = 100,
+  kSlotImbalance = 110,  // The slot has received far more inodes than its set's other slots.
+  kSetImbalance = 111,   // The set has far less free space than the volume.
 };
 
 struct Error {

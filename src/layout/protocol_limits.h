@@ -24,6 +24,8 @@ constexpr std::uint64_t kMaxWallTimeNs = std::uint64_t{1} << 62;
 constexpr std::size_t kMinBulkContentSize = 64 * kKiB;
 
 constexpr std::uint32_t kMaxListingPageSize = 16384;
+// The directory entries of one message or log entry. They occupy an event loop for a few milliseconds.
+constexpr std::uint32_t kEntryPageSize = 4096;
 constexpr int kMaxBatchItemCount = 16384;
 constexpr std::uint32_t kMaxLinkCount = 65000;
 constexpr std::size_t kMaxExtendedAttributeBytes = 64 * kKiB;  // All names and values of one inode.

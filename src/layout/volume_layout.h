@@ -21,6 +21,12 @@ class VolumeLayout {
   [[nodiscard]] bool is_other_volume(std::uint64_t volume_id) const {
     return volume_id != 0 && volume_id_ != 0 && volume_id != volume_id_;
   }
+  // The share of the volume's capacity that was free at the last report, from 0 to 1. Only servers know it.
+  [[nodiscard]] double get_available_fraction() const { return available_fraction_; }
+  void set_space(std::uint64_t available_bytes, std::uint64_t total_bytes) {
+    if (total_bytes != 0)
+      available_fraction_ = static_cast<double>(available_bytes) / static_cast<double>(total_bytes);
+  }
   [[nodiscard]] const SlotMap& get_slot_map() const { return slot_map_; }
   // Includes removed sets, which have no servers.
   [[nodiscard]] const std::map<SetId, pb::ReplicaSet>& get_sets() const { return sets_; }
@@ -38,6 +44,7 @@ class VolumeLayout {
  private:
   std::uint64_t volume_id_ = 0;
   std::uint64_t version_ = 0;
+  double available_fraction_ = 0;
   SlotMap slot_map_;
   std::map<SetId, pb::ReplicaSet> sets_;
 };

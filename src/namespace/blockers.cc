@@ -44,8 +44,10 @@ LockList get_locks(const SetState& state, const pb::SetRequest& request) {
 bool is_frozen(SetState& state, const pb::Step& step) {
   const pb::EntryName* name = find_entry_name(step);
   if (name != nullptr) return !name->wide() && find_running_attempt(state, name->directory_id());
-  if (!step.has_remove_directory() || !state.widening_directories.contains(step.remove_directory()))
+  if (!step.has_remove_directory() || !state.widening_directories.contains(step.remove_directory()) ||
+      has_obsolete_entries(state, step.remove_directory())) {
     return false;
+  }
   // Other sets may hold copies of former entries. The removal of a directory with entries fails anyway.
   if (find_running_attempt(state, step.remove_directory())) return true;
   // The directory is missing only if the index has failed, and then nothing is saved or answered.

@@ -5,6 +5,7 @@
 #include "common/safety_rule.h"
 #include "namespace/inodes.h"
 #include "namespace/records.h"
+#include "namespace/wide_directories.h"
 
 namespace shoal {
 namespace {
@@ -23,14 +24,11 @@ void update_narrow_directory(SetState& state, InodeId directory_id, const EntryC
   const std::uint32_t threshold = state.get_identity().options().widening_threshold();
   if (directory.spread() == pb::SPREAD_NARROW &&
       std::max(directory.entry_count(), directory.created_count()) >= threshold) {
-    state.widening_candidates.insert(directory_id);
+    state.has_new_widenings |= state.widening_candidates.insert(directory_id).second;
   }
 }
 
 void update_wide_directory(SetState& state, const pb::EntryName& name, const EntryChange& change) {
-  if (change.previous && state.pins.find_oldest(name.directory_id())) {
-    put_record(state.store, make_removed_entry_key(name, change.timestamp), *change.previous);
-  }
   state.directory_versions.record_change(name.directory_id(), state.get_clock());
   Timestamp& changed_at = state.changed_wide_directories[name.directory_id()];
   changed_at = std::max(changed_at, change.timestamp);
@@ -39,6 +37,7 @@ void update_wide_directory(SetState& state, const pb::EntryName& name, const Ent
 }  // namespace
 
 std::optional<pb::Entry> find_entry(SetState& state, const pb::EntryName& name) {
+  if (!name.wide() && has_obsolete_entries(state, name.directory_id())) return std::nullopt;
   return get_record<pb::Entry>(state.store, make_entry_key(name));
 }
 
@@ -59,6 +58,9 @@ void change_entry(SetState& state, const pb::EntryName& name, EntryChange change
     put_record(state.store, make_entry_key(name), *change.next);
   } else {
     state.store.remove(make_entry_key(name));
+  }
+  if (change.previous && state.pins.find_oldest(name.directory_id())) {
+    put_record(state.store, make_removed_entry_key(name, change.timestamp), *change.previous);
   }
   if (name.wide()) {
     update_wide_directory(state, name, change);

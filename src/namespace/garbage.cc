@@ -32,6 +32,7 @@ void collect_record(SetState& state, const std::string& key) {
       return;
     }
     case Table::kRemovedEntry:
+    case Table::kRemovedNarrowEntry:
       if (is_unpinned(state, key)) state.store.remove(key);
       return;
     case Table::kTruncated:

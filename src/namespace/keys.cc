@@ -38,7 +38,8 @@ std::string make_entry_key(const pb::EntryName& name) {
 }
 
 std::string make_removed_entry_key(const pb::EntryName& name, Timestamp removed_at) {
-  std::string key = make_entry_key(Table::kRemovedEntry, get_key_parts(name));
+  std::string key =
+      make_entry_key(name.wide() ? Table::kRemovedEntry : Table::kRemovedNarrowEntry, get_key_parts(name));
   key += '\0';
   append_big_endian(key, removed_at);
   return key;
@@ -62,7 +63,7 @@ std::string make_intent_prefix(Slot slot, TransactionId transaction_id) {
 
 EntryKeyParts parse_entry_key(std::string_view key) {
   std::string_view name = key.substr(kEntryNameOffset);
-  if (get_table(key) == Table::kRemovedEntry) name.remove_suffix(1 + sizeof(Timestamp));
+  if (holds_removed_entries(get_table(key))) name.remove_suffix(1 + sizeof(Timestamp));
   return {read_big_endian<InodeId>(key, 1), read_big_endian<std::uint64_t>(key, kEntryHashOffset), name};
 }
 
@@ -93,6 +94,7 @@ std::optional<std::size_t> find_slot_offset(Table table) {
     case Table::kInode:
     case Table::kFileLocks:
     case Table::kLeaseMark:
+    case Table::kRemovedNarrowEntry:
     case Table::kNarrowEntry:
     case Table::kIntent:
     case Table::kTruncated:

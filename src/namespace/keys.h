@@ -18,20 +18,21 @@ constexpr std::uint32_t kSetFormatVersion = 1;
 // The first byte of a key.
 enum class Table : char {
   // Records that belong to a slot and move with it.
-  kBlob = kBlobKeyPrefix,  // slot, blob id -> blob
-  kChunk = 'c',            // slot, inode id, chunk index -> Chunk; index 0 has the epoch of the whole slot
-  kDecision = 'd',         // slot, transaction id -> Decision
-  kWidening = 'g',         // directory id -> Widening
-  kRemovedEntry = 'h',     // directory id, name hash, name, NUL, removal timestamp -> Entry
-  kInode = 'i',            // inode id -> Inode
-  kFileLocks = 'k',        // inode id, session id -> HeldFileLocks
-  kLeaseMark = 'l',        // slot, key of an entry or inode -> LeaseMark
-  kNarrowEntry = 'n',      // directory id, name hash, name -> Entry
-  kOrphan = 'o',           // timestamp of the last unlink, inode id -> empty
-  kRetry = 'r',            // session id, lane -> RetryRecord
-  kIntent = 't',           // slot, transaction id, step index -> Intent
-  kWideEntry = 'w',        // directory id, name hash, name -> Entry
-  kTruncated = 'x',        // inode id -> empty while its chunks need work, or a removed inode's StripeState
+  kBlob = kBlobKeyPrefix,     // slot, blob id -> blob
+  kChunk = 'c',               // slot, inode id, chunk index -> Chunk; index 0 has the epoch of the whole slot
+  kDecision = 'd',            // slot, transaction id -> Decision
+  kWidening = 'g',            // directory id -> Widening
+  kRemovedEntry = 'h',        // directory id, name hash, name, NUL, removal timestamp -> Entry
+  kInode = 'i',               // inode id -> Inode
+  kFileLocks = 'k',           // inode id, session id -> HeldFileLocks
+  kLeaseMark = 'l',           // slot, key of an entry or inode -> LeaseMark
+  kRemovedNarrowEntry = 'm',  // As kRemovedEntry, in the directory's home slot
+  kNarrowEntry = 'n',         // directory id, name hash, name -> Entry
+  kOrphan = 'o',              // timestamp of the last unlink, inode id -> empty
+  kRetry = 'r',               // session id, lane -> RetryRecord
+  kIntent = 't',              // slot, transaction id, step index -> Intent
+  kWideEntry = 'w',           // directory id, name hash, name -> Entry
+  kTruncated = 'x',  // inode id -> empty while its chunks need work, or a removed inode's StripeState
 
   // Records that belong to the set.
   kAttachment = 'A',    // directory id -> timestamp of attaching
@@ -46,9 +47,9 @@ enum class Table : char {
 
 // In key order.
 constexpr std::array kSlotTables = {
-    Table::kBlob,  Table::kChunk,     Table::kDecision,  Table::kWidening,    Table::kRemovedEntry,
-    Table::kInode, Table::kFileLocks, Table::kLeaseMark, Table::kNarrowEntry, Table::kOrphan,
-    Table::kRetry, Table::kIntent,    Table::kWideEntry, Table::kTruncated};
+    Table::kBlob,   Table::kChunk,     Table::kDecision,  Table::kWidening,           Table::kRemovedEntry,
+    Table::kInode,  Table::kFileLocks, Table::kLeaseMark, Table::kRemovedNarrowEntry, Table::kNarrowEntry,
+    Table::kOrphan, Table::kRetry,     Table::kIntent,    Table::kWideEntry,          Table::kTruncated};
 
 struct EntryKeyParts {
   InodeId directory_id = 0;
@@ -71,6 +72,9 @@ std::string make_key(Table table, Fields... fields) {
 }
 
 inline Table get_table(std::string_view key) { return static_cast<Table>(key.empty() ? '\0' : key.front()); }
+inline bool holds_removed_entries(Table table) {
+  return table == Table::kRemovedEntry || table == Table::kRemovedNarrowEntry;
+}
 inline std::uint16_t to_key_field(Slot slot) { return static_cast<std::uint16_t>(slot); }
 
 // Returns the least key that is greater than every key with `prefix`.
@@ -86,7 +90,7 @@ std::string make_decision_key(Slot slot, TransactionId transaction_id);
 // Without the step index, which follows as 32 bits.
 std::string make_intent_prefix(Slot slot, TransactionId transaction_id);
 
-// For the three entry tables. The result refers to `key`.
+// For the four entry tables. The result refers to `key`.
 EntryKeyParts parse_entry_key(std::string_view key);
 ChunkKeyParts parse_chunk_key(std::string_view key);
 Timestamp parse_removal_time(std::string_view removed_entry_key);

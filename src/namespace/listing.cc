@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/safety_rule.h"
+#include "layout/protocol_limits.h"
 #include "namespace/records.h"
 
 namespace shoal {
@@ -23,30 +24,28 @@ void add_entry(pb::ListingPage& page, std::string_view name, const pb::Entry& en
 }
 
 bool is_in_page(const EntryKeyParts& parts, const pb::ListingPage& page) {
-  return !page.has_next_cursor() ||
-         std::tuple(parts.hash, parts.name) <
-             std::tuple(page.next_cursor().hash(), std::string_view(page.next_cursor().name()));
+  return !page.has_next_cursor() || is_before(parts, page.next_cursor());
 }
 
 // Visits the records of `table` that are in the page, and ends the page earlier if they reach the limit.
 void scan_page(SetState& state, Table table, const pb::ListWideDirectory& request, const SlotSet& slots,
                pb::ListingPage& page, std::invocable<std::string_view, const pb::Entry&> auto visit) {
-  const EntryKeyParts start{request.listing().directory_id(), request.start().hash(), request.start().name()};
+  const EntryKeyParts start = to_key_parts(request.listing().directory_id(), request.start());
   std::uint32_t name_count = 0;
   std::string previous_name;
-  scan_entries(state, table, start, slots, [&](std::string_view key, std::string_view value) {
-    const EntryKeyParts parts = parse_entry_key(key);
-    if (!is_in_page(parts, page)) return false;
-    // A page never ends between two versions of one name.
-    if (parts.name != previous_name && name_count++ == request.limit()) {
-      page.mutable_next_cursor()->set_hash(parts.hash);
-      page.mutable_next_cursor()->set_name(std::string(parts.name));
-      return false;
-    }
-    if (table == Table::kRemovedEntry) previous_name = parts.name;
-    visit(key, parse_record<pb::Entry>(value));
-    return true;
-  });
+  scan_entries(state, table, start, request.is_narrow() ? kAllSlots : slots,
+               [&](std::string_view key, std::string_view value) {
+                 const EntryKeyParts parts = parse_entry_key(key);
+                 if (!is_in_page(parts, page)) return false;
+                 // A page never ends between two versions of one name.
+                 if (parts.name != previous_name && name_count++ == request.limit()) {
+                   *page.mutable_next_cursor() = to_cursor(parts);
+                   return false;
+                 }
+                 if (holds_removed_entries(table)) previous_name = parts.name;
+                 visit(key, parse_record<pb::Entry>(value));
+                 return true;
+               });
 }
 
 Timestamp get_change_time(const SetState& state, InodeId directory_id) {
@@ -94,12 +93,12 @@ Status list_pinned_entries(SetState& state, const pb::ListWideDirectory& request
   }
   // Either table can end the page, so the removed entries are added once its end is known.
   std::vector<std::pair<std::string, pb::Entry>> removed_entries;
-  scan_page(state, Table::kRemovedEntry, request, slots, page,
-            [&](std::string_view key, const pb::Entry& entry) {
+  scan_page(state, request.is_narrow() ? Table::kRemovedNarrowEntry : Table::kRemovedEntry, request, slots,
+            page, [&](std::string_view key, const pb::Entry& entry) {
               if (entry.created_at() <= request.timestamp() && request.timestamp() < parse_removal_time(key))
                 removed_entries.emplace_back(key, entry);
             });
-  scan_page(state, Table::kWideEntry, request, slots, page,
+  scan_page(state, request.is_narrow() ? Table::kNarrowEntry : Table::kWideEntry, request, slots, page,
             [&](std::string_view key, const pb::Entry& entry) {
               if (entry.created_at() <= request.timestamp())
                 add_entry(page, parse_entry_key(key).name, entry);
@@ -112,6 +111,21 @@ Status list_pinned_entries(SetState& state, const pb::ListWideDirectory& request
 }
 
 }  // namespace
+
+EntryKeyParts to_key_parts(InodeId directory_id, const pb::ListingCursor& cursor) {
+  return {directory_id, cursor.hash(), cursor.name()};
+}
+
+pb::ListingCursor to_cursor(const EntryKeyParts& parts) {
+  pb::ListingCursor cursor;
+  cursor.set_hash(parts.hash);
+  cursor.set_name(std::string(parts.name));
+  return cursor;
+}
+
+bool is_before(const EntryKeyParts& parts, const pb::ListingCursor& cursor) {
+  return std::tuple(parts.hash, parts.name) < std::tuple(cursor.hash(), std::string_view(cursor.name()));
+}
 
 void scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
                   ScanVisitor visitor) {
@@ -134,8 +148,10 @@ void scan_entries(SetState& state, Table table, const EntryKeyParts& start, cons
   }
 }
 
-void list_narrow_entries(SetState& state, InodeId directory_id, pb::ListingPage& page) {
-  scan_prefix(state.store, make_key(Table::kNarrowEntry, directory_id),
+void list_narrow_entries(SetState& state, const pb::Attributes& directory, pb::ListingPage& page) {
+  if (directory.directory().entry_count() > kEntryPageSize)
+    return page.set_snapshot_timestamp(state.get_clock());
+  scan_prefix(state.store, make_key(Table::kNarrowEntry, directory.inode_id()),
               [&](std::string_view key, std::string_view value) {
                 add_entry(page, parse_entry_key(key).name, parse_record<pb::Entry>(value));
                 return true;
@@ -165,8 +181,8 @@ Status list_wide_entries(SetState& state, const pb::ListWideDirectory& request, 
   SHOAL_TRY(request.has_version() ? list_unchanged_entries(state, request, slots, page)
                                   : list_pinned_entries(state, request, slots, page));
   if (page.has_next_cursor()) {
-    *page.mutable_remaining_slots() =
-        slots.intersect(SlotSet({get_slot(page.next_cursor().hash()), kSlotCount})).to_slot_list();
+    const Slot first_slot = request.is_narrow() ? 0 : get_slot(page.next_cursor().hash());
+    *page.mutable_remaining_slots() = slots.intersect(SlotSet({first_slot, kSlotCount})).to_slot_list();
   }
   return {};
 }

@@ -5,12 +5,16 @@
 
 namespace shoal {
 
+EntryKeyParts to_key_parts(InodeId directory_id, const pb::ListingCursor& cursor);
+pb::ListingCursor to_cursor(const EntryKeyParts& parts);
+bool is_before(const EntryKeyParts& parts, const pb::ListingCursor& cursor);
+
 // Visits the keys of an entry table from `start` on, in order, whose hashes are in `slots`.
 void scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
                   ScanVisitor visitor);
 
-// Requires that no intent is on the directory's entries.
-void list_narrow_entries(SetState& state, InodeId directory_id, pb::ListingPage& page);
+// Returns all entries, or a snapshot timestamp if they exceed one page. Requires that no intent is on them.
+void list_narrow_entries(SetState& state, const pb::Attributes& directory, pb::ListingPage& page);
 
 // Reads a bounded number of entries, whatever the directory's size.
 pb::DirectoryShare describe_directory_share(SetState& state, InodeId directory_id, const SlotSet& slots);

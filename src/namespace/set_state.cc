@@ -41,6 +41,7 @@ void SetState::load_slot_records() {
   transactions.load(owned_slots_);
   leases.load(owned_slots_);
   widening_directories.clear();
+  has_new_widenings = true;
   scan_owned_records(store, Table::kWidening, owned_slots_,
                      [this](std::string_view key, std::string_view value) {
                        widening_directories.emplace(parse_inode_id(key), parse_record<pb::Widening>(value));

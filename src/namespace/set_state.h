@@ -11,6 +11,7 @@
 #include "namespace/directory_versions.h"
 #include "namespace/lease_marks.h"
 #include "namespace/listing_pins.h"
+#include "namespace/slot_growth.h"
 #include "namespace/transaction_table.h"
 #include "proto/set_service.pb.h"
 
@@ -63,6 +64,8 @@ class SetState {
 
   // Hints for the leader. They are not saved, and replicas may differ in them.
   absl::btree_set<InodeId> widening_candidates;
+  bool has_new_widenings = false;  // A directory was added to widening_candidates or widening_directories.
+  SlotGrowth slot_growth;
   absl::btree_map<InodeId, Timestamp> changed_wide_directories;  // Not yet reported to their homes.
   // The latest pages of unchanged directories, which many clients tend to list at once.
   GenerationCache<std::string, pb::ListingPage> recent_listing_pages{4};

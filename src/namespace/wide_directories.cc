@@ -1,6 +1,7 @@
 #include "namespace/wide_directories.h"
 
 #include "common/safety_rule.h"
+#include "layout/protocol_limits.h"
 #include "namespace/inodes.h"
 #include "namespace/listing.h"
 #include "namespace/records.h"
@@ -23,16 +24,17 @@ void fence_pending_fetches(SetState& state, InodeId directory_id) {
 void save_widening(SetState& state, InodeId directory_id, pb::Widening widening) {
   put_record(state.store, make_key(Table::kWidening, directory_id), widening);
   state.widening_directories.insert_or_assign(directory_id, std::move(widening));
+  state.has_new_widenings = true;
 }
 
-void remove_entries(SetState& state, Table table, InodeId directory_id, const SlotSet& slots) {
-  std::vector<std::string> keys;
-  scan_entries(state, table, {.directory_id = directory_id}, slots,
-               [&](std::string_view key, std::string_view /*value*/) {
-                 keys.emplace_back(key);
-                 return true;
+// Visits the entries that this set has in the range of `request`.
+void scan_replaced_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots,
+                           absl::FunctionRef<bool(std::string_view key)> visitor) {
+  scan_entries(state, Table::kWideEntry, to_key_parts(request.attachment().directory_id(), request.start()),
+               slots, [&](std::string_view key, std::string_view /*value*/) {
+                 return (!request.has_end() || is_before(parse_entry_key(key), request.end())) &&
+                        visitor(key);
                });
-  for (const std::string& key : keys) state.store.remove(key);
 }
 
 bool is_current(SetState& state, const pb::Attachment& attachment) {
@@ -80,6 +82,7 @@ void begin_widening(SetState& state, InodeId directory_id) {
   state.widening_candidates.erase(directory_id);
   if (const auto position = state.widening_directories.find(directory_id);
       position != state.widening_directories.end()) {
+    if (position->second.finished_at() != 0) return;
     pb::Widening widening = position->second;
     widening.clear_is_suspended();
     return save_widening(state, directory_id, std::move(widening));
@@ -93,10 +96,14 @@ void begin_widening(SetState& state, InodeId directory_id) {
   save_widening(state, directory_id, {});
 }
 
-void export_entries(SetState& state, InodeId directory_id, const SlotSet& slots,
-                    google::protobuf::RepeatedPtrField<pb::NamedEntry>& entries) {
-  scan_entries(state, Table::kNarrowEntry, {.directory_id = directory_id}, slots,
-               [&](std::string_view key, std::string_view value) {
+void export_entries(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response) {
+  auto& entries = *response.mutable_entries();
+  scan_entries(state, Table::kNarrowEntry, to_key_parts(request.directory_id(), request.start()),
+               SlotSet(request.entry_slots()), [&](std::string_view key, std::string_view value) {
+                 if (std::cmp_equal(entries.size(), kEntryPageSize)) {
+                   *response.mutable_next_entry_cursor() = to_cursor(parse_entry_key(key));
+                   return false;
+                 }
                  const auto entry = parse_record<pb::Entry>(value);
                  pb::NamedEntry& added = *entries.Add();
                  added.set_name(std::string(parse_entry_key(key).name));
@@ -104,6 +111,21 @@ void export_entries(SetState& state, InodeId directory_id, const SlotSet& slots,
                  added.set_file_type(entry.file_type());
                  return true;
                });
+}
+
+void limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEntries& request) {
+  std::uint32_t replaced_count = 0;
+  scan_replaced_entries(state, request, slots, [&](std::string_view key) {
+    if (replaced_count++ < kEntryPageSize) return true;
+    *request.mutable_end() = to_cursor(parse_entry_key(key));
+    return false;
+  });
+  const InodeId directory_id = request.attachment().directory_id();
+  while (request.has_end() && !request.entries().empty()) {
+    const std::string& name = request.entries().rbegin()->name();
+    if (is_before({directory_id, hash_name(directory_id, name), name}, request.end())) break;
+    request.mutable_entries()->RemoveLast();
+  }
 }
 
 Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots) {
@@ -114,7 +136,12 @@ Status install_entries(SetState& state, const pb::InstallEntries& request, const
     if (!is_current(state, request.attachment())) return ErrorCode::kUnavailable;
   }
   if (request.replaces_earlier_copy()) {
-    remove_entries(state, Table::kWideEntry, directory_id, slots);
+    std::vector<std::string> keys;
+    scan_replaced_entries(state, request, slots, [&](std::string_view key) {
+      keys.emplace_back(key);
+      return true;
+    });
+    for (const std::string& key : keys) state.store.remove(key);
     fence_pending_fetches(state, directory_id);
   }
   for (const pb::NamedEntry& named_entry : request.entries()) {
@@ -127,14 +154,17 @@ Status install_entries(SetState& state, const pb::InstallEntries& request, const
   return {};
 }
 
-Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index) {
+Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index,
+                       std::size_t max_removed_count) {
   if (find_running_attempt(state, directory_id) != attempt_index ||
       !state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id)).empty()) {
     return ErrorCode::kConflict;
   }
-  state.widening_directories.erase(directory_id);
-  state.store.remove(make_key(Table::kWidening, directory_id));
-  remove_entries(state, Table::kNarrowEntry, directory_id, kAllSlots);
+  pb::Widening widening;
+  widening.set_is_suspended(true);
+  widening.set_finished_at(state.get_clock());
+  save_widening(state, directory_id, std::move(widening));
+  remove_narrow_entries(state, directory_id, max_removed_count);
   update_inode(state, directory_id, [](pb::Inode& inode) {
     pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
     directory.set_spread(pb::SPREAD_WIDE);
@@ -142,6 +172,38 @@ Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t atte
     directory.clear_created_count();
   });
   return {};
+}
+
+bool has_obsolete_entries(const SetState& state, InodeId directory_id) {
+  const auto position = state.widening_directories.find(directory_id);
+  return position != state.widening_directories.end() && position->second.finished_at() != 0;
+}
+
+bool may_remove_narrow_entries(const SetState& state, InodeId directory_id) {
+  return has_obsolete_entries(state, directory_id) &&
+         state.pins.find_oldest(directory_id).value_or(UINT64_MAX) >
+             state.widening_directories.at(directory_id).finished_at();
+}
+
+void remove_narrow_entries(SetState& state, InodeId directory_id, std::size_t max_count) {
+  if (!may_remove_narrow_entries(state, directory_id)) return;
+  pb::Widening widening = state.widening_directories.at(directory_id);
+  const std::string prefix = make_key(Table::kNarrowEntry, directory_id);
+  const std::string begin = std::max(prefix, widening.removal_cursor());
+  widening.clear_removal_cursor();
+  std::vector<std::string> keys;
+  state.store.scan(begin, get_prefix_end(prefix), [&](std::string_view key, std::string_view /*value*/) {
+    if (keys.size() == max_count) {
+      widening.set_removal_cursor(std::string(key));
+      return false;
+    }
+    keys.emplace_back(key);
+    return true;
+  });
+  for (const std::string& key : keys) state.store.remove(key);
+  if (!widening.removal_cursor().empty()) return save_widening(state, directory_id, std::move(widening));
+  state.widening_directories.erase(directory_id);
+  state.store.remove(make_key(Table::kWidening, directory_id));
 }
 
 void abort_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index) {

@@ -8,6 +8,7 @@
 // entries, and then marks the directory wide. No client reads the copies before that. An attempt that stalls
 // is aborted, and the directory can change until the next one, which replaces every copy. Attempts are
 // repeated until one finishes, and the directory's removal waits for that, so no copy outlives its directory.
+// Entries are copied, and afterwards removed from the home, in pages of kEntryPageSize.
 #pragma once
 
 #include <optional>
@@ -26,14 +27,24 @@ bool has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slot
 std::optional<std::uint32_t> find_running_attempt(const SetState& state, InodeId directory_id);
 // Starts an attempt, unless one is running or the directory is being removed.
 void begin_widening(SetState& state, InodeId directory_id);
-// Adds the entries of a widening directory that belong to `slots` once it is wide.
-void export_entries(SetState& state, InodeId directory_id, const SlotSet& slots,
-                    google::protobuf::RepeatedPtrField<pb::NamedEntry>& entries);
+// Sets the response's entries to one page of those that belong to the request's slots once the directory is
+// wide.
+void export_entries(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response);
+// Ends the page earlier if it would replace more than one page of an earlier copy.
+void limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEntries& request);
 // Fails with kUnavailable if the entries may be outdated and must be fetched again.
 Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots);
 // Fails with kConflict unless the attempt is running, and while an entry is leased: the entry's next owner
-// would not know of the lease.
-Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index);
+// would not know of the lease. Ends with remove_narrow_entries.
+Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index,
+                       std::size_t max_removed_count);
+// True if the directory has become wide and this set still stores narrow entries of it. Only a listing that
+// was pinned before may read those.
+bool has_obsolete_entries(const SetState& state, InodeId directory_id);
+// True if has_obsolete_entries, and no listing needs them.
+bool may_remove_narrow_entries(const SetState& state, InodeId directory_id);
+// Has no effect unless may_remove_narrow_entries.
+void remove_narrow_entries(SetState& state, InodeId directory_id, std::size_t max_count);
 // Has no effect unless the attempt is running.
 void abort_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index);
 

@@ -138,6 +138,12 @@ std::uint64_t Replica::get_revival_version() const {
   return node_->memberships.get_latest().revival_version();
 }
 
+double Replica::get_available_fraction() const {
+  const StorageSpace space = engine_.get_space();
+  return static_cast<double>(space.available_bytes) /
+         static_cast<double>(std::max<std::uint64_t>(space.total_bytes, 1));
+}
+
 bool Replica::is_out_of_space() const {
   if (engine_.get_space().is_out_of_space) return true;
   return node_->leader &&

@@ -61,6 +61,8 @@ class ReplicatedLog {
   [[nodiscard]] virtual Address get_leader_address() const = 0;
   // True if a member has only its reserve of disk space left, which is kept for removals.
   [[nodiscard]] virtual bool is_out_of_space() const = 0;
+  // The share of this member's capacity that is free, from 0 to 1.
+  [[nodiscard]] virtual double get_available_fraction() const = 0;
   // Rises whenever the group continues from one replica, and so may have lost committed entries.
   [[nodiscard]] virtual std::uint64_t get_revival_version() const = 0;
 };

@@ -9,20 +9,13 @@
 namespace shoal {
 namespace {
 
-// A narrow directory is listed in one reply, so at this size it is frozen even if some set is unavailable.
-constexpr std::uint32_t kMaxNarrowEntryCount = 32768;
-
 // Bounds the delay that a failed set causes before the freeze.
 constexpr Duration kMaxWaitForFreeze = 50ms;
 
-// The timeout grows with the attempts, so that a slow cluster still finishes one.
+// An attempt is aborted if it copies no page for this long. The timeout grows with the attempts, so that a
+// slow cluster still finishes one.
 Duration get_freeze_timeout(std::uint32_t attempt_index) {
   return 250ms * (1 << std::min(attempt_index, 4U));
-}
-
-bool may_stay_narrow(SetState& state, InodeId directory_id) {
-  const Result<pb::Inode> inode = get_directory(state, directory_id);
-  return inode && inode->attributes().directory().entry_count() < kMaxNarrowEntryCount;
 }
 
 // Returns 0 if the request inserts nothing into a narrow directory.
@@ -65,14 +58,23 @@ Task<> DirectoryWidener::PendingInsertion::wait_for_freeze() {
   }
 }
 
+DirectoryWidener::DirectoryWidener(LeaderContext& context, LeaseManager& leases)
+    : context_(context),
+      leases_(leases),
+      sets_answered_(context.loop),
+      freeze_deadline_removed_(context.loop) {
+  context_.state.has_new_widenings = true;
+}
+
 void DirectoryWidener::start_pending_widenings() {
+  if (!std::exchange(context_.state.has_new_widenings, false)) return;
   for (const InodeId directory_id : context_.state.widening_candidates) start_widening(directory_id);
   for (const auto& [directory_id, widening] : context_.state.widening_directories)
     start_widening(directory_id);
 }
 
 void DirectoryWidener::start_widening(InodeId directory_id) {
-  if (!active_widenings_.insert(directory_id).second) return;
+  if (!active_widenings_.try_emplace(directory_id).second) return;
   freeze_deadlines_.emplace(directory_id, context_.loop.now() + kMaxWaitForFreeze);
   tasks_.spawn(widen_directory(directory_id));
 }
@@ -93,6 +95,8 @@ Task<> DirectoryWidener::widen_directory(InodeId directory_id) {
 }
 
 Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
+  if (has_obsolete_entries(context_.state, directory_id))
+    co_return co_await remove_obsolete_entries(directory_id);
   const Result<pb::Inode> inode = get_directory(context_.state, directory_id);
   // The first insertions can arrive before the intent that creates their directory is resolved.
   if (!inode && context_.state.transactions.find_conflict({make_inode_key(directory_id), false}) != nullptr) {
@@ -110,23 +114,70 @@ Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
   tasks_.spawn(abort_after_timeout(directory_id, *attempt_index));
 
   SHOAL_CO_TRY(co_await revoke_entry_leases(directory_id));
-  pb::SetRequest request;
-  request.set_pull_entries(directory_id);
-  SHOAL_CO_TRY(co_await context_.router.call_owners(kAllSlots, std::move(request)));
+  SHOAL_CO_TRY(co_await copy_entries(directory_id, *attempt_index, kAllSlots, {}));
   pb::SetCommand command;
   command.set_finish_widening(directory_id);
   command.set_widening_attempt_index(*attempt_index);
-  co_return co_await context_.propose_for_slot(get_slot(directory_id), std::move(command));
+  command.set_removes_one_page(true);
+  SHOAL_CO_TRY(co_await context_.propose_for_slot(get_slot(directory_id), std::move(command)));
+  co_return co_await remove_obsolete_entries(directory_id);
+}
+
+Task<Status> DirectoryWidener::copy_entries(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
+                                            pb::ListingCursor start) {
+  std::vector<Task<Status>> copies;
+  for (auto& [set_id, owned_slots] : context_.layout.get_slot_map().group_by_owner(slots))
+    copies.push_back(copy_share(directory_id, attempt_index, std::move(owned_slots), start));
+  for (const Status& status : co_await await_all(context_.loop, std::move(copies))) SHOAL_CO_TRY(status);
+  co_return {};
+}
+
+Task<Status> DirectoryWidener::copy_share(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
+                                          pb::ListingCursor start) {
+  pb::SetRequest request;
+  request.set_pull_entries(directory_id);
+  *request.mutable_pull_start() = std::move(start);
+  const auto has_next_page = [](const SetReply& reply) { return reply.response.has_next_entry_cursor(); };
+  while (find_running_attempt(context_.state, directory_id) == attempt_index) {
+    SHOAL_CO_ASSIGN(const auto replies, co_await context_.router.call_owners(slots, request));
+    if (std::ranges::none_of(replies, has_next_page)) co_return {};
+    // Some of the slots have moved, and each owner needs its own cursor.
+    if (replies.size() > 1)
+      co_return co_await copy_entries(directory_id, attempt_index, slots, request.pull_start());
+    *request.mutable_pull_start() = replies.front().response.next_entry_cursor();
+    ++active_widenings_.at(directory_id);
+  }
+  co_return ErrorCode::kConflict;
+}
+
+Task<Status> DirectoryWidener::remove_obsolete_entries(InodeId directory_id) {
+  while (has_obsolete_entries(context_.state, directory_id)) {
+    if (!may_remove_narrow_entries(context_.state, directory_id)) co_return ErrorCode::kConflict;
+    pb::SetCommand command;
+    command.set_remove_narrow_entries(directory_id);
+    SHOAL_CO_TRY(co_await context_.propose_for_slot(get_slot(directory_id), std::move(command)));
+  }
+  co_return {};
+}
+
+// All directories share one round of pings, since an outage can hold back any number of them.
+Task<> DirectoryWidener::wait_for_all_sets() {
+  if (std::exchange(is_pinging_sets_, true)) {
+    co_await sets_answered_.wait();
+    co_return;
+  }
+  pb::SetRequest request;
+  request.mutable_ping();
+  Backoff backoff(context_.loop, 1ms, 200ms);
+  while (!co_await context_.router.call_owners(kAllSlots, request)) co_await backoff.wait();
+  is_pinging_sets_ = false;
+  sets_answered_.notify_all();
 }
 
 // Whatever can take long precedes the freeze: leases expire, connections open, and every set answers.
 Task<Status> DirectoryWidener::freeze_directory(InodeId directory_id) {
   SHOAL_CO_TRY(co_await revoke_entry_leases(directory_id));
-  if (may_stay_narrow(context_.state, directory_id)) {
-    pb::SetRequest request;
-    request.mutable_ping();
-    SHOAL_CO_TRY(co_await context_.router.call_owners(kAllSlots, std::move(request)));
-  }
+  co_await wait_for_all_sets();
   pb::SetCommand command;
   command.set_begin_widening(directory_id);
   co_return co_await context_.propose_for_slot(get_slot(directory_id), std::move(command));
@@ -137,12 +188,13 @@ Task<Status> DirectoryWidener::revoke_entry_leases(InodeId directory_id) {
 }
 
 Task<> DirectoryWidener::abort_after_timeout(InodeId directory_id, std::uint32_t attempt_index) {
-  while (true) {
+  for (std::uint64_t page_count = active_widenings_.at(directory_id);;) {
     co_await sleep_for(context_.loop, get_freeze_timeout(attempt_index));
-    if (find_running_attempt(context_.state, directory_id) != attempt_index ||
-        !may_stay_narrow(context_.state, directory_id)) {
+    const auto widening = active_widenings_.find(directory_id);
+    if (widening == active_widenings_.end() ||
+        find_running_attempt(context_.state, directory_id) != attempt_index)
       co_return;
-    }
+    if (std::exchange(page_count, widening->second) != widening->second) continue;
     pb::SetCommand command;
     command.set_abort_widening(directory_id);
     command.set_widening_attempt_index(attempt_index);
@@ -150,7 +202,7 @@ Task<> DirectoryWidener::abort_after_timeout(InodeId directory_id, std::uint32_t
   }
 }
 
-Task<Status> DirectoryWidener::pull_entries(const pb::SetRequest& request) {
+Task<Status> DirectoryWidener::pull_entries(const pb::SetRequest& request, pb::SetResponse& response) {
   pb::SetCommand command;
   *command.mutable_request() = request;
   pb::InstallEntries& install = *command.mutable_install_entries();
@@ -160,11 +212,17 @@ Task<Status> DirectoryWidener::pull_entries(const pb::SetRequest& request) {
   pb::SetRequest fetch;
   fetch.mutable_fetch_directory()->set_directory_id(request.pull_entries());
   *fetch.mutable_fetch_directory()->mutable_entry_slots() = request.slots();
+  *fetch.mutable_fetch_directory()->mutable_start() = request.pull_start();
   SetReply reply = co_await context_.router.call_slot(get_slot(request.pull_entries()), std::move(fetch));
   SHOAL_CO_TRY(reply.get_status());
   install.set_replaces_earlier_copy(reply.response.widening_attempt_index() != 0);
   if (reply.response.entries().empty() && !install.replaces_earlier_copy()) co_return {};
   *install.mutable_entries() = std::move(*reply.response.mutable_entries());
+  *install.mutable_start() = request.pull_start();
+  if (reply.response.has_next_entry_cursor()) *install.mutable_end() = reply.response.next_entry_cursor();
+  if (install.replaces_earlier_copy())
+    limit_replaced_entries(context_.state, SlotSet(request.slots()), install);
+  if (install.has_end()) *response.mutable_next_entry_cursor() = install.end();
   command.mutable_request()->set_clock(reply.response.clock());
   co_return to_status((co_await context_.propose(command)).outcome());
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
@@ -35,13 +34,13 @@ class DirectoryWidener {
     bool is_contended_ = false;
   };
 
-  DirectoryWidener(LeaderContext& context, LeaseManager& leases)
-      : context_(context), leases_(leases), freeze_deadline_removed_(context.loop) {}
+  DirectoryWidener(LeaderContext& context, LeaseManager& leases);
 
-  // Starts the widenings that the state calls for. Cheap if there are none.
+  // Starts the widenings that the state calls for. Cheap if there is no new one.
   void start_pending_widenings();
 
-  Task<Status> pull_entries(const pb::SetRequest& request);
+  // Copies one page, and sets the cursor of the next in `response`.
+  Task<Status> pull_entries(const pb::SetRequest& request, pb::SetResponse& response);
 
  private:
   void start_widening(InodeId directory_id);
@@ -49,12 +48,21 @@ class DirectoryWidener {
   Task<> widen_directory(InodeId directory_id);
   Task<Status> run_attempt(InodeId directory_id);
   Task<Status> freeze_directory(InodeId directory_id);
+  Task<> wait_for_all_sets();
+  Task<Status> copy_entries(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
+                            pb::ListingCursor start);
+  Task<Status> copy_share(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
+                          pb::ListingCursor start);
+  Task<Status> remove_obsolete_entries(InodeId directory_id);
   Task<Status> revoke_entry_leases(InodeId directory_id);
   Task<> abort_after_timeout(InodeId directory_id, std::uint32_t attempt_index);
 
   LeaderContext& context_;
   LeaseManager& leases_;
-  absl::btree_set<InodeId> active_widenings_;
+  // With the number of pages that have been copied.
+  absl::btree_map<InodeId, std::uint64_t> active_widenings_;
+  bool is_pinging_sets_ = false;
+  Notifier sets_answered_;
   // For the widenings that have not yet frozen their directories, when wait_for_freeze times out.
   absl::btree_map<InodeId, MonotonicTime> freeze_deadlines_;
   Notifier freeze_deadline_removed_;

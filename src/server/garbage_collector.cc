@@ -206,8 +206,9 @@ Task<Status> GarbageCollector::collect_listings() {
   const auto is_unneeded = [this](std::string_view key, std::string_view) {
     return is_unpinned(context_.state, key);
   };
-  const std::string prefix = make_key(Table::kRemovedEntry);
-  co_return co_await collect_range(prefix, get_prefix_end(prefix), is_unneeded);
+  for (const Table table : {Table::kRemovedEntry, Table::kRemovedNarrowEntry})
+    SHOAL_CO_TRY(co_await collect_range(make_key(table), get_prefix_end(make_key(table)), is_unneeded));
+  co_return {};
 }
 
 }  // namespace shoal

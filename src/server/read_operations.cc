@@ -53,7 +53,7 @@ Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) 
 Status list_narrow_directory(SetState& state, InodeId directory_id, pb::SetResponse& response) {
   SHOAL_ASSIGN(const pb::Inode directory, get_directory(state, directory_id));
   if (directory.attributes().directory().spread() == pb::SPREAD_WIDE) return ErrorCode::kDirectoryIsWide;
-  list_narrow_entries(state, directory_id, *response.mutable_listing_page());
+  list_narrow_entries(state, directory.attributes(), *response.mutable_listing_page());
   return {};
 }
 
@@ -62,8 +62,7 @@ Status fetch_directory(SetState& state, const pb::FetchDirectory& request, pb::S
   if (const std::optional<std::uint32_t> attempt_index =
           find_running_attempt(state, request.directory_id())) {
     response.set_widening_attempt_index(*attempt_index);
-    export_entries(state, request.directory_id(), SlotSet(request.entry_slots()),
-                   *response.mutable_entries());
+    export_entries(state, request, response);
   }
   *response.mutable_outcome()->mutable_attributes() = std::move(*directory.mutable_attributes());
   return {};
@@ -80,6 +79,9 @@ void scan_records(SetState& state, const pb::ScanRecords& request, pb::SetRespon
     }
     const std::optional<Slot> slot = find_record_slot(key, value);
     if (!slot || !state.owns(*slot)) return true;
+    if (get_table(key) == Table::kNarrowEntry &&
+        has_obsolete_entries(state, parse_entry_key(key).directory_id))
+      return true;
     pb::Record& record = *response.add_records();
     record.set_key(std::string(key));
     record.set_value(is_blob_key(key) ? std::to_string(state.store.get_blob_size(value))

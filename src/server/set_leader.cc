@@ -57,7 +57,7 @@ Task<> SetLeader::dispatch_request(ConnectionId connection_id, pb::SetRequest& r
     case pb::SetRequest::kPinListing:
       return handle_pin(request, reply);
     case pb::SetRequest::kPullEntries:
-      return reply_with_status(handle_pull_entries(request), reply);
+      return reply_with_status(handle_pull_entries(request, reply), reply);
     case pb::SetRequest::kUnpinListing:
     case pb::SetRequest::kTouchDirectories:
       return proposer_.propose(request, {}, reply.response, Urgency::kDeferred);
@@ -201,9 +201,9 @@ Task<> SetLeader::handle_pin(pb::SetRequest& request, SetReply& reply) {
                     : proposer_.propose(request, {}, reply.response);
 }
 
-Task<Status> SetLeader::handle_pull_entries(const pb::SetRequest& request) {
+Task<Status> SetLeader::handle_pull_entries(const pb::SetRequest& request, SetReply& reply) {
   SHOAL_CO_TRY(co_await gate_.admit(request, false));
-  co_return co_await widener_.pull_entries(request);
+  co_return co_await widener_.pull_entries(request, reply.response);
 }
 
 Task<Status> SetLeader::handle_run_move(const pb::SetRequest& request, SetReply& reply) {

@@ -38,7 +38,7 @@ class SetLeader {
   Task<> handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply);
   Task<Status> handle_run_move(const pb::SetRequest& request, SetReply& reply);
   Task<> handle_pin(pb::SetRequest& request, SetReply& reply);
-  Task<Status> handle_pull_entries(const pb::SetRequest& request);
+  Task<Status> handle_pull_entries(const pb::SetRequest& request, SetReply& reply);
   Task<Status> admit_read(const pb::SetRequest& request);
   Task<Status> handle_read(ConnectionId connection_id, const pb::SetRequest& request, SetReply& reply);
   Task<> wait_for_announced_releases(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);

@@ -1,6 +1,7 @@
 #include "server/set_state_machine.h"
 
 #include "layout/outcome.h"
+#include "layout/protocol_limits.h"
 #include "namespace/blockers.h"
 #include "namespace/file_data.h"
 #include "namespace/file_locks.h"
@@ -126,7 +127,11 @@ Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
       begin_widening(state_, command.begin_widening());
       break;
     case pb::SetCommand::kFinishWidening:
-      return finish_widening(state_, command.finish_widening(), command.widening_attempt_index());
+      return finish_widening(state_, command.finish_widening(), command.widening_attempt_index(),
+                             command.removes_one_page() ? kEntryPageSize : SIZE_MAX);
+    case pb::SetCommand::kRemoveNarrowEntries:
+      remove_narrow_entries(state_, command.remove_narrow_entries(), kEntryPageSize);
+      break;
     case pb::SetCommand::kAbortWidening:
       abort_widening(state_, command.abort_widening(), command.widening_attempt_index());
       break;
