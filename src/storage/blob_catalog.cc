@@ -31,9 +31,22 @@ Result<UsageTable> load_usage_table(IndexReader& index) {
   return table;
 }
 
+void UsageTotals::add_segment(const SegmentUsage& usage) {
+  allocated_bytes += usage.allocated_bytes;
+  live_bytes += usage.get_live_bytes();
+  charged_bytes += usage.get_charged_bytes();
+}
+
+void UsageTotals::subtract_segment(const SegmentUsage& usage) {
+  allocated_bytes -= usage.allocated_bytes;
+  live_bytes -= usage.get_live_bytes();
+  charged_bytes -= usage.get_charged_bytes();
+}
+
 BlobCatalog::BlobCatalog(BufferedIndex& index, UsageTable usage_table)
     : index_(index), usage_table_(std::move(usage_table)) {
   if (!usage_table_.empty()) next_pack_id_ = std::max(kFirstPackId, usage_table_.rbegin()->first + 1);
+  for (const auto& [segment_id, usage] : usage_table_) other_totals_.add_segment(usage);
 }
 
 std::optional<BlobLocation> BlobCatalog::find_blob(std::string_view key) {
@@ -80,13 +93,26 @@ void BlobCatalog::remove_extent(const BlobLocation& location) {
   modify_usage(location.position.segment_id).remove_blob(location.size);
 }
 
+UsageTotals BlobCatalog::get_totals() const {
+  UsageTotals totals = other_totals_;
+  if (modified_segment_id_) totals.add_segment(usage_table_.at(*modified_segment_id_));
+  return totals;
+}
+
 SegmentUsage& BlobCatalog::modify_usage(SegmentId segment_id) {
   changed_segment_ids_.insert(segment_id);
-  return usage_table_[segment_id];
+  SegmentUsage& usage = usage_table_[segment_id];
+  if (modified_segment_id_ != segment_id) {
+    other_totals_ = get_totals();
+    other_totals_.subtract_segment(usage);
+    modified_segment_id_ = segment_id;
+  }
+  return usage;
 }
 
 void BlobCatalog::remove_segment(SegmentId segment_id) {
-  changed_segment_ids_.insert(segment_id);
+  modify_usage(segment_id);
+  modified_segment_id_.reset();
   usage_table_.erase(segment_id);
 }
 

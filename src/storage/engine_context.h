@@ -13,6 +13,11 @@ namespace shoal::storage {
 // The pause before a write that failed with kNoSpace is repeated.
 constexpr Duration kNoSpaceRetryDelay = 100ms;
 
+struct DiskCapacity {
+  std::uint64_t total_bytes = 0;
+  std::uint64_t segment_bytes = 0;  // The part that segments take or can take.
+};
+
 struct EngineContext {
   EventLoop& loop;
   Disk& disk;
@@ -20,7 +25,8 @@ struct EngineContext {
   const StorageOptions options;
   StorageCallbacks callbacks;
   StorageStatistics statistics;
-  StorageSpace space;
+  DiskCapacity capacity;
+  StorageSpace space;       // As of the last tick, or the last step that freed space.
   bool has_failed = false;  // Once true, nothing more is written.
 
   void report_fatal_error(const Error& error) {

@@ -44,7 +44,7 @@ Result<StartupState> load_data_directory(EventLoop& loop, Disk& disk, IndexFacto
                                          const StorageOptions& options) {
   SHOAL_ASSIGN(OpenedSuperblock superblock, open_superblock(disk));
   // On a full disk this releases the ballast, because opening an index writes files.
-  SHOAL_TRY(measure_space(disk, options, 0));
+  SHOAL_TRY(measure_capacity(disk, options, 0));
   RecoveryReport report{.is_new = superblock.content.generation() == 0};
   SHOAL_ASSIGN(report.disk_identity, superblock.file->get_identity());
   if (report.is_new) {

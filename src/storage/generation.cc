@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/space_monitor.h"
+
 namespace shoal::storage {
 namespace {
 
@@ -93,7 +95,7 @@ Task<Result<StateBatch>> Generation::read_batch(std::shared_ptr<IndexReader> sna
 }
 
 std::uint64_t Generation::get_max_retained_bytes(LogRetention retention) const {
-  if (context_.space.is_out_of_space) return 0;
+  if (!can_retain_log(context_)) return 0;
   const std::uint64_t disk_limit = context_.space.total_bytes / kDiskBytesPerRetainedByte;
   return retention.ignore_size_limit ? disk_limit
                                      : std::min(disk_limit, context_.options.max_retained_log_bytes);
@@ -108,7 +110,7 @@ void Generation::handle_tick(LogRetention retention) {
   const bool is_idle =
       std::exchange(applied_index_at_tick_, state_.get_position().index) == state_.get_position().index;
   if (is_idle) start_flush_if_due(context_.options.min_segment_bytes);
-  if (reclaim_task_.empty()) reclaim_task_.spawn(reclaimer_.run_pass());
+  if (reclaim_task_.empty()) reclaim_task_.spawn(reclaimer_.free_space());
 }
 
 void Generation::stop() {

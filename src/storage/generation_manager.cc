@@ -10,9 +10,9 @@ class GenerationManager::Installer final : public CheckpointInstaller {
   Task<Status> write_batch(Bytes content) override {
     if (!builder_) co_return make_unusable_error();
     EngineContext& context = manager_.context_;
-    if (context.space.is_out_of_space) {
-      co_return make_error(ErrorCode::kNoSpace, "no space for a rebuild: available_bytes={}",
-                           context.space.available_bytes);
+    if (context.space.writable_bytes < 0) {
+      co_return make_error(ErrorCode::kNoSpace, "no space for a rebuild: free_bytes={}",
+                           context.space.free_bytes);
     }
     // The installer stays unusable if the write fails or is cancelled.
     const std::shared_ptr<GenerationBuilder> builder = std::exchange(builder_, nullptr);

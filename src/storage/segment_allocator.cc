@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/aligned_buffer.h"
+#include "storage/space_monitor.h"
 
 namespace shoal::storage {
 namespace {
@@ -14,7 +15,6 @@ constexpr std::uint64_t kAveragedFrameCount = 16;
 constexpr std::uint64_t kZeroFillBytes = 128 * kKiB;
 
 constexpr std::uint64_t kIntervalsPerSegment = 4;
-constexpr std::uint64_t kMinSegmentsPerDisk = 64;
 constexpr std::uint64_t kStoredBytesPerBaseSize = 256;
 // In units of min_segment_bytes per interval.
 constexpr std::uint64_t kBusyRate = 4;
@@ -48,16 +48,13 @@ SegmentAllocator::SegmentAllocator(EngineContext& context, std::shared_ptr<Segme
   catalog_.modify_usage(active_.id).allocated_bytes = active_.size;
 }
 
-std::uint64_t SegmentAllocator::get_max_size() const {
-  const StorageOptions& options = context_.options;
-  if (context_.space.is_out_of_space) return options.min_segment_bytes;
-  return std::clamp(context_.space.total_bytes / kMinSegmentsPerDisk, options.min_segment_bytes,
-                    options.max_segment_bytes);
+bool SegmentAllocator::is_oversized(const WritableSegment& segment) const {
+  return segment.size > std::min(kMaxIdleSize * get_base_size(), get_max_segment_bytes(context_));
 }
 
 std::uint64_t SegmentAllocator::get_base_size() const {
   return std::clamp(context_.statistics.blob_bytes / kStoredBytesPerBaseSize,
-                    context_.options.min_segment_bytes, get_max_size());
+                    context_.options.min_segment_bytes, get_max_segment_bytes(context_));
 }
 
 bool SegmentAllocator::has_high_write_rate() const {
@@ -101,12 +98,12 @@ void SegmentAllocator::finish_frame(std::uint64_t frame_size) {
     const std::uint64_t rate_limit =
         kIntervalsPerSegment * std::max(current_interval_bytes_, previous_interval_bytes_);
     const std::uint64_t size = std::min(2 * std::max(active_.size, offset_), rate_limit);
-    preparation_.spawn(prepare_spare(std::clamp(size, get_base_size(), get_max_size())));
+    preparation_.spawn(prepare_spare(std::clamp(size, get_base_size(), get_max_segment_bytes(context_))));
   }
 }
 
 bool SegmentAllocator::should_replace_active_segment() const {
-  if (std::max(active_.size, spare_ ? spare_->size : 0) > kMaxIdleSize * get_base_size()) return true;
+  if (is_oversized(active_) || (spare_ && is_oversized(*spare_))) return true;
   const std::uint64_t garbage_bytes = offset_ - catalog_.get_usage_table().at(active_.id).get_live_bytes();
   return garbage_bytes >= std::max(context_.options.min_segment_bytes / 2, offset_ / 4);
 }
@@ -114,12 +111,12 @@ bool SegmentAllocator::should_replace_active_segment() const {
 void SegmentAllocator::handle_tick() {
   ++tick_count_;
   previous_interval_bytes_ = std::exchange(current_interval_bytes_, 0);
-  if ((is_busy() && !context_.space.is_out_of_space) || !preparation_.empty() ||
+  if ((is_busy() && !is_short_of_space(context_)) || !preparation_.empty() ||
       !should_replace_active_segment())
     return;
   is_replacing_ = true;
   // An abandoned spare is deleted like any other segment, once the log has passed it.
-  if (spare_ && spare_->size > kMaxIdleSize * get_base_size()) spare_.reset();
+  if (spare_ && is_oversized(*spare_)) spare_.reset();
   if (!spare_) preparation_.spawn(prepare_spare(get_base_size()));
 }
 

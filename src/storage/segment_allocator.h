@@ -51,7 +51,7 @@ class SegmentAllocator {
  private:
   // The size of segments at a low write rate. It grows with the stored bytes, to bound the file count.
   [[nodiscard]] std::uint64_t get_base_size() const;
-  [[nodiscard]] std::uint64_t get_max_size() const;
+  [[nodiscard]] bool is_oversized(const WritableSegment& segment) const;
   [[nodiscard]] bool should_replace_active_segment() const;
   Task<> prepare_spare(std::uint64_t size);
 

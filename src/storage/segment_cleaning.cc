@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/aligned_buffer.h"
+#include "storage/blob_catalog.h"
 
 namespace shoal::storage {
 namespace {
@@ -15,12 +16,16 @@ constexpr std::uint64_t kMoveCostPerSegment = 2 * kDiskBlockSize;
 // otherwise cause a copy of all its blobs.
 constexpr std::uint64_t kMinSparseSegmentBytes = 4 * kMiB;
 constexpr std::uint64_t kMaxReadBytes = kMiB;
+constexpr std::size_t kMaxGroupBlobCount = 256;  // For each sync, and each stall of the event loop.
+// The padding after a group of this size is less than the charge for its blobs.
+constexpr std::uint64_t kMinGroupBytes = 2 * kMaxCopiedBytesPerFreedByte * kDiskBlockSize;
 
-std::vector<Hole> find_holes(std::span<const Extent> extents, std::uint64_t file_size) {
+std::vector<Hole> find_holes(std::span<const Extent> extents, std::uint64_t file_size,
+                             std::uint64_t min_length) {
   std::vector<Hole> holes;
   std::uint64_t begin = 0;
   const auto add_hole = [&](std::uint64_t end) {
-    if (end >= begin + kMinBulkBytes) holes.push_back({begin, end - begin});
+    if (end >= begin + min_length) holes.push_back({begin, end - begin});
   };
   for (const Extent& extent : extents) {
     add_hole(align_down(extent.offset));
@@ -28,6 +33,67 @@ std::vector<Hole> find_holes(std::span<const Extent> extents, std::uint64_t file
   }
   add_hole(align_down(file_size));
   return holes;
+}
+
+std::uint64_t subtract_holes(std::uint64_t file_size, std::span<const Hole> holes) {
+  for (const Hole& hole : holes) file_size -= hole.length;
+  return file_size;
+}
+
+SegmentUsage sum_extents(std::span<const Extent> extents) {
+  SegmentUsage usage;
+  for (const Extent& extent : extents) usage.add_blob(extent.size);
+  return usage;
+}
+
+void remove_bulk_extents(std::vector<Extent>& extents) {
+  std::erase_if(extents, [](const Extent& extent) { return is_bulk(extent.size); });
+}
+
+std::uint64_t compute_packed_bytes(std::span<const Extent> small_extents) {
+  std::uint64_t byte_count = 0;
+  while (!small_extents.empty()) {
+    const std::span<const Extent> group = get_copy_group(small_extents, kMinGroupBytes);
+    byte_count += align_up(sum_extents(group).small_bytes);
+    small_extents = small_extents.subspan(group.size());
+  }
+  return byte_count;
+}
+
+CleaningPlan plan_economical_cleaning(std::vector<Extent> extents, std::uint64_t file_size) {
+  std::vector<Hole> holes = find_holes(extents, file_size, kMinBulkBytes);
+  const SegmentUsage usage = sum_extents(extents);
+  const std::uint64_t live_bytes = usage.get_live_bytes();
+  remove_bulk_extents(extents);
+  const std::uint64_t move_cost = kMoveCostPerSegment + usage.small_bytes + extents.size() * kMoveCostPerBlob;
+  const std::uint64_t sparse_size = subtract_holes(file_size, holes);
+  const std::uint64_t kept_size = live_bytes >= kMinSparseSegmentBytes ? sparse_size : file_size;
+
+  CleaningPlan plan{.allocated_bytes = file_size};
+  if (usage.bulk_bytes > 0 || kept_size <= live_bytes + move_cost) {
+    plan.allocated_bytes = sparse_size;
+    plan.holes = std::move(holes);
+  }
+  plan.garbage_bytes = plan.allocated_bytes - std::min(plan.allocated_bytes, live_bytes);
+  if (plan.garbage_bytes > move_cost) plan.extents_to_move = std::move(extents);
+  return plan;
+}
+
+CleaningPlan plan_urgent_cleaning(std::vector<Extent> extents, std::uint64_t file_size) {
+  SegmentUsage usage = sum_extents(extents);
+  // Bulk blobs never move, so only a hole frees a short gap between them.
+  CleaningPlan plan{
+      .holes = find_holes(extents, file_size, usage.bulk_bytes > 0 ? kDiskBlockSize : kMinBulkBytes)};
+  plan.allocated_bytes = usage.allocated_bytes = subtract_holes(file_size, plan.holes);
+  plan.garbage_bytes = usage.get_garbage_bytes();
+  if (usage.allocated_bytes <= usage.get_charged_bytes()) return plan;
+  remove_bulk_extents(extents);
+  if (!extents.empty() && usage.bulk_bytes + compute_packed_bytes(extents) < plan.allocated_bytes) {
+    plan.extents_to_move = std::move(extents);
+  } else {
+    plan.irreducible_garbage_bytes = plan.garbage_bytes;
+  }
+  return plan;
 }
 
 }  // namespace
@@ -43,30 +109,18 @@ Result<std::vector<Extent>> load_extents(IndexReader& snapshot, SegmentId segmen
 }
 
 Result<CleaningPlan> plan_cleaning(SegmentFiles& files, SegmentId segment_id,
-                                   std::vector<Extent> live_extents) {
+                                   std::vector<Extent> live_extents, CleaningMode mode) {
   SHOAL_ASSIGN(const std::uint64_t file_size, files.get_segment_size(segment_id));
-  std::vector<Hole> holes = find_holes(live_extents, file_size);
-  std::uint64_t live_bytes = 0;
-  std::uint64_t move_cost = kMoveCostPerSegment;
-  for (const Extent& extent : live_extents) {
-    live_bytes += get_extent_size(extent.size);
-    if (!is_bulk(extent.size)) move_cost += extent.size + kMoveCostPerBlob;
-  }
-  const bool has_bulk =
-      std::erase_if(live_extents, [](const Extent& extent) { return is_bulk(extent.size); }) > 0;
+  return mode == CleaningMode::kUrgent ? plan_urgent_cleaning(std::move(live_extents), file_size)
+                                       : plan_economical_cleaning(std::move(live_extents), file_size);
+}
 
-  std::uint64_t sparse_size = file_size;
-  for (const Hole& hole : holes) sparse_size -= hole.length;
-  const std::uint64_t kept_size = live_bytes >= kMinSparseSegmentBytes ? sparse_size : file_size;
-
-  CleaningPlan plan{.allocated_bytes = file_size};
-  if (has_bulk || kept_size <= live_bytes + move_cost) {
-    plan.allocated_bytes = sparse_size;
-    plan.holes = std::move(holes);
-  }
-  plan.garbage_bytes = plan.allocated_bytes - std::min(plan.allocated_bytes, live_bytes);
-  if (plan.garbage_bytes > move_cost) plan.extents_to_move = std::move(live_extents);
-  return plan;
+std::span<const Extent> get_copy_group(std::span<const Extent> extents, std::uint64_t max_bytes) {
+  const std::size_t max_count = std::min(extents.size(), kMaxGroupBlobCount);
+  std::size_t count = 0;
+  for (std::uint64_t byte_count = 0; count < max_count && byte_count < std::max(max_bytes, kMinGroupBytes);)
+    byte_count += extents[count++].size;
+  return extents.first(count);
 }
 
 Result<PackAppend> copy_extents(SegmentFiles& files, SegmentId segment_id, std::span<const Extent> extents,

@@ -86,7 +86,7 @@ Status SegmentFiles::remove_all() {
   SHOAL_ASSIGN(const std::vector<SegmentId> segment_ids, list_segments());
   for (const SegmentId segment_id : segment_ids) SHOAL_TRY(remove_segment(segment_id));
   SHOAL_TRY(ignore_missing(disk_.remove_file(get_marker_path())));
-  return disk_.sync_directory(kSegmentDirectory);
+  return sync_removals();
 }
 
 Result<Bytes> SegmentFiles::read_range(SegmentPosition position, std::uint64_t length, ReadMode mode) {

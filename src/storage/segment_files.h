@@ -46,6 +46,8 @@ class SegmentFiles {
   Result<std::uint64_t> get_segment_size(SegmentId segment_id);
   // Succeeds if the file does not exist.
   Status remove_segment(SegmentId segment_id);
+  // Makes the removals durable. A journaling file system reuses their blocks only then.
+  Status sync_removals() { return disk_.sync_directory(kSegmentDirectory); }
   // Durably removes every file of the generation.
   Status remove_all();
 

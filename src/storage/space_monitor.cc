@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
+
+#include "storage/aligned_buffer.h"
 
 namespace shoal::storage {
 namespace {
@@ -9,9 +12,27 @@ namespace {
 constexpr const char* kBallastPath = "ballast";
 constexpr std::uint64_t kTotalBytesPerReserveByte = 16;
 constexpr std::uint64_t kUsedBytesPerBallastByte = 16;
+constexpr std::uint64_t kMinSegmentsPerDisk = 64;
+constexpr std::uint64_t kMinSegmentsPerReserve = 16;
+// The log's previous, current and next segment, whose garbage cannot be freed.
+constexpr std::uint64_t kOpenSegmentCount = 3;
+// Writes are refused whole, so this much of a full disk may stay usable.
+constexpr std::uint64_t kMaxLeftoverBytes = kMiB;
 
 std::uint64_t get_reserve_bytes(const StorageOptions& options, std::uint64_t total_bytes) {
   return std::min(options.reserve_bytes, total_bytes / kTotalBytesPerReserveByte);
+}
+
+std::uint64_t get_reserve_bytes(const EngineContext& context) {
+  return get_reserve_bytes(context.options, context.capacity.total_bytes);
+}
+
+std::uint64_t get_min_free_bytes(const EngineContext& context) { return get_reserve_bytes(context) / 4 * 3; }
+
+// Exceeds the reserve on a disk so small that the open segments alone could keep new data waiting.
+std::uint64_t get_min_available_bytes(const EngineContext& context) {
+  return std::max(get_reserve_bytes(context),
+                  get_min_free_bytes(context) + kOpenSegmentCount * context.options.min_segment_bytes);
 }
 
 Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace& space,
@@ -31,25 +52,44 @@ Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace
 
 }  // namespace
 
-Result<StorageSpace> measure_space(Disk& disk, const StorageOptions& options, std::uint64_t used_bytes) {
+Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
+                                      std::uint64_t allocated_bytes) {
   SHOAL_ASSIGN(const DiskSpace disk_space, disk.get_space());
-  if (const Status status = adjust_ballast(disk, options, disk_space, used_bytes);
+  if (const Status status = adjust_ballast(disk, options, disk_space, allocated_bytes);
       status.code() != ErrorCode::kNoSpace) {
     SHOAL_TRY(status);
   }
-  StorageSpace space{disk_space.total_bytes, disk_space.available_bytes};
-  if (options.capacity_bytes != 0) {
-    space.total_bytes = std::min(space.total_bytes, options.capacity_bytes);
-    space.available_bytes =
-        std::min(space.available_bytes, space.total_bytes - std::min(space.total_bytes, used_bytes));
-  }
-  return subtract_space(space, options, 0);
+  const std::uint64_t total_bytes = options.capacity_bytes == 0
+                                        ? disk_space.total_bytes
+                                        : std::min(disk_space.total_bytes, options.capacity_bytes);
+  return DiskCapacity{total_bytes, std::min(total_bytes, disk_space.available_bytes + allocated_bytes)};
 }
 
-StorageSpace subtract_space(StorageSpace measured, const StorageOptions& options, std::uint64_t added_bytes) {
-  measured.available_bytes -= std::min(measured.available_bytes, added_bytes);
-  measured.is_out_of_space = measured.available_bytes < get_reserve_bytes(options, measured.total_bytes);
-  return measured;
+StorageSpace compute_space(const EngineContext& context, const UsageTotals& usage) {
+  const std::uint64_t capacity_bytes = context.capacity.segment_bytes;
+  StorageSpace space{.total_bytes = context.capacity.total_bytes,
+                     .available_bytes = capacity_bytes - std::min(capacity_bytes, usage.charged_bytes),
+                     .free_bytes = capacity_bytes - std::min(capacity_bytes, usage.allocated_bytes)};
+  space.usable_bytes = static_cast<std::int64_t>(space.available_bytes - get_min_available_bytes(context));
+  space.writable_bytes = static_cast<std::int64_t>(space.free_bytes - get_min_free_bytes(context));
+  space.is_out_of_space =
+      space.writable_bytes < 0 ||
+      std::cmp_less(space.usable_bytes, std::min(kMaxLeftoverBytes, get_reserve_bytes(context) / 4));
+  return space;
+}
+
+bool is_short_of_space(const EngineContext& context) {
+  return context.space.free_bytes < 2 * get_min_available_bytes(context);
+}
+
+bool can_retain_log(const EngineContext& context) {
+  return context.space.free_bytes >= get_min_free_bytes(context) / 2;
+}
+
+std::uint64_t get_max_segment_bytes(const EngineContext& context) {
+  const std::uint64_t size = is_short_of_space(context) ? get_reserve_bytes(context) / kMinSegmentsPerReserve
+                                                        : context.capacity.total_bytes / kMinSegmentsPerDisk;
+  return align_up(std::clamp(size, context.options.min_segment_bytes, context.options.max_segment_bytes));
 }
 
 }  // namespace shoal::storage

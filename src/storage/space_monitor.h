@@ -1,15 +1,26 @@
-// Measures the disk space, and maintains the ballast: a file that is deleted when the disk
+// Measures and divides the disk space, and maintains the ballast: a file that is deleted when the disk
 // fills, so that removals can still be logged and the index flushed.
+//
+// Data is admitted while more than the reserve is available. The free space, in units of the reserve, decides
+// the rest: below 2 garbage is freed urgently, below 3/4 new data waits for that, below 3/8 the log is no
+// longer retained for lagging replicas, and below 1/4 the ballast is deleted.
 #pragma once
 
+#include "storage/blob_catalog.h"
 #include "storage/engine_context.h"
 
 namespace shoal::storage {
 
-// Adjusts the ballast and returns the space of a disk on which the engine uses `used_bytes`. Blocks.
-Result<StorageSpace> measure_space(Disk& disk, const StorageOptions& options, std::uint64_t used_bytes);
+// Adjusts the ballast and measures a disk on which segments take `allocated_bytes`. Blocks.
+Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
+                                      std::uint64_t allocated_bytes);
 
-// Returns `measured` after the engine has used another `added_bytes`.
-StorageSpace subtract_space(StorageSpace measured, const StorageOptions& options, std::uint64_t added_bytes);
+StorageSpace compute_space(const EngineContext& context, const UsageTotals& usage);
+
+// True if garbage must be freed whatever that costs the foreground load.
+bool is_short_of_space(const EngineContext& context);
+bool can_retain_log(const EngineContext& context);
+// The limit for new log segments and packs.
+std::uint64_t get_max_segment_bytes(const EngineContext& context);
 
 }  // namespace shoal::storage

@@ -3,87 +3,97 @@
 #include <algorithm>
 
 #include "common/safety_rule.h"
+#include "storage/space_monitor.h"
 
 namespace shoal::storage {
 namespace {
 
 // While the log is busy, compaction waits for this much garbage: short-lived files then die uncopied.
 constexpr std::uint64_t kMaxDeferredGarbageBytes = 4 * kGiB;
-constexpr std::uint64_t kAvailableBytesPerDeferredByte = 64;
+constexpr std::uint64_t kFreeBytesPerDeferredByte = 64;
 // While the log is busy, a pass must free this many minimum segments to justify its index flush.
 constexpr std::uint64_t kMinBusyPassSegmentCount = 64;
-// A segment's extents are scanned again after its garbage has grown by this fraction of its small blobs.
-constexpr std::uint64_t kRescanDivisor = 4;
 // On a file system that discards freed blocks, freeing 256 MiB at once stalls every sync on the disk for 60
 // ms (journal/stream-latency.md). Paced freeing pauses between steps, unless the garbage is a large part of
-// the available space.
+// the free space.
 constexpr std::uint64_t kMaxPacedFreeBytes = 2 * kMiB;
 constexpr int kFreePauseFactor = 4;
 constexpr Duration kMaxFreePause = 50ms;
-constexpr std::uint64_t kAvailableBytesPerPacedByte = 8;
-constexpr std::size_t kMaxMovedBlobCount = 256;  // For each sync, and each stall of the event loop.
+constexpr std::uint64_t kFreeBytesPerPacedByte = 8;
+// Copies free space only in the next pass, for which writers may be waiting.
+constexpr std::uint64_t kMaxUrgentCopyBytes = 64 * kMiB;
+
+std::uint64_t sum_new_garbage(std::span<const CleaningCandidate> candidates) {
+  std::uint64_t byte_count = 0;
+  for (const CleaningCandidate& candidate : candidates) byte_count += candidate.usage.get_new_garbage_bytes();
+  return byte_count;
+}
 
 }  // namespace
 
-std::vector<SpaceReclaimer::Candidate> SpaceReclaimer::select_candidates() {
+Task<> SpaceReclaimer::free_space() {
+  if (!is_short_of_space(context_)) co_await run_pass(CleaningMode::kEconomical);
+  while (is_short_of_space(context_)) {
+    if (!co_await run_pass(CleaningMode::kUrgent)) break;
+  }
+}
+
+std::vector<CleaningCandidate> SpaceReclaimer::select_candidates() {
+  const UsageTable& table = state_.get_catalog().get_usage_table();
   const SegmentId first_log_segment_id = log_.get_directory().get_first_segment_id();
-  std::vector<Candidate> candidates;
-  std::vector<Candidate> deferrable_candidates;
-  std::uint64_t deferred_bytes = 0;
-  for (const auto& [segment_id, usage] : state_.get_catalog().get_usage_table()) {
-    if (segment_id >= first_log_segment_id && segment_id < kFirstPackId) continue;
-    if (usage.get_live_bytes() == 0 || usage.has_dead_bulk) {
-      candidates.push_back({segment_id, usage});
-    } else if (usage.get_new_garbage_bytes() > usage.small_bytes / kRescanDivisor) {
-      deferrable_candidates.push_back({segment_id, usage});
-      deferred_bytes += usage.get_new_garbage_bytes();
-    }
-  }
-  const bool should_yield = allocator_.is_busy() && !context_.space.is_out_of_space;
-  const std::uint64_t deferred_limit =
-      should_yield ? std::min(kMaxDeferredGarbageBytes,
-                              context_.space.available_bytes / kAvailableBytesPerDeferredByte)
-                   : 0;
-  for (const Candidate& candidate : deferrable_candidates) {
-    if (deferred_bytes <= deferred_limit) break;
-    deferred_bytes -= candidate.usage.get_new_garbage_bytes();
-    candidates.push_back(candidate);
-  }
+  if (mode_ == CleaningMode::kUrgent) return select_urgent_candidates(table, first_log_segment_id);
+  if (!allocator_.is_busy()) return select_economical_candidates(table, first_log_segment_id, 0);
+  const std::uint64_t deferrable_bytes = context_.space.free_bytes / kFreeBytesPerDeferredByte;
+  std::vector<CleaningCandidate> candidates = select_economical_candidates(
+      table, first_log_segment_id, std::min(kMaxDeferredGarbageBytes, deferrable_bytes));
+  if (sum_new_garbage(candidates) <
+      std::min(kMinBusyPassSegmentCount * context_.options.min_segment_bytes, deferrable_bytes))
+    candidates.clear();
   return candidates;
 }
 
-Task<> SpaceReclaimer::run_pass() {
-  const std::vector<Candidate> candidates = select_candidates();
-  std::uint64_t garbage_bytes = 0;
-  for (const Candidate& candidate : candidates) {
-    garbage_bytes += candidate.usage.get_new_garbage_bytes();
+Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
+  mode_ = mode;
+  const std::vector<CleaningCandidate> candidates = select_candidates();
+  if (candidates.empty()) co_return false;
+  for (const CleaningCandidate& candidate : candidates) {
     // The snapshot would not show blobs that this pass adds.
     if (pack_end_ && pack_end_->segment_id == candidate.segment_id) pack_end_.reset();
   }
-  const std::uint64_t min_busy_bytes =
-      std::min(kMinBusyPassSegmentCount * context_.options.min_segment_bytes,
-               context_.space.available_bytes / kAvailableBytesPerDeferredByte);
-  if (candidates.empty() || (allocator_.is_busy() && garbage_bytes < min_busy_bytes)) co_return;
-
-  pass_garbage_bytes_ = garbage_bytes;
+  pass_garbage_bytes_ = sum_new_garbage(candidates);
   was_busy_at_pass_start_ = allocator_.is_busy();
   state_.store_recovery_point(log_.get_directory().get_recovery_point());
   const std::shared_ptr<IndexReader> snapshot = state_.create_snapshot();
   const std::weak_ptr<const void> epoch = state_.get_pins().end_epoch();
   if (is_enforced(SafetyRule::kFlushIndexBeforeSegmentDeletion) && !co_await state_.get_index().flush())
-    co_return;
-  co_await wait_for_readers(epoch, garbage_bytes);
+    co_return false;
+  co_await wait_for_readers(epoch, pass_garbage_bytes_);
 
   // Moved blobs take space twice until the next pass.
-  const std::uint64_t max_compacted_bytes =
-      context_.statistics.compacted_bytes + context_.space.available_bytes / 4;
-  for (const Candidate& candidate : candidates) {
-    if (context_.has_failed || context_.statistics.compacted_bytes > max_compacted_bytes) co_return;
+  update_space();
+  copy_budget_bytes_ = std::clamp<std::uint64_t>(
+      context_.space.free_bytes / 4, 1, mode == CleaningMode::kUrgent ? kMaxUrgentCopyBytes : UINT64_MAX);
+  bool has_succeeded = true;
+  for (const CleaningCandidate& candidate : candidates) {
+    if (context_.has_failed) co_return false;
     const Status status =
         co_await (candidate.usage.get_live_bytes() == 0 ? delete_segment(candidate.segment_id)
                                                         : shrink_segment(candidate, snapshot));
-    if (!status) handle_failure(candidate.segment_id, status.error());
+    if (!status) {
+      handle_failure(candidate.segment_id, status.error());
+      has_succeeded = false;
+    }
+    update_space();
+    if (copy_budget_bytes_ == 0 || is_short_of_space(context_) != (mode == CleaningMode::kUrgent)) break;
   }
+  if (!is_short_of_space(context_)) co_return has_succeeded;
+  const Status synced = co_await context_.run_on_disk(DiskQueue::kBackground,
+                                                      [files = files_] { return files->sync_removals(); });
+  co_return has_succeeded&& synced;
+}
+
+void SpaceReclaimer::update_space() {
+  context_.space = compute_space(context_, state_.get_catalog().get_totals());
 }
 
 // An unreadable segment is left alone until it changes, as it does when the scrub repairs its blobs.
@@ -92,6 +102,7 @@ void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
   if (error.code == ErrorCode::kNoSpace) return;
   SegmentUsage& usage = state_.get_catalog().modify_usage(segment_id);
   usage.tolerated_garbage_bytes += usage.get_new_garbage_bytes();
+  usage.irreducible_garbage_bytes = usage.get_garbage_bytes();
   usage.has_dead_bulk = false;
 }
 
@@ -99,7 +110,7 @@ Task<> SpaceReclaimer::wait_for_readers(std::weak_ptr<const void> epoch, std::ui
   Backoff backoff(context_.loop, 1ms, context_.options.reclaim_interval);
   while (!epoch.expired()) {
     // A stalled checkpoint must not keep a full disk full.
-    if (context_.space.is_out_of_space && garbage_bytes > context_.space.available_bytes)
+    if (context_.space.is_out_of_space && garbage_bytes > context_.space.free_bytes)
       state_.get_pins().revoke_pins();
     co_await backoff.wait();
   }
@@ -114,12 +125,13 @@ Future<Status> SpaceReclaimer::run_on_segment(SegmentId segment_id, std::functio
 }
 
 bool SpaceReclaimer::should_abandon_moves() const {
-  return !was_busy_at_pass_start_ && allocator_.has_high_write_rate() && !context_.space.is_out_of_space;
+  return copy_budget_bytes_ == 0 ||
+         (mode_ == CleaningMode::kEconomical && !was_busy_at_pass_start_ && allocator_.has_high_write_rate());
 }
 
 bool SpaceReclaimer::should_pace_freeing() const {
-  return !allocator_.is_idle() && !context_.space.is_out_of_space &&
-         pass_garbage_bytes_ < context_.space.available_bytes / kAvailableBytesPerPacedByte;
+  return !allocator_.is_idle() && mode_ == CleaningMode::kEconomical &&
+         pass_garbage_bytes_ < context_.space.free_bytes / kFreeBytesPerPacedByte;
 }
 
 Task<Status> SpaceReclaimer::punch_hole(SegmentId segment_id, Hole hole) {
@@ -150,7 +162,8 @@ Task<Status> SpaceReclaimer::delete_segment(SegmentId segment_id) {
   co_return {};
 }
 
-Task<Status> SpaceReclaimer::shrink_segment(Candidate candidate, std::shared_ptr<IndexReader> snapshot) {
+Task<Status> SpaceReclaimer::shrink_segment(CleaningCandidate candidate,
+                                            std::shared_ptr<IndexReader> snapshot) {
   const SegmentId segment_id = candidate.segment_id;
   Result<std::vector<Extent>> extents = co_await context_.run_on_disk(
       DiskQueue::kBackground, [snapshot, segment_id] { return load_extents(*snapshot, segment_id); });
@@ -159,9 +172,9 @@ Task<Status> SpaceReclaimer::shrink_segment(Candidate candidate, std::shared_ptr
     co_return extents.error();
   }
   SHOAL_CO_ASSIGN(CleaningPlan plan, co_await context_.run_on_disk(
-                                         DiskQueue::kBackground,
-                                         [files = files_, segment_id, live = *std::move(extents)]() mutable {
-                                           return plan_cleaning(*files, segment_id, std::move(live));
+                                         DiskQueue::kBackground, [files = files_, segment_id, mode = mode_,
+                                                                  live = *std::move(extents)]() mutable {
+                                           return plan_cleaning(*files, segment_id, std::move(live), mode);
                                          }));
   for (const Hole& hole : plan.holes) SHOAL_CO_TRY(co_await punch_hole(segment_id, hole));
   // Otherwise a power loss could restore blocks that the usage record counts as freed.
@@ -170,11 +183,16 @@ Task<Status> SpaceReclaimer::shrink_segment(Candidate candidate, std::shared_ptr
   usage.allocated_bytes = plan.allocated_bytes;
   usage.tolerated_garbage_bytes = plan.extents_to_move.empty() ? plan.garbage_bytes : 0;
   usage.has_dead_bulk = usage.bulk_bytes != candidate.usage.bulk_bytes;
+  usage.irreducible_garbage_bytes = plan.irreducible_garbage_bytes;
+  // The holes freed most of the garbage for which the segment was chosen, so others may now be cheaper.
+  if (mode_ == CleaningMode::kUrgent &&
+      plan.allocated_bytes + plan.garbage_bytes < candidate.usage.allocated_bytes)
+    co_return {};
   // The next pass frees the moved extents, after the index flush that makes their new locations durable.
-  const std::span<const Extent> remaining = plan.extents_to_move;
-  for (std::size_t index = 0; index < remaining.size() && !should_abandon_moves();
-       index += kMaxMovedBlobCount) {
-    const auto group = remaining.subspan(index, std::min(kMaxMovedBlobCount, remaining.size() - index));
+  for (std::span<const Extent> remaining = plan.extents_to_move;
+       !remaining.empty() && !should_abandon_moves();) {
+    const std::span<const Extent> group = get_copy_group(remaining, copy_budget_bytes_);
+    remaining = remaining.subspan(group.size());
     SHOAL_CO_TRY(co_await move_extents(segment_id, {group.begin(), group.end()}));
   }
   co_return {};
@@ -190,13 +208,14 @@ Task<Status> SpaceReclaimer::move_extents(SegmentId segment_id, std::vector<Exte
       });
   catalog.modify_usage(start.segment_id).allocated_bytes = written ? written->end_offset : start.offset;
   SHOAL_CO_TRY(written);
-  if (written->end_offset < context_.options.max_segment_bytes)
+  if (written->end_offset < get_max_segment_bytes(context_))
     pack_end_ = {start.segment_id, written->end_offset};
   for (std::size_t index = 0; index < extents.size(); ++index) {
     catalog.move_blob(extents[index].blob_key, {segment_id, extents[index].offset},
                       written->locations[index].position);
   }
   context_.statistics.compacted_bytes += written->end_offset - start.offset;
+  copy_budget_bytes_ -= std::min(copy_budget_bytes_, written->end_offset - start.offset);
   state_.limit_buffered_writes();
   co_return {};
 }

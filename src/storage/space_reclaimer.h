@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "storage/applied_state.h"
+#include "storage/cleaning_candidates.h"
 #include "storage/segment_cleaning.h"
 #include "storage/segmented_log.h"
 
@@ -18,26 +19,25 @@ class SpaceReclaimer {
                  SegmentedLog& log, const SegmentAllocator& allocator)
       : context_(context), files_(std::move(files)), state_(state), log_(log), allocator_(allocator) {}
 
-  // Does nothing if no segment is worth it. One call at a time.
-  Task<> run_pass();
+  // Runs one economical pass, or urgent passes for as long as space is short. One call at a time.
+  Task<> free_space();
 
  private:
-  struct Candidate {
-    SegmentId segment_id = 0;
-    SegmentUsage usage;
-  };
-
-  [[nodiscard]] std::vector<Candidate> select_candidates();
+  // Returns no candidate if they do not justify a pass.
+  [[nodiscard]] std::vector<CleaningCandidate> select_candidates();
+  // Returns true if it cleaned a segment and met no failure.
+  Task<bool> run_pass(CleaningMode mode);
+  void update_space();
   Task<> wait_for_readers(std::weak_ptr<const void> epoch, std::uint64_t garbage_bytes);
   void handle_failure(SegmentId segment_id, const Error& error);
   Future<Status> run_on_segment(SegmentId segment_id, std::function<Status(File&)> work);
-  // True if a load has started during a pass that it would have deferred.
+  // True if the pass has used its copy budget, or a load has started that would have deferred it.
   [[nodiscard]] bool should_abandon_moves() const;
   [[nodiscard]] bool should_pace_freeing() const;
   // Frees `hole`, a few MiB at a time while should_pace_freeing().
   Task<Status> punch_hole(SegmentId segment_id, Hole hole);
   Task<Status> delete_segment(SegmentId segment_id);
-  Task<Status> shrink_segment(Candidate candidate, std::shared_ptr<IndexReader> snapshot);
+  Task<Status> shrink_segment(CleaningCandidate candidate, std::shared_ptr<IndexReader> snapshot);
   Task<Status> move_extents(SegmentId segment_id, std::vector<Extent> extents);
 
   EngineContext& context_;
@@ -45,7 +45,9 @@ class SpaceReclaimer {
   AppliedState& state_;
   SegmentedLog& log_;
   const SegmentAllocator& allocator_;
+  CleaningMode mode_ = CleaningMode::kEconomical;
   std::uint64_t pass_garbage_bytes_ = 0;
+  std::uint64_t copy_budget_bytes_ = 0;
   bool was_busy_at_pass_start_ = false;
   std::optional<SegmentPosition> pack_end_;  // The pack that receives moved blobs.
 };

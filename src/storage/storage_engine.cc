@@ -19,9 +19,9 @@ class Engine final : public StorageEngine {
         generations_(context_, std::move(startup.superblock), std::move(startup.generation)) {}
 
   Status start() {
-    update_usage_statistics();
-    SHOAL_ASSIGN(context_.space,
-                 measure_space(context_.disk, context_.options, context_.statistics.segment_bytes));
+    SHOAL_ASSIGN(context_.capacity,
+                 measure_capacity(context_.disk, context_.options, get_statistics().segment_bytes));
+    update_usage();
     tasks_.spawn(run_ticks());
     if (context_.options.scrub_bytes_per_second > 0) tasks_.spawn(run_background_scrub());
     return {};
@@ -165,20 +165,18 @@ class Engine final : public StorageEngine {
   Task<Result<ScrubReport>> scrub() override { return scrub_state(context_, generations_.get_current(), 0); }
 
   [[nodiscard]] StorageSpace get_space() const override {
-    const std::uint64_t added_bytes =
-        context_.statistics.logged_bytes - logged_bytes_at_measurement_ + get_unsynced_bytes();
-    return subtract_space(context_.space, context_.options, added_bytes);
+    UsageTotals usage = get_state().get_catalog().get_totals();
+    usage.allocated_bytes += get_unsynced_bytes();
+    return compute_space(context_, usage);
   }
 
   [[nodiscard]] StorageStatistics get_statistics() const override {
     StorageStatistics statistics = context_.statistics;
-    statistics.blob_bytes = statistics.segment_bytes = 0;
-    const UsageTable& table = get_state().get_catalog().get_usage_table();
-    for (const auto& [segment_id, usage] : table) {
-      statistics.blob_bytes += usage.get_live_bytes();
-      statistics.segment_bytes += usage.allocated_bytes;
-    }
-    statistics.segment_count = table.size();
+    const BlobCatalog& catalog = get_state().get_catalog();
+    const UsageTotals usage = catalog.get_totals();
+    statistics.blob_bytes = usage.live_bytes;
+    statistics.segment_bytes = usage.allocated_bytes;
+    statistics.segment_count = catalog.get_usage_table().size();
     return statistics;
   }
 
@@ -206,29 +204,30 @@ class Engine final : public StorageEngine {
     promise.set_value(co_await Task<Value>(std::move(read)));
   }
 
-  void update_usage_statistics() { context_.statistics = get_statistics(); }
+  void update_usage() {
+    context_.statistics = get_statistics();
+    context_.space = get_space();
+  }
 
-  Task<> refresh_space() {
-    const std::uint64_t logged_bytes = context_.statistics.logged_bytes;
+  Task<> refresh_capacity() {
     // Not on the background queue, where a write may be waiting for the ballast to be released.
-    const Result<StorageSpace> space = co_await context_.run_on_disk(
-        DiskQueue::kRead,
-        [&disk = context_.disk, options = context_.options, used_bytes = context_.statistics.segment_bytes] {
-          return measure_space(disk, options, used_bytes);
+    const Result<DiskCapacity> capacity =
+        co_await context_.run_on_disk(DiskQueue::kRead, [&disk = context_.disk, options = context_.options,
+                                                         allocated_bytes = get_statistics().segment_bytes] {
+          return measure_capacity(disk, options, allocated_bytes);
         });
-    if (!space) {
-      context_.loop.get_logger().warn("cannot measure the disk space: {}", space.error().to_string());
-      co_return;
+    if (capacity) {
+      context_.capacity = *capacity;
+    } else {
+      context_.loop.get_logger().warn("cannot measure the disk space: {}", capacity.error().to_string());
     }
-    context_.space = *space;
-    logged_bytes_at_measurement_ = logged_bytes;
   }
 
   Task<> run_ticks() {
     while (true) {
       co_await sleep_for(context_.loop, context_.options.reclaim_interval);
-      update_usage_statistics();
-      co_await refresh_space();
+      co_await refresh_capacity();
+      update_usage();
       if (context_.has_failed) co_return;
       get_generation().handle_tick(retention_);
       if (cleanup_task_.empty()) cleanup_task_.spawn(generations_.remove_obsolete_generations());
@@ -249,7 +248,6 @@ class Engine final : public StorageEngine {
   RecoveryReport report_;
   GenerationManager generations_;
   LogRetention retention_;
-  std::uint64_t logged_bytes_at_measurement_ = 0;
   TaskScope cleanup_task_;
   TaskScope tasks_;
 };

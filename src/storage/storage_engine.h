@@ -92,8 +92,15 @@ struct LogRetention {
 
 struct StorageSpace {
   std::uint64_t total_bytes = 0;
+  // The space that live data does not take. It includes the reserve, and garbage that is not yet freed.
   std::uint64_t available_bytes = 0;
-  bool is_out_of_space = false;  // Only the reserve is left.
+  // The space that is not allocated.
+  std::uint64_t free_bytes = 0;
+  // available_bytes without the reserve: how much more data fits.
+  std::int64_t usable_bytes = 0;
+  // How much data can be written before garbage has to be freed.
+  std::int64_t writable_bytes = 0;
+  bool is_out_of_space = false;  // Only about the reserve is available or free.
 };
 
 struct StorageStatistics {
@@ -181,7 +188,7 @@ class StorageEngine : public Store {
   // Verifies the index and every blob at full speed, and repairs damaged blobs.
   virtual Task<Result<ScrubReport>> scrub() = 0;
 
-  // Refreshed in the background.
+  // Follows applied entries at once, and the index and other programs within reclaim_interval.
   [[nodiscard]] virtual StorageSpace get_space() const = 0;
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
 };

@@ -12,7 +12,7 @@ struct StorageOptions {
   std::uint64_t memory_bytes = 64 * kMiB;
   // The disk is reported as this large, if it is larger. 0 means no limit.
   std::uint64_t capacity_bytes = 0;
-  // is_out_of_space is true below this much available space, or below 1/16 of a smaller disk.
+  // Kept for removals and for freeing space. At most 1/16 of the disk.
   std::uint64_t reserve_bytes = kGiB;
 
   // Segments grow from the minimum to the maximum size with the write rate.
