@@ -75,6 +75,10 @@ ssize_t shoal_append(shoal_file* file, const void* content, size_t length, off_t
 int shoal_ftruncate(shoal_file* file, off_t length);
 /* Frees a range, which then reads as zeros. The size does not change. */
 int shoal_punch_hole(shoal_file* file, off_t offset, off_t length);
+/* As fallocate(2). mode is 0 or FALLOC_FL_ZERO_RANGE, optionally with FALLOC_FL_KEEP_SIZE, or
+ * FALLOC_FL_PUNCH_HOLE with it. It reserves no space, but is -ENOSPC if the volume cannot hold the range now.
+ */
+int shoal_fallocate(shoal_file* file, int mode, off_t offset, off_t length);
 /* Returns what lseek returns for whence SEEK_DATA or SEEK_HOLE. A file has no current position. */
 off_t shoal_seek(shoal_file* file, off_t offset, int whence);
 int shoal_fstat(shoal_file* file, struct stat* status);

@@ -103,13 +103,18 @@ extern "C" int shoal_ftruncate(shoal_file* file, off_t length) {
 }
 
 extern "C" int shoal_punch_hole(shoal_file* file, off_t offset, off_t length) {
+  return shoal_fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length);
+}
+
+extern "C" int shoal_fallocate(shoal_file* file, int mode, off_t offset, off_t length) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_writable(file));
     SHOAL_TRY(check_offset_and_length(offset, length));
     if (length == 0) return Error{ErrorCode::kInvalidArgument, "length must be greater than 0"};
+    SHOAL_ASSIGN(const AllocationMode allocation_mode, parse_allocation_mode(mode));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
       SHOAL_CO_TRY(co_await prepare_write(volume, *file));
-      co_return co_await file->file->punch_hole(offset, length);
+      co_return co_await file->file->allocate_range(offset, length, allocation_mode);
     });
   });
 }

@@ -130,14 +130,14 @@ Task<> BufferedWriter::flush() {
   while (!pending_runs_.empty() && pending_runs_.front().id <= last_id) co_await changed_.wait();
 }
 
-Task<Status> BufferedWriter::punch_hole(std::uint64_t offset, std::uint64_t length) {
+Task<Status> BufferedWriter::allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) {
   while (is_acquiring_ || lease_id_ != 0) {
     if (lease_id_ != 0) request_release();
     co_await changed_.wait();
   }
   ++direct_write_count_;
   const absl::Cleanup finish = [this] { --direct_write_count_; };
-  co_return co_await file_.punch_hole(offset, length);
+  co_return co_await file_.allocate_range(offset, length, mode);
 }
 
 void BufferedWriter::handle_recall(std::uint64_t lease_id) {

@@ -25,7 +25,7 @@ class BufferedWriter : public std::enable_shared_from_this<BufferedWriter> {
 
   // Without `offset`, appends. Returns the offset.
   Task<Result<std::uint64_t>> write(std::optional<std::uint64_t> offset, Bytes content);
-  Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);
+  Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
   // Returns once the writes that were buffered before the call are saved or lost.
   Task<> flush();
 

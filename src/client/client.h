@@ -31,8 +31,13 @@ class OpenFile {
   virtual Task<Status> write(std::uint64_t offset, Bytes content) = 0;
   // Writes atomically at the end of the file, and returns the offset.
   virtual Task<Result<std::uint64_t>> append(Bytes content) = 0;
+  // As fallocate, for a non-empty range. It never lowers the size, and frees a range that it zeroes. No space
+  // is reserved, but it fails with kNoSpace if the volume could not hold the range now.
+  virtual Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) = 0;
   // Frees a range, which then reads as zeros. The size does not change.
-  virtual Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length) = 0;
+  Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length) {
+    return allocate_range(offset, length, {.keeps_size = true, .zeroes_range = true});
+  }
   // Returns once the finished writes are durable. Call it before destroying a handle that was written.
   virtual Task<Status> sync() = 0;
 };

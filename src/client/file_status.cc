@@ -1,5 +1,7 @@
 #include "client/file_status.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <chrono>
 
@@ -47,6 +49,15 @@ struct statvfs to_statvfs(const pb::VolumeUsage& usage) {
   status.f_bavail = status.f_bfree;
   status.f_namemax = kMaxNameLength;
   return status;
+}
+
+Result<AllocationMode> parse_allocation_mode(int flags) {
+  const bool keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0;
+  const int operation = flags & ~FALLOC_FL_KEEP_SIZE;
+  if (operation != 0 && operation != FALLOC_FL_ZERO_RANGE &&
+      (operation != FALLOC_FL_PUNCH_HOLE || !keeps_size))
+    return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", flags);
+  return AllocationMode{.keeps_size = keeps_size, .zeroes_range = operation != 0};
 }
 
 std::int64_t to_nanoseconds(const timespec& time) {

@@ -11,6 +11,8 @@ namespace shoal {
 
 struct stat to_stat(const Attributes& attributes);
 struct statvfs to_statvfs(const pb::VolumeUsage& usage);
+// `flags` is the mode of fallocate. Fails with kUnsupported.
+Result<AllocationMode> parse_allocation_mode(int flags);
 // Clamps `time` to the years 1677 to 2262.
 std::int64_t to_nanoseconds(const timespec& time);
 

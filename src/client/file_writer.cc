@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/lookup.h"
+
 namespace shoal {
 namespace {
 
@@ -86,8 +88,37 @@ Task<Result<pb::Outcome>> FileWriter::write(std::uint64_t offset, Bytes content,
   return modify({.offset = offset, .end = end, .content = std::move(content), .lease_interest = interest});
 }
 
-Task<Status> FileWriter::punch_hole(std::uint64_t offset, std::uint64_t length) {
+Task<Status> FileWriter::allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) {
   SHOAL_CO_TRY(check_file_range(offset, length));
+  if (!mode.keeps_size || !mode.zeroes_range) SHOAL_CO_TRY(co_await check_free_space(length));
+  // The size rises first, so that no later append lands in the range.
+  if (!mode.keeps_size) SHOAL_CO_TRY(co_await extend_file(offset + length));
+  if (mode.zeroes_range) SHOAL_CO_TRY(co_await punch_hole(offset, length));
+  co_return {};
+}
+
+// Assumes that all of the file's data lies in the range, so that it refuses only what cannot fit.
+Task<Status> FileWriter::check_free_space(std::uint64_t length) {
+  SHOAL_CO_ASSIGN(const pb::VolumeUsage usage,
+                  co_await session_.router.fetch_layout(session_.router.get_request_timeout()));
+  // A server that has not reached the configuration store since it started knows no usage.
+  if (usage.total_bytes() == 0 || length <= usage.available_bytes()) co_return {};
+  SHOAL_CO_ASSIGN(const pb::Attributes attributes, co_await fetch_attributes(session_, inode_id_));
+  const std::uint64_t stored_size =
+      attributes.size() - session_.import_attributes(attributes).unreserved_size;
+  if (length <= usage.available_bytes() + stored_size) co_return {};
+  co_return make_error(ErrorCode::kNoSpace, "length {} exceeds the volume's {} available bytes", length,
+                       usage.available_bytes());
+}
+
+Task<Status> FileWriter::extend_file(std::uint64_t min_size) {
+  pb::SetRequest request = make_request();
+  request.mutable_write_inode()->set_inode_id(inode_id_);
+  request.mutable_write_inode()->set_end(min_size);
+  co_return to_status(co_await call_inode(std::move(request)));
+}
+
+Task<Status> FileWriter::punch_hole(std::uint64_t offset, std::uint64_t length) {
   for (const std::uint64_t end = offset + length; offset < end;) {
     const ChunkIndex end_index = get_chunk_index(offset) + kMaxHoleStepChunkCount;
     SHOAL_CO_ASSIGN(const pb::Outcome outcome,

@@ -29,7 +29,7 @@ class FileWriter {
                                   pb::LeaseInterest interest = pb::LEASE_INTEREST_NONE);
   Task<Result<pb::Outcome>> append(Bytes content, pb::LeaseInterest interest);
   // Requires that no lease is held.
-  Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);
+  Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
 
  private:
   using Purpose = pb::ReserveChunks::Purpose;
@@ -52,6 +52,9 @@ class FileWriter {
   };
 
   pb::SetRequest make_request(pb::LeaseInterest interest = pb::LEASE_INTEREST_NONE) const;
+  Task<Status> check_free_space(std::uint64_t length);
+  Task<Status> extend_file(std::uint64_t min_size);
+  Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);
   Task<Result<pb::Outcome>> modify(Modification modification);
   Task<Result<pb::Outcome>> write_under_lease(const Modification& modification);
   Task<Result<pb::StripeState>> reserve_under_lease(Interval chunk_indexes);

@@ -33,8 +33,8 @@ class FileHandle final : public OpenFile {
     co_return co_await get_writer().write(std::nullopt, std::move(content));
   }
 
-  Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length) override {
-    return get_writer().punch_hole(offset, length);
+  Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) override {
+    return get_writer().allocate_range(offset, length, mode);
   }
 
   Task<Status> sync() override {

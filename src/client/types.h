@@ -68,6 +68,12 @@ struct Location {
   friend bool operator==(const Location&, const Location&) = default;
 };
 
+// The flags of fallocate. Both together punch a hole.
+struct AllocationMode {
+  bool keeps_size = false;    // FALLOC_FL_KEEP_SIZE
+  bool zeroes_range = false;  // FALLOC_FL_ZERO_RANGE or FALLOC_FL_PUNCH_HOLE
+};
+
 enum class SeekTarget : std::uint8_t { kData, kHole };
 
 enum class RenameMode : std::uint8_t { kReplace, kNoReplace };

@@ -89,6 +89,11 @@ Status write_inode(SetState& state, const pb::WriteInode& request, std::uint32_t
   SHOAL_TRY(modify_chunk(state, get_slot(request.inode_id()), *inode.mutable_first_chunk(), request.offset(),
                          payload_size, request.hole_length()));
   if (request.finishes_append()) attributes.mutable_stripes()->set_append_pending(false);
+  // A greater size must not expose the bytes of an unfinished append.
+  if (is_extension(request, payload_size) && request.end() > attributes.size() &&
+      attributes.stripes().append_pending()) {
+    truncate_stripes(state, attributes, attributes.size());
+  }
   if (request.closes_write()) close_write(state, attributes);
   const std::uint64_t payload_end = payload_size == 0 ? 0 : request.offset() + payload_size;
   attributes.set_size(std::max({attributes.size(), payload_end, request.end()}));

@@ -12,6 +12,11 @@
 
 namespace shoal {
 
+// True if `request` only raises the size, as for fallocate.
+inline bool is_extension(const pb::WriteInode& request, std::size_t payload_size) {
+  return request.end() != 0 && !request.has_data_epoch() && payload_size == 0;
+}
+
 // Each takes the size of the command's payload, and returns the inode's attributes in `outcome`.
 // They fail with kFragmented, and change nothing, if the chunk must be defragmented first.
 Status write_inode(SetState& state, const pb::WriteInode& request, std::uint32_t payload_size,
