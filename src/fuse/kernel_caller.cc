@@ -1,0 +1,120 @@
+#include "fuse/kernel_caller.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+
+#include "fuse/thread_status.h"
+#include "runtime/async.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kMaxThreadCount = 4096;
+constexpr Duration kPollInterval = 1ms;
+
+void close_other_descriptors(int device) {
+  if (::close_range(device + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0)
+    ::close_range(STDERR_FILENO + 1, device - 1, 0);
+}
+
+// The body is followed by `unreadable_size` bytes at a null address, which a sanitizer's writev would refuse.
+template <typename Body>
+int write_notification(int device, fuse_notify_code code, Body body, std::uint32_t unreadable_size = 0) {
+  fuse_out_header header = {.error = code};
+  header.len = sizeof(header) + sizeof(body) + unreadable_size;
+  const std::array<iovec, 3> parts{
+      {{&header, sizeof(header)}, {&body, sizeof(body)}, {nullptr, unreadable_size}}};
+  return ::syscall(SYS_writev, device, parts.data(), parts.size()) < 0 ? errno : 0;
+}
+
+}  // namespace
+
+KernelCaller::KernelCaller(AsioEventLoop& loop)
+    : loop_(loop), threads_(loop, "kernel-caller", kMaxThreadCount) {}
+
+Status KernelCaller::attach_device(int descriptor, std::filesystem::path mount_point) {
+  mount_point_ = std::move(mount_point);
+  device_ = FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
+  if (device_.get() < 0 || ::ioctl(device_.get(), FUSE_DEV_IOC_CLONE, &descriptor) != 0)
+    return make_system_error(errno, "cloning /dev/fuse");
+  return {};
+}
+
+bool KernelCaller::is_own_thread(pid_t thread_id) { return ::tgkill(::getpid(), thread_id, 0) == 0; }
+
+Task<int> KernelCaller::call(std::function<int()> function) {
+  const Promise<int> finished(loop_);
+  const auto result = std::make_shared<int>();
+  ++running_count_;
+  threads_.submit(
+      [result, device = device_.get(), function = std::move(function)] {
+        // The pool's thread needs the event loop's descriptors, so it only waits.
+        const std::jthread thread([&] {
+          close_other_descriptors(device);
+          *result = function();
+        });
+      },
+      [this, result, finished] {
+        --running_count_;
+        finished.set_value(*result);
+      });
+  co_return co_await finished.get_future();
+}
+
+Task<std::optional<int>> KernelCaller::call_until_blocked(std::function<int()> function,
+                                                          std::function<bool()> has_taken_effect) {
+  const auto thread_id = std::make_shared<std::atomic<pid_t>>();
+  const std::function<int()> publishing_function = [thread_id, function = std::move(function)] {
+    *thread_id = ::gettid();
+    const int value = function();
+    *thread_id = 0;
+    return value;
+  };
+  std::optional<int> result;
+  Notifier finished(loop_);
+  const auto run_call = [&]() -> Task<> {
+    result = co_await call(publishing_function);
+    finished.notify_all();
+  };
+  TaskScope scope;
+  scope.spawn(run_call());
+  while (!result) {
+    co_await finished.wait_for(kPollInterval);
+    if (const pid_t id = *thread_id; id != 0 && has_taken_effect() && !is_runnable(id) && *thread_id == id)
+      break;
+  }
+  co_return result;
+}
+
+void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
+  write_notification(device_.get(), FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
+}
+
+Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::uint64_t offset, std::uint64_t length) {
+  const fuse_notify_inval_inode_out body{node_id, static_cast<off_t>(offset), static_cast<off_t>(length)};
+  const std::function<int()> notify = [device = device_.get(), body] {
+    return write_notification(device, FUSE_NOTIFY_INVAL_INODE, body);
+  };
+  co_await call(notify);
+}
+
+// The kernel raises the size, then waits for the last page's lock, and then fails to copy the stored byte.
+Task<> KernelCaller::raise_size(std::uint64_t node_id, std::uint64_t size) {
+  const fuse_notify_store_out body{.nodeid = node_id, .offset = size - 1, .size = 1};
+  const std::function<int()> notify = [device = device_.get(), body] {
+    return write_notification(device, FUSE_NOTIFY_STORE, body, body.size);
+  };
+  const std::function<bool()> has_taken_effect = [] { return true; };
+  co_await call_until_blocked(notify, has_taken_effect);
+}
+
+}  // namespace shoal

@@ -1,0 +1,53 @@
+// Makes the calls into the kernel that can wait for a reply of this mount, and would deadlock its event loop.
+// Each runs on its own thread, so one that is blocked delays no other.
+//
+// A blocked thread cannot be killed. It therefore keeps no descriptor of the process open except a clone of
+// the FUSE device, and `function` must use no descriptor that it has not opened. See also fuse/watchdog.h.
+// Lifetime: destroy it after the KernelSession, whose end releases the blocked threads.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "common/result.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/worker_pool.h"
+
+namespace shoal {
+
+class KernelCaller {
+ public:
+  explicit KernelCaller(AsioEventLoop& loop);
+
+  // Call it first. `descriptor` is a FUSE device of the mount.
+  Status attach_device(int descriptor, std::filesystem::path mount_point);
+  [[nodiscard]] int get_device() const { return device_.get(); }
+  [[nodiscard]] const std::filesystem::path& get_mount_point() const { return mount_point_; }
+  [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }
+  [[nodiscard]] static bool is_own_thread(pid_t thread_id);
+
+  // `function` must own its data, because it continues if the task is cancelled.
+  Task<int> call(std::function<int()> function);
+  // Also returns, with no value, if the thread sleeps while `has_taken_effect` returns true.
+  Task<std::optional<int>> call_until_blocked(std::function<int()> function,
+                                              std::function<bool()> has_taken_effect);
+
+  // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
+  void invalidate_attributes(std::uint64_t node_id) const;
+  // Also unmaps, writes back and removes the pages in a range. A `length` of 0 extends it to the last page.
+  Task<> invalidate_pages(std::uint64_t node_id, std::uint64_t offset, std::uint64_t length);
+  // Raises the size that the kernel has for a file, and changes no page.
+  Task<> raise_size(std::uint64_t node_id, std::uint64_t size);
+
+ private:
+  AsioEventLoop& loop_;
+  FileDescriptor device_;
+  std::filesystem::path mount_point_;
+  std::size_t running_count_ = 0;
+  WorkerPool threads_;
+};
+
+}  // namespace shoal
