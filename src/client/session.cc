@@ -21,7 +21,7 @@ Session::Session(Transport& transport, RouterOptions options)
     : id(transport.get_loop().generate_random()),
       router(transport, layout, std::move(options)),
       replicas(transport, router),
-      leases(router, id),
+      leases(router, id, [this](const pb::Recall& recall) { handle_recall(recall); }),
       content(transport.get_loop()),
       wide_directories_(kWideDirectoryCacheSize),
       hints_(kHintCacheSize),

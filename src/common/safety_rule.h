@@ -29,6 +29,10 @@ enum class SafetyRule : std::uint8_t {
   kLockAncestors,
   kFenceChunkBeforeRead,
   kCheckDirectoryVersion,
+  kCarryRecallsInRenewal,
+  kRecallDirectoryAttributes,
+  kVerifyCheckedInode,
+  kRefuseExpiredRequest,
 };
 
 inline SafetyRule disabled_safety_rule = SafetyRule::kNone;

@@ -10,6 +10,10 @@
 namespace shoal {
 namespace {
 
+std::uint32_t count_directories(const std::optional<pb::Entry>& entry) {
+  return entry && S_ISDIR(entry->file_type()) ? 1 : 0;
+}
+
 void update_narrow_directory(SetState& state, InodeId directory_id, const EntryChange& change) {
   Result<pb::Inode> inode = get_directory(state, directory_id);
   if (!inode) return;
@@ -17,6 +21,10 @@ void update_narrow_directory(SetState& state, InodeId directory_id, const EntryC
   directory.set_entry_count(directory.entry_count() + (change.next ? 1 : 0) - (change.previous ? 1 : 0));
   directory.set_created_count(
       std::max<std::int64_t>(0, std::int64_t{directory.created_count()} + change.created_count_difference));
+  if (directory.has_subdirectory_count()) {
+    directory.set_subdirectory_count(directory.subdirectory_count() + count_directories(change.next) -
+                                     count_directories(change.previous));
+  }
   // The time advances with every change, also when a transaction is resolved with an earlier timestamp.
   update_modification_time(*inode->mutable_attributes(),
                            std::max(change.timestamp, directory.modified_at() + 1));

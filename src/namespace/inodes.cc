@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/safety_rule.h"
 #include "layout/protocol_limits.h"
 #include "namespace/file_data.h"
 #include "namespace/records.h"
@@ -66,6 +67,8 @@ pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
   attributes.set_uid(new_inode.uid());
   attributes.set_gid(new_inode.gid());
   attributes.set_device(new_inode.device());
+  if (!new_inode.access_acl().empty()) attributes.set_access_acl(new_inode.access_acl());
+  if (!new_inode.default_acl().empty()) attributes.set_default_acl(new_inode.default_acl());
   attributes.set_link_count(1);
   attributes.set_size(new_inode.symlink_target().size());
   attributes.set_access_time(to_time(timestamp));
@@ -73,6 +76,8 @@ pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
     attributes.mutable_directory()->set_parent_id(parent_id);
     const bool is_always_wide = state.get_identity().options().widening_threshold() == 0;
     attributes.mutable_directory()->set_spread(is_always_wide ? pb::SPREAD_WIDE : pb::SPREAD_NARROW);
+    if (new_inode.counts_subdirectories() && !is_always_wide)
+      attributes.mutable_directory()->set_subdirectory_count(0);
   }
   update_modification_time(attributes, timestamp);
   return inode;
@@ -115,9 +120,16 @@ Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Out
   SHOAL_ASSIGN(pb::Inode inode, request.has_size() ? get_regular_file(state, request.inode_id())
                                                    : get_inode(state, request.inode_id()));
   pb::Attributes& attributes = *inode.mutable_attributes();
-  if (request.has_permissions()) {
-    attributes.set_mode((attributes.mode() & S_IFMT) | (request.permissions() & kPermissionBits));
+  if (request.has_checked_uid() && request.checked_uid() != attributes.uid() &&
+      is_enforced(SafetyRule::kVerifyCheckedInode)) {
+    return ErrorCode::kConflict;
   }
+  if (request.has_permissions()) {
+    const std::uint32_t changed_bits = kPermissionBits & ~request.kept_permissions();
+    attributes.set_mode((attributes.mode() & ~changed_bits) | (request.permissions() & changed_bits));
+  }
+  if (request.has_access_acl()) attributes.set_access_acl(request.access_acl());
+  if (request.has_default_acl()) attributes.set_default_acl(request.default_acl());
   if (request.has_uid()) attributes.set_uid(request.uid());
   if (request.has_gid()) attributes.set_gid(request.gid());
   if (request.has_size()) resize_file(state, inode, request.size());

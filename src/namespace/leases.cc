@@ -1,5 +1,9 @@
 #include "namespace/leases.h"
 
+#include <algorithm>
+
+#include "common/safety_rule.h"
+#include "layout/lease_names.h"
 #include "namespace/blockers.h"
 #include "namespace/file_data.h"
 #include "namespace/inodes.h"
@@ -34,7 +38,8 @@ InodeAccess get_inode_access(const pb::SetRequest& request) {
     case pb::SetRequest::kSetAttributes: {
       const pb::SetAttributes& changes = request.set_attributes();
       return {changes.inode_id(), true, true,
-              changes.has_permissions() || changes.has_uid() || changes.has_gid()};
+              changes.has_permissions() || changes.has_uid() || changes.has_gid() ||
+                  changes.has_access_acl() || changes.has_default_acl()};
     }
     default:
       return {};
@@ -46,7 +51,26 @@ bool is_conflicting(const pb::LeaseMark& mark, const InodeAccess& access, std::u
   return mark.covers_permissions_only() ? access.changes_permissions : access.changes_attributes;
 }
 
+// Returns the directory whose attributes `step` changes, or 0.
+InodeId find_changed_directory(const pb::Step& step) {
+  if (const pb::EntryName* name = find_entry_name(step)) return name->wide() ? 0 : name->directory_id();
+  return step.has_set_parent() ? step.set_parent().directory_id() : step.remove_directory();
+}
+
+void add_directory_conflict(const SetState& state, InodeId directory_id,
+                            absl::InlinedVector<std::string, 2>& keys) {
+  if (directory_id == 0 || !is_enforced(SafetyRule::kRecallDirectoryAttributes)) return;
+  std::string key = make_directory_attributes_key(directory_id);
+  if (state.leases.find(key) != nullptr && std::ranges::find(keys, key) == keys.end())
+    keys.push_back(std::move(key));
+}
+
 }  // namespace
+
+std::string make_directory_attributes_key(InodeId directory_id) {
+  return make_entry_key(Table::kNarrowEntry,
+                        {.directory_id = directory_id, .name = kDirectoryAttributesName});
+}
 
 absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
                                                          const pb::SetRequest& request) {
@@ -54,6 +78,7 @@ absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
   if (state.leases.size() == 0) return keys;
   InodeAccess access = get_inode_access(request);
   for (const pb::Step* step : get_steps(request)) {
+    add_directory_conflict(state, find_changed_directory(*step), keys);
     if (step->has_add_link() || step->has_drop_link()) {
       access = {.inode_id = step->has_add_link() ? step->add_link() : step->drop_link(),
                 .changes_attributes = true};
@@ -65,6 +90,8 @@ absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
       if (state.leases.find(key) != nullptr) keys.push_back(std::move(key));
     }
   }
+  if (request.has_set_attributes() || request.has_set_extended_attribute())
+    add_directory_conflict(state, access.inode_id, keys);
   if (access.inode_id != 0) {
     std::string key = make_inode_key(access.inode_id);
     const pb::LeaseMark* mark = state.leases.find(key);

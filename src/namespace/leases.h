@@ -9,6 +9,9 @@
 
 namespace shoal {
 
+// The key of the mark that covers all attributes of a directory, but for the reported times of a wide one.
+std::string make_directory_attributes_key(InodeId directory_id);
+
 // Returns the keys whose leases must end before `request` runs.
 absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
                                                          const pb::SetRequest& request);

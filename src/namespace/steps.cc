@@ -1,9 +1,11 @@
 #include "namespace/steps.h"
 
+#include "common/safety_rule.h"
 #include "layout/protocol_limits.h"
 #include "namespace/entries.h"
 #include "namespace/extents.h"
 #include "namespace/inodes.h"
+#include "namespace/leases.h"
 
 namespace shoal {
 namespace {
@@ -17,7 +19,8 @@ bool is_local_and_unlocked(const SetState& state, InodeId inode_id) {
   const std::string key = make_inode_key(inode_id);
   const pb::LeaseMark* mark = state.leases.find(key);
   return state.owns(get_slot(inode_id)) && state.transactions.find_conflict({key, false}) == nullptr &&
-         (mark == nullptr || is_write_mark(*mark) || mark->covers_permissions_only());
+         (mark == nullptr || is_write_mark(*mark) || mark->covers_permissions_only()) &&
+         state.leases.find(make_directory_attributes_key(inode_id)) == nullptr;
 }
 
 // Checks that the link of `entry` is dropped either by the step for `expected_inode_id` or on this set.
@@ -43,6 +46,11 @@ Result<std::optional<pb::Entry>> examine_entry(SetState& state, const pb::EntryN
   return entry;
 }
 
+Status verify_checked_inode(const auto& step, const pb::Entry& entry) {
+  const bool is_other_inode = step.has_checked_inode_id() && step.checked_inode_id() != entry.inode_id();
+  return is_other_inode && is_enforced(SafetyRule::kVerifyCheckedInode) ? ErrorCode::kStaleHandle : Status();
+}
+
 const pb::Entry& get_inserted_entry(const pb::Step::InsertEntry& step, const StepContext& context) {
   return context.renamed_entry ? *context.renamed_entry : step.entry();
 }
@@ -51,6 +59,7 @@ Status check_insert_entry(SetState& state, const pb::Step::InsertEntry& step, St
   const pb::Entry& inserted = get_inserted_entry(step, context);
   SHOAL_ASSIGN(const std::optional<pb::Entry> existing, examine_entry(state, step.name(), context));
   if (existing && !step.replace()) return ErrorCode::kExists;
+  if (existing) SHOAL_TRY(verify_checked_inode(step, *existing));
   if (context.renamed_entry && names_directory(inserted) &&
       context.renamed_from != step.name().directory_id()) {
     return ErrorCode::kNeedsTransaction;
@@ -65,9 +74,12 @@ Status check_insert_entry(SetState& state, const pb::Step::InsertEntry& step, St
 Status check_remove_entry(SetState& state, const RemoveEntry& step, StepContext& context) {
   SHOAL_ASSIGN(const std::optional<pb::Entry> entry, examine_entry(state, step.name(), context));
   if (!entry) return ErrorCode::kNotFound;
+  SHOAL_TRY(verify_checked_inode(step, *entry));
   if (step.purpose() == RemoveEntry::PURPOSE_RENAME) {
     if (step.removed_inode_id() != 0 && step.removed_inode_id() != entry->inode_id())
       return ErrorCode::kNeedsTransaction;
+    if (step.reports_renamed_directory() && names_directory(*entry))
+      context.outcome.set_renamed_directory_id(entry->inode_id());
     context.renamed_entry = entry;
     context.renamed_from = step.name().directory_id();
     return {};

@@ -170,6 +170,7 @@ Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t atte
     directory.set_spread(pb::SPREAD_WIDE);
     directory.clear_entry_count();
     directory.clear_created_count();
+    directory.clear_subdirectory_count();
   });
   return {};
 }

@@ -7,6 +7,7 @@
 #include "common/safety_rule.h"
 #include "layout/protocol_limits.h"
 #include "namespace/leases.h"
+#include "namespace/wide_directories.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -14,6 +15,8 @@ namespace shoal {
 struct LeaseManager::Revocation {
   explicit Revocation(EventLoop& loop) : recall_id(loop.generate_random()), acknowledged(loop) {}
   std::uint64_t recall_id;
+  // For each session that has yet to acknowledge: when its lease expires, as of the start of the recall.
+  std::map<std::uint64_t, MonotonicTime> deadlines;
   Notifier acknowledged;
 };
 
@@ -25,6 +28,14 @@ constexpr Duration kFirstTerm = 300ms;
 constexpr Duration kMaxFileTerm = 600ms;
 constexpr Duration kMaxDirectoryTerm = 2400ms;
 constexpr int kAgePerTerm = 25;
+// A holder asks again for a lease that it still uses, which tells the leader which marks it can remove.
+constexpr int kTermsPerLifetime = 16;
+constexpr Duration kSessionIdleTimeout = 2 * kTermsPerLifetime * kMaxDirectoryTerm;
+// A narrow directory's attributes are leased only after this long without a change, so that a series of
+// creates recalls them once.
+constexpr Duration kQuietPeriod = 1s;
+// With the period of the reports to its home, this keeps the times of a busy wide directory within 1 s.
+constexpr Duration kBusyDirectoryLifetime = 450ms;
 // A record that changes while it is read is not leased again at once.
 constexpr Duration kRecallBackoff = 1s;
 constexpr Duration kMarkIdleTimeout = 5s;
@@ -39,23 +50,68 @@ Duration add_clock_error(Duration term) { return term * (100 + 2 * kMaxClockRate
 
 struct LeaseTarget {
   std::string key;
+  Duration max_term = kMaxFileTerm;
   bool covers_permissions_only = false;
+  bool is_busy_directory = false;
 };
 
-std::optional<LeaseTarget> find_lease_target(const SetState& state, const pb::SetRequest& request,
-                                             const pb::Outcome& outcome) {
-  if (request.has_lookup()) {
-    if ((request.lease_interest() == pb::LEASE_INTEREST_DIRECTORY && !S_ISDIR(outcome.entry().file_type())) ||
-        state.widening_candidates.contains(request.lookup().directory_id()) ||
-        state.widening_directories.contains(request.lookup().directory_id())) {
-      return std::nullopt;
-    }
-    return LeaseTarget{make_entry_key(request.lookup())};
+// Ages only tune the leases, so they may depend on the wall clock.
+Duration get_age(const LeaderContext& context, Timestamp timestamp) {
+  return Duration(static_cast<std::int64_t>(
+      std::max(context.state.get_clock(), context.loop.get_wall_time_ns()) - timestamp));
+}
+
+bool is_widening(const SetState& state, InodeId directory_id) {
+  return state.widening_candidates.contains(directory_id) ||
+         (state.widening_directories.contains(directory_id) && !has_obsolete_entries(state, directory_id));
+}
+
+std::optional<LeaseTarget> find_directory_target(const LeaderContext& context,
+                                                 const pb::Attributes& attributes) {
+  const bool is_busy =
+      std::chrono::abs(get_age(context, attributes.directory().modified_at())) < kQuietPeriod;
+  const bool is_narrow = attributes.directory().spread() != pb::SPREAD_WIDE;
+  // The resolution of an intent changes the directory without a recall.
+  if ((is_narrow && (is_busy || is_widening(context.state, attributes.inode_id()))) ||
+      context.state.transactions.find_conflict({make_inode_key(attributes.inode_id()), true}) != nullptr) {
+    return std::nullopt;
   }
-  // A directory's times change with every entry, so only its permissions are leased.
-  const bool is_directory = S_ISDIR(outcome.attributes().mode());
-  if (is_directory ? !request.has_get_permissions() : !request.has_get_attributes()) return std::nullopt;
-  return LeaseTarget{make_inode_key(outcome.attributes().inode_id()), is_directory};
+  return LeaseTarget{.key = make_directory_attributes_key(attributes.inode_id()),
+                     .is_busy_directory = is_busy};
+}
+
+std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
+                                             const pb::Outcome& outcome) {
+  const bool is_directory =
+      S_ISDIR(request.has_lookup() ? outcome.entry().file_type() : outcome.attributes().mode());
+  if (!is_directory &&
+      (request.lease_interest() == pb::LEASE_INTEREST_DIRECTORY || request.has_get_permissions())) {
+    return std::nullopt;
+  }
+  const Duration max_term = is_directory ? kMaxDirectoryTerm : kMaxFileTerm;
+  if (request.has_lookup()) {
+    if (is_widening(context.state, request.lookup().directory_id())) return std::nullopt;
+    return LeaseTarget{make_entry_key(request.lookup()), max_term};
+  }
+  if (is_directory && request.has_get_attributes())
+    return find_directory_target(context, outcome.attributes());
+  if (!request.has_get_attributes() && !request.has_get_permissions()) return std::nullopt;
+  return LeaseTarget{make_inode_key(outcome.attributes().inode_id()), max_term, is_directory};
+}
+
+pb::Recall make_recall(const std::string& key, std::uint64_t session_id, std::uint64_t recall_id) {
+  pb::Recall recall;
+  recall.set_session_id(session_id);
+  if (get_table(key) == Table::kInode) {
+    recall.set_inode_id(parse_inode_id(key));
+  } else {
+    recall.set_inode_id(parse_entry_key(key).directory_id);
+    recall.set_name(std::string(parse_entry_key(key).name));
+  }
+  recall.set_slot(*find_record_slot(key, std::nullopt));
+  recall.mutable_acknowledgement()->set_key(key);
+  recall.mutable_acknowledgement()->set_recall_id(recall_id);
+  return recall;
 }
 
 }  // namespace
@@ -73,6 +129,7 @@ void LeaseManager::handle_applied_command() {
   if (context_.state.get_identity().last_acquired_at() <= takeover_clock_) return;
   takeover_clock_ = context_.state.get_clock();
   takeover_time_ = context_.loop.now();
+  sessions_.end_epochs();
 }
 
 LeaseManager::Holders& LeaseManager::get_holders(const std::string& key) {
@@ -86,7 +143,7 @@ bool LeaseManager::was_recently_recalled(const std::string& key) {
 
 void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId connection_id,
                                     pb::SetResponse& response) {
-  const std::optional<LeaseTarget> target = find_lease_target(context_.state, request, response.outcome());
+  const std::optional<LeaseTarget> target = find_lease_target(context_, request, response.outcome());
   if (!target || drained_slots_.contains(request.slot())) return;
   const pb::LeaseMark* mark = context_.state.leases.find(target->key);
   if (mark != nullptr ? is_write_mark(*mark)
@@ -102,13 +159,20 @@ void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId 
   }
   if (std::exchange(holders.write_lease_id, 0) != 0) holders.by_session.clear();
   const Duration term = std::chrono::milliseconds(mark->term_ms());
-  holders.by_session[request.session_id()] = {connection_id, holders.last_used + add_clock_error(term)};
-  response.set_lease_ms(mark->term_ms());
-  const auto age = static_cast<std::int64_t>(
-      std::max(context_.state.get_clock(), context_.loop.get_wall_time_ns()) - mark->marked_at());
-  const bool is_directory =
-      target->covers_permissions_only || S_ISDIR(response.outcome().entry().file_type());
-  if (term < (is_directory ? kMaxDirectoryTerm : kMaxFileTerm) && Duration(age) >= 2 * term * kAgePerTerm &&
+  const Duration lifetime = kTermsPerLifetime * term;
+  holders.by_session[request.session_id()] = {.term = term,
+                                              .lifetime_end = holders.last_used + add_clock_error(lifetime)};
+  holders.has_quiet_grants |= !target->is_busy_directory;
+  // The next owner of a slot waits out only one term, so the leases of a slot that has left are not renewed.
+  if (leased_slots_ != context_.state.get_owned_slots()) {
+    leased_slots_ = context_.state.get_owned_slots();
+    sessions_.end_epochs();
+  }
+  pb::LeaseGrant& grant = *response.mutable_lease();
+  grant.set_term_ms(mark->term_ms());
+  grant.set_lifetime_ms((target->is_busy_directory ? kBusyDirectoryLifetime : lifetime) / 1ms);
+  sessions_.renew_session(request.session_id(), connection_id, grant);
+  if (term < target->max_term && get_age(context_, mark->marked_at()) >= 2 * term * kAgePerTerm &&
       !holders.is_marking) {
     tasks_.spawn(mark_record(target->key, 2 * term, target->covers_permissions_only));
   }
@@ -127,12 +191,25 @@ Task<> LeaseManager::mark_record(std::string key, Duration term, bool covers_per
 }
 
 void LeaseManager::acknowledge_recall(const pb::SetRequest& request) {
+  sessions_.acknowledge_recall(request.session_id(), request.acknowledge_recall());
   const auto holders = holders_.find(request.acknowledge_recall().key());
   if (holders == holders_.end()) return;
   const std::shared_ptr<Revocation> revocation = holders->second.revocation.lock();
   if (!revocation || revocation->recall_id != request.acknowledge_recall().recall_id()) return;
-  holders->second.by_session.erase(request.session_id());
-  if (holders->second.by_session.empty()) revocation->acknowledged.notify_all();
+  revocation->deadlines.erase(request.session_id());
+  if (revocation->deadlines.empty()) revocation->acknowledged.notify_all();
+}
+
+// The holders stay, because one that misses this recall still relies on the directory's permissions.
+void LeaseManager::invalidate_directory_times(InodeId directory_id) {
+  const auto holders = holders_.find(make_directory_attributes_key(directory_id));
+  if (holders == holders_.end() || !std::exchange(holders->second.has_quiet_grants, false)) return;
+  const std::uint64_t recall_id = context_.loop.generate_random();
+  for (const auto& [session_id, holder] : holders->second.by_session) {
+    const pb::Recall recall = make_recall(holders->first, session_id, recall_id);
+    sessions_.queue_recall(recall);
+    sessions_.push_recall(recall);
+  }
 }
 
 MonotonicTime LeaseManager::get_inherited_expiry(const pb::LeaseMark& mark) const {
@@ -141,20 +218,10 @@ MonotonicTime LeaseManager::get_inherited_expiry(const pb::LeaseMark& mark) cons
          add_clock_error(is_write_mark(mark) ? kWriteLeaseTerm : std::chrono::milliseconds(mark.term_ms()));
 }
 
-void LeaseManager::push_recall(const std::string& key, const Holders& holders, std::uint64_t recall_id) {
-  pb::Recall recall;
-  if (get_table(key) == Table::kInode) {
-    recall.set_inode_id(parse_inode_id(key));
-  } else {
-    recall.set_inode_id(parse_entry_key(key).directory_id);
-    recall.set_name(std::string(parse_entry_key(key).name));
-  }
-  recall.set_slot(*find_record_slot(key, std::nullopt));
-  recall.set_write_lease_id(holders.write_lease_id);
-  recall.mutable_acknowledgement()->set_key(key);
-  recall.mutable_acknowledgement()->set_recall_id(recall_id);
+void LeaseManager::push_write_recall(const std::string& key, const Holders& holders) {
   for (const auto& [session_id, holder] : holders.by_session) {
-    recall.set_session_id(session_id);
+    pb::Recall recall = make_recall(key, session_id, /*recall_id=*/0);
+    recall.set_write_lease_id(holders.write_lease_id);
     if (holder.connection_id != 0)
       transport_.push(holder.connection_id, Service::kClient, encode_message(recall));
   }
@@ -169,23 +236,38 @@ Task<Status> LeaseManager::revoke(std::string key, pb::SetCommand& command, Revo
   co_return {};
 }
 
+// A lease that has expired is not waited for, but it is recalled too, since a renewal would extend it.
+std::shared_ptr<LeaseManager::Revocation> LeaseManager::start_revocation(const std::string& key,
+                                                                         Holders& holders) {
+  auto revocation = std::make_shared<Revocation>(context_.loop);
+  holders.revocation = revocation;
+  for (const auto& [session_id, holder] : std::exchange(holders.by_session, {})) {
+    if (holder.lifetime_end <= context_.loop.now()) continue;
+    sessions_.queue_recall(make_recall(key, session_id, revocation->recall_id));
+    revocation->deadlines[session_id] =
+        std::min(holder.lifetime_end, sessions_.get_renewal_time(session_id) + add_clock_error(holder.term));
+  }
+  return revocation;
+}
+
 Task<std::shared_ptr<LeaseManager::Revocation>> LeaseManager::revoke_read_leases(std::string key) {
   // The Holders stay in the map while the revocation exists.
   Holders& holders = get_holders(key);
   if (std::exchange(holders.write_lease_id, 0) != 0) holders.by_session.clear();
   std::shared_ptr<Revocation> revocation = holders.revocation.lock();
   const bool is_first = !revocation;
-  if (is_first) holders.revocation = revocation = std::make_shared<Revocation>(context_.loop);
+  if (is_first) revocation = start_revocation(key, holders);
   while (const pb::LeaseMark* mark = context_.state.leases.find(key)) {
     if (is_write_mark(*mark)) break;
     const MonotonicTime now = context_.loop.now();
-    std::erase_if(holders.by_session, [&](const auto& holder) { return holder.second.expiry_time <= now; });
+    std::erase_if(revocation->deadlines, [&](const auto& item) { return item.second <= now; });
     MonotonicTime expiry_time = get_inherited_expiry(*mark);
-    for (const auto& [session_id, holder] : holders.by_session)
-      expiry_time = std::max(expiry_time, holder.expiry_time);
+    for (const auto& [session_id, deadline] : revocation->deadlines) {
+      expiry_time = std::max(expiry_time, deadline);
+      if (is_first) sessions_.push_recall(make_recall(key, session_id, revocation->recall_id));
+    }
     if (expiry_time <= now) break;
     recall_times_[key] = now;
-    if (is_first) push_recall(key, holders, revocation->recall_id);
     co_await revocation->acknowledged.wait_for(std::min(expiry_time - now, kRecallRepeatPeriod));
   }
   co_return revocation;
@@ -245,7 +327,7 @@ Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lea
       co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
     }
     if (now >= next_push_time) {
-      push_recall(key, holders, 0);
+      push_write_recall(key, holders);
       next_push_time = now + kRecallRepeatPeriod;
     }
     co_await context_.command_applied.wait_for(next_push_time - now);
@@ -285,17 +367,20 @@ Task<> LeaseManager::remove_unused_marks() {
     std::erase_if(holders_, [&](const auto& item) {
       return context_.state.leases.find(item.first) == nullptr && item.second.revocation.expired();
     });
+    sessions_.remove_idle_sessions(kSessionIdleTimeout);
     std::vector<std::string> unused_keys;
     for (std::string& key : context_.state.leases.list_keys({})) {
       const pb::LeaseMark& mark = *context_.state.leases.find(key);
       Holders& holders = is_write_mark(mark) ? get_writer(key, mark) : get_holders(key);
-      if (now - holders.last_used >= (is_write_mark(mark) ? kWriteMarkIdleTimeout : kMarkIdleTimeout)) {
+      const Duration read_idle_timeout =
+          std::max<Duration>(kMarkIdleTimeout, kTermsPerLifetime * (mark.term_ms() * 1ms));
+      if (now - holders.last_used >= (is_write_mark(mark) ? kWriteMarkIdleTimeout : read_idle_timeout)) {
         unused_keys.push_back(std::move(key));
         if (unused_keys.size() == kRemovalBatchSize)
           tasks_.spawn(remove_marks(std::exchange(unused_keys, {})));
       } else if (!is_write_mark(mark)) {
         std::erase_if(holders.by_session,
-                      [&](const auto& holder) { return holder.second.expiry_time <= now; });
+                      [&](const auto& holder) { return holder.second.lifetime_end <= now; });
       }
     }
     tasks_.spawn(remove_marks(std::move(unused_keys)));

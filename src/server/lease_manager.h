@@ -9,6 +9,7 @@
 
 #include "common/generation_cache.h"
 #include "server/leader_context.h"
+#include "server/lease_sessions.h"
 
 namespace shoal {
 
@@ -27,6 +28,8 @@ class LeaseManager {
   // reading.
   void grant_read_lease(const pb::SetRequest& request, ConnectionId connection_id, pb::SetResponse& response);
   void acknowledge_recall(const pb::SetRequest& request);
+  // Makes the holders read a wide directory's times again. Nothing waits for them: those times may lag.
+  void invalidate_directory_times(InodeId directory_id);
 
   // False if the file was recently in use by several clients.
   bool may_grant_write_lease(InodeId inode_id);
@@ -46,8 +49,9 @@ class LeaseManager {
 
  private:
   struct Holder {
-    ConnectionId connection_id = 0;
-    MonotonicTime expiry_time;
+    ConnectionId connection_id = 0;  // Of a writer.
+    Duration term{};                 // Of a reader, as is `lifetime_end`.
+    MonotonicTime lifetime_end;
   };
 
   struct Holders {
@@ -55,6 +59,7 @@ class LeaseManager {
     MonotonicTime last_used;
     std::weak_ptr<Revocation> revocation;
     bool is_marking = false;
+    bool has_quiet_grants = false;     // Of a wide directory's attributes, since the last invalidation.
     std::uint64_t write_lease_id = 0;  // That to which by_session belongs, if any.
     bool is_write_recalled = false;
     bool is_fencing = false;
@@ -66,7 +71,8 @@ class LeaseManager {
   Task<> mark_record(std::string key, Duration term, bool covers_permissions_only);
   // Returns when the leases that a former leader or owner may have granted under `mark` have expired.
   [[nodiscard]] MonotonicTime get_inherited_expiry(const pb::LeaseMark& mark) const;
-  void push_recall(const std::string& key, const Holders& holders, std::uint64_t recall_id);
+  void push_write_recall(const std::string& key, const Holders& holders);
+  std::shared_ptr<Revocation> start_revocation(const std::string& key, Holders& holders);
   Task<std::shared_ptr<Revocation>> revoke_read_leases(std::string key);
   void detect_pause();
   Task<Status> revoke_write_lease(std::string key, std::uint64_t lease_id);
@@ -81,6 +87,8 @@ class LeaseManager {
   // A paused leader receives no renewals, so a writer's silence counts from the end of the last pause.
   MonotonicTime resume_time_;
   SlotSet drained_slots_;
+  SlotSet leased_slots_;  // The slots that the set has owned throughout the sessions' present epochs.
+  LeaseSessions sessions_{transport_};
   std::map<std::string, Holders> holders_;
   GenerationCache<std::string, MonotonicTime> recall_times_;
   TaskScope tasks_;

@@ -17,6 +17,8 @@ namespace shoal {
 namespace {
 
 constexpr std::size_t kMaxScanBytes = 4 * kMiB;
+// Bounds the reply to a batch. The client reads an omitted inode by itself.
+constexpr std::size_t kMaxBatchedAclSize = 128;
 
 // Returns the attributes unless reading them would have to wait or go to another set.
 std::optional<pb::Attributes> find_settled_attributes(SetState& state, InodeId inode_id) {
@@ -47,6 +49,13 @@ Status look_up_name(SetState& state, const pb::EntryName& name, pb::Outcome& out
 Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) {
   SHOAL_ASSIGN(pb::Inode inode, get_inode(state, inode_id));
   *outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
+  if (state.transactions.find_conflict({make_inode_key(inode_id), true}) == nullptr) return {};
+  // An intent whose decision cannot be fetched may have committed, so it counts as a change of its directory.
+  for (const auto& [key, intent] : state.transactions.get_intents()) {
+    const pb::EntryName* name = find_entry_name(intent.step());
+    if (name != nullptr && name->directory_id() == inode_id)
+      update_modification_time(*outcome.mutable_attributes(), intent.prepared_at());
+  }
   return {};
 }
 
@@ -117,7 +126,9 @@ Status read_state(SetState& state, const MoveState& moves, const pb::SetRequest&
     case pb::SetRequest::kGetManyAttributes:
       for (const InodeId inode_id : request.get_many_attributes().inode_ids()) {
         std::optional<pb::Attributes> attributes = find_settled_attributes(state, inode_id);
-        if (attributes) *response.add_many_attributes() = *std::move(attributes);
+        if (attributes &&
+            attributes->access_acl().size() + attributes->default_acl().size() <= kMaxBatchedAclSize)
+          *response.add_many_attributes() = *std::move(attributes);
       }
       return {};
     case pb::SetRequest::kListNarrowDirectory:

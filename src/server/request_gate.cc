@@ -13,6 +13,8 @@ constexpr Duration kAcquisitionWait = 200ms;
 // Most blockers are already committed and about to be resolved, so even a younger transaction waits briefly.
 constexpr Duration kYieldDelay = 10ms;
 constexpr Duration kAbandonmentCheckPeriod = 3s;
+// Longer than a failover of the set that has the decision.
+constexpr Duration kStalledRecoveryAge = 2s;
 
 // Returns how long a transaction may block a request before it is aborted. It grows with each attempt, so
 // that a slow client still finishes.
@@ -48,13 +50,23 @@ bool RequestGate::is_acquiring(const pb::SetRequest& request) const {
   return context_.state.get_slot_map().get_max_epoch(get_request_slots(request)) < request.slot_epoch();
 }
 
+// A kernel reads the attributes of every directory of a path. So an entry whose transaction cannot be
+// recovered blocks only its own name.
+bool RequestGate::may_bypass(const pb::SetRequest& request, const Blocker& blocker) const {
+  if (!request.has_get_attributes() || blocker.transaction == nullptr) return false;
+  const auto recovery = recovering_.find(get_transaction_id(*blocker.transaction));
+  return recovery != recovering_.end() && context_.loop.now() - recovery->second >= kStalledRecoveryAge &&
+         context_.state.transactions.find_conflict({make_inode_key(request.get_attributes()), false}) ==
+             nullptr;
+}
+
 Task<Status> RequestGate::admit(const pb::SetRequest& request, bool is_read) {
   std::optional<Wait> wait;
   while (true) {
     if (is_read && !context_.log.has_leader_lease()) SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
     const Status ownership = context_.state.check_ownership(request);
     const std::optional<Blocker> blocker = ownership ? find_blocker(context_.state, request) : std::nullopt;
-    if (ownership && !blocker) co_return {};
+    if (ownership && (!blocker || may_bypass(request, *blocker))) co_return {};
 
     if (!wait) wait = Wait{.start_time = context_.loop.now()};
     Duration delay = kAcquisitionWait;
@@ -95,7 +107,8 @@ Result<Duration> RequestGate::handle_blocker(const pb::SetRequest& request, cons
 }
 
 void RequestGate::start_recovery(const pb::Transaction& transaction) {
-  if (recovering_.insert(get_transaction_id(transaction)).second) tasks_.spawn(recover(transaction));
+  if (recovering_.emplace(get_transaction_id(transaction), context_.loop.now()).second)
+    tasks_.spawn(recover(transaction));
 }
 
 Task<> RequestGate::recover(pb::Transaction transaction) {

@@ -2,6 +2,7 @@
 // whose clients have stalled or died.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "namespace/blockers.h"
@@ -31,13 +32,14 @@ class RequestGate {
   // Returns how long to wait before looking again.
   Result<Duration> handle_blocker(const pb::SetRequest& request, const Blocker& blocker, Wait& wait);
   [[nodiscard]] bool is_acquiring(const pb::SetRequest& request) const;
+  [[nodiscard]] bool may_bypass(const pb::SetRequest& request, const Blocker& blocker) const;
   void start_recovery(const pb::Transaction& transaction);
   Task<> recover(pb::Transaction transaction);
   Task<> recover_abandoned_transactions();
 
   LeaderContext& context_;
   std::size_t waiter_count_ = 0;
-  absl::btree_set<TransactionId> recovering_;
+  absl::btree_map<TransactionId, MonotonicTime> recovering_;  // With the start of the recovery.
   TaskScope tasks_;
 };
 

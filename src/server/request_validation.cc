@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "layout/acl_limit.h"
 #include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
 #include "layout/slot_map.h"
@@ -75,8 +76,14 @@ Status validate_slot_list(const pb::SlotList& slots) {
                  "slot bounds must be increasing pairs up to 65536");
 }
 
+Status validate_acl_sizes(const auto& message) {
+  return require(message.access_acl().size() <= kMaxAclSize && message.default_acl().size() <= kMaxAclSize,
+                 "an ACL exceeds 4096 bytes");
+}
+
 Status validate_new_inode(const pb::NewInode& inode, std::size_t payload_size) {
   const std::uint32_t mode = inode.mode();
+  SHOAL_TRY(validate_acl_sizes(inode));
   if (inode.symlink_target().size() > kMaxSymlinkLength) return ErrorCode::kNameTooLong;
   SHOAL_TRY(require(
       mode <= (S_IFMT | 07777) && (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) ||
@@ -193,6 +200,10 @@ Status validate_fields(const Request& request, std::size_t payload_size) {
     case Request::kSetExtendedAttribute:
       return require(request.set_extended_attribute().ByteSizeLong() <= 2 * kMaxExtendedAttributeBytes,
                      "an extended attribute is too large");
+    case Request::kSetAttributes:
+      return validate_acl_sizes(request.set_attributes());
+    case Request::kAnnounceMove:
+      return validate_name(request.announce_move().name());
     case Request::kSetFileLocks:
       return require(request.set_file_locks().locks_size() <= kMaxFileLockCount, "too many locks");
     case Request::kListWideDirectory: {
@@ -284,6 +295,8 @@ std::optional<Slot> find_operation_slot(const Request& request) {
       return get_slot(request.get_attributes());
     case Request::kGetPermissions:
       return get_slot(request.get_permissions());
+    case Request::kAnnounceMove:
+      return get_slot(request.announce_move().directory_id());
     case Request::kGetInode:
       return get_slot(request.get_inode());
     case Request::kListNarrowDirectory:

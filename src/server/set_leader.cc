@@ -19,6 +19,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
     : context_(machine, log, transport, layout),
       gate_(context_),
       leases_(context_, transport),
+      move_announcer_(transport),
       proposer_(context_, gate_, leases_),
       widener_(context_, leases_),
       directory_times_(context_),
@@ -53,13 +54,15 @@ Task<> SetLeader::dispatch_request(ConnectionId connection_id, pb::SetRequest& r
       return reply_with_status(handle_resolve(request), reply);
     case pb::SetRequest::kAcknowledgeRecall:
       leases_.acknowledge_recall(request);
+      move_announcer_.acknowledge_move(request.session_id(), request.acknowledge_recall());
       return reply_with_status(make_ready_task(Status()), reply);
     case pb::SetRequest::kPinListing:
       return handle_pin(request, reply);
     case pb::SetRequest::kPullEntries:
       return reply_with_status(handle_pull_entries(request, reply), reply);
-    case pb::SetRequest::kUnpinListing:
     case pb::SetRequest::kTouchDirectories:
+      return handle_touch(request, reply);
+    case pb::SetRequest::kUnpinListing:
       return proposer_.propose(request, {}, reply.response, Urgency::kDeferred);
     case pb::SetRequest::kRecoverTransaction:
     case pb::SetRequest::kDetachDirectory:
@@ -140,7 +143,13 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
     garbage_collector_.renew_handles(request.renew_handles());
     co_return {};
   }
+  if (request.has_announce_move()) {
+    co_await move_announcer_.announce_move(request.announce_move(), request.session_id());
+    co_return {};
+  }
   SHOAL_CO_TRY(read_state(context_.state, context_.moves, request, reply.response));
+  if (request.watches_moves() && reply.response.outcome().attributes().has_directory())
+    move_announcer_.add_watch(request.get_attributes(), request.session_id(), connection_id);
   if (request.lease_interest() != pb::LEASE_INTEREST_NONE)
     leases_.grant_read_lease(request, connection_id, reply.response);
   if (request.has_find_lock_conflict()) update_lock_queue(request.find_lock_conflict(), reply.response);
@@ -191,6 +200,12 @@ Task<Status> SetLeader::handle_resolve(pb::SetRequest& request) {
   *command.mutable_request() = request;
   const Urgency urgency = gate_.has_waiters() ? Urgency::kImmediate : Urgency::kDeferred;
   co_return to_status((co_await context_.propose(command, {}, urgency)).outcome());
+}
+
+Task<> SetLeader::handle_touch(pb::SetRequest& request, SetReply& reply) {
+  co_await proposer_.propose(request, {}, reply.response, Urgency::kDeferred);
+  for (const pb::DirectoryTime& time : request.touch_directories().times())
+    leases_.invalidate_directory_times(time.directory_id());
 }
 
 Task<> SetLeader::handle_pin(pb::SetRequest& request, SetReply& reply) {

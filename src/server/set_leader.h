@@ -8,6 +8,7 @@
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
 #include "server/lock_queues.h"
+#include "server/move_announcer.h"
 #include "server/move_sender.h"
 #include "server/mutation_mix.h"
 #include "server/mutation_proposer.h"
@@ -37,6 +38,7 @@ class SetLeader {
                          SetReply& reply);
   Task<> handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply);
   Task<Status> handle_run_move(const pb::SetRequest& request, SetReply& reply);
+  Task<> handle_touch(pb::SetRequest& request, SetReply& reply);
   Task<> handle_pin(pb::SetRequest& request, SetReply& reply);
   Task<Status> handle_pull_entries(const pb::SetRequest& request, SetReply& reply);
   Task<Status> admit_read(const pb::SetRequest& request);
@@ -49,6 +51,7 @@ class SetLeader {
   LeaderContext context_;
   RequestGate gate_;
   LeaseManager leases_;
+  MoveAnnouncer move_announcer_;
   MutationProposer proposer_;
   DirectoryWidener widener_;
   DirectoryTimeReporter directory_times_;
