@@ -1,5 +1,7 @@
 # libshoal.so: the C API and the modules below it, of which only the shoal_* functions are exported.
 set(export_list ${PROJECT_SOURCE_DIR}/src/c_api/exports.map)
+# Keeps std::terminate on the library's threads from ending the application (src/c_api/loop_thread.cc).
+target_link_options(shoal_c_api INTERFACE -Wl,--wrap=_ZSt9terminatev)
 add_library(libshoal SHARED $<TARGET_OBJECTS:shoal_c_api>)
 target_include_directories(libshoal INTERFACE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(libshoal PRIVATE shoal_c_api)

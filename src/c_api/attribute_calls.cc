@@ -5,12 +5,12 @@
 namespace shoal::c_api {
 namespace {
 
-int change_attributes(const auto& target, const Result<AttributeChanges>& changes) {
+int change_attributes(const auto& target, auto make_changes, auto... arguments) {
   return run_call([&]() -> Status {
     SHOAL_TRY(target.check_arguments());
-    SHOAL_TRY(changes);
+    SHOAL_ASSIGN(const AttributeChanges changes, make_changes(arguments...));
     return target.run_task(
-        [&](Volume& volume, Attributes& inode) { return volume.change_attributes(inode, *changes); });
+        [&](Volume& volume, Attributes& inode) { return volume.change_attributes(inode, changes); });
   });
 }
 
@@ -50,39 +50,39 @@ Result<AttributeChanges> make_time_change(const timespec* times) {
 }  // namespace
 
 extern "C" int shoal_chmod(shoal_client* client, const char* path, mode_t mode) {
-  return change_attributes(PathTarget{client, path}, make_mode_change(mode));
+  return change_attributes(PathTarget{client, path}, make_mode_change, mode);
 }
 
 extern "C" int shoal_fchmod(shoal_file* file, mode_t mode) {
-  return change_attributes(HandleTarget{file}, make_mode_change(mode));
+  return change_attributes(HandleTarget{file}, make_mode_change, mode);
 }
 
 extern "C" int shoal_chown(shoal_client* client, const char* path, uid_t uid, gid_t gid) {
-  return change_attributes(PathTarget{client, path}, make_owner_change(uid, gid));
+  return change_attributes(PathTarget{client, path}, make_owner_change, uid, gid);
 }
 
 extern "C" int shoal_lchown(shoal_client* client, const char* path, uid_t uid, gid_t gid) {
-  return change_attributes(PathTarget{client, path, LastSymlink::kNoFollow}, make_owner_change(uid, gid));
+  return change_attributes(PathTarget{client, path, LastSymlink::kNoFollow}, make_owner_change, uid, gid);
 }
 
 extern "C" int shoal_fchown(shoal_file* file, uid_t uid, gid_t gid) {
-  return change_attributes(HandleTarget{file}, make_owner_change(uid, gid));
+  return change_attributes(HandleTarget{file}, make_owner_change, uid, gid);
 }
 
 extern "C" int shoal_utimens(shoal_client* client, const char* path, const timespec* times) {
-  return change_attributes(PathTarget{client, path}, make_time_change(times));
+  return change_attributes(PathTarget{client, path}, make_time_change, times);
 }
 
 extern "C" int shoal_lutimens(shoal_client* client, const char* path, const timespec* times) {
-  return change_attributes(PathTarget{client, path, LastSymlink::kNoFollow}, make_time_change(times));
+  return change_attributes(PathTarget{client, path, LastSymlink::kNoFollow}, make_time_change, times);
 }
 
 extern "C" int shoal_futimens(shoal_file* file, const timespec* times) {
-  return change_attributes(HandleTarget{file}, make_time_change(times));
+  return change_attributes(HandleTarget{file}, make_time_change, times);
 }
 
 extern "C" int shoal_truncate(shoal_client* client, const char* path, off_t length) {
-  return change_attributes(PathTarget{client, path}, make_size_change(length));
+  return change_attributes(PathTarget{client, path}, make_size_change, length);
 }
 
 extern "C" int shoal_access(shoal_client* client, const char* path, int access_mask) {

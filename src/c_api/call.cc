@@ -1,19 +1,34 @@
 #include "c_api/call.h"
 
+#include <array>
 #include <climits>
+#include <cstring>
 
 namespace shoal::c_api {
 namespace {
 
-thread_local std::string last_error_message;
+// Not a std::string, since it also reports that memory has run out.
+thread_local std::array<char, PATH_MAX> last_error_message;
 
 }  // namespace
 
 int report_error(const Error& error) { return report_error(to_errno(error.code), error.message); }
 
-int report_error(int error_number, std::string message) {
-  last_error_message = message.empty() ? std::generic_category().message(error_number) : std::move(message);
+int report_error(int error_number, std::string_view message) {
+  if (message.empty()) message = ::strerrordesc_np(error_number);
+  last_error_message.at(message.copy(last_error_message.data(), last_error_message.size() - 1)) = '\0';
   return -error_number;
+}
+
+int report_current_exception() noexcept {
+  try {
+    throw;
+  } catch (const ClientFailure& failure) {
+    return report_error(failure.error_number, failure.what());
+  } catch (...) {
+    const FatalError error = describe_current_exception();
+    return report_error(error.error_number, error.message);
+  }
 }
 
 Status check_not_null(std::initializer_list<PointerArgument> arguments) {
@@ -49,4 +64,4 @@ Result<RenameMode> parse_rename_flags(unsigned flags) {
 
 }  // namespace shoal::c_api
 
-const char* shoal_get_last_error() { return shoal::c_api::last_error_message.c_str(); }
+const char* shoal_get_last_error() { return shoal::c_api::last_error_message.data(); }

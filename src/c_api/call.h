@@ -26,16 +26,25 @@ struct Connection {
 
 // Saves the message for shoal_get_last_error, and returns the negative errno.
 int report_error(const Error& error);
-int report_error(int error_number, std::string message);
+int report_error(int error_number, std::string_view message);
+// Requires that an exception is being handled. Allocates no memory.
+int report_current_exception() noexcept;
 
-// Runs the body of an exported function, and converts its Status, or its Result with a count, for C.
+// These convert the result of a call's body for C. A number has been converted already.
+inline int report_result(const Status& status) { return status ? 0 : report_error(status.error()); }
+template <std::integral T>
+ssize_t report_result(const Result<T>& count) {
+  return count ? static_cast<ssize_t>(*count) : report_error(count.error());
+}
+inline ssize_t report_result(ssize_t number) { return number; }
+
+// Runs the body of an exported function, which contains all of its code that can throw.
 template <typename Body>
-auto run_call(const Body& body) noexcept {
-  const auto result = body();
-  if constexpr (std::same_as<decltype(body()), Status>) {
-    return result ? 0 : report_error(result.error());
-  } else {
-    return result ? static_cast<ssize_t>(*result) : report_error(result.error());
+auto run_call(const Body& body) noexcept -> decltype(report_result(body())) {
+  try {
+    return report_result(body());
+  } catch (...) {
+    return report_current_exception();
   }
 }
 
@@ -55,6 +64,13 @@ Result<RenameMode> parse_rename_flags(unsigned flags);
 }  // namespace shoal::c_api
 
 struct shoal_client {  // NOLINT(readability-identifier-naming): declared in the C header.
+  // A failed client is never freed: its state may be inconsistent, and its stopped threads refer to it.
+  struct Deleter {
+    void operator()(shoal_client* client) const {
+      if (client->thread.stop_loop()) delete client;
+    }
+  };
+
   // Calls `make_task` with the Volume on the loop's thread, and waits for the result.
   auto run_task(const auto& make_task) {
     return thread.run_task([&] { return make_task(connection->volume); });

@@ -72,19 +72,22 @@ Status set_value(const auto& target, const char* name, const void* value, std::s
 
 extern "C" ssize_t shoal_getxattr(shoal_client* client, const char* path, const char* name, void* buffer,
                                   size_t size) {
-  return copy_result(get_value(PathTarget{client, path}, name, buffer, size), buffer, size);
+  return run_call(
+      [&] { return copy_result(get_value(PathTarget{client, path}, name, buffer, size), buffer, size); });
 }
 
 extern "C" ssize_t shoal_fgetxattr(shoal_file* file, const char* name, void* buffer, size_t size) {
-  return copy_result(get_value(HandleTarget{file}, name, buffer, size), buffer, size);
+  return run_call(
+      [&] { return copy_result(get_value(HandleTarget{file}, name, buffer, size), buffer, size); });
 }
 
 extern "C" ssize_t shoal_listxattr(shoal_client* client, const char* path, char* buffer, size_t size) {
-  return copy_result(list_names(PathTarget{client, path}, buffer, size), buffer, size);
+  return run_call(
+      [&] { return copy_result(list_names(PathTarget{client, path}, buffer, size), buffer, size); });
 }
 
 extern "C" ssize_t shoal_flistxattr(shoal_file* file, char* buffer, size_t size) {
-  return copy_result(list_names(HandleTarget{file}, buffer, size), buffer, size);
+  return run_call([&] { return copy_result(list_names(HandleTarget{file}, buffer, size), buffer, size); });
 }
 
 extern "C" int shoal_setxattr(shoal_client* client, const char* path, const char* name, const void* value,

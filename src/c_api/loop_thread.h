@@ -1,21 +1,39 @@
 // An event loop on a thread of its own, on which application threads run tasks and wait for them.
+// A fatal error on that thread, or on one that it started, stops the loop and leaves the process running.
 #pragma once
 
 #include <unistd.h>
 
+#include <array>
+#include <boost/intrusive/list.hpp>
 #include <future>
+#include <mutex>
+#include <optional>
 
 #include "common/result.h"
 #include "runtime/event_loop_thread.h"
 
 namespace shoal::c_api {
 
-class LoopThread {
+// Small, and without allocated members, so that it can be thrown when memory has run out.
+struct ClientFailure : std::exception {
+  [[nodiscard]] const char* what() const noexcept override { return message.data(); }
+
+  int error_number = 0;
+  std::array<char, 256> message{};
+};
+
+class LoopThread final : private FatalErrorHandler {
  public:
   // The loop logs nothing.
-  LoopThread() : thread_("libshoal", std::make_shared<spdlog::logger>("libshoal")) {}
-  // Requires that no run_task call is in progress.
-  ~LoopThread() { thread_.stop(); }
+  LoopThread() : thread_("libshoal", std::make_shared<spdlog::logger>("libshoal"), this) {}
+  // Requires that stop_loop has returned true.
+  ~LoopThread() override { thread_.stop(); }
+
+  // Requires that no run_task call is in progress. Returns false after a fatal error.
+  [[nodiscard]] bool stop_loop();
+  // Throws ClientFailure after a fatal error, as run_task does.
+  void throw_if_failed() const;
 
   // For tasks only.
   AsioEventLoop& get_loop() { return thread_.get_loop(); }
@@ -27,27 +45,42 @@ class LoopThread {
   }
 
  private:
+  struct Waiter : boost::intrusive::list_base_hook<> {
+    void wake_once();
+
+    std::promise<void> wakeup;
+    std::atomic_flag is_woken;
+  };
+
+  // Returns once `waiter` has been woken by the loop, or the loop has stopped after a fatal error.
+  void post_and_wait(Callback callback, Waiter& waiter);
+  void handle_fatal_error(FatalError error) noexcept override;
+
   template <typename TaskFactory, typename T>
   Result<T> start_and_wait(const TaskFactory& make_task, Task<Result<T>>* /*task_type*/) {
     if (::getpid() != process_id_) {
       return make_error(ErrorCode::kBadHandle, "the handle belongs to parent process {}", process_id_);
     }
-    std::promise<Result<T>> promise;
-    std::future<Result<T>> result = promise.get_future();
-    get_loop().post_from_other_thread([this, &make_task, promise = std::move(promise)]() mutable {
-      tasks_.spawn(forward_result(make_task, std::move(promise)));
-    });
-    return result.get();
+    std::optional<Result<T>> result;
+    Waiter waiter;
+    post_and_wait([&] { tasks_.spawn(forward_result(make_task, result, waiter)); }, waiter);
+    if (!result) throw ClientFailure(failure_);
+    return *std::move(result);
   }
 
   // The task's frame is destroyed before the waiting thread continues.
   template <typename TaskFactory, typename T>
-  static Task<> forward_result(const TaskFactory& make_task, std::promise<Result<T>> promise) {
-    Result<T> result = co_await make_task();
-    promise.set_value(std::move(result));
+  static Task<> forward_result(const TaskFactory& make_task, std::optional<Result<T>>& result,
+                               Waiter& waiter) {
+    result.emplace(co_await make_task());
+    waiter.wake_once();
   }
 
   const pid_t process_id_ = ::getpid();
+  std::mutex mutex_;
+  boost::intrusive::list<Waiter> waiters_;
+  ClientFailure failure_;  // Constant once has_failed_ is set.
+  std::atomic<bool> has_failed_ = false;
   EventLoopThread thread_;
   TaskScope tasks_;
 };

@@ -31,7 +31,7 @@ extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal
     SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(config_path));
     SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
     SHOAL_ASSIGN(const Identity identity, get_process_identity(tls_context.get_role()));
-    auto handle = std::make_unique<shoal_client>();
+    std::unique_ptr<shoal_client, shoal_client::Deleter> handle(new shoal_client);
     SHOAL_TRY(handle->thread.run_task(
         [&] { return open_connection(*handle, tls_context, settings, identity, timeout_ms * 1ms); }));
     *client = handle.release();
@@ -52,11 +52,12 @@ extern "C" int shoal_statvfs(shoal_client* client, struct statvfs* status) {
 extern "C" int shoal_disconnect(shoal_client* client) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"client", client}}));
+    client->thread.throw_if_failed();
     if (const std::size_t count = client->open_handle_count; count != 0) {
       return make_error(ErrorCode::kBusy, "{} files or directory streams are still open", count);
     }
     SHOAL_TRY(client->thread.run_task([&] { return close_connection(*client); }));
-    delete client;
+    shoal_client::Deleter()(client);
     return {};
   });
 }

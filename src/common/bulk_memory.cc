@@ -3,11 +3,9 @@
 #include <absl/container/btree_set.h>
 #include <sys/mman.h>
 
-#include <cerrno>
 #include <cstdint>
 #include <mutex>
-
-#include "common/check.h"
+#include <new>
 
 namespace shoal {
 namespace {
@@ -23,7 +21,7 @@ std::size_t get_huge_page_offset(const char* address) {
 char* map_huge_pages(std::size_t size) {
   void* const mapping =
       ::mmap(nullptr, size + kHugePageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  SHOAL_CHECK(mapping != MAP_FAILED, "out of memory: size={} errno={}", size, errno);
+  if (mapping == MAP_FAILED) throw std::bad_alloc();
   char* const start = static_cast<char*>(mapping);
   const std::size_t leading_size = kHugePageSize - get_huge_page_offset(start);
   char* const aligned = start + leading_size;

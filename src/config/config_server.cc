@@ -36,6 +36,9 @@ class ConfigNode {
         replica_(transport, *engine_, make_replica_options()),
         store_(*engine_, replica_, make_store_callbacks()) {
     replica_.start(store_);
+    for (const Address& address : options_.config_addresses) transport_.prepare_address(address);
+    for (const auto& [name, server] : store_.get_configuration().get_servers())
+      transport_.prepare_address(server.address());
     replica_.found_group_by_addresses(options_.config_addresses, options_.address);
     node_service_.emplace(transport, replica_, NodeCallbacks{.get_status = [this] { return get_status(); }});
     transport_.set_handler(Service::kConfig,
@@ -81,6 +84,8 @@ class ConfigNode {
             .on_stop_leading = [this] { controller_.reset(); },
             .on_change =
                 [this](const pb::ConfigurationChange& change) {
+                  for (const pb::ServerRecord& server : change.servers())
+                    transport_.prepare_address(server.address());
                   if (controller_) controller_->handle_change(change);
                 }};
   }

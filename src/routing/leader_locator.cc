@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/outcome.h"
+#include "routing/layout_merge.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -66,13 +67,14 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   // Another server has accepted this process's credential, so a rejection is a fault of this one. It is no
   // result of the request either, which an earlier attempt may have committed.
   if (reply.code() == ErrorCode::kUnavailable || reply.code() == ErrorCode::kAccessDenied) {
+    state.last_failure = reply.error().message;
     handle_failure(state, address, {});
     co_return ErrorCode::kUnavailable;
   }
   SHOAL_CO_TRY(reply);
   SHOAL_CO_TRY(decode_body(reply->body, response));
   payloads = std::move(reply->payloads);
-  if (response.has_layout_delta()) layout_.merge(response.layout_delta());
+  if (response.has_layout_delta()) merge_received_layout(transport_, layout_, response.layout_delta());
   if (get_error_code(response.outcome()) == ErrorCode::kNotLeader) {
     handle_failure(state, address, response.leader_address());
     co_return ErrorCode::kUnavailable;
@@ -80,8 +82,14 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   state.last_progress = state.last_reply = loop_.now();
   state.round_trip_time = std::min(state.round_trip_time, state.last_progress - send_time);
   state.may_follow_hint = true;
+  state.last_failure.clear();
   if (keeps_standby_connections_) refresh_standby_connections(set_id, state);
   co_return {};
+}
+
+std::string LeaderLocator::describe_last_failure(SetId set_id) {
+  const std::string& failure = get_state(set_id).last_failure;
+  return failure.empty() ? "" : ": " + failure;
 }
 
 void LeaderLocator::refresh_standby_connections(SetId set_id, SetState& state) {
@@ -168,7 +176,8 @@ Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address addres
   const Result<Message> reply = co_await transport_.call(address, Channel::kDefault, Service::kSet,
                                                          encode_message(request), kProbeTimeout);
   const Result<pb::SetResponse> response = reply ? decode_body<pb::SetResponse>(reply->body) : reply.error();
-  if (response) layout_.merge(response->layout_delta());
+  if (reply.code() == ErrorCode::kUnavailable) state.last_failure = reply.error().message;
+  if (response) merge_received_layout(transport_, layout_, response->layout_delta());
   if (response && response->outcome().error_code() == 0) {
     state.last_progress = loop_.now();
     state.round_trip_time = state.last_progress - send_time;
@@ -229,7 +238,7 @@ Task<Result<pb::VolumeUsage>> LeaderLocator::fetch_layout_once() {
     if (!std::exchange(has_logged_other_volume_, true)) loop_.get_logger().error("{}", error.to_string());
     co_return error;
   }
-  layout_.merge(response.layout_delta());
+  merge_received_layout(transport_, layout_, response.layout_delta());
   if (layout_.get_slot_map().find_owner(0).set_id == kNoSet) {
     co_return make_error(ErrorCode::kUnavailable, "{} has no volume layout", address);
   }

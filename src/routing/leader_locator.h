@@ -29,6 +29,9 @@ class LeaderLocator {
   // does not face a handshake from every client at once.
   void enable_standby_connections() { keeps_standby_connections_ = true; }
 
+  // Returns ": ERROR" for the set's last connection failure since its leader's last reply, or nothing.
+  std::string describe_last_failure(SetId set_id);
+
   // Asks one server, a different one each time, for the layout.
   Task<Result<pb::VolumeUsage>> fetch_layout_once();
 
@@ -53,6 +56,7 @@ class LeaderLocator {
     Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
     std::set<Address> probed_addresses;  // Those with a probe in flight.
+    std::string last_failure;
     Notifier leader_found;
   };
 

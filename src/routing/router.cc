@@ -83,8 +83,9 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
   for (int refusal_count = 0;;) {
     const Duration remaining_time = start_time + options_.request_timeout - loop_.now();
     if (remaining_time <= 0s) {
-      co_return make_reply(make_error(ErrorCode::kTimeout, "replica set {} did not answer within {} s",
-                                      request.set_id(), options_.request_timeout / 1s));
+      co_return make_reply(make_error(ErrorCode::kTimeout, "replica set {} did not answer within {} s{}",
+                                      request.set_id(), options_.request_timeout / 1s,
+                                      locator_.describe_last_failure(request.set_id())));
     }
     if (!address_request(request)) co_return make_reply(ErrorCode::kStaleLayout);
 

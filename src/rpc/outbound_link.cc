@@ -56,14 +56,29 @@ void OutboundLink::resolve_and_connect() {
   if (!address) return connection->fail(address.error());
   if (const auto numeric_address = parse_numeric_address(*address))
     return connection->connect(*numeric_address);
-  auto results = std::make_shared<Result<std::vector<SocketAddress>>>(ErrorCode::kUnavailable);
-  context_.resolver_pool.submit([results, name = *address] { *results = resolve_address(name); },
-                                [results, connection, index = failed_connect_count_] {
-                                  if (connection->is_closed()) return;
-                                  if (!*results) return connection->fail(results->error());
-                                  const std::vector<SocketAddress>& addresses = **results;
-                                  connection->connect(addresses[index % addresses.size()]);
-                                });
+  is_waiting_for_address_ = true;
+  if (auto last_addresses = context_.resolver->get_last_addresses(*address); !last_addresses.empty()) {
+    connect_timer_.start(is_resolving_ ? 0s : context_.options.resolve_timeout,
+                         [this, addresses = std::move(last_addresses)] { connect_to_host(addresses); });
+  }
+  if (std::exchange(is_resolving_, true)) return;
+  auto result = std::make_shared<Result<HostResolver::SocketAddresses>>(ErrorCode::kUnavailable);
+  context_.resolver_pool.submit(
+      [result, &context = context_, name = *address] {
+        *result = context.resolver->resolve_host(name, context.loop.get_logger());
+      },
+      [this, result, lifetime = std::weak_ptr(lifetime_)] {
+        if (lifetime.expired()) return;
+        is_resolving_ = false;
+        connect_to_host(*result);
+      });
+}
+
+void OutboundLink::connect_to_host(const Result<HostResolver::SocketAddresses>& addresses) {
+  if (!std::exchange(is_waiting_for_address_, false)) return;
+  const std::shared_ptr<Connection> connection = connection_;
+  if (!addresses) return connection->fail(addresses.error());
+  connection->connect((*addresses)[failed_connect_count_ % addresses->size()]);
 }
 
 void OutboundLink::handle_established(Role peer_role) { peer_ = {++context_.last_connection_id, peer_role}; }
@@ -110,6 +125,7 @@ void OutboundLink::handle_failure(const Error& error) {
     ++failed_connect_count_;
   }
   connection_.reset();
+  is_waiting_for_address_ = false;
   peer_ = {};
   liveness_ = {};
   liveness_timer_.cancel();

@@ -17,6 +17,11 @@ class OutboundLink final : private ConnectionObserver {
   void start_call(Service service, Message request, Duration timeout, Promise<Result<Message>> reply);
   void send(Service service, Message message);
   void prepare_connection();
+  [[nodiscard]] bool is_established() const { return peer_.connection_id != 0; }
+  // True if it is not established, and an attempt to connect has failed within about a second.
+  [[nodiscard]] bool has_failed_to_connect() const {
+    return !is_established() && context_.loop.now() < next_connect_time_ + 1s;
+  }
 
  private:
   void handle_established(Role peer_role) override;
@@ -28,6 +33,7 @@ class OutboundLink final : private ConnectionObserver {
   Status check_can_send(const Message& message) const;
   void send_frame(const Frame& frame);
   void resolve_and_connect();
+  void connect_to_host(const Result<HostResolver::SocketAddresses>& addresses);
   void schedule_liveness_check();
   void check_liveness();
 
@@ -41,6 +47,9 @@ class OutboundLink final : private ConnectionObserver {
   Timer connect_timer_;
   MonotonicTime next_connect_time_;
   std::size_t failed_connect_count_ = 0;  // Selects among the addresses of a host name.
+  bool is_resolving_ = false;             // A lookup may outlast several connection attempts.
+  bool is_waiting_for_address_ = false;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // A posted result can outlive the link.
 
   struct Liveness {
     bool is_check_scheduled = false;

@@ -54,6 +54,7 @@ Result<std::vector<SocketAddress>> look_up_address(const HostAndPort& address, i
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   const int status = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &list);
+  if (status == EAI_SYSTEM) return make_socket_error(errno, "resolve host");
   if (status != 0) return make_error(ErrorCode::kUnavailable, "resolve host: {}", ::gai_strerror(status));
   const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(list, ::freeaddrinfo);
   std::vector<SocketAddress> addresses;

@@ -1,5 +1,7 @@
 #include "rpc/stream_threads.h"
 
+#include <system_error>
+
 #include "runtime/event_loop_thread.h"
 
 namespace shoal {
@@ -14,11 +16,11 @@ class StreamThreads::Worker {
     absl::AnyInvocable<void(Result<Message>)> on_complete;  // Runs on the worker's thread.
   };
 
-  Worker(const spdlog::logger& logger, const TlsContext& tls_context, const TcpTransportOptions& options)
-      : thread_("stream", std::make_shared<spdlog::logger>(logger)) {
-    thread_.get_loop().post_from_other_thread([this, tls_context, options] {
+  explicit Worker(const TransportContext& context)
+      : thread_("stream", std::make_shared<spdlog::logger>(context.loop.get_logger())) {
+    thread_.get_loop().post_from_other_thread([this, &context] {
       thread_.get_loop().set_spin_options({.max_duration = 0s});
-      transport_.emplace(thread_.get_loop(), tls_context, options);
+      transport_.emplace(thread_.get_loop(), context.tls_context, context.options, context.resolver);
     });
   }
   ~Worker() { thread_.stop(); }
@@ -39,8 +41,7 @@ class StreamThreads::Worker {
   TaskScope calls_;
 };
 
-StreamThreads::StreamThreads(AsioEventLoop& loop, TlsContext tls_context, const TcpTransportOptions& options)
-    : loop_(loop), tls_context_(std::move(tls_context)), options_(options) {}
+StreamThreads::StreamThreads(const TransportContext& context) : context_(context) {}
 
 StreamThreads::~StreamThreads() {
   workers_.clear();
@@ -51,22 +52,25 @@ StreamThreads::~StreamThreads() {
 
 void StreamThreads::start_call(const Address& address, Service service, Message request, Duration timeout,
                                Promise<Result<Message>> reply) {
-  get_worker(address).start_call(
+  workers_[worker_indexes_.at(address)]->start_call(
       {address, service, std::move(request), timeout, add_reply(std::move(reply))});
 }
 
-StreamThreads::Worker& StreamThreads::get_worker(const Address& address) {
-  const std::size_t next_index = worker_indexes_.size() % options_.stream_thread_count;
-  const std::size_t index = worker_indexes_.try_emplace(address, next_index).first->second;
-  if (index == workers_.size()) {
-    workers_.push_back(std::make_unique<Worker>(loop_.get_logger(), tls_context_, options_));
+bool StreamThreads::assign_thread(const Address& address) {
+  if (worker_indexes_.contains(address)) return true;
+  try {
+    if (workers_.size() < context_.options.stream_thread_count)
+      workers_.push_back(std::make_unique<Worker>(context_));
+  } catch (const std::system_error&) {
+    if (workers_.empty()) return false;
   }
-  return *workers_[index];
+  worker_indexes_.emplace(address, worker_indexes_.size() % workers_.size());
+  return true;
 }
 
 absl::AnyInvocable<void(Result<Message>)> StreamThreads::add_reply(Promise<Result<Message>> reply) {
   replies_->emplace(++last_call_id_, std::move(reply));
-  return [&loop = loop_, weak_replies = std::weak_ptr(replies_),
+  return [&loop = context_.loop, weak_replies = std::weak_ptr(replies_),
           call_id = last_call_id_](Result<Message> result) {
     loop.post_from_other_thread([weak_replies, call_id, result = std::move(result)]() mutable {
       if (const auto replies = weak_replies.lock())

@@ -1,6 +1,6 @@
 // Runs the calls of Channel::kStream on other threads, since TLS and TCP limit one thread to about 1 GiB/s
 // (journal/streaming.md). Each address belongs to one thread, which starts with its first call.
-// Thread safety: belongs to the thread of `loop`, where the replies arrive.
+// Thread safety: belongs to the thread of `context.loop`, where the replies arrive.
 // Lifetime: the destructor ends the threads and fails outstanding calls with kUnavailable.
 #pragma once
 
@@ -9,16 +9,18 @@
 #include <memory>
 #include <vector>
 
-#include "rpc/tcp_transport.h"
+#include "rpc/transport_context.h"
 
 namespace shoal {
 
 class StreamThreads {
  public:
-  StreamThreads(AsioEventLoop& loop, TlsContext tls_context, const TcpTransportOptions& options);
+  explicit StreamThreads(const TransportContext& context);
   ~StreamThreads();
 
-  // As in Transport. Requires options.stream_thread_count > 0.
+  // Returns false if there is no thread, and the process has run out of threads or descriptors.
+  bool assign_thread(const Address& address);
+  // As in Transport. Requires that assign_thread(address) has succeeded.
   void start_call(const Address& address, Service service, Message request, Duration timeout,
                   Promise<Result<Message>> reply);
 
@@ -26,13 +28,10 @@ class StreamThreads {
   class Worker;
   using ReplyMap = absl::flat_hash_map<std::uint64_t, Promise<Result<Message>>>;
 
-  Worker& get_worker(const Address& address);
   // Returns a function that any thread may call with the result for `reply`.
   absl::AnyInvocable<void(Result<Message>)> add_reply(Promise<Result<Message>> reply);
 
-  AsioEventLoop& loop_;
-  const TlsContext tls_context_;
-  const TcpTransportOptions options_;
+  const TransportContext& context_;
   // By call id. A result that is already posted to the loop can outlive this object.
   const std::shared_ptr<ReplyMap> replies_ = std::make_shared<ReplyMap>();
   std::uint64_t last_call_id_ = 0;

@@ -18,8 +18,12 @@ Result<FileDescriptor> listen_on_host(const HostAndPort& address) {
 }  // namespace
 
 struct TcpTransport::State {
-  State(AsioEventLoop& loop, TlsContext tls_context, const TcpTransportOptions& options)
-      : context{.loop = loop, .tls_context = std::move(tls_context), .options = options} {}
+  State(AsioEventLoop& loop, TlsContext tls_context, const TcpTransportOptions& options,
+        std::shared_ptr<HostResolver> resolver)
+      : context{.loop = loop,
+                .tls_context = std::move(tls_context),
+                .options = options,
+                .resolver = std::move(resolver)} {}
 
   OutboundLink& get_link(const Address& address, Channel channel) {
     std::unique_ptr<OutboundLink>& link = outbound_links[address].at(static_cast<std::size_t>(channel));
@@ -27,14 +31,24 @@ struct TcpTransport::State {
     return *link;
   }
 
+  // A process that has run out of descriptors continues on the connection that it has.
+  OutboundLink& get_bulk_link(const Address& address) {
+    OutboundLink& bulk_link = get_link(address, Channel::kBulk);
+    if (!bulk_link.has_failed_to_connect()) return bulk_link;
+    bulk_link.prepare_connection();
+    OutboundLink& default_link = get_link(address, Channel::kDefault);
+    return default_link.is_established() ? default_link : bulk_link;
+  }
+
   TransportContext context;
   absl::flat_hash_map<Address, std::array<std::unique_ptr<OutboundLink>, kChannelCount>> outbound_links;
   std::optional<Listener> listener;
-  StreamThreads stream_threads{context.loop, context.tls_context, context.options};
+  StreamThreads stream_threads{context};
 };
 
-TcpTransport::TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options)
-    : state_(std::make_unique<State>(loop, std::move(tls_context), options)) {
+TcpTransport::TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options,
+                           std::shared_ptr<HostResolver> resolver)
+    : state_(std::make_unique<State>(loop, std::move(tls_context), options, std::move(resolver))) {
   raise_descriptor_limit();
 }
 
@@ -52,10 +66,13 @@ Result<Address> TcpTransport::listen(const Address& address) {
 
 void TcpTransport::start_call(const Address& address, Channel channel, Service service, Message request,
                               Duration timeout, Promise<Result<Message>> reply) {
-  if (channel == Channel::kStream) {
+  const bool is_stream = channel == Channel::kStream;
+  if (is_stream && state_->stream_threads.assign_thread(address)) {
     return state_->stream_threads.start_call(address, service, std::move(request), timeout, std::move(reply));
   }
-  state_->get_link(address, channel).start_call(service, std::move(request), timeout, std::move(reply));
+  OutboundLink& link = is_stream || channel == Channel::kBulk ? state_->get_bulk_link(address)
+                                                              : state_->get_link(address, channel);
+  link.start_call(service, std::move(request), timeout, std::move(reply));
 }
 
 void TcpTransport::send(const Address& address, Channel channel, Service service, Message message) {
@@ -64,6 +81,18 @@ void TcpTransport::send(const Address& address, Channel channel, Service service
 
 void TcpTransport::push(ConnectionId connection_id, Service service, Message message) {
   if (state_->listener) state_->listener->push(connection_id, service, std::move(message));
+}
+
+void TcpTransport::prepare_address(const Address& address) {
+  const Result<HostAndPort> name = parse_address(address);
+  if (!name || parse_numeric_address(*name)) return;
+  state_->context.prefetch_pool.submit(
+      [&context = state_->context, name = *name] {
+        // A connection attempt repeats a failed lookup.
+        if (context.resolver->get_last_addresses(name).empty())
+          static_cast<void>(context.resolver->resolve_host(name, context.loop.get_logger()));
+      },
+      nullptr);
 }
 
 void TcpTransport::prepare_connection(const Address& address, Channel channel) {

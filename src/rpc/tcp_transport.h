@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "rpc/credentials.h"
+#include "rpc/host_resolver.h"
 #include "rpc/transport.h"
 #include "runtime/asio_event_loop.h"
 
@@ -17,6 +18,8 @@ struct TcpTransportOptions {
   Duration keepalive_interval = 500ms;
   // A connection that answers no probe for this long is closed, and replaced by the next call.
   Duration silence_timeout = 2s;
+  // A connection attempt waits this long for the name service, and then uses the last address, if any.
+  Duration resolve_timeout = 50ms;
   Duration connect_timeout = 1s;
   // Long, because a new leader may have thousands of handshakes queued.
   Duration handshake_timeout = 30s;
@@ -35,7 +38,8 @@ struct TcpTransportOptions {
 class TcpTransport final : public Transport {
  public:
   // Raises the process's RLIMIT_NOFILE to its hard limit.
-  TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options = {});
+  TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options = {},
+               std::shared_ptr<HostResolver> resolver = std::make_shared<HostResolver>());
   ~TcpTransport() override;
 
   // Accepts connections on `address`, whose port may be 0, and returns it with the bound port.
@@ -46,6 +50,7 @@ class TcpTransport final : public Transport {
                   Promise<Result<Message>> reply) override;
   void send(const Address& address, Channel channel, Service service, Message message) override;
   void push(ConnectionId connection_id, Service service, Message message) override;
+  void prepare_address(const Address& address) override;
   void prepare_connection(const Address& address, Channel channel) override;
   void set_handler(Service service, Handler handler) override;
   void set_disconnect_handler(DisconnectHandler handler) override;

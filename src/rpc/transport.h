@@ -72,6 +72,8 @@ class Transport {
   // Sends a one-way message over a connection that the peer opened, or drops it if that has closed.
   virtual void push(ConnectionId connection_id, Service service, Message message) = 0;
 
+  // A hint that `address` may be used later: a transport that resolves host names resolves this one now.
+  virtual void prepare_address(const Address& /*address*/) {}
   // A hint that calls may follow: a transport that has connections opens this one if it is closed.
   virtual void prepare_connection(const Address& /*address*/, Channel /*channel*/) {}
 

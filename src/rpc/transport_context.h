@@ -27,6 +27,7 @@ struct TransportContext {
   AsioEventLoop& loop;
   const TlsContext tls_context;
   const TcpTransportOptions options;
+  const std::shared_ptr<HostResolver> resolver;  // Shared with the transports of the stream threads.
   absl::flat_hash_map<Service, std::shared_ptr<Handler>> handlers;
   DisconnectHandler on_disconnect;
   ConnectionId last_connection_id = 0;
@@ -39,6 +40,8 @@ struct TransportContext {
 
   WorkerPool handshake_pool{loop, "tls-handshake", options.handshake_thread_count, 1s};
   WorkerPool resolver_pool{loop, "resolver", 4, 1s};
+  // Separate, so that no connection waits for the lookups of a whole layout.
+  WorkerPool prefetch_pool{loop, "resolver", 2, 1s};
 };
 
 }  // namespace shoal

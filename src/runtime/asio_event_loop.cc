@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -13,6 +14,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 #include <random>
+#include <system_error>
 #include <vector>
 
 #include "runtime/machine_load.h"
@@ -173,6 +175,7 @@ class AsioEventLoop::Implementation {
   std::shared_ptr<spdlog::logger> logger;
   std::mt19937_64 random_engine = create_random_engine();
   bool is_stop_requested = false;
+  std::atomic<bool> is_interrupted = false;
   SpinPolicy spin_policy;
   int expected_completion_count = 0;
   asio::io_context context{1};
@@ -235,15 +238,20 @@ class AsioEventLoop::Implementation {
   Callback on_termination_;
 };
 
-AsioEventLoop::AsioEventLoop(std::shared_ptr<spdlog::logger> logger)
-    : implementation_(std::make_unique<Implementation>()) {
+AsioEventLoop::AsioEventLoop(std::shared_ptr<spdlog::logger> logger) {
+  try {
+    implementation_ = std::make_unique<Implementation>();
+  } catch (const boost::system::system_error& error) {
+    throw std::system_error(error.code().value(), std::generic_category(), "cannot create an event loop");
+  }
   implementation_->logger = logger ? std::move(logger) : spdlog::default_logger();
 }
 
 AsioEventLoop::~AsioEventLoop() { implementation_->discard_callbacks(); }
 
 void AsioEventLoop::run() {
-  while (!implementation_->is_stop_requested) implementation_->run_iteration();
+  while (!implementation_->is_stop_requested && !implementation_->is_interrupted)
+    implementation_->run_iteration();
   implementation_->is_stop_requested = false;
 }
 
@@ -253,6 +261,11 @@ void AsioEventLoop::run_until(const bool& is_finished) {
 
 void AsioEventLoop::stop() {
   post_from_other_thread([this] { implementation_->is_stop_requested = true; });
+}
+
+void AsioEventLoop::interrupt() {
+  implementation_->is_interrupted = true;
+  implementation_->context.stop();
 }
 
 void AsioEventLoop::post_from_other_thread(Callback callback) {

@@ -28,7 +28,7 @@ class DescriptorWatch {
 
 class AsioEventLoop final : public EventLoop {
  public:
-  // Logs to spdlog's default logger if `logger` is null.
+  // Logs to spdlog's default logger if `logger` is null. Throws std::system_error without free descriptors.
   explicit AsioEventLoop(std::shared_ptr<spdlog::logger> logger = nullptr);
   ~AsioEventLoop() override;
 
@@ -36,6 +36,8 @@ class AsioEventLoop final : public EventLoop {
   void run();
   // Thread-safe. Makes run() return within one iteration; if it is not running, the next run().
   void stop();
+  // Thread-safe, and allocates no memory. As stop(), but the loop cannot run again.
+  void interrupt();
   // Thread-safe. `callback` runs and is destroyed on the loop's thread.
   void post_from_other_thread(Callback callback);
 

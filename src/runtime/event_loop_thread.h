@@ -3,26 +3,29 @@
 #pragma once
 
 #include <memory>
-#include <thread>
 
+#include "common/thread.h"
 #include "runtime/asio_event_loop.h"
 
 namespace shoal {
 
 class EventLoopThread {
  public:
-  // `thread_name` has at most 15 characters.
-  EventLoopThread(const char* thread_name, std::shared_ptr<spdlog::logger> logger);
+  // `thread_name` has at most 15 characters. Throws std::system_error if descriptors or threads have run out.
+  EventLoopThread(const char* thread_name, std::shared_ptr<spdlog::logger> logger,
+                  FatalErrorHandler* handler = get_fatal_error_handler());
   ~EventLoopThread() { stop(); }
 
   // Other threads may call only its thread-safe functions.
   AsioEventLoop& get_loop() { return loop_; }
   // Returns once the thread has ended.
   void stop();
+  // Returns once the loop has returned or its thread has failed. Thread-safe.
+  void wait_until_stopped() const { thread_.wait_until_stopped(); }
 
  private:
   AsioEventLoop loop_;
-  std::thread thread_;
+  Thread thread_;
 };
 
 }  // namespace shoal

@@ -1,6 +1,6 @@
 #include "runtime/worker_pool.h"
 
-#include <pthread.h>
+#include <system_error>
 
 namespace shoal {
 
@@ -17,42 +17,56 @@ WorkerPool::~WorkerPool() {
     is_stopping_ = true;
   }
   job_available_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
-  if (exited_thread_.joinable()) exited_thread_.join();
+  for (Thread& thread : threads_) thread.join();
+  exited_thread_.join();
 }
 
 void WorkerPool::submit(Callback work, Callback on_complete) {
-  {
-    const std::lock_guard lock(mutex_);
-    jobs_.push_back({std::move(work), std::move(on_complete)});
-    if (threads_.size() < std::min(max_thread_count_, busy_thread_count_ + jobs_.size())) {
-      const auto thread = threads_.emplace(threads_.end());
-      *thread = std::thread([this, thread] { run_thread(thread); });
-    }
+  Job job{std::move(work), std::move(on_complete)};
+  std::unique_lock lock(mutex_);
+  if (threads_.size() < std::min(max_thread_count_, busy_thread_count_ + jobs_.size() + 1))
+    try_start_thread();
+  if (threads_.empty()) {
+    lock.unlock();
+    return run_job(std::move(job));
   }
+  jobs_.push_back(std::move(job));
+  lock.unlock();
   job_available_.notify_one();
 }
 
-void WorkerPool::run_thread(std::list<std::thread>::iterator thread) {
-  pthread_setname_np(pthread_self(), thread_name_.c_str());
+void WorkerPool::try_start_thread() {
+  const auto thread = threads_.emplace(threads_.end());
+  try {
+    *thread = Thread(thread_name_.c_str(), [this, thread] { run_thread(thread); });
+  } catch (const std::system_error&) {
+    threads_.erase(thread);
+  }
+}
+
+void WorkerPool::run_job(Job job) {
+  job.work();
+  loop_.post_from_other_thread([job = std::move(job)]() mutable {
+    if (job.on_complete) job.on_complete();
+  });
+}
+
+void WorkerPool::run_thread(std::list<Thread>::iterator thread) {
   std::unique_lock lock(mutex_);
   while (wait_for_job(lock)) {
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
     ++busy_thread_count_;
     lock.unlock();
-    job.work();
-    loop_.post_from_other_thread([job = std::move(job)]() mutable {
-      if (job.on_complete) job.on_complete();
-    });
+    run_job(std::move(job));
     lock.lock();
     --busy_thread_count_;
   }
   if (is_stopping_) return;
-  std::thread previous_thread = std::exchange(exited_thread_, std::move(*thread));
+  Thread previous_thread = std::exchange(exited_thread_, std::move(*thread));
   threads_.erase(thread);
   lock.unlock();
-  if (previous_thread.joinable()) previous_thread.join();
+  previous_thread.join();
 }
 
 bool WorkerPool::wait_for_job(std::unique_lock<std::mutex>& lock) {

@@ -8,8 +8,8 @@
 #include <list>
 #include <mutex>
 #include <string>
-#include <thread>
 
+#include "common/thread.h"
 #include "runtime/asio_event_loop.h"
 
 namespace shoal {
@@ -24,6 +24,7 @@ class WorkerPool {
   ~WorkerPool();
 
   // Runs `work` on a pool thread, then `on_complete` on the loop. Both are destroyed on the loop.
+  // If the pool has no thread and cannot start one, `work` runs before this returns.
   void submit(Callback work, Callback on_complete);
 
  private:
@@ -32,7 +33,9 @@ class WorkerPool {
     Callback on_complete;
   };
 
-  void run_thread(std::list<std::thread>::iterator thread);
+  void try_start_thread();
+  void run_job(Job job);
+  void run_thread(std::list<Thread>::iterator thread);
   bool wait_for_job(std::unique_lock<std::mutex>& lock);
 
   AsioEventLoop& loop_;
@@ -43,8 +46,8 @@ class WorkerPool {
   std::mutex mutex_;
   std::condition_variable job_available_;
   std::deque<Job> jobs_;
-  std::list<std::thread> threads_;
-  std::thread exited_thread_;  // Joined by the next thread that exits, or by the destructor.
+  std::list<Thread> threads_;
+  Thread exited_thread_;  // Joined by the next thread that exits, or by the destructor.
   std::size_t busy_thread_count_ = 0;
   bool is_stopping_ = false;
 };

@@ -22,6 +22,7 @@ ConfigLink::ConfigLink(Transport& transport, std::vector<Address> addresses, Dur
       callbacks_(std::move(callbacks)),
       address_index_(loop_.generate_random() % addresses_.size()),
       heartbeat_requested_(loop_) {
+  for (const Address& address : addresses_) transport_.prepare_address(address);
   tasks_.spawn(send_heartbeats());
 }
 

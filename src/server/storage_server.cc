@@ -2,6 +2,7 @@
 
 #include "node/data_erasure.h"
 #include "node/server_identity.h"
+#include "routing/layout_merge.h"
 #include "routing/layout_service.h"
 #include "server/local_state_file.h"
 #include "server/storage_node.h"
@@ -22,7 +23,7 @@ class RunningStorageServer final : public StorageServer {
         state_file_(loop_, disk, [this] { return get_local_state(); }),
         layout_service_(transport, layout_) {
     layout_.set_volume_id(state_.volume_id());
-    layout_.merge(state_.layout());
+    merge_received_layout(transport_, layout_, state_.layout());
     state_.clear_layout();
     saved_layout_version_ = layout_.get_version();
     layout_service_.set_usage(state_.usage());
@@ -66,7 +67,7 @@ class RunningStorageServer final : public StorageServer {
     state_.set_volume_id(update.volume_id());
     layout_.set_volume_id(update.volume_id());
     if (update.has_usage()) layout_service_.set_usage(*state_.mutable_usage() = update.usage());
-    layout_.merge(update.layout_delta());
+    merge_received_layout(transport_, layout_, update.layout_delta());
     if (layout_.get_version() < update.layout_delta().version()) node_->request_heartbeat();
     for (const pb::HighWaterMark& mark : update.high_water_marks()) node_->add_high_water_mark(mark);
     if (update.successor_id() != 0) node_->suggest_handover(update.successor_id());

@@ -1,0 +1,77 @@
+#include "common/thread.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <new>
+#include <string>
+#include <system_error>
+
+#include "common/check.h"
+
+namespace shoal {
+namespace {
+
+thread_local FatalErrorHandler* current_handler = nullptr;
+thread_local std::atomic<Thread::State>* current_state = nullptr;
+
+void set_current_state(Thread::State state) {
+  *current_state = state;
+  current_state->notify_all();
+}
+
+void run_body(absl::AnyInvocable<void()>& body) {
+  if (current_handler == nullptr) return body();  // A core dump then shows where the exception was thrown.
+  try {
+    body();
+  } catch (...) {
+    contain_fatal_error(describe_current_exception());
+  }
+}
+
+}  // namespace
+
+FatalErrorHandler* get_fatal_error_handler() { return current_handler; }
+
+FatalError describe_current_exception() noexcept {
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    return {ENOMEM, "out of memory"};
+  } catch (const std::system_error& error) {
+    return {error.code().value() > 0 ? error.code().value() : EIO, error.what()};
+  } catch (const std::exception& error) {
+    return {EIO, error.what()};
+  } catch (...) {
+    return {EIO, "unknown exception"};
+  }
+}
+
+void contain_fatal_error(FatalError error) noexcept {
+  if (current_handler == nullptr) return;
+  current_handler->handle_fatal_error(error);
+  set_current_state(Thread::State::kFailed);
+  while (true) ::pause();
+}
+
+Thread::Thread(const char* name, absl::AnyInvocable<void()> body, FatalErrorHandler* handler)
+    : state_(std::make_unique<std::atomic<State>>(State::kRunning)),
+      thread_([name = std::string(name), body = std::move(body), handler, state = state_.get()]() mutable {
+        current_handler = handler;
+        current_state = state;
+        // After dlopen, the first use of the exception state allocates it, and glibc aborts if that fails.
+        static_cast<void>(std::current_exception());
+        ::pthread_setname_np(::pthread_self(), name.c_str());
+        run_body(body);
+        set_current_state(State::kFinished);
+      }) {}
+
+void Thread::join() {
+  if (!thread_.joinable()) return;
+  wait_until_stopped();
+  SHOAL_CHECK(*state_ == State::kFinished);
+  thread_.join();
+}
+
+}  // namespace shoal

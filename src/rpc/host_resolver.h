@@ -1,0 +1,39 @@
+// Resolves host names and keeps each one's last addresses, with which connections are made while the name
+// service fails. Thread-safe.
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "rpc/socket.h"
+
+namespace shoal {
+
+class HostResolver {
+ public:
+  using SocketAddresses = std::vector<SocketAddress>;
+  using LookupFunction = std::function<Result<SocketAddresses>(const HostAndPort&)>;
+
+  explicit HostResolver(LookupFunction look_up = resolve_address) : look_up_(std::move(look_up)) {}
+
+  // Returns the last addresses if the lookup fails, and logs the first of consecutive failures. May block.
+  Result<SocketAddresses> resolve_host(const HostAndPort& address, spdlog::logger& logger);
+  // Empty if no lookup has succeeded.
+  SocketAddresses get_last_addresses(const HostAndPort& address);
+
+ private:
+  struct Entry {
+    SocketAddresses addresses;
+    bool is_failing = false;
+  };
+
+  const LookupFunction look_up_;
+  std::mutex mutex_;
+  std::map<Address, Entry> entries_;
+};
+
+}  // namespace shoal
