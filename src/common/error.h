@@ -49,6 +49,7 @@ enum class ErrorCode : std::uint8_t {
   kRetryExpired = 67,
   kBlocked = 68,     // Between a leader and its state machine; never sent.
   kFragmented = 69,  // Likewise.
+  kStalePlan = 75,   // Likewise.
 
   // Results after which the caller plans the operation again.
   kConflict = 96,

@@ -17,6 +17,9 @@
 
 namespace shoal {
 
+// Rises when the same command is to have another effect, so that every replica applies old entries alike.
+constexpr std::uint32_t kCommandVersion = 1;
+
 class SetState {
  public:
   static constexpr std::size_t kRetrySequenceCacheSize = 50000;
@@ -52,6 +55,7 @@ class SetState {
   void change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch);
 
   Store& store;
+  std::uint32_t command_version = 0;  // Of the command being applied.
   TransactionTable transactions;
   ListingPins pins;
   LeaseMarks leases;

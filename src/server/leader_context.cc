@@ -30,6 +30,7 @@ Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vecto
 Future<Result<std::any>> LeaderContext::start_proposal(pb::SetCommand& command, std::vector<Bytes> payloads,
                                                        Urgency urgency) {
   command.set_wall_time(loop.get_wall_time_ns());
+  command.set_version(kCommandVersion);
   command.set_revival_version(log.get_revival_version());
   return log.propose(encode_body(command), std::move(payloads), urgency);
 }

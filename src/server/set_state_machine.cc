@@ -25,6 +25,7 @@ void SetStateMachine::apply(const pb::SetCommand& command, std::span<const std::
   const pb::SetRequest& request = command.request();
   pb::Outcome& outcome = *response.mutable_outcome();
   state_.start_command(command.wall_time(), request.clock());
+  state_.command_version = command.version();
   state_.skip_lost_ids(command.revival_version());
   for (const std::string& key : command.revoked_keys()) remove_read_mark(state_, key);
   if (const Status ownership = state_.check_ownership(request); !ownership) {

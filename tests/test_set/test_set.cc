@@ -48,6 +48,7 @@ SetReply TestSet::call(pb::SetRequest request, std::vector<Bytes> payloads, Role
   pb::SetCommand command;
   command.set_grants_write_lease(request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
                                  (request.has_write_inode() || request.has_append()));
+  command.set_version(kCommandVersion);
   *command.mutable_request() = std::move(request);
   return {.response = apply(std::move(command), std::move(payloads))};
 }
