@@ -11,6 +11,10 @@ namespace shoal {
 constexpr Duration kRetryRetention = 20min;
 // An unlinked inode is kept this long after its last link or renewal. Open handles renew it.
 constexpr Duration kOrphanGracePeriod = 20s;
+constexpr Duration kHandleRenewalPeriod = kOrphanGracePeriod / 5;
+// A session answers a HandlePoll after this long, so that an open whose lookup preceded the poll has
+// happened.
+constexpr Duration kHandlePollDelay = 2s;
 // A listing's pin expires this long after its last use. Open listings renew it.
 constexpr Duration kListingPinTimeout = 10min;
 

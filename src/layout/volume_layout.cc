@@ -9,6 +9,14 @@ const pb::ReplicaSet* VolumeLayout::find_set(SetId set_id) const {
   return position == sets_.end() ? nullptr : &position->second;
 }
 
+std::vector<SetId> VolumeLayout::list_current_sets() const {
+  std::vector<SetId> set_ids;
+  for (const auto& [set_id, replica_set] : sets_) {
+    if (!replica_set.servers().empty()) set_ids.push_back(set_id);
+  }
+  return set_ids;
+}
+
 bool VolumeLayout::is_removed(SetId set_id) const {
   const pb::ReplicaSet* replica_set = find_set(set_id);
   return replica_set != nullptr && replica_set->servers().empty();

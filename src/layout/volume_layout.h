@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "layout/slot_map.h"
 #include "proto/layout.pb.h"
@@ -31,6 +32,8 @@ class VolumeLayout {
   // Includes removed sets, which have no servers.
   [[nodiscard]] const std::map<SetId, pb::ReplicaSet>& get_sets() const { return sets_; }
   [[nodiscard]] const pb::ReplicaSet* find_set(SetId set_id) const;
+  // Without removed sets, in ascending order.
+  [[nodiscard]] std::vector<SetId> list_current_sets() const;
   [[nodiscard]] bool is_removed(SetId set_id) const;
 
   // Keeps the newer of each record. The version advances only if `delta` leaves no gap. Ignores another

@@ -40,6 +40,7 @@ enum class Table : char {
   kDetachTime = 'F',    // bucket of the directory id -> timestamp of the last detach
   kImport = 'I',        // move epoch, source set id -> ImportProgress
   kIdentity = 'M',      // -> SetIdentity
+  kInodeCount = 'N',    // -> InodeCount
   kOutgoingMove = 'O',  // -> OutgoingMove
   kListingPin = 'P',    // directory id, listing id -> ListingPin
   kChangeLog = 'Y',     // change id -> key; without a change id -> the last change id

@@ -68,7 +68,7 @@ Task<Status> ChunkCollector::apply_fence(const pb::ReadChunk& read) {
 
 Task<> ChunkCollector::process_files() {
   for (std::string cursor;;) {
-    if (cursor.empty()) co_await sleep_for(context_.loop, kProcessingPeriod);
+    if (cursor.empty()) co_await processing_requested_.wait_for(kProcessingPeriod);
     std::vector<Task<Status>> files;
     const auto add_file = [&](std::string_view key, std::string_view value) {
       files.push_back(process_file(parse_inode_id(key), std::string(value)));

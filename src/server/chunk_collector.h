@@ -16,6 +16,8 @@ class ChunkCollector {
   void record_chunk_changes(const pb::SetRequest& request);
   // Makes the chunk refuse the writes that its file had fenced when the reader fetched its attributes.
   Task<Status> apply_fence(const pb::ReadChunk& read);
+  // Starts the work on removed and truncated files before its period ends.
+  void request_processing() { processing_requested_.notify_all(); }
 
  private:
   static constexpr std::size_t kMaxConcurrentFileCount = 8;
@@ -41,6 +43,7 @@ class ChunkCollector {
 
   LeaderContext& context_;
   SlotsByInode unchecked_slots_;
+  Notifier processing_requested_{context_.loop};
   TaskScope tasks_;
 };
 

@@ -17,6 +17,8 @@ class GarbageCollector {
 
   void renew_handles(const pb::InodeList& inodes);
   void renew_pin(const pb::ListingId& listing);
+  // Logs the removal of records that the caller has found to be garbage, in batches.
+  Task<Status> remove_keys(std::vector<std::string> keys, Timestamp retry_floor = 0);
 
  private:
   using Collection = Task<Status> (GarbageCollector::*)();
@@ -35,7 +37,6 @@ class GarbageCollector {
   // Removes the records in [begin, end) that satisfy `is_garbage`, in batches.
   Task<Status> collect_range(std::string begin, std::string end, Predicate is_garbage,
                              Timestamp retry_floor = 0);
-  Task<Status> remove_keys(std::vector<std::string> keys, Timestamp retry_floor = 0);
 
   LeaderContext& context_;
   std::deque<std::pair<MonotonicTime, Timestamp>> clock_samples_;
