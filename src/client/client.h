@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "client/directory_moves.h"
 #include "client/types.h"
 #include "common/result.h"
 #include "routing/router.h"
@@ -77,9 +78,11 @@ class Client {
   // Fails with kExists if the name exists.
   Task<Result<Attributes>> create(Location location, NewFile file);
   Task<Result<Attributes>> link(InodeId inode_id, Location location);
-  Task<Status> unlink(Location location);
-  Task<Status> remove_directory(Location location);
-  Task<Status> rename(Location source, Location destination, RenameMode mode = RenameMode::kReplace);
+  Task<Status> unlink(Location location, CheckedInode checked_inode_id = {});
+  Task<Status> remove_directory(Location location, CheckedInode checked_inode_id = {});
+  Task<Status> rename(Location source, Location destination, RenameMode mode = RenameMode::kReplace,
+                      CheckedRename checked = {});
+  std::unique_ptr<DirectoryMoveListener> watch_directory_moves(DirectoryMoveListener::Hook hook);
 
   // Neither call sends a request.
   std::unique_ptr<OpenFile> open_file(InodeId inode_id);

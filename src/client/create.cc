@@ -12,6 +12,9 @@ pb::NewInode make_new_inode(const NewFile& file) {
   inode.set_gid(file.gid);
   inode.set_device(file.device);
   if (!file.symlink_target.empty()) inode.set_symlink_target(file.symlink_target);
+  if (!file.access_acl.empty()) inode.set_access_acl(file.access_acl);
+  if (!file.default_acl.empty()) inode.set_default_acl(file.default_acl);
+  inode.set_counts_subdirectories(S_ISDIR(file.mode));
   return inode;
 }
 

@@ -25,7 +25,9 @@ struct stat to_stat(const Attributes& attributes) {
   struct stat status = {};
   status.st_ino = attributes.inode_id;
   status.st_mode = attributes.mode;
-  status.st_nlink = attributes.link_count;
+  status.st_nlink = attributes.subdirectory_count && attributes.link_count != 0
+                        ? 2 + *attributes.subdirectory_count
+                        : attributes.link_count;
   status.st_uid = attributes.uid;
   status.st_gid = attributes.gid;
   status.st_rdev = attributes.device;

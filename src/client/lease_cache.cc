@@ -87,12 +87,12 @@ std::shared_ptr<LeaseCache::ReadLease> LeaseCache::find_valid_lease(const Item& 
 Task<LeaseCache::Answer> LeaseCache::read(Slot slot, pb::SetRequest request, bool is_hot) {
   const MonotonicTime now = router_.get_loop().now();
   const Item& item = count_read(make_cache_key(request));
+  const std::shared_ptr<ReadLease> lease = find_valid_lease(item, request);
   if (is_hot || item.recent_read_count >= kFileReadCount) {
     request.set_lease_interest(pb::LEASE_INTEREST_READ);
-  } else if (item.recent_read_count >= kDirectoryReadCount || item.lease || item.directory_lease) {
+  } else if (item.recent_read_count >= kDirectoryReadCount || lease) {
     request.set_lease_interest(pb::LEASE_INTEREST_DIRECTORY);
   }
-  const std::shared_ptr<ReadLease> lease = find_valid_lease(item, request);
   if (!lease) return fetch(slot, std::move(request));
   if (now >= lease->get_refresh_time()) {
     lease->record_refresh(now);

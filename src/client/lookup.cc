@@ -29,6 +29,7 @@ Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id
   co_await session.flush_writes(inode_id);
   pb::SetRequest request;
   request.set_get_attributes(inode_id);
+  request.set_watches_moves(session.move_listener != nullptr);
   request.set_write_lease_id(session.get_write_lease_id(inode_id));
   LeaseCache::Answer answer = co_await session.leases.read(get_slot(inode_id), std::move(request), is_hot);
   SHOAL_CO_TRY(to_status(answer.outcome));

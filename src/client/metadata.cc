@@ -23,6 +23,10 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
   pb::SetAttributes& update = *request.mutable_set_attributes();
   update.set_inode_id(inode_id);
   if (changes.permissions) update.set_permissions(*changes.permissions);
+  update.set_kept_permissions(changes.kept_permissions);
+  if (changes.access_acl) update.set_access_acl(*changes.access_acl);
+  if (changes.default_acl) update.set_default_acl(*changes.default_acl);
+  if (changes.checked_uid) update.set_checked_uid(*changes.checked_uid);
   if (changes.uid) update.set_uid(*changes.uid);
   if (changes.gid) update.set_gid(*changes.gid);
   if (changes.size) update.set_size(*changes.size);

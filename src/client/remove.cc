@@ -12,7 +12,16 @@ using RemoveEntry = pb::Step::RemoveEntry;
 struct Expectation {
   std::optional<pb::Entry> entry;
   bool is_inode_remote = false;
+  CheckedInode checked_inode_id;
 };
+
+pb::Step make_removal(pb::EntryName name, RemovalPurpose purpose, InodeId removed_inode_id,
+                      const Expectation& expectation) {
+  pb::Step step = make_remove_entry(std::move(name), purpose, removed_inode_id);
+  if (expectation.checked_inode_id)
+    step.mutable_remove_entry()->set_checked_inode_id(*expectation.checked_inode_id);
+  return step;
+}
 
 Task<Status> fetch_expectation(Session& session, const Location& location, Expectation& expectation) {
   SHOAL_CO_ASSIGN(pb::Outcome outcome, co_await fetch_entry(session, location));
@@ -35,15 +44,16 @@ Task<Status> try_unlink(Transaction& transaction, const Location& location, Expe
     dropped_id = entry->inode_id();
     if (transaction.may_commit_in_parallel(get_entry_slot(name), get_slot(dropped_id))) {
       co_return co_await transaction.commit_in_parallel(
-          make_remove_entry(std::move(name), RemoveEntry::PURPOSE_UNLINK, dropped_id),
+          make_removal(std::move(name), RemoveEntry::PURPOSE_UNLINK, dropped_id, expectation),
           make_drop_link(dropped_id));
     }
     transaction.set_decision_slot(get_entry_slot(name));
     SHOAL_CO_TRY(co_await prepare_drop_link(transaction, dropped_id));
   }
   const Status status = co_await transaction.commit(
-      {make_remove_entry(std::move(name), RemoveEntry::PURPOSE_UNLINK, dropped_id)});
-  if (status.code() == ErrorCode::kNeedsTransaction) expectation = {get_examined_entry(transaction), true};
+      {make_removal(std::move(name), RemoveEntry::PURPOSE_UNLINK, dropped_id, expectation)});
+  if (status.code() == ErrorCode::kNeedsTransaction)
+    expectation = {get_examined_entry(transaction), true, expectation.checked_inode_id};
   co_return status;
 }
 
@@ -52,8 +62,8 @@ Task<Status> try_remove_directory(Transaction& transaction, const Location& loca
   Session& session = transaction.get_session();
   if (!expectation.entry) SHOAL_CO_TRY(co_await fetch_expectation(session, location, expectation));
   const InodeId directory_id = expectation.entry->inode_id();
-  pb::Step remove = make_remove_entry(session.make_entry_name(location),
-                                      RemoveEntry::PURPOSE_REMOVE_DIRECTORY, directory_id);
+  pb::Step remove = make_removal(session.make_entry_name(location), RemoveEntry::PURPOSE_REMOVE_DIRECTORY,
+                                 directory_id, expectation);
   if (S_ISDIR(expectation.entry->file_type()) && !session.is_wide(directory_id) &&
       transaction.may_commit_in_parallel(get_step_slot(remove), get_slot(directory_id))) {
     co_return co_await transaction.commit_in_parallel(std::move(remove), make_remove_directory(directory_id));
@@ -71,21 +81,22 @@ Task<Status> try_remove_directory(Transaction& transaction, const Location& loca
   co_return co_await transaction.commit(std::move(steps));
 }
 
-Task<Status> remove_name(Session& session, Location location, decltype(try_unlink)* try_remove) {
+Task<Status> remove_name(Session& session, Location location, CheckedInode checked_inode_id,
+                         decltype(try_unlink)* try_remove) {
   SHOAL_CO_TRY(validate_name(location.name));
-  Expectation expectation{.entry = session.take_hint(location)};
+  Expectation expectation{.entry = session.take_hint(location), .checked_inode_id = checked_inode_id};
   co_return co_await Transaction::run(
       session, [&](Transaction& transaction) { return try_remove(transaction, location, expectation); });
 }
 
 }  // namespace
 
-Task<Status> Client::unlink(Location location) {
-  return remove_name(*session_, std::move(location), try_unlink);
+Task<Status> Client::unlink(Location location, CheckedInode checked_inode_id) {
+  return remove_name(*session_, std::move(location), checked_inode_id, try_unlink);
 }
 
-Task<Status> Client::remove_directory(Location location) {
-  return remove_name(*session_, std::move(location), try_remove_directory);
+Task<Status> Client::remove_directory(Location location, CheckedInode checked_inode_id) {
+  return remove_name(*session_, std::move(location), checked_inode_id, try_remove_directory);
 }
 
 }  // namespace shoal

@@ -11,12 +11,14 @@ namespace {
 
 class Rename {
  public:
-  Rename(Client& client, Session& session, Location source, Location destination, RenameMode mode)
+  Rename(Client& client, Session& session, Location source, Location destination, RenameMode mode,
+         CheckedRename checked)
       : client_(client),
         session_(session),
         source_(std::move(source)),
         destination_(std::move(destination)),
         may_replace_(mode == RenameMode::kReplace),
+        checked_(checked),
         source_hint_(session.take_hint(source_)),
         target_(session.take_hint(destination_)) {}
 
@@ -26,6 +28,9 @@ class Rename {
     pb::Step insert;
     *insert.mutable_insert_entry()->mutable_name() = session_.make_entry_name(destination_);
     insert.mutable_insert_entry()->set_replace(may_replace_);
+    remove.mutable_remove_entry()->set_reports_renamed_directory(true);
+    if (checked_.source) remove.mutable_remove_entry()->set_checked_inode_id(*checked_.source);
+    if (checked_.destination) insert.mutable_insert_entry()->set_checked_inode_id(*checked_.destination);
     const Slot destination_slot = get_step_slot(insert);
     if (source_hint_ && !target_ && !changes_parent_of_directory(*source_hint_) &&
         transaction.may_commit_in_parallel(get_step_slot(remove), destination_slot)) {
@@ -40,12 +45,14 @@ class Rename {
       steps.push_back(std::move(insert));
       SHOAL_CO_TRY(record_refusal(transaction, co_await transaction.commit(std::move(steps))));
       untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
+      renamed_directory_id_ = transaction.get_outcome().renamed_directory_id();
       co_return {};
     }
 
     transaction.set_decision_slot(destination_slot);
     SHOAL_CO_TRY(co_await transaction.prepare(std::move(remove)));
     untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
+    renamed_directory_id_ = transaction.get_outcome().renamed_directory_id();
     const pb::Entry entry = transaction.get_outcome().entry();
     *insert.mutable_insert_entry()->mutable_entry() = entry;
     const bool replaces_target = !is_target_local && target_->inode_id() != entry.inode_id() &&
@@ -69,6 +76,11 @@ class Rename {
     co_return to_status(co_await client_.set_attributes(std::exchange(untouched_inode_id_, 0), {}));
   }
 
+  Task<> announce_move() {
+    if (renamed_directory_id_ != 0)
+      co_await announce_directory_move(session_, renamed_directory_id_, destination_);
+  }
+
  private:
   [[nodiscard]] bool changes_parent_of_directory(const pb::Entry& entry) const {
     return S_ISDIR(entry.file_type()) && source_.directory_id != destination_.directory_id;
@@ -90,6 +102,7 @@ class Rename {
     untouched_inode_id_ = is_inode_remote ? inode_id : 0;
     SHOAL_CO_TRY(co_await commit_and_touch_inode(
         transaction.commit_in_parallel(std::move(remove), std::move(insert))));
+    renamed_directory_id_ = transaction.get_outcome().renamed_directory_id();
     if (!is_inode_remote) untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
     co_return {};
   }
@@ -137,27 +150,30 @@ class Rename {
   Location source_;
   Location destination_;
   bool may_replace_;
+  CheckedRename checked_;
   std::optional<pb::Entry> source_hint_;
   std::optional<pb::Entry> target_;  // What the destination name is expected to refer to.
   bool was_refused_ = false;         // Then nothing is assumed to be on the same set.
   InodeId untouched_inode_id_ = 0;
+  InodeId renamed_directory_id_ = 0;
 };
 
 }  // namespace
 
-Task<Status> Client::rename(Location source, Location destination, RenameMode mode) {
+Task<Status> Client::rename(Location source, Location destination, RenameMode mode, CheckedRename checked) {
   SHOAL_CO_TRY(validate_name(source.name));
   SHOAL_CO_TRY(validate_name(destination.name));
   if (source == destination) {
     SHOAL_CO_TRY(co_await fetch_entry(*session_, source));
     co_return mode == RenameMode::kNoReplace ? ErrorCode::kExists : Status();
   }
-  Rename rename(*this, *session_, source, destination, mode);
+  Rename rename(*this, *session_, source, destination, mode, checked);
   const Status status = co_await Transaction::run(
       *session_, [&](Transaction& transaction) { return rename.try_once(transaction); });
   // Two links of one file both stay, as POSIX specifies.
   if (status.code() == ErrorCode::kSameFile) co_return {};
   if (status) static_cast<void>(co_await rename.touch_inode());
+  if (status) co_await rename.announce_move();
   co_return status;
 }
 

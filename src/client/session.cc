@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/buffered_writer.h"
+#include "client/directory_moves.h"
 #include "client/file_holes.h"
 #include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
@@ -87,7 +88,11 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
                     .modification_time = attributes.modification_time(),
                     .change_time = attributes.change_time(),
                     .device = attributes.device(),
-                    .parent_id = attributes.directory().parent_id()};
+                    .parent_id = attributes.directory().parent_id(),
+                    .access_acl = attributes.access_acl(),
+                    .default_acl = attributes.default_acl()};
+  if (attributes.directory().has_subdirectory_count())
+    result.subdirectory_count = attributes.directory().subdirectory_count();
   if (attributes.directory().spread() != pb::SPREAD_WIDE) return result;
   if (const Timestamp changed_at = wide_directories_[result.inode_id];
       changed_at > attributes.directory().modified_at()) {
@@ -137,7 +142,12 @@ void Session::handle_recall(const pb::Recall& recall) {
     if (const auto writer = find_writer(recall.inode_id())) writer->handle_recall(recall.write_lease_id());
     return;
   }
+  if (recall.has_move() && move_listener != nullptr) return move_listener->handle_announcement(recall);
   leases.drop(recall);
+  acknowledge_recall(recall);
+}
+
+void Session::acknowledge_recall(const pb::Recall& recall) {
   pb::SetRequest request;
   request.set_session_id(id);
   *request.mutable_acknowledge_recall() = recall.acknowledgement();

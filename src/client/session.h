@@ -21,6 +21,7 @@
 namespace shoal {
 
 class BufferedWriter;
+class DirectoryMoveListener;
 
 class Session {
  public:
@@ -59,6 +60,7 @@ class Session {
   // Sends an idempotent request without waiting. Servers do the same work later if it fails.
   void send_cleanup(Slot slot, pb::SetRequest request);
   void send_cleanup(SlotSet slots, pb::SetRequest request);
+  void acknowledge_recall(const pb::Recall& recall);
   void start_cleanup(Task<> task) { cleanup_tasks_.spawn(std::move(task)); }
   [[nodiscard]] bool has_pending_cleanup() const { return !cleanup_tasks_.empty(); }
 
@@ -71,6 +73,7 @@ class Session {
   LeaseCache leases;
   ContentCache content;
   absl::flat_hash_map<InodeId, std::weak_ptr<BufferedWriter>> writers;
+  DirectoryMoveListener* move_listener = nullptr;
 
  private:
   struct Hint {

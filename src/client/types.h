@@ -25,7 +25,11 @@ struct Attributes {
   std::int64_t modification_time = 0;
   std::int64_t change_time = 0;
   std::uint64_t device = 0;
-  InodeId parent_id = 0;  // Directories only. The root is its own parent.
+  InodeId parent_id = 0;                            // Directories only. The root is its own parent.
+  std::optional<std::uint32_t> subdirectory_count;  // Absent if the directory does not count them.
+  // In the format of posix/acl.h, or empty. They are current whenever the mode is.
+  std::string access_acl;
+  std::string default_acl;
 };
 
 struct Resolved {
@@ -40,6 +44,8 @@ struct NewFile {
   std::uint64_t device = 0;
   std::string symlink_target;
   Bytes content;  // Regular files only; at most kChunkSize. Saved atomically with the name.
+  std::string access_acl;
+  std::string default_acl;
 };
 
 // As a time in AttributeChanges, the time of the change.
@@ -52,6 +58,11 @@ struct AttributeChanges {
   std::optional<std::uint64_t> size;  // Also sets the modification time, unless that is given.
   std::optional<std::int64_t> access_time;
   std::optional<std::int64_t> modification_time;
+  std::uint32_t kept_permissions = 0;     // The bits that `permissions` does not change.
+  std::optional<std::string> access_acl;  // Empty to remove it.
+  std::optional<std::string> default_acl;
+  std::optional<std::uint32_t>
+      checked_uid;  // The change fails with kConflict if the inode has another owner.
 };
 
 struct DirectoryEntry {
@@ -72,6 +83,15 @@ struct Location {
 struct AllocationMode {
   bool keeps_size = false;    // FALLOC_FL_KEEP_SIZE
   bool zeroes_range = false;  // FALLOC_FL_ZERO_RANGE or FALLOC_FL_PUNCH_HOLE
+};
+
+// The inode whose permissions allowed removing or replacing a name; 0 if the name was missing. If the name
+// refers to another inode by then, the operation fails with kStaleHandle. Absent: any inode will do.
+using CheckedInode = std::optional<InodeId>;
+
+struct CheckedRename {
+  CheckedInode source;
+  CheckedInode destination;
 };
 
 enum class SeekTarget : std::uint8_t { kData, kHole };

@@ -1,0 +1,39 @@
+// The announcements by which mounts learn that a directory has been renamed. See server/move_announcer.h.
+#pragma once
+
+#include <functional>
+
+#include "client/types.h"
+#include "proto/lease.pb.h"
+#include "runtime/task_scope.h"
+
+namespace shoal {
+
+class Session;
+
+// Returns once the mounts that use the directory have moved it in their kernels, or after a short timeout.
+Task<> announce_directory_move(Session& session, InodeId directory_id, Location destination);
+
+// While it exists, the session watches each directory for at least 30 s after reading its attributes.
+class DirectoryMoveListener {
+ public:
+  // Another session's rename waits, for at most 1 s, until the hook has finished.
+  using Hook = std::function<Task<>(InodeId directory_id, Location destination)>;
+
+  // A session has at most one listener.
+  DirectoryMoveListener(Session& session, Hook hook);
+  DirectoryMoveListener(const DirectoryMoveListener&) = delete;
+  DirectoryMoveListener& operator=(const DirectoryMoveListener&) = delete;
+  ~DirectoryMoveListener();
+
+  void handle_announcement(const pb::Recall& announcement) { tasks_.spawn(run_hook(announcement)); }
+
+ private:
+  Task<> run_hook(pb::Recall announcement);
+
+  Session& session_;
+  Hook hook_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal
