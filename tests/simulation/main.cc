@@ -29,6 +29,8 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"CheckDataEpoch", kCheckDataEpoch},
           {"StopServingAtHandoff", kStopServingAtHandoff},
           {"RefuseDuplicateImport", kRefuseDuplicateImport},
+          {"KnowEveryOpener", kKnowEveryOpener},
+          {"FenceUnloggedRefusal", kFenceUnloggedRefusal},
           {"RebuildFromOneIndex", kRebuildFromOneIndex},
           {"ConfirmTermBeforeRejoin", kConfirmTermBeforeRejoin},
           {"RequireProofOfDisk", kRequireProofOfDisk},

@@ -1,0 +1,50 @@
+#include "namespace/inode_counting_store.h"
+
+#include "namespace/records.h"
+
+namespace shoal {
+namespace {
+
+// One page occupies the event loop of each replica for about a millisecond.
+constexpr std::uint64_t kPageKeyCount = 2048;
+
+}  // namespace
+
+pb::InodeCount get_inode_count(Store& store) {
+  return get_record<pb::InodeCount>(store, make_key(Table::kInodeCount)).value_or(pb::InodeCount());
+}
+
+void InodeCountingStore::count_next_page() {
+  if (count_.is_complete()) return;
+  const std::string prefix = make_key(Table::kInode);
+  const std::string begin = std::max(prefix, count_.cursor());
+  std::uint64_t key_count = 0;
+  store_.scan(begin, get_prefix_end(prefix), [&](std::string_view key, std::string_view /*value*/) {
+    if (++key_count < kPageKeyCount) return true;
+    count_.set_cursor(std::string(key) + '\0');
+    return false;
+  });
+  count_.set_is_complete(key_count < kPageKeyCount);
+  save_count(count_.count() + key_count);
+}
+
+void InodeCountingStore::put(std::string_view key, std::string_view value) {
+  if (is_counted(key) && !store_.find(key)) save_count(count_.count() + 1);
+  store_.put(key, value);
+}
+
+void InodeCountingStore::remove(std::string_view key) {
+  if (is_counted(key) && store_.find(key)) save_count(count_.count() - 1);
+  store_.remove(key);
+}
+
+bool InodeCountingStore::is_counted(std::string_view key) const {
+  return get_table(key) == Table::kInode && (count_.is_complete() || key < count_.cursor());
+}
+
+void InodeCountingStore::save_count(std::uint64_t count) {
+  count_.set_count(count);
+  put_record(store_, make_key(Table::kInodeCount), count_);
+}
+
+}  // namespace shoal
