@@ -68,7 +68,7 @@ Task<Result<std::uint64_t>> BufferedWriter::write_through(std::optional<std::uin
     file_.set_lease_id(lease_id_);
     lease_expiry_time_ = send_time + kWriteLeaseTerm;
     last_write_time_ = session_.get_loop().now();
-    is_releasing_ = recalled_lease_id_ == lease_id_;
+    is_releasing_ = recalled_lease_id_ == lease_id_ || outcome.is_write_lease_recalled();
     file_size_ = outcome.attributes().size();
     session_.start_cleanup(hold_lease(shared_from_this()));
   }

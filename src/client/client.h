@@ -19,6 +19,8 @@
 namespace shoal {
 
 class FileLocks;
+class FileWatches;
+class PageLease;
 class Session;
 
 // Keeps a regular file readable and writable even after its last link is removed.
@@ -28,6 +30,8 @@ class OpenFile {
 
   // Returns fewer than `length` bytes only at the end of the file.
   virtual Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length) = 0;
+  // As read, for a caller that holds a PageLease::Pin. Fails with kWouldBlock if the pages must be pinned.
+  virtual Task<Result<Bytes>> read_pages(std::uint64_t offset, std::uint64_t length) = 0;
   // Atomic within each chunk.
   virtual Task<Status> write(std::uint64_t offset, Bytes content) = 0;
   // Writes atomically at the end of the file, and returns the offset.
@@ -87,6 +91,10 @@ class Client {
   // Neither call sends a request.
   std::unique_ptr<OpenFile> open_file(InodeId inode_id);
   std::unique_ptr<DirectoryStream> open_directory(InodeId directory_id);
+
+  // For a FileCache; see client/file_watches.h and client/page_lease.h.
+  FileWatches& get_watches();
+  std::shared_ptr<PageLease> get_page_lease(InodeId inode_id);
 
   // See client/file_locks.h. Sends no request.
   std::unique_ptr<FileLocks> open_locks(InodeId inode_id);

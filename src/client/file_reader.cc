@@ -33,11 +33,11 @@ FileReader::Strategy FileReader::choose_strategy(std::uint64_t offset, std::uint
   return session_.leases.count_content_read(inode_id_) ? Strategy::kRepeated : Strategy::kDirect;
 }
 
-Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length) {
+Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length, bool is_pinned) {
   if (length == 0 || offset >= kMaxFileSize) co_return Bytes();
   const std::uint64_t end = offset + std::min(length, kMaxFileSize);
   for (Strategy strategy = choose_strategy(offset, end);; strategy = Strategy::kDirect) {
-    Result<Bytes> content = co_await try_read(offset, end, strategy);
+    Result<Bytes> content = co_await try_read(offset, end, strategy, is_pinned);
     if (content.code() == ErrorCode::kNotFound) co_return ErrorCode::kStaleHandle;
     // A short read is usually followed by one at the end of the file, which is no sign of a stream.
     if (content && content->size() < end - offset) next_offset_ = sequential_length_ = 0;
@@ -45,7 +45,8 @@ Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length)
   }
 }
 
-Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy) {
+Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy,
+                                         bool is_pinned) {
   const std::uint64_t requested_end = end;
   std::vector<Bytes> pieces;
   pb::Attributes attributes;
@@ -58,6 +59,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
     const bool is_stream = strategy == Strategy::kSequential && sequential_length_ > 2 * (end - offset);
     SHOAL_CO_ASSIGN(attributes, co_await fetch_attributes(session_, inode_id_, is_stream));
   }
+  if (attributes.has_writable_pages() && !is_pinned) co_return ErrorCode::kWouldBlock;
   if (std::exchange(change_time_, attributes.change_time()) != attributes.change_time()) {
     sequential_length_ = std::min(sequential_length_, end - std::min(offset, end));
   }

@@ -12,13 +12,14 @@ class FileReader {
   FileReader(Session& session, InodeId inode_id) : session_(session), inode_id_(inode_id) {}
 
   // Returns fewer than `length` bytes only at the end of the file. Calls may run concurrently.
-  Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length);
+  // Unless the pages are pinned, fails with kWouldBlock for a file with writable pages.
+  Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length, bool is_pinned);
 
  private:
   enum class Strategy : std::uint8_t { kDirect, kRepeated, kSequential };
 
   Strategy choose_strategy(std::uint64_t offset, std::uint64_t end);
-  Task<Result<Bytes>> try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy);
+  Task<Result<Bytes>> try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy, bool is_pinned);
   Task<Result<Bytes>> read_piece(const pb::Attributes& attributes, ChunkRange range, Strategy strategy);
   std::shared_ptr<ContentCache::Item> load_chunk(const pb::Attributes& attributes, ChunkIndex index,
                                                  std::uint32_t offset);

@@ -5,6 +5,7 @@
 #include "client/buffered_writer.h"
 #include "client/directory_moves.h"
 #include "client/file_holes.h"
+#include "client/page_lease.h"
 #include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
 
@@ -35,12 +36,17 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
   const std::uint32_t lane = free_lanes_.back();
   free_lanes_.pop_back();
   request.set_holds_file_locks(locked_inodes.contains(find_written_inode(request)));
+  if (const auto lease = page_leases.find(find_written_inode(request)); lease != page_leases.end())
+    request.set_page_lease_id(lease->second.lock()->get_id());
+  watches.add_interest(request);
+  const MonotonicTime send_time = get_loop().now();
   pb::RetryId& retry_id = *request.mutable_retry_id();
   retry_id.set_session_id(id);
   retry_id.set_lane(lane);
   retry_id.set_sequence(allocate_sequence());
   retry_id.set_started_at(router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
+  watches.record_creation(reply.response.outcome(), send_time);
   // A request that timed out may still be on its way, and needs its lane's record to take effect only once.
   if (reply.get_code() != ErrorCode::kTimeout) free_lanes_.push_back(lane);
   co_return reply;
@@ -91,6 +97,9 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
                     .parent_id = attributes.directory().parent_id(),
                     .access_acl = attributes.access_acl(),
                     .default_acl = attributes.default_acl()};
+  result.version = attributes.changed_at() != 0 ? attributes.changed_at() : attributes.change_time();
+  result.has_open_writes = attributes.stripes().has_open_writes();
+  result.has_writable_pages = attributes.has_writable_pages();
   if (attributes.directory().has_subdirectory_count())
     result.subdirectory_count = attributes.directory().subdirectory_count();
   if (attributes.directory().spread() != pb::SPREAD_WIDE) return result;
@@ -138,6 +147,12 @@ std::uint64_t Session::get_write_lease_id(InodeId inode_id) const {
 }
 
 void Session::handle_recall(const pb::Recall& recall) {
+  if (recall.has_changed_attributes()) return watches.handle_change(recall);
+  if (recall.has_pages()) {
+    if (const auto lease = page_leases.find(recall.inode_id()); lease != page_leases.end())
+      lease->second.lock()->handle_recall(recall.pages());
+    return;
+  }
   if (recall.write_lease_id() != 0) {
     if (const auto writer = find_writer(recall.inode_id())) writer->handle_recall(recall.write_lease_id());
     return;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/content_cache.h"
+#include "client/file_watches.h"
 #include "client/lease_cache.h"
 #include "client/recall_dispatcher.h"
 #include "client/types.h"
@@ -21,6 +22,7 @@
 namespace shoal {
 
 class BufferedWriter;
+class PageLease;
 class DirectoryMoveListener;
 
 class Session {
@@ -73,6 +75,8 @@ class Session {
   LeaseCache leases;
   ContentCache content;
   absl::flat_hash_map<InodeId, std::weak_ptr<BufferedWriter>> writers;
+  absl::flat_hash_map<InodeId, std::weak_ptr<PageLease>> page_leases;
+  FileWatches watches{*this};
   DirectoryMoveListener* move_listener = nullptr;
 
  private:

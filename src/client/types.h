@@ -30,6 +30,10 @@ struct Attributes {
   // In the format of posix/acl.h, or empty. They are current whenever the mode is.
   std::string access_acl;
   std::string default_acl;
+  // For caches of content. The version rises with every change, except while one of the flags is set.
+  std::uint64_t version = 0;
+  bool has_open_writes = false;
+  bool has_writable_pages = false;
 };
 
 struct Resolved {

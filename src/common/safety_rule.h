@@ -29,6 +29,8 @@ enum class SafetyRule : std::uint8_t {
   kLockAncestors,
   kFenceChunkBeforeRead,
   kCheckDirectoryVersion,
+  kCheckPageLease,
+  kWaitOutPreviousWatches,
   kKnowEveryOpener,
   kFenceUnloggedRefusal,
   kCheckStagedAppend,

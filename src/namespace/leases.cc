@@ -33,6 +33,13 @@ InodeAccess get_inode_access(const pb::SetRequest& request) {
       return {request.append().inode_id(), true, true};
     case pb::SetRequest::kReserveChunks:
       return {request.reserve_chunks().inode_id(), true, true};
+    case pb::SetRequest::kChangePageLease: {
+      const pb::ChangePageLease& change = request.change_page_lease();
+      const bool changes_attributes = change.action() == pb::ChangePageLease::START_WRITABLE ||
+                                      change.action() == pb::ChangePageLease::END ||
+                                      !change.fenced_lease_ids().empty();
+      return {change.inode_id(), true, changes_attributes};
+    }
     case pb::SetRequest::kSetExtendedAttribute:
       return {.inode_id = request.set_extended_attribute().inode_id(), .changes_attributes = true};
     case pb::SetRequest::kSetAttributes: {
@@ -121,6 +128,9 @@ void grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& o
   const pb::StripeState& current = outcome.attributes().stripes();
   if (session_id == 0 || state.leases.find(key) != nullptr || current.append_pending() ||
       current.has_open_writes())
+    return;
+  // Buffered writes would bypass another session's page lease.
+  if (const Result<pb::Inode> inode = get_inode(state, inode_id); inode && inode->page_leases_size() > 1)
     return;
   if (outcome.attributes().has_stripes()) {
     // The new epoch tells a read that is in progress that a chunk holds buffered writes.

@@ -48,6 +48,7 @@ void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outco
   const std::uint64_t last_sequence = find_last_sequence(state, key, retry_id.sequence());
   if (last_sequence == retry_id.sequence() && is_enforced(SafetyRule::kCheckRetryRecord)) {
     outcome = get_record<pb::RetryRecord>(state.store, key).value_or(pb::RetryRecord()).outcome();
+    outcome.set_is_repeated(true);
     return;
   }
   if (last_sequence > retry_id.sequence() || retry_id.started_at() < state.get_counters().retry_floor()) {

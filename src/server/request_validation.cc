@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "layout/acl_limit.h"
+#include "layout/file_cache_rules.h"
 #include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
 #include "layout/slot_map.h"
@@ -40,6 +41,11 @@ Status authorize(const Request& request, Role role) {
   }
   // Readers take shared locks.
   if (request.has_set_file_locks() && !has_exclusive_lock(request.set_file_locks().locks())) return {};
+  if (request.has_list_watcher() ||
+      (request.has_change_page_lease() &&
+       request.change_page_lease().action() != pb::ChangePageLease::START_WRITABLE)) {
+    return {};
+  }
   if (role == Role::kReadOnlyClient &&
       (needs_retry_id(request) || request.has_resolve() || request.has_detach_directory() ||
        request.has_renew_write_lease() || request.has_release_write_lease())) {
@@ -204,6 +210,8 @@ Status validate_fields(const Request& request, std::size_t payload_size) {
       return validate_acl_sizes(request.set_attributes());
     case Request::kAnnounceMove:
       return validate_name(request.announce_move().name());
+    case Request::kChangePageLease:
+      return require(request.change_page_lease().bounds_size() <= kMaxPageBoundCount, "too many page ranges");
     case Request::kSetFileLocks:
       return require(request.set_file_locks().locks_size() <= kMaxFileLockCount, "too many locks");
     case Request::kListWideDirectory: {
@@ -284,7 +292,8 @@ Status validate_timestamps(const Request& request, Timestamp wall_time) {
 bool needs_retry_id(const Request& request) {
   return request.has_execute() || request.has_prepare() || request.has_write_inode() ||
          request.has_write_chunk() || request.has_append() || request.has_reserve_chunks() ||
-         request.has_set_attributes() || request.has_set_extended_attribute() || request.has_set_file_locks();
+         request.has_set_attributes() || request.has_set_extended_attribute() ||
+         request.has_set_file_locks() || request.has_change_page_lease() || request.has_list_watcher();
 }
 
 std::optional<Slot> find_operation_slot(const Request& request) {
@@ -330,6 +339,12 @@ std::optional<Slot> find_operation_slot(const Request& request) {
       return get_slot(request.set_attributes().inode_id());
     case Request::kSetExtendedAttribute:
       return get_slot(request.set_extended_attribute().inode_id());
+    case Request::kChangePageLease:
+      return get_slot(request.change_page_lease().inode_id());
+    case Request::kRenewPageLease:
+      return get_slot(request.renew_page_lease());
+    case Request::kListWatcher:
+      return get_slot(request.list_watcher().inode_id());
     case Request::kSetFileLocks:
       return get_slot(request.set_file_locks().inode_id());
     case Request::kFindLockConflict:

@@ -8,6 +8,7 @@
 #include "namespace/garbage.h"
 #include "namespace/inodes.h"
 #include "namespace/leases.h"
+#include "namespace/page_leases.h"
 #include "namespace/retry_records.h"
 #include "namespace/stripe_state.h"
 #include "namespace/transactions.h"
@@ -56,6 +57,7 @@ Status SetStateMachine::apply_mutation(const pb::SetCommand& command, std::uint3
     return ErrorCode::kBlocked;
   }
   SHOAL_TRY(check_writer_locks(state_, request));
+  SHOAL_TRY(check_page_lease(state_, request));
   switch (request.operation_case()) {
     case pb::SetRequest::kExecute:
       return execute_steps(state_, request.execute(), payload_size, outcome);
@@ -71,6 +73,10 @@ Status SetStateMachine::apply_mutation(const pb::SetCommand& command, std::uint3
       return reserve_chunks(state_, request.reserve_chunks(), outcome);
     case pb::SetRequest::kSetAttributes:
       return set_attributes(state_, request.set_attributes(), outcome);
+    case pb::SetRequest::kChangePageLease:
+      return change_page_lease(state_, request, outcome);
+    case pb::SetRequest::kListWatcher:
+      return list_watcher(state_, request);
     case pb::SetRequest::kSetFileLocks:
       return set_file_locks(state_, request.set_file_locks(), request.retry_id());
     case pb::SetRequest::kSetExtendedAttribute:

@@ -1,0 +1,188 @@
+#include "client/file_watches.h"
+
+#include "client/file_cache.h"
+#include "client/session.h"
+#include "layout/protocol_limits.h"
+#include "routing/chunk_content.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kRenewalCheckPeriod = kShortWatchTerm / 5;
+constexpr Duration kListingAge = 2s;
+constexpr std::size_t kCreationCapacity = 1024;
+constexpr std::uint32_t kMaxPrefetchedSize = 32 * kKiB;
+
+}  // namespace
+
+FileWatches::FileWatches(Session& session) : session_(session), creations_(kCreationCapacity) {}
+
+void FileWatches::add_interest(pb::SetRequest& mutation) const {
+  if (!watches_creations_ || !mutation.has_execute()) return;
+  mutation.mutable_watch_interest();
+  mutation.set_session_id(session_.id);
+}
+
+void FileWatches::record_creation(const pb::Outcome& outcome, MonotonicTime send_time) {
+  const InodeId inode_id = outcome.attributes().inode_id();
+  if (outcome.is_watched() && creations_.find(inode_id) == nullptr)
+    creations_[inode_id] = Creation{session_.import_attributes(outcome.attributes()), send_time};
+}
+
+Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache> cache,
+                                      WatchOptions options) {
+  const MonotonicTime now = session_.get_loop().now();
+  if (!watches_.contains(inode_id))
+    watches_[inode_id] = std::make_shared<Watch>(Watch{.inode_id = inode_id,
+                                                       .cache = std::move(cache),
+                                                       .start_time = now,
+                                                       .renewal_time = now + kShortWatchTerm});
+  const std::shared_ptr<Watch> watch = watches_[inode_id];
+  watch->is_optional &= options.is_optional;
+  if (renewal_task_.empty()) renewal_task_.spawn(renew_periodically());
+  if (std::optional<Creation>* recorded = creations_.find(inode_id)) {
+    if (const std::optional<Creation> creation = std::exchange(*recorded, std::nullopt))
+      co_await apply_grant(watch, creation->attributes, creation->send_time, /*is_long=*/false);
+  }
+  if (now < watch->expiry_time) co_return {};
+  co_return co_await request_watch(watch, options.reads_content);
+}
+
+void FileWatches::stop_watch(InodeId inode_id) {
+  const auto watch = watches_.extract(inode_id);
+  if (!watch) return;
+  watch.mapped()->cache.reset();
+  if (watch.mapped()->is_listed) session_.start_cleanup(set_listed(watch.mapped(), false));
+}
+
+Task<> FileWatches::set_listed(std::shared_ptr<Watch> watch, bool is_listed) {
+  watch->is_listed = is_listed;
+  pb::SetRequest request;
+  request.mutable_list_watcher()->set_inode_id(watch->inode_id);
+  request.mutable_list_watcher()->set_is_listed(is_listed);
+  const SetReply reply = co_await session_.call_mutation(get_slot(watch->inode_id), std::move(request));
+  if (reply.get_status()) watch->is_long = is_listed;
+}
+
+Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads_content) {
+  const bool is_long = watch->is_long;
+  pb::SetRequest request;
+  request.mutable_read_chunk()->set_inode_id(watch->inode_id);
+  request.mutable_read_chunk()->set_length(reads_content ? kMaxPrefetchedSize : 0);
+  const std::uint64_t write_lease_id = session_.get_write_lease_id(watch->inode_id);
+  request.set_write_lease_id(write_lease_id);
+  request.set_session_id(session_.id);
+  request.mutable_watch_interest()->set_is_long(is_long);
+  request.mutable_watch_interest()->set_is_optional(watch->is_optional);
+  const MonotonicTime send_time = session_.get_loop().now();
+  const SetReply reply = co_await session_.router.call_slot(get_slot(watch->inode_id), std::move(request));
+  if (!reply.get_status() || reply.response.is_watch_refused()) {
+    watch->start_time = watch->renewal_time = session_.get_loop().now() + kLongWatchTerm;
+    SHOAL_CO_TRY(reply.get_status());
+  }
+  const pb::Attributes& attributes = reply.response.outcome().attributes();
+  watch->is_long |= attributes.has_unlisted_watchers() && !watch->is_optional;
+  const std::shared_ptr<FileCache> cache = watch->cache.lock();
+  if (!cache) co_return {};
+  if (reads_content && attributes.size() <= kMaxPrefetchedSize && !attributes.has_writable_pages()) {
+    cache->add_content(session_.import_attributes(attributes).version,
+                       assemble_chunk_content(reply, {0, static_cast<std::uint32_t>(attributes.size())}));
+  }
+  if (!reply.response.is_watch_refused()) {
+    // Under this session's write lease, a renewal's attributes lack the buffered writes and bring no news.
+    std::optional<Attributes> imported;
+    if (write_lease_id == 0 || send_time >= watch->expiry_time)
+      imported = session_.import_attributes(attributes);
+    co_await apply_grant(watch, imported, send_time, is_long);
+  } else {
+    co_await cache->apply_attributes(session_.import_attributes(attributes));
+  }
+  co_return {};
+}
+
+Task<> FileWatches::apply_grant(std::shared_ptr<Watch> watch, std::optional<Attributes> attributes,
+                                MonotonicTime send_time, bool is_long) {
+  // Long watches are due at multiples of their period, so that they share requests.
+  constexpr Duration kLongPeriod = kLongWatchTerm / 2;
+  watch->renewal_time = send_time + (is_long ? kLongPeriod - send_time.time_since_epoch() % kLongPeriod
+                                             : 2 * kRenewalCheckPeriod);
+  watch->expiry_time = std::max(watch->expiry_time, send_time + (is_long ? kLongWatchTerm : kShortWatchTerm));
+  watch->is_renewing = false;
+  const std::shared_ptr<FileCache> cache = watch->cache.lock();
+  if (!cache) co_return;
+  cache->extend_watch(watch->expiry_time);
+  if (attributes) co_await cache->apply_attributes(*attributes);
+}
+
+Task<> FileWatches::renew_watch(std::shared_ptr<Watch> watch) {
+  if (watch->cache.expired()) co_return;
+  if (!watch->is_long && !watch->is_listed && session_.get_loop().now() - watch->start_time >= kListingAge) {
+    tasks_.spawn(set_listed(watch, true));
+  }
+  static_cast<void>(co_await request_watch(watch, /*reads_content=*/false));
+  watch->is_renewing = false;
+}
+
+Task<> FileWatches::renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batch) {
+  pb::SetRequest request;
+  request.set_session_id(session_.id);
+  request.mutable_watch_interest()->set_is_long(true);
+  const auto add_inode = [](pb::SetRequest& owner_request, const std::shared_ptr<Watch>& watch) {
+    owner_request.mutable_get_many_attributes()->add_inode_ids(watch->inode_id);
+  };
+  const MonotonicTime send_time = session_.get_loop().now();
+  const Result<std::vector<SetReply>> replies =
+      co_await session_.router.call_item_owners(batch, request, add_inode);
+  absl::flat_hash_map<InodeId, Attributes> granted;
+  for (const SetReply& reply : replies ? std::span(*replies) : std::span<const SetReply>()) {
+    for (const pb::Attributes& attributes : reply.response.many_attributes())
+      granted[attributes.inode_id()] = session_.import_attributes(attributes);
+  }
+  // The replies omit the inodes that are locked or have a write lease.
+  for (const auto& [slot, watch] : batch) {
+    tasks_.spawn(granted.contains(watch->inode_id)
+                     ? apply_grant(watch, granted[watch->inode_id], send_time, /*is_long=*/true)
+                     : renew_watch(watch));
+  }
+}
+
+Task<> FileWatches::renew_periodically() {
+  while (!watches_.empty()) {
+    co_await sleep_for(session_.get_loop(), kRenewalCheckPeriod);
+    const MonotonicTime now = session_.get_loop().now();
+    std::map<SetId, std::multimap<Slot, std::shared_ptr<Watch>>> batches;
+    std::vector<std::shared_ptr<Watch>> short_watches;
+    for (const auto& [inode_id, watch] : watches_) {
+      if (watch->is_renewing || now < watch->renewal_time) continue;
+      if (watch->is_long) {
+        auto& batch = batches[session_.layout.get_slot_map().find_owner(get_slot(inode_id)).set_id];
+        if (std::ssize(batch) == kMaxBatchItemCount) continue;
+        batch.emplace(get_slot(inode_id), watch);
+      } else {
+        short_watches.push_back(watch);
+      }
+      watch->is_renewing = true;
+    }
+    for (std::shared_ptr<Watch>& watch : short_watches) tasks_.spawn(renew_watch(std::move(watch)));
+    for (auto& [set_id, batch] : batches) tasks_.spawn(renew_batch(std::move(batch)));
+  }
+}
+
+void FileWatches::handle_change(const pb::Recall& change) { tasks_.spawn(apply_change(change)); }
+
+Task<> FileWatches::apply_change(pb::Recall change) {
+  const auto watch = watches_.find(change.inode_id());
+  if (const std::shared_ptr<FileCache> cache =
+          watch == watches_.end() ? nullptr : watch->second->cache.lock()) {
+    change.mutable_acknowledgement()->clear_ended_grant_id();
+    co_await cache->apply_attributes(session_.import_attributes(change.changed_attributes()));
+  } else {
+    creations_[change.inode_id()].reset();
+  }
+  pb::SetRequest request;
+  request.set_session_id(session_.id);
+  *request.mutable_acknowledge_recall() = change.acknowledgement();
+  session_.send_cleanup(get_slot(change.inode_id()), std::move(request));
+}
+
+}  // namespace shoal

@@ -1,0 +1,76 @@
+// A session's watches, which tell its FileCaches of other sessions' changes; see server/file_watch_manager.h.
+//
+// A watch begins with the short term, so a file that is open briefly costs no log entry. Later it is listed
+// in the inode, and renewed with one request for each replica set.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/types.h"
+#include "common/generation_cache.h"
+#include "routing/router.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class FileCache;
+class Session;
+
+struct WatchOptions {
+  bool is_optional = false;    // The server refuses the watch if the file has many.
+  bool reads_content = false;  // A small file's content is fetched with the same request.
+};
+
+class FileWatches {
+ public:
+  explicit FileWatches(Session& session);
+
+  // From now on, the creation of a regular file also starts a watch, for start_watch to adopt.
+  void enable_creation_watches() { watches_creations_ = true; }
+  void add_interest(pb::SetRequest& mutation) const;
+  void record_creation(const pb::Outcome& outcome, MonotonicTime send_time);
+
+  // Sends no request if the file has a valid watch. Call stop_watch even if it fails.
+  Task<Status> start_watch(InodeId inode_id, std::weak_ptr<FileCache> cache, WatchOptions options);
+  void stop_watch(InodeId inode_id);
+
+  void handle_change(const pb::Recall& change);
+
+ private:
+  struct Watch {
+    InodeId inode_id = 0;
+    std::weak_ptr<FileCache> cache;
+    MonotonicTime start_time;
+    MonotonicTime renewal_time;
+    MonotonicTime expiry_time;
+    bool is_optional = true;
+    bool is_listed = false;  // Or may be.
+    bool is_long = false;
+    bool is_renewing = false;
+  };
+
+  struct Creation {
+    Attributes attributes;
+    MonotonicTime send_time;
+  };
+
+  Task<Status> request_watch(std::shared_ptr<Watch> watch, bool reads_content);
+  static Task<> apply_grant(std::shared_ptr<Watch> watch, std::optional<Attributes> attributes,
+                            MonotonicTime send_time, bool is_long);
+  Task<> set_listed(std::shared_ptr<Watch> watch, bool is_listed);
+  Task<> renew_watch(std::shared_ptr<Watch> watch);
+  Task<> renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batch);
+  Task<> renew_periodically();
+  Task<> apply_change(pb::Recall change);
+
+  Session& session_;
+  bool watches_creations_ = false;
+  // No value if another session has changed the file, and the server has been told that it is not watched.
+  GenerationCache<InodeId, std::optional<Creation>> creations_;
+  std::map<InodeId, std::shared_ptr<Watch>> watches_;
+  TaskScope tasks_;
+  TaskScope renewal_task_;
+};
+
+}  // namespace shoal

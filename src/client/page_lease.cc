@@ -1,0 +1,244 @@
+#include "client/page_lease.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "client/lookup.h"
+
+namespace shoal {
+namespace {
+
+// The thread whose fault caused a fill needs this long to use the page. Without it, two mounts may both
+// starve.
+constexpr Duration kMinFillLifetime = 1ms;
+constexpr Duration kDeadlockTimeout = 2s;
+
+bool is_fill(PageLease::Purpose purpose) {
+  return purpose == PageLease::Purpose::kCleanFill || purpose == PageLease::Purpose::kWritableFill;
+}
+
+}  // namespace
+
+std::shared_ptr<PageLease> PageLease::get_instance(Session& session, InodeId inode_id) {
+  std::weak_ptr<PageLease>& registered = session.page_leases[inode_id];
+  std::shared_ptr<PageLease> lease = registered.lock();
+  if (!lease) registered = lease = std::make_shared<PageLease>(session, inode_id);
+  return lease;
+}
+
+PageLease::PageLease(Session& session, InodeId inode_id)
+    : session_(session), inode_id_(inode_id), changed_(session.get_loop()) {}
+
+PageLease::~PageLease() { session_.page_leases.erase(inode_id_); }
+
+PageRanges PageLease::get_held_pages() const {
+  if (is_lost_) return {};
+  PageRanges pages = to_page_ranges(lease_.bounds());
+  for (const PageRanges& vacated : vacated_pages_) pages -= vacated;
+  return pages;
+}
+
+bool PageLease::is_pinned(PageRange pages) const {
+  return std::ranges::any_of(pins_, [&](const PinnedRange& pin) { return contains(pin.pages, pages); });
+}
+
+bool PageLease::has_pin(const PageRanges& pages, bool only_fills) const {
+  return std::ranges::any_of(pins_, [&](const PinnedRange& pin) {
+    return (pin.is_fill || !only_fills) && intersects(pages, pin.pages);
+  });
+}
+
+PageLease::Pin PageLease::try_start_unleased_access() {
+  if (get_id() != 0 || is_starting_) return nullptr;
+  ++unleased_access_count_;
+  return {this, [this](void* /*pointer*/) {
+            if (--unleased_access_count_ == 0) changed_.notify_all();
+          }};
+}
+
+Task<Result<PageLease::Pin>> PageLease::pin_pages(PageRange pages, Purpose purpose) {
+  EventLoop& loop = session_.get_loop();
+  const MonotonicTime start_time = loop.now();
+  MonotonicTime unblocked_time = start_time;
+  while (!contains(get_held_pages(), pages) || (is_fill(purpose) && is_recalled(pages)) ||
+         (purpose == Purpose::kWritableFill && (is_starting_ || !is_writable()))) {
+    if (loop.now() - start_time >= session_.router.get_request_timeout())
+      co_return make_error(ErrorCode::kTimeout, "no page lease on inode {} at offset {}", inode_id_,
+                           pages.lower());
+    const bool can_deadlock =
+        purpose == Purpose::kTruncation || (purpose == Purpose::kAccess && is_unusable());
+    if (!can_deadlock || cache_removal_count_ == 0) unblocked_time = loop.now();
+    if (loop.now() - std::max(unblocked_time, last_removal_time_) >= kDeadlockTimeout)
+      co_return make_error(ErrorCode::kBusy,
+                           "a change of inode {} and a recall of its pages wait for each other", inode_id_);
+    SHOAL_CO_TRY(co_await request_pages(pages, purpose));
+  }
+  last_pin_time_ = loop.now();
+  const auto pin = pins_.insert(pins_.end(), {pages, is_fill(purpose)});
+  co_return Pin(this, [this, pin](void* /*pointer*/) {
+    if (pin->is_fill) last_fill_time_ = session_.get_loop().now();
+    pins_.erase(pin);
+    changed_.notify_all();
+  });
+}
+
+Task<Result<PageLease::Pin>> PageLease::pin_end_of_file() {
+  Pin pin;
+  for (std::uint64_t pinned_offset = UINT64_MAX;;) {
+    SHOAL_CO_ASSIGN(const pb::Attributes attributes, co_await fetch_attributes(session_, inode_id_));
+    if (attributes.size() >= pinned_offset) co_return pin;
+    pin.reset();
+    pinned_offset = attributes.size();
+    SHOAL_CO_ASSIGN(pin, co_await pin_pages(get_pages(pinned_offset), Purpose::kAccess));
+  }
+}
+
+Task<Status> PageLease::request_pages(PageRange pages, Purpose purpose) {
+  // A recall may wait for a kernel lock that a write or truncation holds, so those do not wait for the
+  // recall.
+  const bool is_vacated = std::ranges::any_of(
+      vacated_pages_, [&](const PageRanges& vacated) { return intersects(vacated, pages); });
+  if (is_starting_ || is_vacated || is_unusable() || (is_fill(purpose) && is_recalled(pages))) {
+    co_await changed_.wait_for(kPageRenewalPeriod);
+    co_return {};
+  }
+  if (get_id() == 0 || (purpose == Purpose::kWritableFill && !is_writable()))
+    co_return co_await start_lease(purpose == Purpose::kWritableFill);
+  // A recall can bring the grant before the reply does, and the pages must be used before they are released.
+  const auto status = std::make_shared<std::optional<Status>>();
+  session_.start_cleanup(acquire_pages(shared_from_this(), pages, status));
+  while (!*status && !contains(get_held_pages(), pages)) co_await changed_.wait();
+  co_return status->value_or(Status());
+}
+
+Task<> PageLease::acquire_pages(std::shared_ptr<PageLease> self, PageRange pages,
+                                std::shared_ptr<std::optional<Status>> status) {
+  const PageRanges ranges(pages);
+  ++self->acquisition_count_;
+  *status = co_await self->send_change(pb::ChangePageLease::ACQUIRE, ranges);
+  --self->acquisition_count_;
+  self->changed_.notify_all();
+}
+
+Task<Status> PageLease::start_lease(bool is_writable) {
+  is_starting_ = true;
+  const absl::Cleanup finish = [this] {
+    is_starting_ = false;
+    last_pin_time_ = session_.get_loop().now();
+    changed_.notify_all();
+  };
+  while (unleased_access_count_ != 0) co_await changed_.wait();
+  if (get_id() == 0) {
+    lease_.set_lease_id(session_.get_loop().generate_random() | 1U);
+    session_.start_cleanup(hold_lease(shared_from_this()));
+  }
+  const Status status =
+      co_await send_change(is_writable ? pb::ChangePageLease::START_WRITABLE : pb::ChangePageLease::START);
+  if (lease_.version() == 0) request_end();
+  co_return status;
+}
+
+// Succeeds also if the change should be repeated, possibly under a new lease.
+Task<Status> PageLease::send_change(pb::ChangePageLease::Action action, PageRanges pages) {
+  const std::uint64_t lease_id = get_id();
+  pb::SetRequest request;
+  request.set_write_lease_id(session_.get_write_lease_id(inode_id_));
+  pb::ChangePageLease& change = *request.mutable_change_page_lease();
+  change.set_inode_id(inode_id_);
+  change.set_lease_id(lease_id);
+  change.set_action(action);
+  *change.mutable_bounds() = to_page_bounds(pages);
+  const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
+  update_lease(reply.response.outcome().page_lease());
+  if (reply.get_status() || reply.get_code() == ErrorCode::kWouldBlock) co_return {};
+  if (lease_id == get_id()) handle_loss();
+  co_return reply.get_code() == ErrorCode::kLockExpired ? Status() : reply.get_status();
+}
+
+void PageLease::update_lease(const pb::PageLease& lease) {
+  if (lease.lease_id() != get_id() || lease.version() <= lease_.version()) return;
+  lease_ = lease;
+  if (is_fragmented(lease_)) request_end();
+  changed_.notify_all();
+}
+
+void PageLease::handle_loss() {
+  if (!std::exchange(is_lost_, true) && is_writable() && !is_ending_)
+    session_.get_loop().get_logger().warn("the page lease on inode {} has expired; unsynced stores are lost",
+                                          inode_id_);
+  request_end();
+}
+
+void PageLease::request_end() {
+  is_ending_ = get_id() != 0;
+  changed_.notify_all();
+}
+
+void PageLease::handle_recall(const pb::PageRecall& recall) {
+  update_lease(recall.lease());
+  if (recall.lease().lease_id() == get_id() && !is_ending_)
+    releases_.spawn(release_pages(to_page_ranges(recall.bounds())));
+}
+
+Task<> PageLease::vacate_pages(PageRanges pages) {
+  EventLoop& loop = session_.get_loop();
+  while (has_pin(pages, /*only_fills=*/true)) co_await changed_.wait();
+  if (loop.now() < last_fill_time_ + kMinFillLifetime)
+    co_await sleep_for(loop, last_fill_time_ + kMinFillLifetime - loop.now());
+  if (const std::shared_ptr<FileCache> cache = cache_.lock()) {
+    ++cache_removal_count_;
+    co_await cache->remove_pages(pages);
+    --cache_removal_count_;
+    last_removal_time_ = loop.now();
+  }
+  vacated_pages_.push_back(pages);
+  while (has_pin(pages, /*only_fills=*/false)) co_await changed_.wait();
+  co_await session_.flush_writes(inode_id_);
+}
+
+Task<> PageLease::release_pages(PageRanges pages) {
+  // The tasks that wait for these pages run first.
+  co_await sleep_for(session_.get_loop(), 0s);
+  pages = (pages & get_held_pages()) - recalled_pages_;
+  if (pages.empty()) co_return;
+  recalled_pages_ += pages;
+  co_await vacate_pages(pages);
+  static_cast<void>(co_await send_change(pb::ChangePageLease::RELEASE, pages));
+  vacated_pages_.remove(pages);
+  recalled_pages_ -= pages;
+  changed_.notify_all();
+}
+
+Task<> PageLease::hold_lease(std::shared_ptr<PageLease> self) {
+  TaskScope renewals;
+  renewals.spawn(self->renew_lease());
+  while (!self->is_ending_ || self->is_starting_ || !self->recalled_pages_.empty())
+    co_await self->changed_.wait();
+  self->releases_.cancel_all();
+  const PageRanges all_pages(get_pages(0));
+  co_await self->vacate_pages(all_pages);
+  renewals.cancel_all();
+  static_cast<void>(co_await self->send_change(pb::ChangePageLease::END));
+  self->lease_.Clear();
+  self->vacated_pages_.clear();
+  self->is_ending_ = self->is_lost_ = false;
+  self->changed_.notify_all();
+}
+
+Task<> PageLease::renew_lease() {
+  EventLoop& loop = session_.get_loop();
+  while (true) {
+    co_await sleep_for(loop, kPageRenewalPeriod);
+    if (lease_.version() == 0) continue;
+    pb::SetRequest request;
+    request.set_renew_page_lease(inode_id_);
+    request.set_page_lease_id(get_id());
+    request.set_session_id(session_.id);
+    const SetReply reply = co_await session_.router.call_slot(get_slot(inode_id_), std::move(request));
+    if (reply.get_code() == ErrorCode::kLockExpired) handle_loss();
+    const bool is_needed = reply.response.outcome().attributes().has_writable_pages() &&
+                           loop.now() - last_pin_time_ < kPageRenewalPeriod;
+    if (!is_needed && !is_writable() && !is_starting_ && acquisition_count_ == 0) request_end();
+  }
+}
+
+}  // namespace shoal

@@ -1,0 +1,116 @@
+// A session's page lease on one file, shared by its handles; see namespace/page_leases.h.
+//
+// No lease exists until the session's FileCache needs pages that a mapping could modify, or a server reports
+// that another session's does. From then on every access pins its pages, which a recall waits for. Invariant:
+// a task that waits for pages has pinned none, and no release waits for an acquisition.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "client/file_cache.h"
+#include "client/session.h"
+
+namespace shoal {
+
+class PageLease : public std::enable_shared_from_this<PageLease> {
+ public:
+  enum class Purpose : std::uint8_t {
+    kAccess,
+    // The FileCache cannot write back during it, so it fails with kBusy if it waits in a cycle with a recall.
+    kTruncation,
+    kCleanFill,  // The FileCache keeps the pages.
+    kWritableFill,
+  };
+
+  // Keeps pages from being released while it exists. The PageLease outlives it.
+  using Pin = std::shared_ptr<void>;
+
+  static std::shared_ptr<PageLease> get_instance(Session& session, InodeId inode_id);
+  PageLease(Session& session, InodeId inode_id);
+  PageLease(const PageLease&) = delete;
+  PageLease& operator=(const PageLease&) = delete;
+  ~PageLease();
+
+  void set_cache(std::weak_ptr<FileCache> cache) { cache_ = std::move(cache); }
+
+  // Runs the task that `start` returns, and again with `pages` pinned if it fails with kWouldBlock.
+  // No `pages` stands for those from the end of the file on.
+  template <typename Start>
+  std::invoke_result_t<Start> run_access(std::optional<PageRange> pages, Start start,
+                                         Purpose purpose = Purpose::kAccess) {
+    if (const Pin access = try_start_unleased_access()) {
+      auto result = co_await start();
+      if (result.code() != ErrorCode::kWouldBlock) co_return result;
+    }
+    Task<Result<Pin>> pinning = pages ? pin_pages(*pages, purpose) : pin_end_of_file();
+    SHOAL_CO_ASSIGN(const Pin pin, co_await pinning);
+    co_return co_await start();
+  }
+  // Returns null if a lease is needed. Otherwise no lease starts while the result exists.
+  Pin try_start_unleased_access();
+  Task<Result<Pin>> pin_pages(PageRange pages, Purpose purpose);
+
+  // For changes to carry. 0 without a lease.
+  [[nodiscard]] std::uint64_t get_id() const { return lease_.lease_id(); }
+  [[nodiscard]] bool is_writable() const { return lease_.is_writable(); }
+  [[nodiscard]] PageRanges get_held_pages() const;
+  [[nodiscard]] bool is_pinned(PageRange pages) const;
+
+  // Releases every page in the background. A later access starts a new lease.
+  void request_end();
+  void handle_recall(const pb::PageRecall& recall);
+
+ private:
+  struct PinnedRange {
+    PageRange pages;
+    bool is_fill = false;
+  };
+
+  // The lease cannot acquire pages, and is ending.
+  [[nodiscard]] bool is_unusable() const {
+    return is_lost_ || is_fragmented(lease_) || (is_ending_ && lease_.version() == 0);
+  }
+  [[nodiscard]] bool is_recalled(PageRange pages) const {
+    return is_ending_ || intersects(recalled_pages_, pages);
+  }
+  [[nodiscard]] bool has_pin(const PageRanges& pages, bool only_fills) const;
+  // The pin keeps other sessions from changing the size.
+  Task<Result<Pin>> pin_end_of_file();
+  // Sends the request that `pages` need next, or waits for a change.
+  Task<Status> request_pages(PageRange pages, Purpose purpose);
+  static Task<> acquire_pages(std::shared_ptr<PageLease> self, PageRange pages,
+                              std::shared_ptr<std::optional<Status>> status);
+  Task<Status> start_lease(bool is_writable);
+  Task<Status> send_change(pb::ChangePageLease::Action action, PageRanges pages = {});
+  void update_lease(const pb::PageLease& lease);
+  void handle_loss();
+  // Returns once `pages` are unused and their writes are saved. They are no longer held then.
+  Task<> vacate_pages(PageRanges pages);
+  Task<> release_pages(PageRanges pages);
+  // Owns the object, which may outlive its handles, until the lease has ended.
+  static Task<> hold_lease(std::shared_ptr<PageLease> self);
+  Task<> renew_lease();
+
+  Session& session_;
+  InodeId inode_id_;
+  std::weak_ptr<FileCache> cache_;
+  pb::PageLease lease_;  // The newest version seen.
+  bool is_starting_ = false;
+  bool is_ending_ = false;
+  bool is_lost_ = false;
+  std::size_t unleased_access_count_ = 0;
+  std::size_t acquisition_count_ = 0;
+  std::size_t cache_removal_count_ = 0;
+  std::list<PinnedRange> pins_;
+  PageRanges recalled_pages_;            // They are not filled any more.
+  std::list<PageRanges> vacated_pages_;  // One item for each release in progress.
+  MonotonicTime last_pin_time_;
+  MonotonicTime last_fill_time_;
+  MonotonicTime last_removal_time_;
+  Notifier changed_;
+  TaskScope releases_;
+};
+
+}  // namespace shoal

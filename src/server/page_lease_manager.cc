@@ -1,0 +1,112 @@
+#include "server/page_lease_manager.h"
+
+#include "layout/page_ranges.h"
+#include "namespace/inodes.h"
+#include "namespace/page_leases.h"
+#include "rpc/message_codec.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kRecallRepeatPeriod = 200ms;
+constexpr int kRecallRepeatCount = 5;
+// A live holder needs a few periods to find a new leader.
+constexpr int kMaxInheritedRenewalCount = kMaxMissedPageRenewalCount - 3;
+// A holder that is forgotten gets a new timeout when its pages are needed.
+constexpr int kForgottenRenewalCount = 900;
+
+}  // namespace
+
+PageLeaseManager::PageLeaseManager(LeaderContext& context, Transport& transport, MutationProposer& proposer)
+    : context_(context), transport_(transport), proposer_(proposer), lease_changed_(context.loop) {
+  tasks_.spawn(count_missed_renewals());
+}
+
+Task<> PageLeaseManager::count_missed_renewals() {
+  while (true) {
+    co_await sleep_for(context_.loop, kPageRenewalPeriod);
+    for (auto& [lease_id, holder] : holders_) ++holder.missed_renewal_count;
+    std::erase_if(holders_,
+                  [](const auto& item) { return item.second.missed_renewal_count > kForgottenRenewalCount; });
+  }
+}
+
+Status PageLeaseManager::renew_lease(ConnectionId connection_id, const pb::SetRequest& request,
+                                     pb::Outcome& outcome) {
+  const Result<pb::Inode> inode = get_inode(context_.state, request.renew_page_lease());
+  if (!inode || find_page_lease(*inode, request.page_lease_id()) == nullptr) return ErrorCode::kLockExpired;
+  holders_[request.page_lease_id()] = {request.session_id(), connection_id};
+  *outcome.mutable_attributes() = inode->attributes();
+  return {};
+}
+
+bool PageLeaseManager::recall_conflicts(pb::ChangePageLease& request, RecalledVersions& recalled) {
+  const Result<pb::Inode> inode = get_inode(context_.state, request.inode_id());
+  if (!inode) return true;
+  const bool is_started = find_page_lease(*inode, request.lease_id()) != nullptr;
+  const bool needs_space = !is_started && inode->page_leases_size() >= kMaxPageLeaseCount;
+  const PageRanges pages = is_started ? to_page_ranges(request.bounds()) : PageRanges();
+  std::vector<std::uint64_t> silent_ids;
+  request.clear_silent_leases();
+  for (const pb::PageLease& lease : inode->page_leases()) {
+    const bool is_conflicting =
+        lease.lease_id() != request.lease_id() && intersects(to_page_ranges(lease.bounds()), pages);
+    const int inherited_count = std::min<int>(lease.missed_renewal_count(), kMaxInheritedRenewalCount);
+    const Holder& holder =
+        holders_.try_emplace(lease.lease_id(), Holder{.missed_renewal_count = inherited_count}).first->second;
+    if (holder.missed_renewal_count >= kMaxMissedPageRenewalCount) {
+      if (is_conflicting || needs_space) silent_ids.push_back(lease.lease_id());
+      continue;
+    }
+    if (!is_conflicting) continue;
+    pb::PageLease& silent_lease = *request.add_silent_leases();
+    silent_lease.set_lease_id(lease.lease_id());
+    silent_lease.set_missed_renewal_count(holder.missed_renewal_count);
+    if (holder.connection_id == 0 ||
+        std::exchange(recalled[lease.lease_id()], lease.version()) == lease.version()) {
+      continue;
+    }
+    pb::Recall recall;
+    recall.set_session_id(holder.session_id);
+    recall.set_inode_id(request.inode_id());
+    *recall.mutable_pages()->mutable_lease() = lease;
+    *recall.mutable_pages()->mutable_bounds() = request.bounds();
+    transport_.push(holder.connection_id, Service::kClient, encode_message(recall));
+  }
+  if (!request.silent_leases().empty() || (needs_space && silent_ids.empty())) return false;
+  request.mutable_fenced_lease_ids()->Assign(silent_ids.begin(), silent_ids.end());
+  return true;
+}
+
+Task<> PageLeaseManager::wait_for_conflicts(pb::SetRequest& request) {
+  pb::ChangePageLease& change = *request.mutable_change_page_lease();
+  for (int index = 0; index < kRecallRepeatCount; ++index) {
+    RecalledVersions recalled;
+    const MonotonicTime repeat_time = context_.loop.now() + kRecallRepeatPeriod;
+    while (context_.loop.now() < repeat_time) {
+      if (!context_.state.check_ownership(request)) co_return;
+      if (!proposed_grants_.contains(change.inode_id()) && recall_conflicts(change, recalled)) co_return;
+      co_await lease_changed_.wait_for(repeat_time - context_.loop.now());
+    }
+  }
+}
+
+Task<> PageLeaseManager::change_lease(ConnectionId connection_id, pb::SetRequest& request,
+                                      pb::SetResponse& response) {
+  pb::ChangePageLease& change = *request.mutable_change_page_lease();
+  change.clear_fenced_lease_ids();
+  change.clear_silent_leases();
+  holders_[change.lease_id()] = {request.retry_id().session_id(), connection_id};
+  if (change.action() == pb::ChangePageLease::RELEASE || change.action() == pb::ChangePageLease::END) {
+    co_await proposer_.propose(request, {}, response);
+    if (change.action() == pb::ChangePageLease::END) holders_.erase(change.lease_id());
+  } else {
+    co_await wait_for_conflicts(request);
+    const auto grant = proposed_grants_.insert(change.inode_id());
+    co_await proposer_.propose(request, {}, response);
+    proposed_grants_.erase(grant);
+  }
+  lease_changed_.notify_all();
+}
+
+}  // namespace shoal

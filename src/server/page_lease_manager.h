@@ -1,0 +1,45 @@
+// The leader's part of page leases: it recalls the pages that a request needs, and has silent holders fenced.
+// See namespace/page_leases.h for the logged part, which alone decides safety.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "server/mutation_proposer.h"
+
+namespace shoal {
+
+class PageLeaseManager {
+ public:
+  PageLeaseManager(LeaderContext& context, Transport& transport, MutationProposer& proposer);
+
+  // Proposes a ChangePageLease once no live lease conflicts with it, or after a timeout.
+  Task<> change_lease(ConnectionId connection_id, pb::SetRequest& request, pb::SetResponse& response);
+  // Fails with kLockExpired if the lease has been fenced.
+  Status renew_lease(ConnectionId connection_id, const pb::SetRequest& request, pb::Outcome& outcome);
+
+ private:
+  struct Holder {
+    std::uint64_t session_id = 0;
+    ConnectionId connection_id = 0;
+    int missed_renewal_count = 0;  // A count of periods, so that a pause of the leader adds at most 1.
+  };
+
+  // What a waiting request has recalled: the version of each lease, by its id.
+  using RecalledVersions = std::map<std::uint64_t, std::uint64_t>;
+
+  // Returns false if a live lease conflicts. Otherwise `request` names the silent ones.
+  bool recall_conflicts(pb::ChangePageLease& request, RecalledVersions& recalled);
+  Task<> wait_for_conflicts(pb::SetRequest& request);
+  Task<> count_missed_renewals();
+
+  LeaderContext& context_;
+  Transport& transport_;
+  MutationProposer& proposer_;
+  std::map<std::uint64_t, Holder> holders_;  // By lease id.
+  std::multiset<InodeId> proposed_grants_;   // Other requests for these files wait, and so keep their order.
+  Notifier lease_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal
