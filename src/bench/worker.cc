@@ -24,7 +24,7 @@ Worker::Worker(RunState& run, ThreadState& thread, std::size_t index, FileSystem
       random_key_(derive_key(run.seed, index)) {}
 
 Task<Status> Worker::run_timed_phase(const WorkerFunction& run_iteration) {
-  next_arrival_time_ = get_current_time();
+  next_arrival_time_ = read_monotonic_clock();
   if (is_open_loop()) schedule_next_arrival();
   while (run_.is_timing && !has_ended_iterations_ &&
          index_ + iteration_index_ * run_.worker_count < run_.max_iteration_count) {
@@ -69,7 +69,7 @@ Task<MonotonicTime> Worker::wait_for_arrival() {
   const MonotonicTime arrival_time = next_arrival_time_;
   if (!run_.is_timing) co_return arrival_time;
   schedule_next_arrival();
-  const Duration delay = arrival_time - get_current_time();
+  const Duration delay = arrival_time - read_monotonic_clock();
   if (delay > 0ns) co_await thread_.stop_requested.wait_for(delay);
   co_return arrival_time;
 }
@@ -80,7 +80,7 @@ void Worker::record_start() {
 
 void Worker::record_operation(OperationKind kind, MonotonicTime arrival_time, MonotonicTime start_time,
                               bool has_succeeded, std::uint64_t byte_count) {
-  const MonotonicTime end_time = get_current_time();
+  const MonotonicTime end_time = read_monotonic_clock();
   const MonotonicTime last_success_time = run_.last_success_time;
   if (has_succeeded && end_time - last_success_time > kOutageResolution) run_.last_success_time = end_time;
   const Duration outage = end_time - std::max(start_time, last_success_time);

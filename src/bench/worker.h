@@ -8,6 +8,7 @@
 #include "bench/file_system.h"
 #include "bench/measurements.h"
 #include "runtime/async.h"
+#include "runtime/monotonic_clock.h"
 
 namespace shoal::bench {
 
@@ -59,7 +60,7 @@ class Worker {
   template <typename T>
   Task<Result<T>> measure(OperationKind kind, Task<Result<T>> operation, std::uint64_t byte_count = 0) {
     const MonotonicTime arrival_time = is_open_loop() ? co_await wait_for_arrival() : MonotonicTime::max();
-    const MonotonicTime start_time = get_current_time();
+    const MonotonicTime start_time = read_monotonic_clock();
     const bool is_timed = run_.is_timing;
     if (is_timed) record_start();
     Result<T> result = co_await operation;
@@ -74,8 +75,6 @@ class Worker {
   void record_verified_file();
 
  private:
-  static MonotonicTime get_current_time() { return std::chrono::steady_clock::now(); }
-
   [[nodiscard]] bool is_open_loop() const { return run_.operations_per_second > 0; }
   [[nodiscard]] std::chrono::duration<double> get_mean_arrival_interval() const;
   void schedule_next_arrival();

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "runtime/machine_load.h"
+#include "runtime/monotonic_clock.h"
 #include "runtime/timer_queue.h"
 
 namespace shoal {
@@ -135,7 +136,7 @@ class AsioEventLoop::Implementation {
   void run_iteration() {
     wait_for_events();
     // Read before any callback, so that a timer which this iteration starts runs after its output.
-    const MonotonicTime start_time = std::chrono::steady_clock::now();
+    const MonotonicTime start_time = read_monotonic_clock();
     queues.ready.run_generation();
     run_expired_timers(start_time);
     run_posted_callbacks();
@@ -147,7 +148,7 @@ class AsioEventLoop::Implementation {
   }
 
   Duration get_spin_duration() {
-    const MonotonicTime time = std::chrono::steady_clock::now();
+    const MonotonicTime time = read_monotonic_clock();
     const Duration duration = spin_policy.get_spin_duration(time, expected_completion_count > 0);
     return duration > 0s && machine_load_.has_spare_core(time) ? duration : 0s;
   }
@@ -191,7 +192,7 @@ class AsioEventLoop::Implementation {
   }
 
   [[nodiscard]] bool has_expired_timer() const {
-    return timers.get_earliest_deadline() < std::chrono::steady_clock::now();
+    return timers.get_earliest_deadline() < read_monotonic_clock();
   }
 
   // Moving the kernel timer exits a virtual machine, so a loop that has input does not do it.
@@ -206,7 +207,7 @@ class AsioEventLoop::Implementation {
   // The kernel timer is only ever moved to an earlier time, so a cancelled timer costs at most one wakeup.
   void arm_wakeup_timer() {
     wakeup_time_ = timers.get_earliest_deadline();
-    wakeup_timer_.expires_at(wakeup_time_);
+    wakeup_timer_.expires_after(wakeup_time_ - read_monotonic_clock());
     wakeup_timer_.async_wait([this](error_code error) {
       if (!error) wakeup_time_ = MonotonicTime::max();
     });
@@ -294,7 +295,7 @@ void AsioEventLoop::add_expected_completions(int count) {
 
 Duration AsioEventLoop::get_wait_time() const { return implementation_->spin_policy.get_total_wait(); }
 
-MonotonicTime AsioEventLoop::now() const { return std::chrono::steady_clock::now(); }
+MonotonicTime AsioEventLoop::now() const { return read_monotonic_clock(); }
 
 std::uint64_t AsioEventLoop::get_wall_time_ns() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();

@@ -4,6 +4,8 @@
 #include <thread>
 #include <utility>
 
+#include "runtime/monotonic_clock.h"
+
 namespace shoal {
 namespace {
 
@@ -20,8 +22,6 @@ constexpr int kShortSpinDivisor = 4;
 // A long spin must catch this share of the events that a short one misses.
 constexpr double kMinLongSpinHitRate = 0.35;
 
-MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
-
 void add_sample(Duration& mean, Duration sample) {
   mean = std::min(mean + (std::min(sample, kMaxSample) - mean) / kAveragedSampleCount, kMaxSample);
 }
@@ -32,7 +32,7 @@ bool poll_until_timeout(SpinPolicy& policy, MonotonicTime start_time, Duration t
   for (MonotonicTime time = start_time; time - start_time < timeout;) {
     if (poll()) return true;
     std::this_thread::yield();
-    const MonotonicTime previous_time = std::exchange(time, get_time());
+    const MonotonicTime previous_time = std::exchange(time, read_monotonic_clock());
     if (time - previous_time >= kContentionThreshold) {
       policy.record_contention(previous_time, time);
       break;
@@ -72,9 +72,9 @@ void SpinPolicy::record_contention(MonotonicTime start_time, MonotonicTime end_t
 
 void spin_then_block(SpinPolicy& policy, Duration spin_duration, absl::FunctionRef<bool()> poll,
                      absl::FunctionRef<void()> block) {
-  const MonotonicTime start_time = get_time();
+  const MonotonicTime start_time = read_monotonic_clock();
   if (!poll_until_timeout(policy, start_time, spin_duration, poll)) block();
-  policy.record_wait(start_time, get_time());
+  policy.record_wait(start_time, read_monotonic_clock());
 }
 
 }  // namespace shoal
