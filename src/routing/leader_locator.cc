@@ -5,6 +5,7 @@
 #include "layout/outcome.h"
 #include "routing/layout_merge.h"
 #include "rpc/message_codec.h"
+#include "runtime/timer_queue.h"
 
 namespace shoal {
 namespace {
@@ -49,7 +50,8 @@ LeaderLocator::SetState& LeaderLocator::get_state(SetId set_id) {
 }
 
 Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message request, Duration timeout,
-                                        pb::SetResponse& response, std::vector<Bytes>& payloads) {
+                                        Duration max_duration, pb::SetResponse& response,
+                                        std::vector<Bytes>& payloads) {
   SetState& state = get_state(set_id);
   if (state.leader.empty()) {
     co_await wait_for_leader(set_id, state);
@@ -58,11 +60,17 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   Attempt attempt(loop_, state.leader);
   const Address& address = attempt.address;
   const MonotonicTime send_time = loop_.now();
-  if (state.attempts.empty()) state.last_progress = state.last_reply = send_time;
+  if (state.attempts.empty()) {
+    state.last_progress = state.last_reply = send_time;
+    state.is_leader_slow = false;
+  }
+  attempt.deadline = compute_deadline(send_time, max_duration);
   state.attempts.push_back(attempt);
   if (!state.is_watched) tasks_.spawn(watch_for_silence(set_id, state));
-  transport_.start_call(address, channel, Service::kSet, std::move(request), timeout, attempt.reply);
+  transport_.start_call(address, channel, Service::kSet, std::move(request), std::min(timeout, max_duration),
+                        attempt.reply);
   Result<Message> reply = co_await attempt.reply.get_future();
+  state.is_leader_slow = false;
 
   // Another server has accepted this process's credential, so a rejection is a fault of this one. It is no
   // result of the request either, which an earlier attempt may have committed.
@@ -166,23 +174,33 @@ void LeaderLocator::start_probe(SetId set_id, SetState& state, const Address& ad
   if (state.probed_addresses.insert(address).second) tasks_.spawn(probe_server(set_id, state, address));
 }
 
-Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address address) {
+Task<Result<pb::SetResponse>> LeaderLocator::send_probe(SetId set_id, Address address, bool is_long_poll) {
   pb::SetRequest request;
   request.set_volume_id(layout_.get_volume_id());
   request.set_set_id(set_id);
   request.set_layout_version(layout_.get_version());
   request.mutable_ping()->set_waits_for_leadership(true);
+  request.mutable_ping()->set_is_long_poll(is_long_poll);
+  const Duration timeout = kProbeTimeout + (is_long_poll ? kLongPollDuration : 0s);
+  const Result<Message> reply =
+      co_await transport_.call(address, Channel::kDefault, Service::kSet, encode_message(request), timeout);
+  if (reply.code() == ErrorCode::kUnavailable) get_state(set_id).last_failure = reply.error().message;
+  SHOAL_CO_TRY(reply);
+  SHOAL_CO_ASSIGN(pb::SetResponse response, decode_body<pb::SetResponse>(reply->body));
+  merge_received_layout(transport_, layout_, response.layout_delta());
+  co_return response;
+}
+
+Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address address) {
   const MonotonicTime send_time = loop_.now();
-  const Result<Message> reply = co_await transport_.call(address, Channel::kDefault, Service::kSet,
-                                                         encode_message(request), kProbeTimeout);
-  const Result<pb::SetResponse> response = reply ? decode_body<pb::SetResponse>(reply->body) : reply.error();
-  if (reply.code() == ErrorCode::kUnavailable) state.last_failure = reply.error().message;
-  if (response) merge_received_layout(transport_, layout_, response->layout_delta());
+  const Result<pb::SetResponse> response = co_await send_probe(set_id, address, /*is_long_poll=*/false);
   if (response && response->outcome().error_code() == 0) {
     state.last_progress = loop_.now();
     state.round_trip_time = state.last_progress - send_time;
+    state.is_leader_slow = state.leader == address;
     set_leader(state, address);
-  } else if (response && !response->leader_address().empty()) {
+  } else if (response && !response->leader_address().empty() &&
+             !(state.is_leader_slow && response->leader_address() == state.leader)) {
     // The leader may be a member that this layout no longer lists, or does not list yet.
     start_probe(set_id, state, response->leader_address());
     co_await sleep_for(loop_, 1ms);
@@ -190,18 +208,44 @@ Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address addres
   state.probed_addresses.erase(address);
 }
 
+bool LeaderLocator::watch_followers(SetId set_id, SetState& state) {
+  const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
+  if (replica_set == nullptr) return false;
+  for (const pb::ServerEndpoint& server : replica_set->servers()) {
+    if (server.address() != state.leader && state.successor_addresses.insert(server.address()).second)
+      tasks_.spawn(wait_for_succession(set_id, state, server.address()));
+  }
+  return state.successor_call_count > 0;
+}
+
+Task<> LeaderLocator::wait_for_succession(SetId set_id, SetState& state, Address address) {
+  const MonotonicTime next_call_time = loop_.now() + kMaxProbeInterval;
+  ++state.successor_call_count;
+  const Result<pb::SetResponse> response = co_await send_probe(set_id, address, /*is_long_poll=*/true);
+  --state.successor_call_count;
+  if (response && response->outcome().error_code() == 0) set_leader(state, address);
+  if (response ? response->leader_address() != state.leader : state.successor_call_count == 0)
+    state.is_leader_slow = false;
+  if (loop_.now() < next_call_time) co_await sleep_for(loop_, next_call_time - loop_.now());
+  state.successor_addresses.erase(address);
+}
+
 Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
   state.is_watched = true;
   while (!state.attempts.empty()) {
     const MonotonicTime time = loop_.now();
+    for (const Attempt& attempt : state.attempts) {
+      if (time >= attempt.deadline) attempt.reply.set_value(ErrorCode::kTimeout);
+    }
     const Duration probe_interval = std::min(state.last_progress - state.last_reply, kMaxProbeInterval);
     MonotonicTime check_time =
         state.last_progress +
         std::clamp(std::max(kSilenceLimitInRoundTrips * state.round_trip_time, probe_interval), kSilenceLimit,
                    kProbeTimeout);
     if (time >= check_time) {
-      start_search(set_id, state);
-      check_time = time + kSilenceLimit / 2;
+      const bool needs_search = !state.is_leader_slow || !watch_followers(set_id, state);
+      if (needs_search) start_search(set_id, state);
+      check_time = time + (needs_search ? kSilenceLimit / 2 : kSilenceLimit);
     }
     co_await sleep_for(
         loop_, std::chrono::ceil<SilenceCheckTick>(std::min(check_time, time + kSilenceLimit)) - time);

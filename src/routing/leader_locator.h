@@ -1,6 +1,8 @@
 // Tracks the leader of each replica set and delivers single attempts to it.
 // When a leader fails or is silent, one search per set finds the next; attempts wait for that search
 // instead of probing for themselves, and attempts in flight to the former leader are abandoned.
+// A leader that answers probes but keeps attempts waiting is not probed again. Its followers are asked
+// instead to answer when they replace it.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -16,14 +18,18 @@
 
 namespace shoal {
 
+// A member that does not become the leader answers a long poll after this time.
+constexpr Duration kLongPollDuration = 20s;
+
 class LeaderLocator {
  public:
   LeaderLocator(Transport& transport, VolumeLayout& layout, std::vector<Address> seed_addresses);
 
   // Sends `request` at most once and merges the reply's layout. Fails with kTimeout if the leader did not
   // answer, and with kNotLeader, after a delay where one is due, if the next attempt may follow at once.
+  // `timeout` excludes the time in the leader's admission queue, and `max_duration` includes it.
   Task<Status> call_leader(SetId set_id, Channel channel, Message request, Duration timeout,
-                           pb::SetResponse& response, std::vector<Bytes>& payloads);
+                           Duration max_duration, pb::SetResponse& response, std::vector<Bytes>& payloads);
 
   // From now on, keeps idle connections to all members of the sets in continued use, so that a new leader
   // does not face a handshake from every client at once.
@@ -41,6 +47,7 @@ class LeaderLocator {
     Attempt(EventLoop& loop, Address destination) : reply(loop), address(std::move(destination)) {}
     Promise<Result<Message>> reply;
     Address address;
+    MonotonicTime deadline;
   };
 
   struct SetState {
@@ -49,8 +56,11 @@ class LeaderLocator {
     bool may_follow_hint = true;  // Two servers may name each other; only a search breaks that cycle.
     bool is_searching = false;
     bool is_watched = false;
-    MonotonicTime last_reply;     // To an attempt, or the start of the first one in flight.
-    MonotonicTime last_progress;  // The same, or the leader's last answer to a probe.
+    bool is_leader_slow = false;            // It has answered a probe, and no attempt has ended since.
+    int successor_call_count = 0;           // In flight from wait_for_succession.
+    std::set<Address> successor_addresses;  // Those for which wait_for_succession runs.
+    MonotonicTime last_reply;               // To an attempt, or the start of the first one in flight.
+    MonotonicTime last_progress;            // The same, or the leader's last answer to a probe.
     MonotonicTime last_demand;
     std::optional<MonotonicTime> next_standby_time;
     Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.
@@ -69,6 +79,10 @@ class LeaderLocator {
   void probe_members(SetId set_id, SetState& state);
   void start_probe(SetId set_id, SetState& state, const Address& address);
   Task<> probe_server(SetId set_id, SetState& state, Address address);
+  Task<Result<pb::SetResponse>> send_probe(SetId set_id, Address address, bool is_long_poll);
+  // Returns true if a follower will report the end of the present leader's term.
+  bool watch_followers(SetId set_id, SetState& state);
+  Task<> wait_for_succession(SetId set_id, SetState& state, Address address);
   Task<> watch_for_silence(SetId set_id, SetState& state);
   void refresh_standby_connections(SetId set_id, SetState& state);
   Address choose_layout_source();

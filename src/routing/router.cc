@@ -27,6 +27,12 @@ Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& 
   return read.chunk_index() != 0 || request.has_write_chunk() ? Channel::kStream : Channel::kBulk;
 }
 
+// Other requests wait for these, while they hold admission budget: for a lease holder's writes, and for a
+// move.
+bool is_independent(const pb::SetRequest& request) {
+  return request.write_lease_id() != 0 || request.has_write_chunk() || request.has_import_batch();
+}
+
 }  // namespace
 
 SetReply make_reply(const Status& status) {
@@ -91,9 +97,11 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
 
     SetReply reply;
     ++statistics_.request_count;
-    const Status delivery = co_await locator_.call_leader(
-        request.set_id(), channel, encode_message(request, payloads),
-        std::min(attempt_timeout, remaining_time), reply.response, reply.payloads);
+    Message message = encode_message(request, payloads);
+    message.is_independent = is_independent(request);
+    const Status delivery =
+        co_await locator_.call_leader(request.set_id(), channel, std::move(message), attempt_timeout,
+                                      remaining_time, reply.response, reply.payloads);
     observe_clock(reply.response.clock());
     switch (delivery ? reply.get_code() : delivery.code()) {
       case ErrorCode::kTimeout:

@@ -53,6 +53,11 @@ void Connection::send_frame(const Frame& frame) {
   if (is_established()) schedule_flush();
 }
 
+void Connection::set_read_enabled(bool enabled) {
+  is_read_enabled_ = enabled;
+  watch_->set_read_enabled(enabled && !is_read_postponed_);
+}
+
 void Connection::close() {
   state_ = State::kClosed;
   observer_ = nullptr;
@@ -74,7 +79,7 @@ void Connection::fail(const Error& error) {
 
 void Connection::watch_socket() {
   watch_.reset();
-  watch_ = context_.loop.watch_descriptor(socket_.get(), [this] { shared_from_this()->read_socket(); });
+  watch_ = context_.loop.watch_descriptor(socket_.get(), [this] { shared_from_this()->handle_readable(); });
 }
 
 void Connection::start_setup_timer(Duration timeout, std::string_view operation) {
@@ -130,6 +135,19 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
   if (!send_queue_.empty()) schedule_flush();
   observer_->handle_established(session_->get_peer_role());
   if (const Status status = receive_ciphertext(step.input); !status) fail(status.error());
+}
+
+void Connection::handle_readable() {
+  if (!is_read_time_limited_ || context_.read_scheduler.may_read()) return read_socket();
+  is_read_postponed_ = true;
+  watch_->set_read_enabled(false);
+  context_.read_scheduler.postpone_read([self = shared_from_this()] { self->run_postponed_read(); });
+}
+
+void Connection::run_postponed_read() {
+  is_read_postponed_ = false;
+  if (!is_closed() && is_read_enabled_) read_socket();
+  if (!is_closed()) watch_->set_read_enabled(is_read_enabled_);
 }
 
 void Connection::read_socket() {

@@ -45,7 +45,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The message must be within the limits. Never calls the observer.
   void send_frame(const Frame& frame);
   // Requires an established connection.
-  void set_read_enabled(bool enabled) { watch_->set_read_enabled(enabled); }
+  void set_read_enabled(bool enabled);
+  // From now on, reads share the time that the context's ReadScheduler allows.
+  void limit_read_time() { is_read_time_limited_ = true; }
 
   // Discards unsent frames. The observer is not called again.
   void close();
@@ -55,9 +57,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool is_established() const { return state_ == State::kEstablished; }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
   [[nodiscard]] std::size_t get_unsent_size() const { return send_queue_.size() + unsent_ciphertext_.size(); }
+  [[nodiscard]] bool is_receiving_message() const { return parser_.is_within_message(); }
   // True while a message is partly received, or more than a TLS record is on its way to the peer.
   [[nodiscard]] bool is_transferring() const {
-    return parser_.is_within_message() || get_unacknowledged_size(socket_) > kMaxTlsRecordSize;
+    return is_receiving_message() || get_unacknowledged_size(socket_) > kMaxTlsRecordSize;
   }
 
  private:
@@ -71,6 +74,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start_handshake_step(std::string_view input);
   void finish_handshake_step(HandshakeStep& step);
 
+  void handle_readable();
+  void run_postponed_read();
   void read_socket();
   Status receive_ciphertext(std::string_view ciphertext);
   Status receive_plaintext(std::string_view plaintext);
@@ -85,6 +90,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   State state_ = State::kConnecting;
   bool is_flush_scheduled_ = false;  // Deferred, or waiting until the socket is writable.
   bool has_received_frame_ = false;
+  bool is_read_enabled_ = true;
+  bool is_read_time_limited_ = false;
+  bool is_read_postponed_ = false;
   FileDescriptor socket_;
   std::unique_ptr<DescriptorWatch> watch_;
   Timer setup_timer_;

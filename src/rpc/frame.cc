@@ -4,10 +4,13 @@
 
 namespace shoal {
 
+Frame make_signal_frame(const AdmissionSignal& signal) {
+  return {
+      .kind = FrameKind::kAdmission, .call_id = signal.call_id, .message = {.body = encode_signal(signal)}};
+}
+
 std::size_t get_message_size(const Message& message) {
-  std::size_t size = message.body.size();
-  for (const Bytes& payload : message.payloads) size += payload.size();
-  return size;
+  return message.body.size() + get_payload_size(message);
 }
 
 Status check_message_limits(std::uint64_t message_size, std::uint64_t payload_count) {
@@ -43,7 +46,7 @@ Result<FrameHeader> decode_frame_header(std::string_view bytes) {
     return make_error(ErrorCode::kUnsupported, "unsupported wire version {}, expected {}", version,
                       kWireVersion);
   }
-  if (header.kind < FrameKind::kRequest || header.kind > FrameKind::kKeepalive || flags != 0) {
+  if (header.kind < FrameKind::kRequest || header.kind > FrameKind::kAdmission || flags != 0) {
     return make_error(ErrorCode::kInvalidArgument, "malformed frame header: kind={} flags={}",
                       static_cast<int>(header.kind), flags);
   }

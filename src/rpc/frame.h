@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "rpc/admission_signal.h"
 #include "rpc/transport.h"
 
 namespace shoal {
@@ -18,6 +19,7 @@ enum class FrameKind : std::uint8_t {
   kNoResponse = 3,  // The request had no handler, or its Responder was destroyed.
   kOneWay = 4,
   kKeepalive = 5,
+  kAdmission = 6,  // The body is an AdmissionSignal.
 };
 
 struct FrameHeader {
@@ -34,6 +36,8 @@ struct Frame {
   std::uint64_t call_id = 0;
   Message message;
 };
+
+Frame make_signal_frame(const AdmissionSignal& signal);
 
 // Returns the size of the body and all payloads.
 std::size_t get_message_size(const Message& message);

@@ -16,13 +16,15 @@ constexpr std::size_t kReplyQueueFactor = 2;
 // The callable inside a Responder. It answers exactly once: if it is never called, with kNoResponse.
 class InboundLink::PendingResponse {
  public:
-  PendingResponse(InboundLink& link, const Frame& request)
+  PendingResponse(InboundLink& link, const Peer& peer, const Frame& request)
       : link_(link.weak_from_this()),
-        call_id_(request.call_id),
+        admission_(link.admission_.weak_from_this()),
+        peer_(peer),
         service_(request.service),
         cost_(kRequestOverhead + get_message_size(request.message) +
               request.message.payloads.size() * kPayloadOverhead) {
     link.unanswered_cost_ += cost_;
+    if (service_ == Service::kSet) link.admission_.start_request(peer, get_payload_size(request.message));
   }
   PendingResponse(PendingResponse&&) noexcept = default;
   PendingResponse& operator=(PendingResponse&&) = delete;
@@ -32,21 +34,25 @@ class InboundLink::PendingResponse {
 
  private:
   void respond(FrameKind kind, Message response) {
+    const std::size_t size = get_message_size(response);
     if (const auto link = std::exchange(link_, {}).lock()) {
-      link->send_response({kind, service_, call_id_, std::move(response)}, cost_);
+      link->send_response({kind, service_, peer_.call_id, std::move(response)}, cost_);
     }
+    if (const auto admission = std::exchange(admission_, {}).lock()) admission->finish_request(peer_, size);
   }
 
   std::weak_ptr<InboundLink> link_;
-  std::uint64_t call_id_;
+  std::weak_ptr<AdmissionController> admission_;
+  Peer peer_;
   Service service_;
   std::size_t cost_;
 };
 
-InboundLink::InboundLink(TransportContext& context, InboundLinkOwner& owner, ConnectionId connection_id,
-                         FileDescriptor socket)
+InboundLink::InboundLink(TransportContext& context, InboundLinkOwner& owner, AdmissionController& admission,
+                         ConnectionId connection_id, FileDescriptor socket)
     : context_(context),
       owner_(owner),
+      admission_(admission),
       remote_address_(get_remote_address(socket)),
       connection_(std::make_shared<Connection>(context, static_cast<ConnectionObserver&>(*this))),
       peer_{.connection_id = connection_id},
@@ -67,10 +73,17 @@ void InboundLink::push(Service service, Message message) {
   connection_->send_frame({FrameKind::kOneWay, service, 0, std::move(message)});
 }
 
+void InboundLink::send_signal(const AdmissionSignal& signal) {
+  connection_->send_frame(make_signal_frame(signal));
+}
+
+void InboundLink::fail(const Error& error) { connection_->shared_from_this()->fail(error); }
+
 void InboundLink::handle_handshake_request() { owner_.request_handshake(peer_.connection_id); }
 
 void InboundLink::handle_established(Role peer_role) {
   peer_.role = peer_role;
+  if (peer_role != Role::kServer) connection_->limit_read_time();
   is_handshake_running_ = false;
   owner_.finish_handshake();
 }
@@ -78,22 +91,31 @@ void InboundLink::handle_established(Role peer_role) {
 void InboundLink::handle_frame(Frame frame) {
   switch (frame.kind) {
     case FrameKind::kRequest: {
-      PendingResponse response(*this, frame);
-      return context_.dispatch_message(frame.service, Peer(peer_), std::move(frame.message),
-                                       std::move(response));
+      const Peer peer{peer_.connection_id, peer_.role, frame.call_id};
+      PendingResponse response(*this, peer, frame);
+      return context_.dispatch_message(frame.service, peer, std::move(frame.message), std::move(response));
     }
     case FrameKind::kOneWay:
       return context_.dispatch_message(frame.service, Peer(peer_), std::move(frame.message), nullptr);
     case FrameKind::kKeepalive:
       return connection_->send_frame({.kind = FrameKind::kKeepalive});
+    case FrameKind::kAdmission:
+      return handle_signal(frame);
     case FrameKind::kResponse:
     case FrameKind::kNoResponse:
       return connection_->fail({ErrorCode::kUnavailable, "received a response on an inbound connection"});
   }
 }
 
+void InboundLink::handle_signal(const Frame& frame) {
+  const Result<AdmissionSignal> signal = decode_signal(frame.call_id, frame.message.body.view());
+  const Status status = signal ? admission_.handle_signal(peer_.connection_id, *signal) : signal.error();
+  if (!status) fail(status.error());
+}
+
 // The peer's probes may be queued behind its data, so any input is acknowledged once in each interval.
 void InboundLink::handle_bytes_received() {
+  admission_.record_input(peer_.connection_id);
   if (connection_->get_unsent_size() == 0 &&
       context_.loop.now() - last_send_time_ >= context_.options.keepalive_interval) {
     connection_->send_frame({.kind = FrameKind::kKeepalive});

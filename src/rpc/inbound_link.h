@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "rpc/admission_controller.h"
 #include "rpc/connection.h"
 
 namespace shoal {
@@ -22,12 +23,15 @@ class InboundLinkOwner {
 
 class InboundLink final : public std::enable_shared_from_this<InboundLink>, private ConnectionObserver {
  public:
-  InboundLink(TransportContext& context, InboundLinkOwner& owner, ConnectionId connection_id,
-              FileDescriptor socket);
+  InboundLink(TransportContext& context, InboundLinkOwner& owner, AdmissionController& admission,
+              ConnectionId connection_id, FileDescriptor socket);
   ~InboundLink() override;
 
   void admit_handshake();
   void push(Service service, Message message);
+  void send_signal(const AdmissionSignal& signal);
+  // Closes the connection, and has the owner remove this link.
+  void fail(const Error& error);
 
  private:
   class PendingResponse;
@@ -39,6 +43,7 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   void handle_bytes_sent() override;
   void handle_failure(const Error& error) override;
 
+  void handle_signal(const Frame& frame);
   void send_response(Frame frame, std::size_t request_cost);
   bool is_within_limits(const Message& message);
   void update_flow_control();
@@ -46,6 +51,7 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
 
   TransportContext& context_;
   InboundLinkOwner& owner_;
+  AdmissionController& admission_;  // Owned through shared_ptr.
   const Address remote_address_;
   const std::shared_ptr<Connection> connection_;
   Peer peer_;

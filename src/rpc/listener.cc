@@ -14,7 +14,10 @@ Listener::Listener(TransportContext& context, FileDescriptor socket)
     : context_(context),
       socket_(std::move(socket)),
       watch_(context.loop.watch_descriptor(socket_.get(), [this] { accept_connections(); })),
-      retry_timer_(context.loop) {}
+      retry_timer_(context.loop),
+      admission_(std::make_shared<AdmissionController>(context.loop,
+                                                       static_cast<AdmissionControllerOwner&>(*this),
+                                                       context.options.admission_budget_bytes)) {}
 
 void Listener::push(ConnectionId connection_id, Service service, Message message) {
   const auto position = links_.find(connection_id);
@@ -50,8 +53,17 @@ void Listener::remove_link(ConnectionId connection_id, const Address& remote_add
   } else {
     context_.loop.get_logger().debug(message);
   }
+  admission_->remove_connection(connection_id);
   links_.erase(connection_id);
   if (context_.on_disconnect) context_.on_disconnect(connection_id);
+}
+
+void Listener::send_signal(ConnectionId connection_id, const AdmissionSignal& signal) {
+  links_.at(connection_id)->send_signal(signal);
+}
+
+void Listener::close_stalled_connection(ConnectionId connection_id) {
+  links_.at(connection_id)->fail({ErrorCode::kUnavailable, "the peer holds admission budget and is silent"});
 }
 
 void Listener::accept_connections() {
@@ -65,7 +77,7 @@ void Listener::accept_connections() {
     if (!*socket) return;
     const ConnectionId connection_id = ++context_.last_connection_id;
     links_.emplace(connection_id,
-                   std::make_shared<InboundLink>(context_, static_cast<InboundLinkOwner&>(*this),
+                   std::make_shared<InboundLink>(context_, static_cast<InboundLinkOwner&>(*this), *admission_,
                                                  connection_id, *std::move(socket)));
   }
 }

@@ -11,16 +11,19 @@
 
 namespace shoal {
 
-class Listener final : private InboundLinkOwner {
+class Listener final : private InboundLinkOwner, private AdmissionControllerOwner {
  public:
   Listener(TransportContext& context, FileDescriptor socket);
 
   void push(ConnectionId connection_id, Service service, Message message);
+  [[nodiscard]] AdmissionController& get_admission() const { return *admission_; }
 
  private:
   void request_handshake(ConnectionId connection_id) override;
   void finish_handshake() override;
   void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) override;
+  void send_signal(ConnectionId connection_id, const AdmissionSignal& signal) override;
+  void close_stalled_connection(ConnectionId connection_id) override;
 
   void admit_handshakes();
   void accept_connections();
@@ -30,6 +33,7 @@ class Listener final : private InboundLinkOwner {
   const FileDescriptor socket_;
   const std::unique_ptr<DescriptorWatch> watch_;
   Timer retry_timer_;
+  const std::shared_ptr<AdmissionController> admission_;  // A Responder refers to it weakly.
   absl::flat_hash_map<ConnectionId, std::shared_ptr<InboundLink>> links_;
   std::size_t pending_handshake_count_ = 0;
   std::deque<ConnectionId> handshake_requests_;  // Not yet admitted. Some may have closed.

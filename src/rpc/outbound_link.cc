@@ -1,12 +1,19 @@
 #include "rpc/outbound_link.h"
 
 namespace shoal {
+namespace {
 
-OutboundLink::OutboundLink(TransportContext& context, Address address, Channel channel)
+// Thousands of connections may wait at one server. So the time between answered probes grows with the time
+// that the calls have waited, up to this many keepalive intervals.
+constexpr int kMaxChecksPerProbe = 16;
+
+}  // namespace
+
+OutboundLink::OutboundLink(TransportContext& context, Address address)
     : context_(context),
       address_(std::move(address)),
-      is_bulk_(channel == Channel::kBulk || channel == Channel::kStream),
-      calls_(context.loop, address_),
+      admission_(context.loop, *this),
+      calls_(context.loop, address_, [this](std::uint64_t call_id) { admission_.finish_call(call_id); }),
       connect_timer_(context.loop),
       liveness_timer_(context.loop) {}
 
@@ -15,11 +22,29 @@ OutboundLink::~OutboundLink() {
   calls_.fail_all_calls({ErrorCode::kUnavailable, "the transport was destroyed"});
 }
 
-void OutboundLink::start_call(Service service, Message request, Duration timeout,
+void OutboundLink::start_call(Channel channel, Service service, Message request, Duration timeout,
                               Promise<Result<Message>> reply) {
   if (const Status status = check_can_send(request); !status) return reply.set_value(status.error());
-  const std::uint64_t call_id = calls_.add_call(timeout, std::move(reply));
+  if (const Status status = admission_.check_can_call(); !status) return reply.set_value(status.error());
+  is_bulk_ = (is_bulk_ && has_calls()) || channel == Channel::kBulk || channel == Channel::kStream;
+  admission_.start_call(calls_.add_call(timeout, std::move(reply)), service, std::move(request));
+}
+
+void OutboundLink::send_request(std::uint64_t call_id, Service service, Message request) {
   send_frame({FrameKind::kRequest, service, call_id, std::move(request)});
+}
+
+void OutboundLink::send_signal(const AdmissionSignal& signal) { send_frame(make_signal_frame(signal)); }
+
+void OutboundLink::complete_call(std::uint64_t call_id, Result<Message> result) {
+  admission_.finish_call(call_id);
+  calls_.complete_call(call_id, std::move(result));
+}
+
+void OutboundLink::handle_signal(const Frame& frame) {
+  const Result<AdmissionSignal> signal = decode_signal(frame.call_id, frame.message.body.view());
+  const Status status = signal ? admission_.handle_signal(*signal) : signal.error();
+  if (!status) connection_->fail(status.error());
 }
 
 void OutboundLink::send(Service service, Message message) {
@@ -48,6 +73,7 @@ void OutboundLink::send_frame(const Frame& frame) {
     connect_timer_.start(next_connect_time_ - context_.loop.now(), [this] { resolve_and_connect(); });
   }
   connection_->send_frame(frame);
+  liveness_.check_count = liveness_.next_probe_check_count = 0;
 }
 
 void OutboundLink::resolve_and_connect() {
@@ -87,12 +113,11 @@ void OutboundLink::handle_frame(Frame frame) {
   switch (frame.kind) {
     case FrameKind::kResponse:
       if (is_bulk_) calls_.record_progress();
-      return calls_.complete_call(frame.call_id, std::move(frame.message));
+      return complete_call(frame.call_id, std::move(frame.message));
     case FrameKind::kNoResponse:
-      return calls_.complete_call(
-          frame.call_id,
-          make_error(ErrorCode::kUnavailable, "{}: service {} is not running or dropped the request",
-                     address_, static_cast<int>(frame.service)));
+      return complete_call(frame.call_id, make_error(ErrorCode::kUnavailable,
+                                                     "{}: service {} is not running or dropped the request",
+                                                     address_, static_cast<int>(frame.service)));
     case FrameKind::kOneWay:
       if (frame.service == Service::kTicket) {
         context_.session_ticket = decode_ticket(frame.message.body.view());
@@ -101,6 +126,8 @@ void OutboundLink::handle_frame(Frame frame) {
       return context_.dispatch_message(frame.service, Peer(peer_), std::move(frame.message), nullptr);
     case FrameKind::kRequest:
       return connection_->fail({ErrorCode::kUnavailable, "received a request on an outbound connection"});
+    case FrameKind::kAdmission:
+      return handle_signal(frame);
     case FrameKind::kKeepalive:
       return;
   }
@@ -129,6 +156,7 @@ void OutboundLink::handle_failure(const Error& error) {
   peer_ = {};
   liveness_ = {};
   liveness_timer_.cancel();
+  admission_.reset();
   calls_.fail_all_calls(call_error);
 }
 
@@ -148,10 +176,18 @@ void OutboundLink::check_liveness() {
     liveness_ = {};
     return;
   }
+  ++liveness_.check_count;
   if (std::exchange(liveness_.has_received, false)) {
     liveness_.unanswered_probe_count = 0;
+    // Shows the server that a slow reply, which holds its budget, is still being read.
+    if (connection_->is_receiving_message()) send_frame({.kind = FrameKind::kKeepalive});
+  } else if (liveness_.unanswered_probe_count == 0 &&
+             liveness_.check_count < liveness_.next_probe_check_count) {
+    // The last probe was answered, and the next is not due.
   } else if (liveness_.unanswered_probe_count++ < options.silence_timeout / options.keepalive_interval) {
     connection_->send_frame({.kind = FrameKind::kKeepalive});
+    liveness_.next_probe_check_count =
+        liveness_.check_count + std::min(liveness_.check_count, kMaxChecksPerProbe);
   } else {
     return connection_->fail(make_error(ErrorCode::kUnavailable, "no answer to keepalive probes for {} ms",
                                         options.silence_timeout / 1ms));

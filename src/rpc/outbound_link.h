@@ -4,17 +4,19 @@
 
 #include <memory>
 
+#include "rpc/admission_client.h"
 #include "rpc/connection.h"
 #include "rpc/pending_calls.h"
 
 namespace shoal {
 
-class OutboundLink final : private ConnectionObserver {
+class OutboundLink final : private ConnectionObserver, private AdmissionClientOwner {
  public:
-  OutboundLink(TransportContext& context, Address address, Channel channel);
+  OutboundLink(TransportContext& context, Address address);
   ~OutboundLink() override;
 
-  void start_call(Service service, Message request, Duration timeout, Promise<Result<Message>> reply);
+  void start_call(Channel channel, Service service, Message request, Duration timeout,
+                  Promise<Result<Message>> reply);
   void send(Service service, Message message);
   void prepare_connection();
   [[nodiscard]] bool is_established() const { return peer_.connection_id != 0; }
@@ -22,6 +24,8 @@ class OutboundLink final : private ConnectionObserver {
   [[nodiscard]] bool has_failed_to_connect() const {
     return !is_established() && context_.loop.now() < next_connect_time_ + 1s;
   }
+  [[nodiscard]] bool has_connection() const { return connection_ != nullptr; }
+  [[nodiscard]] bool has_calls() const { return !calls_.empty(); }
 
  private:
   void handle_established(Role peer_role) override;
@@ -30,6 +34,13 @@ class OutboundLink final : private ConnectionObserver {
   void handle_bytes_sent() override;
   void handle_failure(const Error& error) override;
 
+  void send_signal(const AdmissionSignal& signal) override;
+  void send_request(std::uint64_t call_id, Service service, Message request) override;
+  void suspend_timeout(std::uint64_t call_id) override { calls_.suspend_timeout(call_id); }
+  bool restart_timeout(std::uint64_t call_id) override { return calls_.restart_timeout(call_id); }
+
+  void complete_call(std::uint64_t call_id, Result<Message> result);
+  void handle_signal(const Frame& frame);
   Status check_can_send(const Message& message) const;
   void send_frame(const Frame& frame);
   void resolve_and_connect();
@@ -39,7 +50,8 @@ class OutboundLink final : private ConnectionObserver {
 
   TransportContext& context_;
   const Address address_;
-  const bool is_bulk_;
+  bool is_bulk_ = false;  // A call on kBulk or kStream has started since the link last had no calls.
+  AdmissionClient admission_;
   PendingCalls calls_;
   std::shared_ptr<Connection> connection_;
   Peer peer_;  // The connection id is 0 unless the connection is established.
@@ -56,6 +68,8 @@ class OutboundLink final : private ConnectionObserver {
     bool has_received = false;    // Since the last check.
     bool is_answer_owed = false;  // Bytes were sent after the last ones were received.
     int unanswered_probe_count = 0;
+    int check_count = 0;  // Since the last frame that was not a probe.
+    int next_probe_check_count = 0;
   } liveness_;
   Timer liveness_timer_;
 };

@@ -1,5 +1,6 @@
 #include "rpc/pending_calls.h"
 
+#include "rpc/admission_client.h"
 #include "runtime/timer_queue.h"
 
 namespace shoal {
@@ -25,7 +26,24 @@ void PendingCalls::complete_call(std::uint64_t call_id, Result<Message> result) 
   call.mapped().reply.set_value(std::move(result));
 }
 
+void PendingCalls::suspend_timeout(std::uint64_t call_id) {
+  const auto position = calls_.find(call_id);
+  if (position != calls_.end()) position->second.is_timeout_suspended = true;
+}
+
+bool PendingCalls::restart_timeout(std::uint64_t call_id) {
+  const auto position = calls_.find(call_id);
+  if (position == calls_.end() || position->second.reply.has_value()) return false;
+  Call& call = position->second;
+  call.is_timeout_suspended = false;
+  call.start_time = loop_.now();
+  call.timeout = std::max(call.timeout, kMinTimeoutAfterGrant);
+  schedule_scan(compute_deadline(call.start_time, call.timeout), call.start_time);
+  return true;
+}
+
 MonotonicTime PendingCalls::get_deadline(const Call& call) const {
+  if (call.is_timeout_suspended) return MonotonicTime::max();
   const MonotonicTime deadline = compute_deadline(call.start_time, call.timeout);
   // A timely reply would have preceded that of a call which started after the deadline.
   if (progress_time_ <= call.start_time || answered_start_time_ > deadline) return deadline;
@@ -46,6 +64,7 @@ void PendingCalls::remove_expired_calls() {
       call.reply.set_value(make_error(ErrorCode::kTimeout, "{}: call timed out", address_));
     }
     if (!call.reply.has_value()) earliest_deadline = std::min(earliest_deadline, deadline);
+    if (call.reply.has_value() && on_expiry_) on_expiry_(entry.first);
     return call.reply.has_value();
   });
   if (calls_.empty()) calls_.rehash(0);

@@ -9,8 +9,12 @@ namespace shoal {
 
 class PendingCalls {
  public:
-  // `address` is for error messages, and outlives this object.
-  PendingCalls(EventLoop& loop, const Address& address) : loop_(loop), address_(address), timer_(loop) {}
+  using ExpiryHandler = absl::AnyInvocable<void(std::uint64_t call_id)>;
+
+  // `address` is for error messages, and outlives this object. `on_expiry`, unless empty, is told of each
+  // call that remove_expired_calls removes, and must not call this object.
+  PendingCalls(EventLoop& loop, const Address& address, ExpiryHandler on_expiry = nullptr)
+      : loop_(loop), address_(address), on_expiry_(std::move(on_expiry)), timer_(loop) {}
 
   // Returns the call id, which is never reused.
   std::uint64_t add_call(Duration timeout, Promise<Result<Message>> reply);
@@ -19,6 +23,9 @@ class PendingCalls {
   void fail_all_calls(const Error& error);
   // Restarts the timeouts of the calls that may be waiting behind other messages.
   void record_progress() { progress_time_ = loop_.now(); }
+  // As in AdmissionClientOwner.
+  void suspend_timeout(std::uint64_t call_id);
+  bool restart_timeout(std::uint64_t call_id);
   // Removes the calls that have timed out, and those that their callers have abandoned.
   void remove_expired_calls();
 
@@ -29,6 +36,7 @@ class PendingCalls {
     MonotonicTime start_time;
     Duration timeout;
     Promise<Result<Message>> reply;
+    bool is_timeout_suspended = false;
   };
 
   [[nodiscard]] MonotonicTime get_deadline(const Call& call) const;
@@ -36,6 +44,7 @@ class PendingCalls {
 
   EventLoop& loop_;
   const Address& address_;
+  ExpiryHandler on_expiry_;
   absl::flat_hash_map<std::uint64_t, Call> calls_;
   std::uint64_t last_call_id_ = 0;
   MonotonicTime progress_time_;

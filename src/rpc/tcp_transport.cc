@@ -27,16 +27,21 @@ struct TcpTransport::State {
 
   OutboundLink& get_link(const Address& address, Channel channel) {
     std::unique_ptr<OutboundLink>& link = outbound_links[address].at(static_cast<std::size_t>(channel));
-    if (!link) link = std::make_unique<OutboundLink>(context, address, channel);
+    if (!link) link = std::make_unique<OutboundLink>(context, address);
     return *link;
   }
 
-  // A process that has run out of descriptors continues on the connection that it has.
-  OutboundLink& get_bulk_link(const Address& address) {
+  OutboundLink& get_bulk_link(const Address& address, Service service) {
     OutboundLink& bulk_link = get_link(address, Channel::kBulk);
-    if (!bulk_link.has_failed_to_connect()) return bulk_link;
-    bulk_link.prepare_connection();
     OutboundLink& default_link = get_link(address, Channel::kDefault);
+    // A client that makes one call at a time needs no second connection, and spares the server its handshake.
+    if (service == Service::kSet && !bulk_link.has_connection() && default_link.is_established() &&
+        !default_link.has_calls()) {
+      return default_link;
+    }
+    if (!bulk_link.has_failed_to_connect()) return bulk_link;
+    // A process that has run out of descriptors continues on the connection that it has.
+    bulk_link.prepare_connection();
     return default_link.is_established() ? default_link : bulk_link;
   }
 
@@ -70,9 +75,9 @@ void TcpTransport::start_call(const Address& address, Channel channel, Service s
   if (is_stream && state_->stream_threads.assign_thread(address)) {
     return state_->stream_threads.start_call(address, service, std::move(request), timeout, std::move(reply));
   }
-  OutboundLink& link = is_stream || channel == Channel::kBulk ? state_->get_bulk_link(address)
+  OutboundLink& link = is_stream || channel == Channel::kBulk ? state_->get_bulk_link(address, service)
                                                               : state_->get_link(address, channel);
-  link.start_call(service, std::move(request), timeout, std::move(reply));
+  link.start_call(channel, service, std::move(request), timeout, std::move(reply));
 }
 
 void TcpTransport::send(const Address& address, Channel channel, Service service, Message message) {
@@ -109,6 +114,17 @@ void TcpTransport::set_handler(Service service, Handler handler) {
 
 void TcpTransport::set_disconnect_handler(DisconnectHandler handler) {
   state_->context.on_disconnect = std::move(handler);
+}
+
+Future<bool> TcpTransport::admit_reply(const Peer& peer, std::size_t size) {
+  const Promise<bool> is_admitted(get_loop());
+  state_->listener.value().get_admission().admit_reply(peer, size, is_admitted);
+  return is_admitted.get_future();
+}
+
+AdmissionStatistics TcpTransport::get_admission_statistics() const {
+  const std::optional<Listener>& listener = state_->listener;
+  return listener ? listener->get_admission().get_statistics() : AdmissionStatistics();
 }
 
 EventLoop& TcpTransport::get_loop() { return state_->context.loop; }

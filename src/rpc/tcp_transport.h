@@ -14,7 +14,7 @@
 namespace shoal {
 
 struct TcpTransportOptions {
-  // A connection that owes a reply is probed at this interval.
+  // A connection that owes a reply is probed at this interval, and less often while it answers the probes.
   Duration keepalive_interval = 500ms;
   // A connection that answers no probe for this long is closed, and replaced by the next call.
   Duration silence_timeout = 2s;
@@ -27,6 +27,8 @@ struct TcpTransportOptions {
   Duration reconnect_delay = 20ms;
   // Limit, for each connection, on unsent bytes and on the bytes of unanswered requests.
   std::size_t max_queued_bytes = 128 * kMiB;
+  // Limit on the file content that the requests and replies of all accepted connections hold together.
+  std::size_t admission_budget_bytes = kMaxAdmissionBudget;
   // Handshakes run off the loop, on threads that exist only while there are handshakes.
   std::size_t handshake_thread_count = 2;
   // Further inbound handshakes wait their turn, without TLS state.
@@ -54,6 +56,8 @@ class TcpTransport final : public Transport {
   void prepare_connection(const Address& address, Channel channel) override;
   void set_handler(Service service, Handler handler) override;
   void set_disconnect_handler(DisconnectHandler handler) override;
+  Future<bool> admit_reply(const Peer& peer, std::size_t size) override;
+  [[nodiscard]] AdmissionStatistics get_admission_statistics() const override;
   EventLoop& get_loop() override;
 
  private:

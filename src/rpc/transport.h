@@ -10,6 +10,7 @@
 
 #include "common/bytes.h"
 #include "common/result.h"
+#include "rpc/admission_statistics.h"
 #include "runtime/future.h"
 
 namespace shoal {
@@ -33,6 +34,7 @@ enum class Service : std::uint8_t {
 };
 
 // Each channel to an address is a separate connection, so bulk data does not delay small messages.
+// Until a connection for kBulk is open, its calls to Service::kSet use that of kDefault if it is idle.
 // kStream is for calls with the content of large files. The peer cannot push over its connection.
 enum class Channel : std::uint8_t { kDefault, kBulk, kHeartbeat, kStream };
 constexpr std::size_t kChannelCount = static_cast<std::size_t>(Channel::kStream) + 1;
@@ -43,11 +45,15 @@ enum class Role : std::uint8_t { kReadOnlyClient, kRootSquashClient, kClient, kS
 struct Peer {
   ConnectionId connection_id = 0;
   Role role = Role::kReadOnlyClient;
+  std::uint64_t call_id = 0;  // Identifies a request on its connection.
 };
 
 struct Message {
   Bytes body;                   // A serialized Protocol Buffers message.
   std::vector<Bytes> payloads;  // File data, which is not copied into the body.
+  // Of a request with payloads: its handler never waits for a request with payloads that is not independent.
+  // A share of the server's admission budget is reserved for such requests.
+  bool is_independent = false;
 };
 
 // Sends the reply. Call it at most once; it is safe to call after the connection has closed. Destroying
@@ -64,6 +70,8 @@ class Transport {
   // either side rejects the other's credential, or to kTimeout. The caller may set `reply` earlier to
   // abandon the call. Timeouts may fire up to 50 ms late. On kBulk and kStream they fire up to a minute late
   // while messages are being transferred, because a repeated call would add to the load of a saturated link.
+  // A call to Service::kSet does not time out while the server has it queued for admission
+  // (docs/admission.md).
   virtual void start_call(const Address& address, Channel channel, Service service, Message request,
                           Duration timeout, Promise<Result<Message>> reply) = 0;
 
@@ -82,6 +90,15 @@ class Transport {
   // `handler`, unless empty, is told of each connection that a peer opened and that has closed. That suggests
   // that the peer's process has ended, and proves nothing.
   virtual void set_disconnect_handler(DisconnectHandler handler) = 0;
+
+  // Waits until the admission budget covers a reply of `size` bytes to the request of `peer`, which has no
+  // payloads. The handler must refuse the request if the result is false.
+  virtual Future<bool> admit_reply(const Peer& /*peer*/, std::size_t /*size*/) {
+    const Promise<bool> is_admitted(get_loop());
+    is_admitted.set_value(true);
+    return is_admitted.get_future();
+  }
+  [[nodiscard]] virtual AdmissionStatistics get_admission_statistics() const { return {}; }
 
   virtual EventLoop& get_loop() = 0;
 

@@ -230,7 +230,10 @@ void LeaseManager::push_write_recall(const std::string& key, const Holders& hold
 Task<Status> LeaseManager::revoke(std::string key, pb::SetCommand& command, RevocationList& revocations) {
   const pb::LeaseMark* mark = context_.state.leases.find(key);
   if (mark == nullptr) co_return {};
-  if (is_write_mark(*mark)) co_return co_await revoke_write_lease(std::move(key), mark->marked_at());
+  if (is_write_mark(*mark)) {
+    const bool holds_budget = command.request().has_write_inode() || command.request().has_append();
+    co_return co_await revoke_write_lease(std::move(key), mark->marked_at(), holds_budget);
+  }
   revocations.push_back(co_await revoke_read_leases(key));
   command.add_revoked_keys(std::move(key));
   co_return {};
@@ -283,7 +286,7 @@ LeaseManager::Holders& LeaseManager::get_writer(const std::string& key, const pb
   if (std::exchange(holders.write_lease_id, mark.marked_at()) != mark.marked_at()) {
     holders.last_used = context_.loop.now();
     holders.by_session = {{mark.writer_session_id(), Holder{}}};
-    holders.is_write_recalled = false;
+    holders.write_recall_time.reset();
     holders.is_fencing = false;
   }
   return holders;
@@ -297,7 +300,7 @@ Status LeaseManager::renew_write_lease(const pb::WriteLease& lease, ConnectionId
   if (holders.is_fencing) return ErrorCode::kIo;
   holders.last_used = context_.loop.now();
   holders.by_session[mark.writer_session_id()].connection_id = connection_id;
-  return holders.is_write_recalled ? ErrorCode::kWouldBlock : Status();
+  return holders.write_recall_time ? ErrorCode::kWouldBlock : Status();
 }
 
 // remove_unused_marks calls this every kMarkIdleTimeout, unless the process is paused.
@@ -307,14 +310,15 @@ void LeaseManager::detect_pause() {
     resume_time_ = now;
 }
 
-Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lease_id) {
+Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lease_id, bool holds_budget) {
   const InodeId inode_id = parse_inode_id(key);
   MonotonicTime next_push_time;
   while (holds_write_lease(context_.state, inode_id, lease_id)) {
     const MonotonicTime now = context_.loop.now();
     const pb::LeaseMark& mark = *context_.state.leases.find(key);
     Holders& holders = get_writer(key, mark);
-    holders.is_write_recalled = true;
+    const MonotonicTime recall_time = holders.write_recall_time.value_or(now);
+    holders.write_recall_time = recall_time;
     recall_times_[key] = now;
     detect_pause();
     const MonotonicTime silent_since = std::max(holders.last_used, resume_time_);
@@ -329,6 +333,11 @@ Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lea
     if (now >= next_push_time) {
       push_write_recall(key, holders);
       next_push_time = now + kRecallRepeatPeriod;
+    }
+    // Writes that wait for a slow holder must not keep the admission budget from other files.
+    if (holds_budget && now - recall_time >= kRecallRepeatPeriod &&
+        transport_.get_admission_statistics().waiting_count != 0) {
+      co_return ErrorCode::kUnavailable;
     }
     co_await context_.command_applied.wait_for(next_push_time - now);
   }

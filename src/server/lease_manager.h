@@ -61,7 +61,7 @@ class LeaseManager {
     bool is_marking = false;
     bool has_quiet_grants = false;     // Of a wide directory's attributes, since the last invalidation.
     std::uint64_t write_lease_id = 0;  // That to which by_session belongs, if any.
-    bool is_write_recalled = false;
+    std::optional<MonotonicTime> write_recall_time;
     bool is_fencing = false;
   };
 
@@ -75,7 +75,7 @@ class LeaseManager {
   std::shared_ptr<Revocation> start_revocation(const std::string& key, Holders& holders);
   Task<std::shared_ptr<Revocation>> revoke_read_leases(std::string key);
   void detect_pause();
-  Task<Status> revoke_write_lease(std::string key, std::uint64_t lease_id);
+  Task<Status> revoke_write_lease(std::string key, std::uint64_t lease_id, bool holds_budget);
   Task<> remove_unused_marks();
 
   LeaderContext& context_;

@@ -23,6 +23,8 @@ class SetLeader {
   // Requires a validated `request` and an empty `reply`, which outlive the task.
   Task<> handle_request(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
                         SetReply& reply);
+  // Waits until no transaction and no lease blocks the read `request`.
+  Task<Status> admit_read(const pb::SetRequest& request);
   void handle_applied_command();
   Task<bool> drain_leases() { return leases_.drain(kAllSlots); }
   void resume_lease_grants() { leases_.resume_grants(); }
@@ -41,7 +43,6 @@ class SetLeader {
   Task<> handle_touch(pb::SetRequest& request, SetReply& reply);
   Task<> handle_pin(pb::SetRequest& request, SetReply& reply);
   Task<Status> handle_pull_entries(const pb::SetRequest& request, SetReply& reply);
-  Task<Status> admit_read(const pb::SetRequest& request);
   Task<Status> handle_read(ConnectionId connection_id, const pb::SetRequest& request, SetReply& reply);
   Task<> wait_for_announced_releases(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
   void update_lock_queue(const pb::FindLockConflict& poll, pb::SetResponse& response);

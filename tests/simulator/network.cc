@@ -4,6 +4,11 @@
 #include "simulator/simulated_transport.h"
 
 namespace shoal::simulator {
+namespace {
+
+constexpr Duration kSilenceTimeout = 2s;
+
+}  // namespace
 
 const Address& Packet::get_source() const {
   return is_to_server() ? connection->client->get_address() : connection->server_address;
@@ -46,17 +51,28 @@ bool Network::is_blocked(const Packet& packet) const {
 
 void Network::send_packet(Packet packet) {
   scheduler_.add_to_trace(hash_bytes(packet.message.body.view(), packet.connection->id));
-  const std::optional<Duration> filter_delay = filter_ ? filter_(packet) : 0s;
+  const bool is_signal = packet.type == PacketType::kClientSignal || packet.type == PacketType::kServerSignal;
+  packet.connection->has_carried_signal |= is_signal;
+  const std::optional<Duration> filter_delay = filter_ && !is_signal ? filter_(packet) : 0s;
   Random& random = scheduler_.get_random();
-  if (!filter_delay || is_blocked(packet)) return;
+  if (!filter_delay) return;
+  if (is_blocked(packet)) return report_loss(packet.connection);
   if (random.generate_bool(conditions_.reset_probability)) {
     schedule_delivery({.type = PacketType::kReset, .connection = packet.connection}, 0s);
   }
-  if (random.generate_bool(conditions_.loss_probability)) return;
+  if (random.generate_bool(conditions_.loss_probability)) return report_loss(packet.connection);
+  if (is_signal) return schedule_delivery(std::move(packet), 0s);
   const auto generate_delay = [&] { return random.generate_duration(0s, conditions_.max_reorder_delay); };
   if (random.generate_bool(conditions_.repeat_probability)) schedule_delivery(packet, generate_delay());
   const bool is_reordered = random.generate_bool(conditions_.reorder_probability);
   schedule_delivery(std::move(packet), *filter_delay + (is_reordered ? generate_delay() : 0s));
+}
+
+void Network::report_loss(const std::shared_ptr<Connection>& connection) {
+  if (!connection->has_carried_signal) return;
+  scheduler_.schedule(kSilenceTimeout, [connection] {
+    connection->client->receive_packet({.type = PacketType::kReset, .connection = connection});
+  });
 }
 
 void Network::schedule_delivery(Packet packet, Duration additional_delay) {
@@ -71,14 +87,14 @@ void Network::schedule_delivery(Packet packet, Duration additional_delay) {
 }
 
 void Network::deliver_packet(Packet packet) {
-  if (is_blocked(packet)) return;
+  if (is_blocked(packet)) return report_loss(packet.connection);
   Connection& connection = *packet.connection;
   if (!packet.is_to_server()) {
     connection.client->receive_packet(std::move(packet));
     return;
   }
   const Host host = hosts_[connection.server_address];
-  if (!host.has_power) return;
+  if (!host.has_power) return report_loss(packet.connection);
   if (connection.server == nullptr) connection.server = host.transport;
   if (host.transport != nullptr && host.transport == connection.server) {
     connection.server->receive_packet(std::move(packet));

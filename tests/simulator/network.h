@@ -1,5 +1,7 @@
 // Carries packets between simulated transports, with latency and injected faults.
 // Without injected reordering, each direction of a connection is first in, first out.
+// Admission relies on TCP. So its signals are never filtered, repeated or reordered, and a connection that
+// has carried one fails if it loses a packet.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -9,6 +11,7 @@
 #include <memory>
 #include <optional>
 
+#include "rpc/admission_signal.h"
 #include "rpc/transport.h"
 #include "simulator/scheduler.h"
 
@@ -35,14 +38,26 @@ struct Connection {
   Channel channel = Channel::kDefault;
   Duration last_arrival_at_client{0};
   Duration last_arrival_at_server{0};
+  bool has_carried_signal = false;
 };
 
 // kReset tells the client that the connection has failed, and kClose the server.
-enum class PacketType : std::uint8_t { kRequest, kOneWay, kReply, kRefusal, kPush, kReset, kClose };
+enum class PacketType : std::uint8_t {
+  kRequest,
+  kOneWay,
+  kReply,
+  kRefusal,
+  kPush,
+  kReset,
+  kClose,
+  kClientSignal,
+  kServerSignal
+};
 
 struct Packet {
   [[nodiscard]] bool is_to_server() const {
-    return type == PacketType::kRequest || type == PacketType::kOneWay || type == PacketType::kClose;
+    return type == PacketType::kRequest || type == PacketType::kOneWay || type == PacketType::kClose ||
+           type == PacketType::kClientSignal;
   }
   [[nodiscard]] const Address& get_source() const;
   [[nodiscard]] const Address& get_destination() const;
@@ -52,6 +67,7 @@ struct Packet {
   Service service{};
   std::uint64_t call_id = 0;
   Message message;
+  AdmissionSignal signal{};
 };
 
 // Sees each packet when it is sent. Returns its additional delay, or nullopt to drop it.
@@ -80,6 +96,8 @@ class Network {
   std::shared_ptr<Connection> create_connection(SimulatedTransport& client, const Address& address,
                                                 Channel channel);
   void send_packet(Packet packet);
+  // If `connection` has carried a signal, its client sees it fail as after unanswered keepalive probes.
+  void report_loss(const std::shared_ptr<Connection>& connection);
 
  private:
   struct Host {

@@ -1,11 +1,12 @@
 #include "simulator/simulated_transport.h"
 
+#include "rpc/frame.h"
+
 namespace shoal::simulator {
 namespace {
 
 void check_size(const Message& message) {
-  std::size_t size = message.body.size();
-  for (const Bytes& payload : message.payloads) size += payload.size();
+  const std::size_t size = get_message_size(message);
   SHOAL_CHECK(size <= kMaxMessageSize && message.payloads.size() <= kMaxPayloadCount,
               "oversized message: size={} payload_count={}", size, message.payloads.size());
 }
@@ -20,17 +21,24 @@ class SimulatedTransport::ReplySender {
         reply_{PacketType::kRefusal, request.connection, request.service, request.call_id, {}} {}
   ReplySender(ReplySender&&) noexcept = default;
   ~ReplySender() {
-    if (reply_.connection) transport_.send_packet(std::move(reply_));
+    if (reply_.connection) send_reply();
   }
 
   void operator()(Message message) {
     SHOAL_CHECK(reply_.connection != nullptr, "Responder called twice");
     reply_.type = PacketType::kReply;
     reply_.message = std::move(message);
-    transport_.send_packet(std::exchange(reply_, {}));
+    send_reply();
   }
 
  private:
+  void send_reply() {
+    const Peer peer{.connection_id = reply_.connection->id, .call_id = reply_.call_id};
+    const std::size_t size = get_message_size(reply_.message);
+    transport_.send_packet(std::exchange(reply_, {}));
+    if (transport_.admission_) transport_.admission_->finish_request(peer, size);
+  }
+
   SimulatedTransport& transport_;
   Packet reply_;
 };
@@ -39,11 +47,74 @@ void SimulatedTransport::start_call(const Address& address, Channel channel, Ser
                                     Duration timeout, Promise<Result<Message>> reply) {
   if (loop_.is_stopped()) return;
   const std::uint64_t call_id = ++last_call_id_;
-  std::shared_ptr<Connection> connection = get_connection(address, channel);
-  const TimerId timer_id = loop_.start_timer(
+  const std::shared_ptr<Connection> connection = get_connection(address, channel);
+  calls_.emplace(call_id,
+                 PendingCall{connection->id, start_call_timer(call_id, timeout), std::move(reply), timeout});
+  Caller& caller = callers_.try_emplace(connection->id, *this, connection).first->second;
+  caller.get_admission().start_call(call_id, service, std::move(request));
+}
+
+TimerId SimulatedTransport::start_call_timer(std::uint64_t call_id, Duration timeout) {
+  return loop_.start_timer(
       timeout, [this, call_id] { finish_call(call_id, make_error(ErrorCode::kTimeout, "call timed out")); });
-  calls_.emplace(call_id, PendingCall{connection->id, timer_id, std::move(reply)});
-  send_packet({PacketType::kRequest, std::move(connection), service, call_id, std::move(request)});
+}
+
+void SimulatedTransport::Caller::send_signal(const AdmissionSignal& signal) {
+  transport_.send_packet({.type = PacketType::kClientSignal, .connection = connection_, .signal = signal});
+}
+
+void SimulatedTransport::Caller::send_request(std::uint64_t call_id, Service service, Message request) {
+  transport_.send_packet({PacketType::kRequest, connection_, service, call_id, std::move(request)});
+}
+
+void SimulatedTransport::Caller::suspend_timeout(std::uint64_t call_id) {
+  const auto found = transport_.calls_.find(call_id);
+  if (found != transport_.calls_.end()) transport_.loop_.cancel_timer(found->second.timer_id);
+}
+
+bool SimulatedTransport::Caller::restart_timeout(std::uint64_t call_id) {
+  const auto found = transport_.calls_.find(call_id);
+  if (found == transport_.calls_.end()) return false;
+  PendingCall& call = found->second;
+  transport_.loop_.cancel_timer(call.timer_id);
+  call.timer_id = transport_.start_call_timer(call_id, std::max(call.timeout, kMinTimeoutAfterGrant));
+  return !call.reply.has_value();
+}
+
+Future<bool> SimulatedTransport::admit_reply(const Peer& peer, std::size_t size) {
+  const Promise<bool> is_admitted(loop_);
+  admission_.value().admit_reply(peer, size, is_admitted);
+  return is_admitted.get_future();
+}
+
+AdmissionStatistics SimulatedTransport::get_admission_statistics() const {
+  return admission_ ? admission_->get_statistics() : AdmissionStatistics();
+}
+
+void SimulatedTransport::set_admission_budget(std::size_t budget_bytes) {
+  admission_.emplace(loop_, static_cast<AdmissionControllerOwner&>(*this), budget_bytes);
+}
+
+void SimulatedTransport::send_signal(ConnectionId connection_id, const AdmissionSignal& signal) {
+  send_packet({.type = PacketType::kServerSignal,
+               .connection = accepted_connections_.at(connection_id),
+               .signal = signal});
+}
+
+void SimulatedTransport::close_stalled_connection(ConnectionId connection_id) {
+  const std::shared_ptr<Connection> connection = accepted_connections_.at(connection_id);
+  send_packet({.type = PacketType::kReset, .connection = connection});
+  handle_packet({.type = PacketType::kClose, .connection = connection});
+}
+
+void SimulatedTransport::handle_signal(const Packet& packet) {
+  Status status;
+  if (packet.is_to_server()) {
+    status = admission_.value().handle_signal(packet.connection->id, packet.signal);
+  } else if (const auto found = callers_.find(packet.connection->id); found != callers_.end()) {
+    status = found->second.get_admission().handle_signal(packet.signal);
+  }
+  SHOAL_CHECK(status, "{}", status.error().to_string());
 }
 
 void SimulatedTransport::send(const Address& address, Channel channel, Service service, Message message) {
@@ -66,8 +137,14 @@ void SimulatedTransport::receive_packet(Packet packet) {
 }
 
 void SimulatedTransport::close(bool resets_connections) {
+  admission_.reset();
+  callers_.clear();
   for (const auto& [connection_id, connection] : std::exchange(accepted_connections_, {})) {
-    if (resets_connections) network_.send_packet({.type = PacketType::kReset, .connection = connection});
+    if (resets_connections) {
+      network_.send_packet({.type = PacketType::kReset, .connection = connection});
+    } else {
+      network_.report_loss(connection);
+    }
   }
   for (const auto& [address, connections] : std::exchange(opened_connections_, {})) {
     for (const std::shared_ptr<Connection>& connection : connections) {
@@ -93,7 +170,12 @@ void SimulatedTransport::send_packet(Packet packet) {
 }
 
 void SimulatedTransport::handle_packet(Packet packet) {
+  if (packet.is_to_server()) admission_.value().record_input(packet.connection->id);
   switch (packet.type) {
+    case PacketType::kClientSignal:
+    case PacketType::kServerSignal:
+      handle_signal(packet);
+      break;
     case PacketType::kRequest:
     case PacketType::kOneWay:
     case PacketType::kPush:
@@ -110,6 +192,7 @@ void SimulatedTransport::handle_packet(Packet packet) {
       fail_connection(*packet.connection);
       break;
     case PacketType::kClose:
+      admission_.value().remove_connection(packet.connection->id);
       if (on_disconnect_) on_disconnect_(packet.connection->id);
       break;
   }
@@ -121,7 +204,10 @@ void SimulatedTransport::call_handler(Packet packet) {
   const std::shared_ptr<Handler> handler = handlers_[packet.service];
   if (!handler) return;
   const Connection& connection = *packet.connection;
-  const Peer peer{connection.id, (packet.is_to_server() ? connection.client : connection.server)->role_};
+  const Peer peer{connection.id, (packet.is_to_server() ? connection.client : connection.server)->role_,
+                  packet.call_id};
+  if (responder && packet.service == Service::kSet)
+    admission_.value().start_request(peer, get_payload_size(packet.message));
   (*handler)(peer, std::move(packet.message), std::move(responder));
 }
 
@@ -129,6 +215,8 @@ void SimulatedTransport::finish_call(std::uint64_t call_id, Result<Message> resu
   const auto node = calls_.extract(call_id);
   if (!node) return;
   loop_.cancel_timer(node.mapped().timer_id);
+  if (const auto found = callers_.find(node.mapped().connection_id); found != callers_.end())
+    found->second.get_admission().finish_call(call_id);
   node.mapped().reply.set_value(std::move(result));
 }
 
@@ -137,6 +225,7 @@ void SimulatedTransport::fail_connection(const Connection& connection) {
       opened_connections_[connection.server_address].at(static_cast<std::size_t>(connection.channel));
   if (current.get() == &connection)
     send_packet({.type = PacketType::kClose, .connection = std::move(current)});
+  callers_.erase(connection.id);
   std::vector<std::uint64_t> call_ids;
   for (const auto& [call_id, call] : calls_) {
     if (call.connection_id == connection.id) call_ids.push_back(call_id);

@@ -3,15 +3,19 @@
 
 #include <absl/container/btree_map.h>
 
+#include "rpc/admission_client.h"
+#include "rpc/admission_controller.h"
 #include "simulator/network.h"
 #include "simulator/simulated_event_loop.h"
 
 namespace shoal::simulator {
 
-class SimulatedTransport final : public Transport {
+class SimulatedTransport final : public Transport, private AdmissionControllerOwner {
  public:
   SimulatedTransport(Network& network, SimulatedEventLoop& loop, Address address, Role role)
-      : network_(network), loop_(loop), address_(std::move(address)), role_(role) {}
+      : network_(network), loop_(loop), address_(std::move(address)), role_(role) {
+    set_admission_budget(kMaxAdmissionBudget);
+  }
 
   void start_call(const Address& address, Channel channel, Service service, Message request, Duration timeout,
                   Promise<Result<Message>> reply) override;
@@ -19,9 +23,13 @@ class SimulatedTransport final : public Transport {
   void push(ConnectionId connection_id, Service service, Message message) override;
   void set_handler(Service service, Handler handler) override;
   void set_disconnect_handler(DisconnectHandler handler) override { on_disconnect_ = std::move(handler); }
+  Future<bool> admit_reply(const Peer& peer, std::size_t size) override;
+  [[nodiscard]] AdmissionStatistics get_admission_statistics() const override;
   EventLoop& get_loop() override { return loop_; }
 
   [[nodiscard]] const Address& get_address() const { return address_; }
+  // Call it before the first request arrives.
+  void set_admission_budget(std::size_t budget_bytes);
   void receive_packet(Packet packet);
   // Requires a stopped loop. Peers learn of it at once only with `resets_connections`.
   void close(bool resets_connections);
@@ -32,7 +40,32 @@ class SimulatedTransport final : public Transport {
     ConnectionId connection_id;
     TimerId timer_id;
     Promise<Result<Message>> reply;
+    Duration timeout;
   };
+
+  // The calling side of one connection.
+  class Caller final : private AdmissionClientOwner {
+   public:
+    Caller(SimulatedTransport& transport, std::shared_ptr<Connection> connection)
+        : transport_(transport), connection_(std::move(connection)), admission_(transport.loop_, *this) {}
+
+    AdmissionClient& get_admission() { return admission_; }
+
+   private:
+    void send_signal(const AdmissionSignal& signal) override;
+    void send_request(std::uint64_t call_id, Service service, Message request) override;
+    void suspend_timeout(std::uint64_t call_id) override;
+    bool restart_timeout(std::uint64_t call_id) override;
+
+    SimulatedTransport& transport_;
+    std::shared_ptr<Connection> connection_;
+    AdmissionClient admission_;
+  };
+
+  void send_signal(ConnectionId connection_id, const AdmissionSignal& signal) override;
+  void close_stalled_connection(ConnectionId connection_id) override;
+  void handle_signal(const Packet& packet);
+  TimerId start_call_timer(std::uint64_t call_id, Duration timeout);
 
   std::shared_ptr<Connection> get_connection(const Address& address, Channel channel);
   void send_packet(Packet packet);
@@ -51,6 +84,8 @@ class SimulatedTransport final : public Transport {
   absl::btree_map<std::uint64_t, PendingCall> calls_;
   absl::btree_map<Address, std::array<std::shared_ptr<Connection>, kChannelCount>> opened_connections_;
   absl::btree_map<ConnectionId, std::shared_ptr<Connection>> accepted_connections_;
+  std::map<ConnectionId, Caller> callers_;
+  std::optional<AdmissionController> admission_;  // Empty after close().
 };
 
 }  // namespace shoal::simulator

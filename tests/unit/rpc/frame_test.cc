@@ -91,7 +91,7 @@ TEST(FrameTest, RejectsUnknownVersionsKindsAndFlags) {
   };
   EXPECT_THAT(parse_with_byte(0, 1), IsError(ErrorCode::kUnsupported, "wire version 1"));
   EXPECT_THAT(parse_with_byte(1, 0), IsError(ErrorCode::kInvalidArgument, "kind=0"));
-  EXPECT_THAT(parse_with_byte(1, 6), IsError(ErrorCode::kInvalidArgument, "kind=6"));
+  EXPECT_THAT(parse_with_byte(1, 7), IsError(ErrorCode::kInvalidArgument, "kind=7"));
   EXPECT_THAT(parse_with_byte(3, 1), IsError(ErrorCode::kInvalidArgument, "flags=1"));
 }
 

@@ -1,0 +1,89 @@
+// Admission over real connections. admission_test.cc covers the decisions.
+#include <thread>
+
+#include "rpc/read_scheduler.h"
+#include "unit/rpc/tcp_transport_fixture.h"
+
+namespace shoal {
+namespace {
+
+TEST_F(TcpTransportTest, RequestsOfAllConnectionsShareOneBudget) {
+  constexpr std::size_t kClientCount = 8;
+  start_server({.admission_budget_bytes = kMiB});
+  server_->set_handler(Service::kSet, record_messages());
+  const Message request{.payloads = {Bytes(std::string(kMiB, 'a'))}};
+  std::vector<std::unique_ptr<TcpTransport>> clients;
+  std::vector<Reply> replies;
+  for (std::size_t index = 0; index < kClientCount; ++index) {
+    start_client();
+    replies.push_back(start_call(Service::kSet, request));
+    clients.push_back(std::move(client_));
+  }
+  for (std::size_t count = 1; count <= kClientCount; ++count) {
+    ASSERT_TRUE(wait_until(loop_, [&] {
+      return received_.size() == count &&
+             server_->get_admission_statistics().waiting_count == kClientCount - count;
+    }));
+    EXPECT_TRUE(received_.back().message.payloads == request.payloads);
+    received_.back().responder({});
+  }
+  for (const Reply& reply : replies) EXPECT_THAT(wait_for_reply(reply), IsOk());
+  EXPECT_EQ(server_->get_admission_statistics().admitted_bytes, 0);
+}
+
+TEST_F(TcpTransportTest, ClosedConnectionKeepsOnlyTheBudgetOfRequestsInService) {
+  start_server({.admission_budget_bytes = kMiB});
+  server_->set_handler(Service::kSet, record_messages());
+  for (int index = 0; index < 3; ++index)
+    start_call(Service::kSet, {.payloads = {Bytes(std::string(kMiB, 'a'))}});
+  ASSERT_TRUE(wait_until_received(1));
+  EXPECT_EQ(server_->get_admission_statistics().waiting_count, 2);
+  client_.reset();
+  EXPECT_TRUE(wait_until(loop_, [this] { return server_->get_admission_statistics().waiting_count == 0; }));
+  EXPECT_EQ(server_->get_admission_statistics().admitted_bytes, kMiB);
+  received_.clear();
+  EXPECT_EQ(server_->get_admission_statistics().admitted_bytes, 0);
+}
+
+TEST_F(TcpTransportTest, ReplyHoldsBudgetUntilItHasArrived) {
+  server_->set_handler(Service::kSet, record_messages());
+  const Reply reply = start_call(Service::kSet);
+  ASSERT_TRUE(wait_until_received(1));
+  ASSERT_TRUE(server_->admit_reply(received_[0].peer, kMiB).await_ready());
+  received_[0].responder({.payloads = {Bytes(std::string(kMiB, 'a'))}});
+  EXPECT_EQ(server_->get_admission_statistics().admitted_bytes, kMiB);
+  EXPECT_THAT(wait_for_reply(reply), IsOk());
+  EXPECT_TRUE(wait_until(loop_, [this] { return server_->get_admission_statistics().admitted_bytes == 0; }));
+}
+
+TEST_F(TcpTransportTest, BulkCallOpensAConnectionOnlyIfTheDefaultOneIsBusy) {
+  ASSERT_THAT(call_echo(), IsOk());
+  server_->set_handler(Service::kSet, record_messages());
+  for (const Channel channel : {Channel::kBulk, Channel::kDefault, Channel::kBulk}) {
+    client_->start_call(address_, channel, Service::kSet, {}, 1min, Reply(loop_));
+    ASSERT_TRUE(wait_until_received(received_.size() + 1));
+  }
+  EXPECT_EQ(received_[0].peer.connection_id, received_[1].peer.connection_id);
+  EXPECT_NE(received_[2].peer.connection_id, received_[1].peer.connection_id);
+}
+
+TEST(ReadSchedulerTest, SlowReadsRunInOrderAndInSeparateIterations) {
+  constexpr int kReadCount = 3;
+  AsioEventLoop loop;
+  ReadScheduler scheduler(loop);
+  std::string events;
+  for (int index = 0; index < kReadCount; ++index) {
+    scheduler.postpone_read([&, index] {
+      std::this_thread::sleep_for(15ms);
+      events += std::to_string(index);
+      loop.defer([&events] { events += ';'; });
+    });
+  }
+  EXPECT_FALSE(scheduler.may_read());
+  ASSERT_TRUE(wait_until(loop, [&events] { return std::ssize(events) / 2 == kReadCount; }));
+  EXPECT_EQ(events, "0;1;2;");
+  EXPECT_TRUE(scheduler.may_read());
+}
+
+}  // namespace
+}  // namespace shoal
