@@ -4,6 +4,7 @@
 #include <span>
 
 #include "admin/admin_client.h"
+#include "layout/member_status.h"
 #include "routing/router.h"
 
 namespace shoal {
@@ -29,14 +30,16 @@ void add_set(const pb::ReplicaSet& replica_set, std::span<const Result<pb::NodeS
     member.mutable_member()->set_name(endpoint.name());
     member.set_is_alive(replica.group_id() == replica_set.id());
     member.set_is_rejoining(replica.is_rejoining());
+    add_own_report(replica, member);
     if (member.is_alive() && replica.role() == pb::ReplicaStatus::LEADER && replica.term() > leader_term) {
       leader_term = replica.term();
       set.set_leader_name(endpoint.name());
+      set.set_is_disputed(replica.is_disputed());
     }
   }
-  if (set.leader_name().empty()) return;
+  if (set.leader_name().empty() || set.is_disputed()) return;
   const bool is_complete = std::ranges::all_of(set.members(), [](const pb::MemberStatus& member) {
-    return member.is_alive() && !member.is_rejoining();
+    return member.is_alive() && !member.is_rejoining() && member.divergence().empty();
   });
   set.set_health(is_complete ? pb::SetStatus::HEALTHY : pb::SetStatus::DEGRADED);
 }
@@ -65,9 +68,22 @@ Task<Result<pb::ClusterStatus>> survey_servers(Transport& transport, std::vector
     add_set(replica_set, std::span(nodes).subspan(status.servers_size()), status);
     pb::SetStatus& set = *status.mutable_sets()->rbegin();
     set.set_slot_count(slots_by_owner[set_id].count_values());
-    if (set.slot_count() > 0 && set.leader_name().empty()) status.set_is_serving(false);
+    if (set.slot_count() > 0 && set.health() == pb::SetStatus::UNAVAILABLE) status.set_is_serving(false);
   }
   co_return status;
+}
+
+Task<std::vector<pb::MemberStatus>> survey_config_servers(Transport& transport,
+                                                          std::vector<Address> addresses) {
+  constexpr Duration kProbeTimeout = 1s;
+  const auto nodes = co_await fetch_node_statuses(transport, addresses, kProbeTimeout);
+  std::vector<pb::MemberStatus> members(nodes.size());
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    members[index].mutable_member()->set_name(addresses[index]);
+    members[index].set_is_alive(static_cast<bool>(nodes[index]));
+    if (nodes[index]) add_own_report(nodes[index]->replica(), members[index]);
+  }
+  co_return members;
 }
 
 }  // namespace shoal

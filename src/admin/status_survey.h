@@ -14,4 +14,8 @@ namespace shoal {
 Task<Result<pb::ClusterStatus>> survey_servers(Transport& transport, std::vector<Address> seed_addresses,
                                                Duration timeout);
 
+// Returns what each configuration server says of itself, which needs no leader.
+Task<std::vector<pb::MemberStatus>> survey_config_servers(Transport& transport,
+                                                          std::vector<Address> addresses);
+
 }  // namespace shoal

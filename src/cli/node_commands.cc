@@ -12,6 +12,7 @@
 #include "config/config_server.h"
 #include "metrics/metrics_endpoint.h"
 #include "rpc/tcp_transport.h"
+#include "runtime/host_memory.h"
 #include "runtime/local_disk.h"
 #include "server/storage_server.h"
 #include "storage/rocksdb_index.h"
@@ -55,6 +56,12 @@ Status run_node(const NodeSettings& settings, Options options) {
   const auto index_factory = create_rocksdb_index_factory(settings.data_directory, settings.memory / 2);
   const auto open_disk = [&] { return LocalDisk::open(loop, settings.data_directory); };
   SHOAL_ASSIGN(const auto disk, wait_for_release(ErrorCode::kWouldBlock, open_disk));
+  const Result<HostMemory> host_memory = HostMemory::open(settings.data_directory);
+  if (host_memory) {
+    options.replica.host_memory = host_memory->get_words();
+  } else {
+    spdlog::error("no restart will have proof that the disk is current: {}", host_memory.error().to_string());
+  }
   TcpTransport transport(loop, std::move(tls_context));
   SHOAL_TRY(wait_for_release(ErrorCode::kUnavailable, [&] { return transport.listen(settings.listen); }));
 

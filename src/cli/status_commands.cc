@@ -1,10 +1,12 @@
-// `shoal status` and `shoal counters`. Both answer while the configuration store is down.
+// `shoal status`, `counters` and `confirm-disks`. They work while the configuration store is down.
 #include <cstring>
 #include <map>
 
+#include "admin/disk_confirmation.h"
 #include "admin/status_survey.h"
 #include "cli/admin_command.h"
 #include "cli/commands.h"
+#include "cli/member_problems.h"
 #include "cli/status_output.h"
 
 namespace shoal {
@@ -12,6 +14,8 @@ namespace {
 
 // Several configuration elections fit in it.
 constexpr Duration kStatusTimeout = 3s;
+// A store whose disks were just confirmed also waits for the reports of the servers.
+constexpr Duration kConfirmationTimeout = 8s;
 
 struct StatusOptions {
   bool lists_sets = false;
@@ -37,8 +41,25 @@ Task<Result<pb::ClusterStatus>> fetch_status(const AdminContext& context) {
   co_return make_error(status.code(), "no storage server answered, and {}", status.error().to_string());
 }
 
+Task<Result<pb::ClusterStatus>> fetch_status_with_config_members(const AdminContext& context) {
+  Result<pb::ClusterStatus> status = co_await fetch_status(context);
+  if (status ? is_store_healthy(*status) : status.code() != ErrorCode::kTimeout) co_return status;
+  const auto members =
+      co_await survey_config_servers(context.client.get_transport(), context.client.get_config_addresses());
+  pb::ClusterStatus store_status;
+  store_status.mutable_config_members()->Add(members.begin(), members.end());
+  if (status) {
+    status->MergeFrom(store_status);
+    co_return status;
+  }
+  Error error = status.error();
+  for (const TableRow& row : describe_member_problems(store_status))
+    error.message += fmt::format("\n{} {}", row.front(), row.back());
+  co_return error;
+}
+
 Task<Status> show_status(const AdminContext& context, StatusOptions options) {
-  SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await fetch_status(context));
+  SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await fetch_status_with_config_members(context));
   if (context.prints_json) {
     print_json(to_json(status));
   } else {
@@ -79,12 +100,16 @@ TableRow get_counters_row(const std::string& name, const Result<pb::NodeStatus>&
           format_rounded_size(node->exported_bytes())};
 }
 
-Task<Status> show_counters(const AdminContext& context) {
-  SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await fetch_status(context));
+std::vector<Address> list_server_addresses(const pb::ClusterStatus& status) {
   std::vector<Address> addresses;
   for (const pb::ServerStatus& server : status.servers()) addresses.push_back(server.server().address());
-  const auto nodes =
-      co_await fetch_node_statuses(context.client.get_transport(), addresses, context.request_timeout);
+  return addresses;
+}
+
+Task<Status> show_counters(const AdminContext& context) {
+  SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await fetch_status(context));
+  const auto nodes = co_await fetch_node_statuses(context.client.get_transport(),
+                                                  list_server_addresses(status), context.request_timeout);
   Json servers = Json::array();
   std::vector<TableRow> rows{{"SERVER", "SET", "REQUESTS", "STALE_LAYOUT", "ELECTIONS", "SYNCS", "EXPORTED"}};
   std::map<std::string, std::uint64_t> totals;
@@ -107,6 +132,42 @@ Task<Status> show_counters(const AdminContext& context) {
   co_return {};
 }
 
+Task<> confirm_groups(const AdminContext& context, std::vector<Address> addresses, bool is_store,
+                      bool is_dry_run, Json& results) {
+  const auto groups =
+      co_await confirm_waiting_disks(context.client.get_transport(), std::move(addresses), is_dry_run);
+  for (const WaitingGroup& group : groups) {
+    const std::string name = is_store ? "the configuration store" : fmt::format("set {}", group.group_id);
+    results.push_back({{"set_id", is_store ? Json() : Json(group.group_id)},
+                       {"confirmed", group.confirmed_names},
+                       {"error", group.status ? Json() : Json(group.status.error().to_string())}});
+    if (context.prints_json) continue;
+    if (!group.confirmed_names.empty())
+      fmt::print("{} in {}: {}\n", is_dry_run ? "Would confirm" : "Confirmed", name,
+                 format_short_list(group.confirmed_names));
+    if (!group.status) fmt::print("Still waiting: {}: {}\n", name, group.status.error().to_string());
+  }
+}
+
+// The store comes first, because it may be the only source of the storage servers' addresses.
+Task<Status> confirm_disks(const AdminContext& context, bool is_dry_run) {
+  Json results = Json::array();
+  co_await confirm_groups(context, context.client.get_config_addresses(), /*is_store=*/true, is_dry_run,
+                          results);
+  SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await fetch_status(context));
+  co_await confirm_groups(context, list_server_addresses(status), /*is_store=*/false, is_dry_run, results);
+  if (context.prints_json) {
+    print_json({{"dry_run", is_dry_run}, {"groups", results}});
+  } else if (results.empty()) {
+    fmt::print("No disk needs a confirmation.\n");
+  }
+  const auto waiting_count =
+      std::ranges::count_if(results, [](const Json& group) { return !group["error"].is_null(); });
+  if (waiting_count == 0) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "not every group can continue: waiting_count={}",
+                       waiting_count);
+}
+
 }  // namespace
 
 void add_status_commands(CLI::App& parent) {
@@ -123,6 +184,15 @@ void add_status_commands(CLI::App& parent) {
   add_admin_command(parent, "counters", "Show each storage server's request counters since it started",
                     {"shoal counters --config admin.toml", "shoal counters --config admin.toml --json"},
                     show_counters, kStatusTimeout);
+
+  const auto is_dry_run = std::make_shared<bool>();
+  add_admin_command(
+      parent, "confirm-disks",
+      "State that no waiting member runs on a restored disk, so that its set continues",
+      {"shoal confirm-disks --config admin.toml --dry-run", "shoal confirm-disks --config admin.toml"},
+      [is_dry_run](const AdminContext& context) { return confirm_disks(context, *is_dry_run); },
+      kConfirmationTimeout)
+      .add_flag("--dry-run", *is_dry_run, "List the disks and confirm none");
 }
 
 }  // namespace shoal

@@ -6,6 +6,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 
+#include "cli/member_problems.h"
+
 namespace shoal {
 namespace {
 
@@ -21,11 +23,6 @@ std::string get_name(pb::ServerStatus::State state) {
 
 bool is_store_available(const pb::ClusterStatus& status) { return status.has_config_replica(); }
 
-bool is_store_healthy(const pb::ClusterStatus& status) {
-  return is_store_available(status) &&
-         std::ranges::all_of(status.config_replica().members(), &pb::MemberStatus::is_alive);
-}
-
 bool is_near_full(const pb::ServerStatus& server) {
   return server.is_alive() && server.state() == pb::ServerStatus::MEMBER &&
          server.available_bytes() < server.server().capacity_bytes() / 100 * kNearFullAvailablePercent;
@@ -40,6 +37,8 @@ Json to_json(const pb::SetStatus& set) {
           {"slot_count", set.slot_count()},
           {"target_slot_count", set.target_slot_count()},
           {"health", get_name(set.health())},
+          {"member_problems", get_problems_json(set.members())},
+          {"disputed", set.is_disputed()},
           {"draining", set.is_draining()},
           {"shares_failure_domain", set.shares_failure_domain()},
           {"stored_bytes", set.stored_bytes()},
@@ -53,6 +52,7 @@ Json to_json(const pb::ServerStatus& server) {
           {"state", get_name(server.state())},
           {"set_id", server.set_id()},
           {"alive", server.is_alive()},
+          {"diverged", server.role() == pb::ReplicaStatus::DIVERGED},
           {"near_full", is_near_full(server)},
           {"layout_version", server.layout_version()},
           {"stored_bytes", server.stored_bytes()},
@@ -67,7 +67,8 @@ Json get_store_json(const pb::ClusterStatus& status) {
   }
   return {{"available", is_store_available(status)},
           {"leader", is_store_available(status) ? Json(status.config_replica().leader().address()) : Json()},
-          {"members", members}};
+          {"members", members},
+          {"member_problems", get_problems_json(status.config_members())}};
 }
 
 // Returns "10 healthy, 1 degraded".
@@ -99,6 +100,8 @@ std::string format_rebalance(const pb::ClusterStatus& status) {
 std::string format_member(const pb::SetStatus& set, const pb::MemberStatus& member) {
   const std::string& name = member.member().name();
   if (name == set.leader_name()) return name + "*";
+  if (const std::string problem = get_problem_name(member); !problem.empty())
+    return fmt::format("{}({})", name, problem);
   if (!member.is_alive()) return name + "(down)";
   if (member.is_rebuilding()) return name + "(rebuilding)";
   if (member.is_out_of_space()) return name + "(full)";
@@ -154,6 +157,11 @@ void print_least_healthy_sets(const pb::ClusterStatus& status) {
 
 }  // namespace
 
+bool is_store_healthy(const pb::ClusterStatus& status) {
+  return is_store_available(status) &&
+         std::ranges::all_of(status.config_replica().members(), &pb::MemberStatus::is_alive);
+}
+
 std::string get_health_name(const pb::ClusterStatus& status) {
   if (status.sets().empty()) return "no_volume";
   if (!status.is_serving()) return "unavailable";
@@ -199,6 +207,7 @@ void print_status_summary(const pb::ClusterStatus& status) {
     rows.push_back({"Warning:", "sets with two members in one failure domain: " +
                                     format_short_list(shared_domain_set_ids)});
   }
+  std::ranges::move(describe_member_problems(status), std::back_inserter(rows));
   print_table(rows);
   print_least_healthy_sets(status);
 }

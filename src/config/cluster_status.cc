@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "layout/member_status.h"
+
 namespace shoal {
 namespace {
 
@@ -34,7 +36,7 @@ pb::ServerStatus build_server_status(const ServerMonitor& monitor, const pb::Ser
 
 pb::SetStatus::Health assess_health(const pb::SetRecord& set, const pb::SetStatus& status) {
   if (!set.is_initialized()) return pb::SetStatus::INITIALIZING;
-  if (status.leader_name().empty()) return pb::SetStatus::UNAVAILABLE;
+  if (status.leader_name().empty() || status.is_disputed()) return pb::SetStatus::UNAVAILABLE;
   if (!is_converged(set) || std::ranges::any_of(status.members(), &pb::MemberStatus::is_rebuilding)) {
     return pb::SetStatus::REBUILDING;
   }
@@ -51,6 +53,7 @@ pb::SetStatus build_set_status(const ServerMonitor& monitor, const pb::SetRecord
   if (leader != nullptr) {
     status.set_leader_name(leader->server().name());
     status.set_stored_bytes(leader->stored_bytes());
+    status.set_is_disputed(leader->replica().is_disputed());
   }
   status.set_shares_failure_domain(monitor.get_configuration().shares_failure_domain(set));
   for (const pb::RaftMember& member : set.members()) {
@@ -63,6 +66,8 @@ pb::SetStatus build_set_status(const ServerMonitor& monitor, const pb::SetRecord
       member_status.set_is_alive(monitor.find_heartbeat(member) != nullptr);
     }
     *member_status.mutable_member() = member;
+    if (const pb::Heartbeat* heartbeat = monitor.find_heartbeat(member))
+      add_own_report(heartbeat->replica(), member_status);
   }
   status.set_health(assess_health(set, status));
   return status;

@@ -75,6 +75,11 @@ Status ConfigStore::read_records() {
   return {};
 }
 
+bool ConfigStore::prepare_command(const Bytes& command) {
+  const Result<pb::ConfigCommand> decoded = decode_body<pb::ConfigCommand>(command);
+  return decoded && decoded->command_case() != pb::ConfigCommand::COMMAND_NOT_SET;
+}
+
 std::any ConfigStore::apply_command(const Bytes& command, std::span<const std::uint32_t> /*payload_sizes*/) {
   const Result<pb::ConfigCommand> decoded = decode_body<pb::ConfigCommand>(command);
   if (decoded->has_change()) return apply_change(decoded->change());

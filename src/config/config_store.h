@@ -34,6 +34,7 @@ class ConfigStore final : public StateMachine {
   Task<Status> commit_high_water_marks(pb::HighWaterMarkList marks);
 
   void load_state() override;
+  bool prepare_command(const Bytes& command) override;
   std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) override;
   void start_leading() override { callbacks_.on_start_leading(); }
   void stop_leading() override { callbacks_.on_stop_leading(); }

@@ -68,7 +68,8 @@ class SetRepairPlanner {
     if (status != nullptr && status->is_alive()) return false;
     const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member.name());
     if (heartbeat == nullptr) return monitor_.get_silence(member.name()) >= replacement_delay_;
-    return heartbeat->server().member_id() != member.id();
+    return heartbeat->server().member_id() != member.id() ||
+           heartbeat->replica().role() == pb::ReplicaStatus::DIVERGED;
   }
 
   bool replace_lost_member(pb::SetRecord& set, const pb::ReplicaStatus& leader) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "config/config_store.h"
 #include "node/server_identity.h"
 
 namespace shoal {
@@ -13,7 +14,8 @@ constexpr std::size_t kMaxServerCount = 16384;
 }  // namespace
 
 bool is_working_voter(const pb::MemberStatus& member) {
-  return member.is_voter() && member.is_alive() && !member.is_rejoining() && !member.is_rebuilding();
+  return member.is_voter() && member.is_alive() && !member.is_rejoining() && !member.is_rebuilding() &&
+         member.divergence().empty();
 }
 
 const pb::MemberStatus* find_member_status(const pb::ReplicaStatus& replica, std::uint64_t member_id) {
@@ -32,7 +34,12 @@ ServerMonitor::ServerMonitor(const EventLoop& loop, const Configuration& configu
 
 Status ServerMonitor::record_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id) {
   SHOAL_TRY(check_heartbeat(heartbeat));
-  reports_[heartbeat.server().name()] = {heartbeat, loop_.now(), connection_id};
+  ServerReport& report = reports_[heartbeat.server().name()];
+  const pb::HighWaterMark previous_mark = report.heartbeat.high_water_mark();
+  report = {heartbeat, loop_.now(), connection_id};
+  // A restarted member reports no bounds until it has rejoined.
+  if (previous_mark.member_id() == heartbeat.server().member_id())
+    raise_high_water_mark(*report.heartbeat.mutable_high_water_mark(), previous_mark);
   return {};
 }
 
@@ -100,7 +107,8 @@ const pb::Heartbeat* ServerMonitor::find_leader(const pb::ReplicaSet& replica_se
     const pb::Heartbeat* heartbeat = find_heartbeat(server.name());
     if (heartbeat == nullptr || heartbeat->replica().group_id() != replica_set.id()) continue;
     const pb::ReplicaStatus& replica = heartbeat->replica();
-    if (replica.role() == pb::ReplicaStatus::REVOKED) continue;
+    if (replica.role() == pb::ReplicaStatus::REVOKED || replica.role() == pb::ReplicaStatus::DIVERGED)
+      continue;
     max_term = std::max(max_term, replica.term());
     if (replica.role() == pb::ReplicaStatus::LEADER && replica.term() == max_term) leader = heartbeat;
   }

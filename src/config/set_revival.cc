@@ -45,9 +45,11 @@ class RevivalPlanner {
       intact_count += heartbeat != nullptr && !heartbeat->replica().is_rolled_back() ? 1 : 0;
     }
     if (intact_count <= voter_count / 2 && live_count < voter_count) return {};
-    return make_refusal(fmt::format(
-        "{} of its {} voters are running with their disks, and can elect a leader once they reach each other",
-        live_count, voter_count));
+    return make_refusal(
+        fmt::format("{} of its {} voters are running with their disks, and can elect a leader once they "
+                    "reach each other. "
+                    "If `shoal status` shows a disk as unproven, run `shoal confirm-disks`",
+                    live_count, voter_count));
   }
 
   [[nodiscard]] Status check_silent_members(const std::set<std::string>& lost_names) const {
@@ -107,10 +109,11 @@ class RevivalPlanner {
     if (std::ranges::count(members_, member.id(), &pb::RaftMember::id) == 0) members_.push_back(member);
   }
 
-  // Returns null unless the member runs with its own disk, and has joined the set.
+  // Returns null unless the member runs with its own disk, has joined the set and has not diverged.
   [[nodiscard]] const pb::Heartbeat* find_replica(const pb::RaftMember& member) const {
     const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member);
-    return heartbeat != nullptr && heartbeat->replica().group_id() == set_.id() ? heartbeat : nullptr;
+    if (heartbeat == nullptr || heartbeat->replica().role() == pb::ReplicaStatus::DIVERGED) return nullptr;
+    return heartbeat->replica().group_id() == set_.id() ? heartbeat : nullptr;
   }
 
   // True for a former spare that was assigned to the set and has no vote. No former member can use it for a

@@ -42,6 +42,10 @@ Task<Status> NodeService::execute_request(Role role, Bytes body, pb::NodeRespons
   } else if (request.has_compare_replicas()) {
     SHOAL_CO_ASSIGN(*response.mutable_comparison(),
                     co_await replica_.compare_replicas(request.compare_replicas().scrub()));
+  } else if (request.has_confirm_disk()) {
+    if (role != Role::kAdministrator)
+      co_return Error{ErrorCode::kAccessDenied, "confirming a disk needs an administrator credential"};
+    co_return replica_.confirm_disk(request.confirm_disk());
   } else if (request.has_update() && callbacks_.on_update) {
     if (role != Role::kServer)
       co_return Error{ErrorCode::kAccessDenied, "an update needs a server credential"};

@@ -1,5 +1,6 @@
 #include "raft/applier.h"
 
+#include "raft/divergence.h"
 #include "raft/node.h"
 
 namespace shoal::raft {
@@ -29,6 +30,8 @@ void Applier::pause() {
 void Applier::resume() {
   is_paused_ = false;
   commit_index_ = get_applied_index();
+  checksums_.reset(commit_index_);
+  check_applied_membership(node_);
 }
 
 bool Applier::has_applicable_entry() const {
@@ -77,6 +80,7 @@ Task<> Applier::continue_later() {
 }
 
 void Applier::apply_entry(const LogEntry& entry) {
+  if (get_kind(entry) == EntryKind::kCommand && !prepare_known_command(node_, entry)) return;
   std::any result;
   node_.engine.begin_entry(entry.index);
   if (get_kind(entry) == EntryKind::kCommand) {
@@ -88,6 +92,7 @@ void Applier::apply_entry(const LogEntry& entry) {
   }
   node_.engine.finish_entry();
   if (!node_.is_running()) return;
+  checksums_.add_entry(node_.engine.get_write_checksum());
 
   if (get_kind(entry) == EntryKind::kComparison) {
     node_.comparison.keep_checkpoint();
@@ -95,6 +100,8 @@ void Applier::apply_entry(const LogEntry& entry) {
   } else if (get_kind(entry) == EntryKind::kMembership) {
     node_.memberships.record_apply(entry.index);
     node_.notify_status_change();
+    check_applied_membership(node_);
+    if (!node_.is_running()) return;
   }
   if (node_.leader) node_.leader->handle_applied_entry(entry, std::move(result));
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "raft/entries.h"
+#include "raft/write_checksums.h"
 #include "runtime/task_scope.h"
 
 namespace shoal::raft {
@@ -15,6 +16,7 @@ class Applier {
 
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   [[nodiscard]] LogIndex get_applied_index() const;
+  [[nodiscard]] WriteChecksums& get_checksums() { return checksums_; }
 
   // Has no effect on the commit index if `index` is not greater. Applies what has become applicable.
   void advance_commit_index(LogIndex index);
@@ -34,6 +36,7 @@ class Applier {
   LogIndex commit_index_ = 0;
   bool is_paused_ = true;
   std::vector<std::uint32_t> payload_sizes_;
+  WriteChecksums checksums_;
   TaskScope continuation_;
 };
 

@@ -1,4 +1,5 @@
-// Counts the votes of one round. The vote of a restarted member counts only under a stricter rule.
+// Counts the votes of one round. The vote of a member without proof of its disk counts only under a stricter
+// rule.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -8,9 +9,8 @@
 namespace shoal::raft {
 
 enum class ElectionRule : std::uint8_t {
-  kRejoinedMajority,  // A majority of members that have rejoined: plain Raft.
-  kUnanimous,         // Every voter, so the candidate's log has been compared with all others.
-  kGraceMajority,     // A majority whose grace period has expired without evidence of a rollback.
+  kProvenMajority,  // A majority of members that hold all that they have acknowledged: plain Raft.
+  kUnanimous,       // Every voter, so the candidate's log has been compared with all others.
 };
 
 struct Vote {
@@ -24,26 +24,24 @@ struct Ballot {
   int refusal_count = 0;
   VoterSwap swap{};
 
-  // A rejoined majority satisfies every rule.
+  // A proven majority satisfies both rules.
   [[nodiscard]] bool satisfies(ElectionRule rule) const {
-    if (has_quorum(wire::REJOINED)) return true;
+    if (has_proven_quorum()) return true;
     // Two voters may share only the rolled-back one with a majority of a membership that they have not seen.
-    const wire::RejoinState min_state = voter_count == 2 ? wire::RESTARTED : wire::ROLLED_BACK;
-    if (rule == ElectionRule::kUnanimous) return count_votes(min_state) == voter_count;
-    return rule == ElectionRule::kGraceMajority && has_quorum(wire::GRACE_EXPIRED);
+    const wire::RejoinState min_state = voter_count == 2 ? wire::UNPROVEN : wire::ROLLED_BACK;
+    return rule == ElectionRule::kUnanimous && count_votes(min_state) == voter_count;
   }
 
-  // Returns the rule that a finished pre-vote allows. The grace rule requires that the others were silent.
+  // Returns the rule that a finished pre-vote allows.
   [[nodiscard]] std::optional<ElectionRule> select_rule() const {
-    if (satisfies(ElectionRule::kRejoinedMajority)) return ElectionRule::kRejoinedMajority;
+    if (satisfies(ElectionRule::kProvenMajority)) return ElectionRule::kProvenMajority;
     if (satisfies(ElectionRule::kUnanimous)) return ElectionRule::kUnanimous;
-    if (refusal_count == 0 && satisfies(ElectionRule::kGraceMajority)) return ElectionRule::kGraceMajority;
     return std::nullopt;
   }
 
-  [[nodiscard]] bool has_quorum(wire::RejoinState min_state) const {
+  [[nodiscard]] bool has_proven_quorum() const {
     return std::ranges::all_of(swap, [&](MemberId excluded_id) {
-      return count_votes(min_state, excluded_id) >= get_majority(voter_count - (excluded_id == 0 ? 0 : 1));
+      return count_votes(wire::PROVEN, excluded_id) >= get_majority(voter_count - (excluded_id == 0 ? 0 : 1));
     });
   }
 

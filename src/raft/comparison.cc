@@ -65,6 +65,18 @@ Task<Result<std::uint64_t>> Comparison::compute_digest(Checkpoint& checkpoint, b
   co_return co_await checkpoint.compute_digest();
 }
 
+Task<Result<pb::ReplicaComparison>> Comparison::compare_replicas(bool scrub) {
+  if (!node_.is_running() || !node_.leader) co_return ErrorCode::kNotLeader;
+  const Promise<Result<std::any>> applied(node_.loop);
+  node_.leader->propose(
+      std::make_shared<LogEntry>(LogEntry{.kind = static_cast<std::uint8_t>(EntryKind::kComparison)}),
+      Urgency::kImmediate, applied);
+  SHOAL_CO_ASSIGN(const std::any index, co_await applied.get_future());
+  const pb::ReplicaComparison comparison = co_await collect_digests(std::any_cast<LogIndex>(index), scrub);
+  if (node_.is_running() && node_.leader) node_.leader->handle_comparison(comparison);
+  co_return comparison;
+}
+
 Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scrub) {
   wire::DigestRequest request;
   request.set_index(index);

@@ -18,8 +18,11 @@ class Comparison {
   void keep_checkpoint();
   // Starts the computation on the first call for an index, and reports its state.
   wire::DigestReply poll_digest(const wire::DigestRequest& request);
-  // Collects every member's digest for the comparison entry at `index`.
-  Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub);
+  // See Replica::compare_replicas.
+  Task<Result<pb::ReplicaComparison>> compare_replicas(bool scrub);
+
+  void record_checksum_mismatch() { ++checksum_mismatch_count_; }
+  [[nodiscard]] std::uint64_t get_checksum_mismatch_count() const { return checksum_mismatch_count_; }
 
  private:
   struct Job {
@@ -31,6 +34,8 @@ class Comparison {
     TaskScope computation;
   };
 
+  // Collects every member's digest for the comparison entry at `index`.
+  Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub);
   void renew(LogIndex index, Job& job);
   Task<> run_job(Job& job, bool scrub);
   Task<Result<std::uint64_t>> compute_digest(Checkpoint& checkpoint, bool scrub);
@@ -40,6 +45,7 @@ class Comparison {
 
   Node& node_;
   std::map<LogIndex, Job> jobs_;
+  std::uint64_t checksum_mismatch_count_ = 0;
 };
 
 }  // namespace shoal::raft

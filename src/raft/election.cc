@@ -114,7 +114,7 @@ bool Election::is_eligible() const {
 
 // A replica that is not eligible runs the pre-vote too: the replies tell it whether it has been removed.
 Task<> Election::run_campaign(bool is_transfer) {
-  std::optional<ElectionRule> rule = ElectionRule::kRejoinedMajority;
+  std::optional<ElectionRule> rule = ElectionRule::kProvenMajority;
   if (!is_transfer) {
     wire::VoteRequest request;
     request.set_is_pre_vote(true);
@@ -145,7 +145,7 @@ Task<std::optional<Ballot>> Election::win_term(ElectionRule rule, bool is_transf
   if (!ballot.satisfies(rule)) co_return std::nullopt;
   // A voter may have lost its disk's recent state between two of these votes. A second round, answered by
   // the same incarnations, proves that all the votes were in force at one moment.
-  if (!ballot.satisfies(ElectionRule::kRejoinedMajority) || ballot.voter_count > kMaxSingleRoundVoterCount ||
+  if (!ballot.satisfies(ElectionRule::kProvenMajority) || ballot.voter_count > kMaxSingleRoundVoterCount ||
       ballot.swap != VoterSwap()) {
     ballot = co_await run_round(request, rule, &ballot);
     if (!ballot.satisfies(rule)) co_return std::nullopt;

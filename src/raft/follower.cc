@@ -1,5 +1,6 @@
 #include "raft/follower.h"
 
+#include "raft/divergence.h"
 #include "raft/node.h"
 
 namespace shoal::raft {
@@ -7,16 +8,18 @@ namespace shoal::raft {
 void Follower::handle_append(Packet packet, ReplyPath path) {
   if (node_.rebuild.is_installing()) return;
   const wire::Append& append = packet.envelope.append();
+  if (!check_leader_entry(node_, {append.previous_term(), append.previous_index()})) return;
   if (append.previous_index() > node_.applier.get_commit_index() &&
       node_.engine.get_term(append.previous_index()) != append.previous_term()) {
     reject_append(append, std::move(path));
     return;
   }
   auto entries = decode_entries(append, std::move(packet.payloads), packet.envelope.term());
-  if (const Status status = entries ? append_entries(*std::move(entries)) : entries.error(); !status) {
-    node_.loop.get_logger().error("raft: ignored an Append: {}", status.error().to_string());
+  if (!entries) {
+    node_.loop.get_logger().error("raft: ignored an Append: {}", entries.error().to_string());
     return;
   }
+  if (!append_entries(*std::move(entries))) return;
   stream_.leader_id = path.member_id;
   stream_.connection_id = path.connection_id;
   stream_.received_index = std::max(stream_.received_index, append.previous_index() + append.terms_size());
@@ -37,25 +40,26 @@ void Follower::reject_append(const wire::Append& append, ReplyPath path) {
   node_.messenger.reply(std::move(path), std::move(reply));
 }
 
-Status Follower::append_entries(std::vector<LogEntryPointer> entries) {
+bool Follower::append_entries(std::vector<LogEntryPointer> entries) {
   for (LogEntryPointer& entry : entries) {
     if (entry->index <= node_.engine.get_last_index()) {
       const std::optional<Term> term = node_.engine.get_term(entry->index);
       if (!term || term == entry->term) continue;
-      if (entry->index <= node_.applier.get_commit_index()) {
-        return make_error(ErrorCode::kConflict, "entry conflicts with a committed one: index={} term={}",
-                          entry->index, entry->term);
-      }
+      if (!check_leader_entry(node_, {entry->term, entry->index})) return false;
       node_.engine.truncate_suffix(entry->index);
+      node_.rejoin.update_host_mark();
       node_.memberships.record_truncation(entry->index);
     }
     if (get_kind(*entry) == EntryKind::kMembership) node_.memberships.record_append(*entry);
     node_.engine.append(std::move(entry));
   }
-  return {};
+  return true;
 }
 
 void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path) {
+  const wire::RebuildOrder& order = heartbeat.rebuild_order();
+  if (order.min_index_term() != 0 && !check_leader_entry(node_, {order.min_index_term(), order.min_index()}))
+    return;
   node_.set_known_leader(heartbeat.leader());
   node_.rejoin.add_marks(heartbeat.marks());
   node_.engine.set_retention_index(heartbeat.retention_index(), heartbeat.ignores_retention_limit());
@@ -63,7 +67,7 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
     stream_.rejoin_index = heartbeat.rejoin_index();
   }
   if (heartbeat.announces_handover()) node_.messenger.prepare_connections();
-  if (heartbeat.has_rebuild_order()) node_.rebuild.start(heartbeat.rebuild_order());
+  if (heartbeat.has_rebuild_order()) node_.rebuild.start(order);
   check_rejoin();
 
   Packet packet;
@@ -78,6 +82,9 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   if (const std::optional<wire::Load> load = node_.load_meter.get_reported_load())
     *reply.mutable_load() = *load;
   *reply.mutable_mark() = node_.rejoin.get_own_mark();
+  reply.set_is_saving(node_.metadata.is_saving());
+  *reply.mutable_write_checksum() =
+      node_.applier.get_checksums().compute_checksum(heartbeat.min_checksum_index());
   node_.messenger.reply(std::move(path), std::move(packet));
   advance_commit_index(heartbeat.commit_index());
 }

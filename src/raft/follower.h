@@ -27,7 +27,8 @@ class Follower {
   };
 
   void reject_append(const wire::Append& append, ReplyPath path);
-  Status append_entries(std::vector<LogEntryPointer> entries);
+  // Returns false if one of them conflicts with a committed entry.
+  bool append_entries(std::vector<LogEntryPointer> entries);
   void acknowledge(ReplyPath path);
   void advance_commit_index(LogIndex leader_commit_index);
   void check_rejoin();

@@ -43,13 +43,14 @@ void Heartbeats::send_round() {
   const Duration lease_duration = node_.options.get_lease_duration(is_idle());
   common.set_lease_expiry_ns((node_.loop.now() + lease_duration).time_since_epoch().count());
   common.set_commit_index(node_.applier.get_commit_index());
+  common.set_min_checksum_index(node_.applier.get_checksums().get_min_request_index());
   set_retention(common);
   node_.rejoin.export_marks(*common.mutable_marks());
 
   for (const auto& [id, member] : quorum_.get_members()) {
     Packet packet;
     wire::Heartbeat& heartbeat = *packet.envelope.mutable_heartbeat() = common;
-    if (member.contact.is_rejoining && member.contact.is_term_confirmed) {
+    if (member.contact.is_rejoining && member.contact.is_counted()) {
       heartbeat.set_rejoin_incarnation(member.contact.incarnation);
       heartbeat.set_rejoin_index(member.contact.rejoin_index);
     }
@@ -65,6 +66,7 @@ void Heartbeats::add_rebuild_order(const RemoteMember& member, wire::Heartbeat& 
   if (!min_index) return;
   wire::RebuildOrder& order = *heartbeat.mutable_rebuild_order();
   order.set_min_index(*min_index);
+  order.set_min_index_term(node_.engine.get_term(*min_index).value_or(0));
   for (const auto& [id, source] : quorum_.get_members()) {
     if (&source != &member && source.is_available() && source.contact.applied_index >= *min_index) {
       *order.add_sources() = source.replicator.get_member();
@@ -95,6 +97,11 @@ void Heartbeats::handle_reply(RemoteMember& member, const wire::HeartbeatReply& 
   contact.is_out_of_space = reply.is_out_of_space();
   contact.load = reply.load();
   node_.rejoin.add_mark(reply.mark());
+  if (!reply.is_saving()) contact.saved_round = reply.round();
+  if (std::exchange(contact.epoch, reply.mark().epoch()) != reply.mark().epoch() && contact.is_rejoining) {
+    contact.restart_round = round_;
+    request_round();
+  }
 
   const std::optional<LogIndex> rebuild_index = member.replicator.get_rebuild_index();
   if (rebuild_index && !contact.is_rebuilding && contact.applied_index >= *rebuild_index) {

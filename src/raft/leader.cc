@@ -28,7 +28,7 @@ void Leader::stop() {
 }
 
 void Leader::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise) {
-  if (!is_serving_) {
+  if (!is_serving_ && get_kind(*entry) != EntryKind::kComparison) {
     promise.set_value(ErrorCode::kNotLeader);
     return;
   }
@@ -47,6 +47,7 @@ void Leader::handle_tick() {
   }
   check_disk();
   check_load();
+  if (node_.memberships.get_applied().is_disputed()) start_comparison();
   converge_membership();
   previous_tick_commit_index_ = node_.applier.get_commit_index();
   tick_timer_.start(heartbeats_.get_interval(), [this] { handle_tick(); });
@@ -61,7 +62,10 @@ void Leader::handle_reply(const wire::Envelope& reply) {
   } else if (reply.has_append_rejected()) {
     member->replicator.handle_rejected(reply.append_rejected());
   } else if (reply.has_heartbeat_reply()) {
+    // Only a heartbeat carries the marks that could have refuted the proof.
+    member->contact.has_proof |= reply.rejoin_state() == wire::PROVEN;
     heartbeats_.handle_reply(*member, reply.heartbeat_reply());
+    check_write_checksum(*member, reply.heartbeat_reply().write_checksum());
   }
   advance_commit_index();
 }
@@ -88,6 +92,7 @@ void Leader::handle_durable() {
 }
 
 void Leader::advance_commit_index() {
+  node_.rejoin.update_host_mark();
   const auto index = quorum_.get_majority_value<LogIndex>(
       node_.engine.get_durable_index(), 0,
       [](const auto& member) { return member.replicator.get_match_index(); });
@@ -103,8 +108,14 @@ void Leader::handle_applied_entry(const LogEntry& entry, std::any result) {
     }
     membership_call_.schedule();
   }
-  if (entry.index == first_index_) {
-    is_serving_ = true;
+  if (entry.index >= first_index_ && get_kind(entry) == EntryKind::kMembership) update_service();
+}
+
+// The state machine leads at most once in a term, so a leader that must stop serving resigns.
+void Leader::update_service() {
+  if (node_.memberships.get_applied().is_disputed()) {
+    if (is_serving_) node_.resign(std::nullopt);
+  } else if (!std::exchange(is_serving_, true)) {
     node_.state_machine.start_leading();
   }
 }

@@ -19,7 +19,7 @@ class Leader {
   // Fails every waiting proposal and read, and tells the state machine.
   void stop();
 
-  // True once every entry of earlier terms is applied.
+  // True once every entry of earlier terms is applied, unless the state is disputed.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] bool has_lease() const { return is_serving_ && heartbeats_.has_lease(); }
   Future<Status> confirm_term() { return heartbeats_.confirm_term(); }
@@ -31,6 +31,10 @@ class Leader {
   bool start_transfer(MemberId successor_id = 0);
   // See Replica::suggest_handover.
   void suggest_handover(MemberId successor_id);
+
+  // Takes the members out of service whose digest differs from that of a majority of the voters. If digests
+  // differ and none has a majority, the group serves nothing until a later comparison finds one.
+  void handle_comparison(const pb::ReplicaComparison& comparison);
 
   void request_heartbeats() { heartbeats_.request_round(); }
   void announce_handover() { heartbeats_.announce_handover(); }
@@ -48,6 +52,11 @@ class Leader {
   void observe_incarnation(RemoteMember& member, const wire::Envelope& reply);
   void advance_commit_index();
   void check_disk();
+  void update_service();
+
+  void check_write_checksum(const RemoteMember& member, const wire::WriteChecksum& checksum);
+  void start_comparison();
+  Task<> run_comparison();
 
   [[nodiscard]] const RemoteMember* select_successor() const;
   void continue_transfer();
@@ -73,13 +82,15 @@ class Leader {
   MemberId successor_id_ = 0;
   std::uint64_t transfer_round_ = 0;
   LogIndex previous_tick_commit_index_ = 0;
-  Duration disk_lag_{};  // Since the last local sync; negative while the followers are as slow.
+  LogIndex compared_index_ = 0;  // Of the latest comparison that found a majority or a difference.
+  Duration disk_lag_{};          // Since the last local sync; negative while the followers are as slow.
   // Removed by the latest membership; notified once that is applied.
   std::vector<pb::RaftMember> removed_members_;
   Timer tick_timer_;
   Timer transfer_timer_;
   ScheduledCall membership_call_;
   TaskScope handover_;
+  TaskScope comparison_;
 };
 
 }  // namespace shoal::raft

@@ -19,6 +19,7 @@ Packet make_failure(const Error& error) {
 }
 
 Message Messenger::encode(MemberId recipient_id, Packet packet) const {
+  node_.rejoin.update_host_mark();
   wire::Envelope& envelope = packet.envelope;
   envelope.set_group_id(node_.get_group_id());
   envelope.set_sender_id(node_.get_id());

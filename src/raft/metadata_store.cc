@@ -21,30 +21,31 @@ Status MetadataStore::load() {
                       metadata_.format_version(), kFormatVersion);
   }
   durable_term_ = metadata_.term();
+  durable_sequence_ = metadata_.sequence();
   return {};
 }
 
 void MetadataStore::save() {
   metadata_.set_format_version(kFormatVersion);
-  std::string record = metadata_.SerializeAsString();
-  if (record == last_record_) return;
-  last_record_ = std::move(record);
+  if (metadata_.SerializeAsString() == last_record_) return;
+  metadata_.set_sequence(metadata_.sequence() + 1);
+  last_record_ = metadata_.SerializeAsString();
   tasks_.spawn(run_save());
 }
 
 Task<> MetadataStore::run_save() {
-  const std::uint64_t save_number = ++started_save_count_;
+  const std::uint64_t sequence = metadata_.sequence();
   const Term term = metadata_.term();
   // The engine reports a failure as fatal, so the waiters are never resumed.
   if (!co_await engine_.save_metadata(last_record_)) co_return;
-  finished_save_count_ = std::max(finished_save_count_, save_number);
+  durable_sequence_ = std::max(durable_sequence_, sequence);
   durable_term_ = std::max(durable_term_, term);
   saved_.notify_all();
 }
 
 Task<> MetadataStore::wait_until_saved() {
-  const std::uint64_t save_number = started_save_count_;
-  while (finished_save_count_ < save_number) co_await saved_.wait();
+  const std::uint64_t sequence = metadata_.sequence();
+  while (durable_sequence_ < sequence) co_await saved_.wait();
 }
 
 }  // namespace shoal::raft

@@ -21,8 +21,9 @@ class MetadataStore {
   // Returns once the saves that started before the call are durable.
   Task<> wait_until_saved();
 
-  [[nodiscard]] bool is_saving() const { return finished_save_count_ != started_save_count_; }
+  [[nodiscard]] bool is_saving() const { return durable_sequence_ != metadata_.sequence(); }
   [[nodiscard]] Term get_durable_term() const { return durable_term_; }
+  [[nodiscard]] std::uint64_t get_durable_sequence() const { return durable_sequence_; }
 
  private:
   Task<> run_save();
@@ -32,8 +33,7 @@ class MetadataStore {
   wire::Metadata metadata_;
   std::string last_record_;
   Term durable_term_ = 0;
-  std::uint64_t started_save_count_ = 0;
-  std::uint64_t finished_save_count_ = 0;
+  std::uint64_t durable_sequence_ = 0;
   Notifier saved_;
   TaskScope tasks_;
 };

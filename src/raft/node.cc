@@ -1,6 +1,7 @@
 #include "raft/node.h"
 
 #include "raft/blob_repair.h"
+#include "raft/divergence.h"
 #include "raft/revival.h"
 #include "rpc/message_codec.h"
 
@@ -64,9 +65,11 @@ void Node::start() {
 
 Task<> Node::recover() {
   if (const Status status = co_await memberships.scan_log(); !status) fail(status.error());
+  if (const Status status = co_await recheck_unknown_commands(*this); !status) fail(status.error());
   co_await metadata.wait_until_saved();
   if (phase_ != Phase::kStarting) co_return;
   phase_ = Phase::kRunning;
+  if (!metadata.get().divergence().empty()) co_return mark_diverged(metadata.get().divergence());
   applier.resume();
   election.campaign_soon();
   notify_status_change();
@@ -204,9 +207,9 @@ void Node::enter_term(Term term, MemberId voted_for) {
 }
 
 void Node::become_leader(const Ballot& ballot) {
-  loop.get_logger().info("raft: elected: term={} last_index={} vote_count={} rejoined_vote_count={}",
+  loop.get_logger().info("raft: elected: term={} last_index={} vote_count={} proven_vote_count={}",
                          get_term(), engine.get_last_index(), ballot.granted_votes.size(),
-                         ballot.count_votes(wire::REJOINED));
+                         ballot.count_votes(wire::PROVEN));
   rejoin.finish();
   leader = std::make_unique<Leader>(*this);
   leader->start(ballot);
@@ -265,6 +268,17 @@ void Node::revoke() {
   if (!is_running()) return;
   loop.get_logger().warn("raft: the group was revived without this member: group_id={}", get_group_id());
   phase_ = Phase::kRevoked;
+  resign(std::nullopt);
+  notify_status_change();
+}
+
+void Node::mark_diverged(std::string reason) {
+  if (!is_running()) return;
+  loop.get_logger().critical("raft: diverged, out of service and keeping the data: {}", reason);
+  phase_ = Phase::kDiverged;
+  metadata.edit().set_divergence(std::move(reason));
+  metadata.save();
+  set_known_leader({});
   resign(std::nullopt);
   notify_status_change();
 }

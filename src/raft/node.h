@@ -17,7 +17,7 @@ namespace shoal::raft {
 
 class Node {
  public:
-  enum class Phase : std::uint8_t { kStarting, kRunning, kRemoved, kRevoked, kFailed };
+  enum class Phase : std::uint8_t { kStarting, kRunning, kRemoved, kRevoked, kDiverged, kFailed };
 
   Node(Transport& node_transport, StorageEngine& node_engine, StateMachine& node_state_machine,
        const ReplicaOptions& node_options);
@@ -53,6 +53,8 @@ class Node {
 
   // Stops all activity until the next start, because the group was revived without this replica.
   void revoke();
+  // Stops all activity, also after every later start, and keeps the data.
+  void mark_diverged(std::string reason);
 
   // Handles the reply to a message that the leader of this term sent to `member_id`.
   void handle_reply(MemberId member_id, const wire::Envelope& reply);

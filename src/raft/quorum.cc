@@ -20,7 +20,7 @@ void Quorum::update_members(LogIndex next_index) {
 }
 
 void Quorum::confirm_voters(const Ballot& ballot, LogIndex rejoin_index) {
-  if (ballot.satisfies(ElectionRule::kRejoinedMajority)) return;
+  if (ballot.satisfies(ElectionRule::kProvenMajority)) return;
   for (const auto& [id, vote] : ballot.granted_votes) {
     if (RemoteMember* member = find(id)) {
       member->contact = {
@@ -30,13 +30,14 @@ void Quorum::confirm_voters(const Ballot& ballot, LogIndex rejoin_index) {
 }
 
 bool Quorum::confirm_rejoining_members() {
+  if (node_.metadata.is_saving()) return false;
   bool has_confirmed = false;
   for (auto& [id, member] : members_) {
     Contact& contact = member.contact;
-    if (contact.incarnation == 0 || contact.is_counted()) continue;
+    if (contact.acknowledged_round == 0 || contact.is_counted()) continue;
     // The member itself is not counted yet, so this majority excludes it.
     const auto confirmed_round = get_majority_value<std::uint64_t>(
-        UINT64_MAX, 0, [](const RemoteMember& voter) { return voter.contact.acknowledged_round; });
+        UINT64_MAX, 0, [](const RemoteMember& voter) { return voter.contact.saved_round; });
     if (confirmed_round > contact.restart_round || !is_enforced(SafetyRule::kConfirmTermBeforeRejoin)) {
       contact.is_term_confirmed = true;
       has_confirmed = true;

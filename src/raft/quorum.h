@@ -15,19 +15,23 @@ namespace shoal::raft {
 struct Contact {
   std::uint64_t incarnation = 0;
   bool is_rejoining = true;
-  // For a rejoining member: a majority without it has confirmed the term since it restarted.
+  bool has_proof = false;
+  // For a rejoining member: a majority without it has saved its epoch and confirmed the term since it
+  // restarted.
   bool is_term_confirmed = false;
-  std::uint64_t restart_round = 0;  // The last heartbeat round that may predate its restart.
+  std::uint64_t epoch = 0;
+  std::uint64_t restart_round = 0;  // The last heartbeat round that may predate its restart or its epoch.
   LogIndex rejoin_index = 0;        // At least every index that an earlier incarnation acknowledged.
 
   std::uint64_t acknowledged_round = 0;
+  std::uint64_t saved_round = 0;  // The last acknowledged round whose epochs it has saved.
   MonotonicTime lease_expiry = MonotonicTime::min();
   LogIndex applied_index = 0;
   bool is_rebuilding = false;
   bool is_out_of_space = false;
   wire::Load load;
 
-  [[nodiscard]] bool is_counted() const { return !is_rejoining || is_term_confirmed; }
+  [[nodiscard]] bool is_counted() const { return !is_rejoining || has_proof || is_term_confirmed; }
 };
 
 struct RemoteMember {

@@ -1,5 +1,6 @@
 #include "raft/rejoin.h"
 
+#include "common/safety_rule.h"
 #include "raft/node.h"
 
 namespace shoal::raft {
@@ -7,6 +8,7 @@ namespace {
 
 // A save delays the log by two syncs, so marks that only advance with the log are saved rarely.
 constexpr Duration kMarkSaveDelay = 10s;
+constexpr std::uint64_t kMaxEpochStep = std::uint64_t{1} << 32U;
 
 }  // namespace
 
@@ -14,16 +16,79 @@ Rejoin::Rejoin(Node& node) : node_(node), save_timer_(node.loop) { renew_incarna
 
 void Rejoin::start() {
   wire::Metadata& metadata = node_.metadata.edit();
-  start_time_ = node_.loop.now();
   start_term_ = metadata.term();
   start_last_index_ = get_voting_position().index;
   const RecoveryReport& report = node_.engine.get_recovery_report();
   const bool is_copy = metadata.disk_identity() != report.disk_identity;
   metadata.set_disk_identity(report.disk_identity);
+  const bool is_new_disk = metadata.boot_count() == 0;
   metadata.set_boot_count(metadata.boot_count() + 1);
+  const HostMark mark = read_host_mark(node_.options.host_memory);
+  const bool is_own_mark = mark.member_id == node_.get_id() && is_enforced(SafetyRule::kRequireProofOfDisk);
+  if (is_own_mark && !is_on_disk(mark)) {
+    record_rollback(fmt::format("the host holds a later mark: term={} log_index={} metadata_sequence={}",
+                                mark.term, mark.log_index, mark.metadata_sequence));
+  }
   if (is_copy) record_rollback("the data directory is a copy");
   if (report.has_data_loss) record_rollback("the log or the index was damaged");
+  const bool continues_epoch =
+      is_own_mark && mark.epoch != 0 && mark.epoch == metadata.epoch() && !metadata.is_rolled_back();
+  if (!continues_epoch) begin_epoch_after(metadata.epoch());
   node_.metadata.save();
+  if (continues_epoch || is_new_disk || !is_enforced(SafetyRule::kRequireProofOfDisk)) {
+    accept_proof();
+  } else {
+    withdraw_proof();
+  }
+}
+
+// Applied entries are committed, and a log that ends in a later term holds every committed entry of the
+// earlier ones. A rebuild may have replaced the marked entry in either case.
+bool Rejoin::is_on_disk(const HostMark& mark) const {
+  const StorageEngine& engine = node_.engine;
+  return node_.metadata.get_durable_sequence() >= mark.metadata_sequence && node_.get_term() >= mark.term &&
+         (engine.get_term(mark.log_index) == mark.log_term ||
+          engine.get_applied_position().index >= mark.log_index ||
+          get_last_position(engine).term > mark.log_term);
+}
+
+void Rejoin::update_host_mark() {
+  if (!has_proof_) return;
+  const LogIndex log_index = node_.engine.get_durable_index();
+  write_host_mark(node_.options.host_memory, {.member_id = node_.get_id(),
+                                              .epoch = node_.metadata.get().epoch(),
+                                              .metadata_sequence = node_.metadata.get_durable_sequence(),
+                                              .term = node_.metadata.get_durable_term(),
+                                              .log_index = log_index,
+                                              .log_term = node_.engine.get_term(log_index).value()});
+}
+
+void Rejoin::accept_proof() {
+  has_proof_ = true;
+  update_host_mark();
+}
+
+void Rejoin::withdraw_proof() {
+  has_proof_ = false;
+  HostMark mark = read_host_mark(node_.options.host_memory);
+  mark.epoch = 0;
+  write_host_mark(node_.options.host_memory, mark);
+}
+
+// The step is random, so that two starts from copies of one disk get different epochs.
+void Rejoin::begin_epoch_after(std::uint64_t epoch) {
+  node_.metadata.edit().set_epoch(epoch + 1 + node_.loop.generate_random() % kMaxEpochStep);
+}
+
+Status Rejoin::confirm_disk() {
+  if (node_.metadata.get().is_rolled_back())
+    return Error{ErrorCode::kNotPermitted, "the disk is known to be old, copied or damaged"};
+  if (has_proof_) return {};
+  node_.loop.get_logger().warn("raft: an administrator has confirmed the disk: term={} last_index={}",
+                               node_.get_term(), node_.engine.get_last_index());
+  accept_proof();
+  node_.notify_status_change();
+  return {};
 }
 
 void Rejoin::renew_incarnation() { incarnation_ = node_.loop.generate_random() | 1U; }
@@ -51,9 +116,10 @@ Task<> Rejoin::save_and_finish() {
     node_.engine.clear_data_loss();
     node_.metadata.edit().set_is_rolled_back(false);
     node_.metadata.save();
-    co_await node_.metadata.wait_until_saved();
   }
+  if (!has_proof_) co_await node_.metadata.wait_until_saved();
   is_rejoining_ = false;
+  accept_proof();
   node_.loop.get_logger().info("raft: rejoined: term={} last_index={}", node_.get_term(),
                                node_.engine.get_last_index());
   node_.notify_status_change();
@@ -62,14 +128,14 @@ Task<> Rejoin::save_and_finish() {
 wire::RejoinState Rejoin::get_state() const {
   if (!is_rejoining_) return wire::REJOINED;
   if (node_.metadata.get().is_rolled_back()) return wire::ROLLED_BACK;
-  return node_.loop.now() - start_time_ < node_.options.rejoin_grace_period ? wire::RESTARTED
-                                                                            : wire::GRACE_EXPIRED;
+  return has_proof_ ? wire::PROVEN : wire::UNPROVEN;
 }
 
 pb::HighWaterMark Rejoin::get_own_mark() const {
   pb::HighWaterMark mark;
-  if (is_rejoining_) return mark;
   mark.set_member_id(node_.get_id());
+  mark.set_epoch(node_.metadata.get().epoch());
+  if (is_rejoining_) return mark;
   mark.set_boot_count(node_.metadata.get().boot_count());
   mark.set_term(node_.metadata.get_durable_term());
   mark.set_committed_index(std::min(node_.applier.get_commit_index(), node_.engine.get_durable_index()));
@@ -78,7 +144,7 @@ pb::HighWaterMark Rejoin::get_own_mark() const {
 
 void Rejoin::export_marks(Marks& marks) const {
   marks = node_.metadata.get().peer_marks();
-  if (!is_rejoining_) *marks.Add() = get_own_mark();
+  *marks.Add() = get_own_mark();
 }
 
 void Rejoin::add_mark(const pb::HighWaterMark& mark) {
@@ -96,25 +162,29 @@ void Rejoin::add_marks(const Marks& marks) {
 void Rejoin::check_own_mark(const pb::HighWaterMark& mark) {
   const std::uint64_t boot_count = node_.metadata.get().boot_count();
   const bool is_boot_count_stale = mark.boot_count() > boot_count - (is_rejoining_ ? 1 : 0);
+  const bool is_epoch_stale =
+      mark.epoch() > node_.metadata.get().epoch() && is_enforced(SafetyRule::kCheckMemberEpoch);
   if (is_rejoining_ && finishing_.empty() &&
-      (is_boot_count_stale || mark.term() > start_term_ || mark.committed_index() > start_last_index_)) {
-    record_rollback(fmt::format("a peer holds a later mark: boot_count={} term={} committed_index={}",
-                                mark.boot_count(), mark.term(), mark.committed_index()));
+      (is_epoch_stale || is_boot_count_stale || mark.term() > start_term_ ||
+       mark.committed_index() > start_last_index_)) {
+    record_rollback(
+        fmt::format("a peer holds a later mark: epoch={} boot_count={} term={} committed_index={}",
+                    mark.epoch(), mark.boot_count(), mark.term(), mark.committed_index()));
   }
-  if (is_boot_count_stale) {
-    node_.metadata.edit().set_boot_count(mark.boot_count() + 1);
-    node_.metadata.save();
-  }
+  if (is_epoch_stale) begin_epoch_after(mark.epoch());
+  if (is_boot_count_stale) node_.metadata.edit().set_boot_count(mark.boot_count() + 1);
+  if (is_epoch_stale || is_boot_count_stale) node_.metadata.save();
 }
 
 void Rejoin::merge_peer_mark(const pb::HighWaterMark& mark) {
   Marks& marks = *node_.metadata.edit().mutable_peer_marks();
   const auto found = std::ranges::find(marks, mark.member_id(), &pb::HighWaterMark::member_id);
   pb::HighWaterMark& known = found == marks.end() ? *marks.Add() : *found;
-  const bool has_restarted = mark.boot_count() > known.boot_count();
+  const bool has_restarted = mark.boot_count() > known.boot_count() || mark.epoch() > known.epoch();
   if (!has_restarted && mark.term() <= known.term() && mark.committed_index() <= known.committed_index())
     return;
   known.set_member_id(mark.member_id());
+  known.set_epoch(std::max(known.epoch(), mark.epoch()));
   known.set_boot_count(std::max(known.boot_count(), mark.boot_count()));
   known.set_term(std::max(known.term(), mark.term()));
   known.set_committed_index(std::max(known.committed_index(), mark.committed_index()));
@@ -130,6 +200,12 @@ void Rejoin::record_rollback(std::string_view evidence) {
   node_.loop.get_logger().warn("raft: the disk may have lost data, and must be caught up: {}", evidence);
   node_.metadata.edit().set_is_rolled_back(true);
   node_.metadata.save();
+  if (has_proof_) {
+    // A leader may count this incarnation already.
+    withdraw_proof();
+    renew_incarnation();
+    node_.follower.reset();
+  }
   node_.notify_status_change();
 }
 

@@ -1,10 +1,17 @@
 // Decides how far this replica's disk can be relied on after a start, and keeps its peers' high-water marks.
 //
-// Any start may be from an old copy of the disk, so every start is treated as one until a leader has caught
-// the replica up or the replica has won an election. A replica publishes its own mark only after that, so
-// every mark of its own that it receives while rejoining describes an earlier start.
+// Any start may be from an old copy of the disk. It is treated as one unless the host mark proves otherwise,
+// until a leader has caught the replica up, it has won an election, or an administrator has confirmed it.
+//
+// Invariants:
+// - A host mark with an epoch covers every entry and vote that the member has acknowledged in that epoch.
+// - A start without proof begins a greater epoch, and counts only once a majority of the other members has
+//   saved that epoch. They thereby refute a host mark that was left behind on another host or path.
+// - A replica publishes the rest of its high-water mark only once it has rejoined, so every such mark of its
+//   own that it receives earlier describes an earlier start. These marks lag: they refute and never prove.
 #pragma once
 
+#include "raft/host_mark.h"
 #include "raft/membership.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
@@ -18,8 +25,13 @@ class Rejoin {
  public:
   explicit Rejoin(Node& node);
 
-  // Counts this start in the metadata, and checks the engine's recovery report.
+  // Counts this start in the metadata, and checks the host mark and the engine's recovery report.
   void start();
+  // Sets the host mark to the durable state. Call it before that state is acknowledged or counted, and after
+  // a truncation of the log.
+  void update_host_mark();
+  // Takes an administrator's word as proof. Fails with kNotPermitted if the disk is known to have lost data.
+  Status confirm_disk();
   // Saves the end of the log, which is about to be discarded. The log must not change meanwhile.
   Task<> save_voting_position();
   // Makes leaders forget what this replica has acknowledged. Its votes still count.
@@ -34,7 +46,7 @@ class Rejoin {
   // replica's vote, not even the replica itself.
   [[nodiscard]] LogPosition get_voting_position() const;
 
-  // All zero while rejoining.
+  // Only the member id and the epoch while rejoining.
   [[nodiscard]] pb::HighWaterMark get_own_mark() const;
   void export_marks(Marks& marks) const;
   void add_mark(const pb::HighWaterMark& mark);
@@ -42,6 +54,10 @@ class Rejoin {
 
  private:
   Task<> save_and_finish();
+  [[nodiscard]] bool is_on_disk(const HostMark& mark) const;
+  void accept_proof();
+  void withdraw_proof();
+  void begin_epoch_after(std::uint64_t epoch);
   void check_own_mark(const pb::HighWaterMark& mark);
   void merge_peer_mark(const pb::HighWaterMark& mark);
   void record_rollback(std::string_view evidence);
@@ -50,7 +66,7 @@ class Rejoin {
   Node& node_;
   std::uint64_t incarnation_ = 0;
   bool is_rejoining_ = true;
-  MonotonicTime start_time_;
+  bool has_proof_ = false;  // True once rejoined.
   Term start_term_ = 0;
   LogIndex start_last_index_ = 0;
   bool has_unsaved_marks_ = false;

@@ -12,16 +12,6 @@ constexpr Duration kMaxHandoverTime = 1s;
 
 raft::Leader* find_leader(const raft::Node& node) { return node.is_running() ? node.leader.get() : nullptr; }
 
-Future<Result<std::any>> propose_entry(raft::Node& node, LogEntry entry, Urgency urgency) {
-  const Promise<Result<std::any>> promise(node.loop);
-  if (raft::Leader* leader = find_leader(node)) {
-    leader->propose(std::make_shared<LogEntry>(std::move(entry)), urgency, promise);
-  } else {
-    promise.set_value(ErrorCode::kNotLeader);
-  }
-  return promise.get_future();
-}
-
 }  // namespace
 
 Replica::Replica(Transport& transport, StorageEngine& engine, ReplicaOptions options)
@@ -87,6 +77,14 @@ void Replica::revive_group(std::uint64_t version, std::vector<pb::RaftMember> me
 
 void Replica::revoke() { node_->revoke(); }
 
+Status Replica::confirm_disk(std::uint64_t member_id) {
+  if (member_id == node_->get_id()) return node_->rejoin.confirm_disk();
+  return make_error(ErrorCode::kNotFound, "the server has another disk: member_id={:x} expected={:x}",
+                    node_->get_id(), member_id);
+}
+
+bool Replica::has_diverged() const { return !node_->metadata.get().divergence().empty(); }
+
 Task<Result<std::vector<Bytes>>> Replica::read_unapplied_commands() {
   std::vector<Bytes> commands;
   SHOAL_CO_TRY(co_await raft::visit_unapplied_entries(engine_, [&commands](const LogEntry& entry) {
@@ -100,14 +98,19 @@ pb::HighWaterMark Replica::get_high_water_mark() const { return node_->rejoin.ge
 void Replica::add_high_water_mark(const pb::HighWaterMark& mark) { node_->rejoin.add_mark(mark); }
 
 Task<Result<pb::ReplicaComparison>> Replica::compare_replicas(bool scrub) {
-  LogEntry entry{.kind = static_cast<std::uint8_t>(raft::EntryKind::kComparison)};
-  SHOAL_CO_ASSIGN(const std::any index,
-                  co_await propose_entry(*node_, std::move(entry), Urgency::kImmediate));
-  co_return co_await node_->comparison.collect_digests(std::any_cast<LogIndex>(index), scrub);
+  return node_->comparison.compare_replicas(scrub);
 }
 
 Future<Result<std::any>> Replica::propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) {
-  return propose_entry(*node_, {.command = std::move(command), .payloads = std::move(payloads)}, urgency);
+  const Promise<Result<std::any>> promise(node_->loop);
+  if (raft::Leader* leader = find_leader(*node_)) {
+    leader->propose(
+        std::make_shared<LogEntry>(LogEntry{.command = std::move(command), .payloads = std::move(payloads)}),
+        urgency, promise);
+  } else {
+    promise.set_value(ErrorCode::kNotLeader);
+  }
+  return promise.get_future();
 }
 
 void Replica::flush_deferred() {

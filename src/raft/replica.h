@@ -60,21 +60,26 @@ class Replica final : public ReplicatedLog {
                     std::vector<pb::RaftMember> revoked_members);
   // Silences a member without which its group was revived.
   void revoke();
+  // Takes an administrator's word that the disk holds all that this replica has acknowledged. Fails with
+  // kNotFound if the disk is not `member_id`, and with kNotPermitted if it is known to have lost data.
+  Status confirm_disk(std::uint64_t member_id);
   // Returns the commands of the log that are not applied yet, whether or not they are committed.
   Task<Result<std::vector<Bytes>>> read_unapplied_commands();
 
-  // The mark for an external keeper to store; all zero while this replica is rejoining.
+  // The mark for an external keeper to store; its bounds are zero while this replica is rejoining.
   [[nodiscard]] pb::HighWaterMark get_high_water_mark() const;
   // Reports a mark, of any member, that the keeper stored earlier.
   void add_high_water_mark(const pb::HighWaterMark& mark);
 
   // Has every member compute the digest of its state at one log index. With `scrub`, each also verifies
-  // the checksums of all its blobs. Fails with kNotLeader or kUnavailable.
+  // the checksums of all its blobs. A member that differs from the majority is taken out of service.
+  // Fails with kNotLeader or kUnavailable.
   Task<Result<pb::ReplicaComparison>> compare_replicas(bool scrub);
 
   Future<Result<std::any>> propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) override;
   void flush_deferred() override;
   [[nodiscard]] bool has_leader_lease() const override;
+  [[nodiscard]] bool has_diverged() const override;
   Task<Status> confirm_leadership() override;
   [[nodiscard]] std::uint64_t get_term() const override;
   [[nodiscard]] Address get_leader_address() const override;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <span>
 
 #include "common/error.h"
 #include "common/units.h"
@@ -24,8 +25,6 @@ struct ReplicaOptions {
   Duration quorum_timeout = 1s;
   // A leader hands over when a follower has synced entries that its own disk has not for this long.
   Duration disk_timeout = 1s;
-  // How long restarted members wait for a silent one before a majority continues without it.
-  Duration rejoin_grace_period = 5s;
 
   // Members beyond a majority get small entries in one batch, up to five times this much later, or sooner
   // once an entry has been uncommitted for this long. 0 sends them at once.
@@ -38,6 +37,10 @@ struct ReplicaOptions {
 
   // The leader replaces a member by itself when an empty disk answers at the member's address.
   bool replace_empty_disks = false;
+
+  // Memory of the host that outlives the process and is zero after a boot, for the mark of raft/host_mark.h.
+  // If it is empty, a restarted replica has no proof of its disk.
+  std::span<std::uint64_t> host_memory;
 
   // Returns the counters of the event loop's thread. If it is empty, load never moves the leadership.
   std::function<LoopUsage()> sample_loop_usage;

@@ -21,6 +21,9 @@ class StateMachine {
 
   // Discards in-memory state and reads it from the Store: at startup and after a rebuild.
   virtual void load_state() = 0;
+  // Precedes each apply_command, which may use what it has decoded. It must not change the state.
+  // Returns false if this release does not know `command`, which takes the replica out of service.
+  [[nodiscard]] virtual bool prepare_command(const Bytes& /*command*/) { return true; }
   // Applies one committed command deterministically. The result goes to its proposer.
   virtual std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) = 0;
   // Called once this replica leads and has applied every entry of earlier terms.
@@ -53,6 +56,8 @@ class ReplicatedLog {
 
   // True if the Store holds every acknowledged command and no other replica can be leader now.
   [[nodiscard]] virtual bool has_leader_lease() const = 0;
+  // True if the Store may differ from the group's state, so that nothing may be served from it.
+  [[nodiscard]] virtual bool has_diverged() const = 0;
   // Returns once reading the Store is linearizable with respect to this call, or fails with kNotLeader.
   virtual Task<Status> confirm_leadership() = 0;
 

@@ -6,6 +6,7 @@ namespace shoal::raft {
 namespace {
 
 pb::ReplicaStatus::Role get_role(const Node& node) {
+  if (!node.metadata.get().divergence().empty()) return pb::ReplicaStatus::DIVERGED;
   if (node.get_phase() == Node::Phase::kRemoved) return pb::ReplicaStatus::REMOVED;
   if (node.get_phase() == Node::Phase::kRevoked) return pb::ReplicaStatus::REVOKED;
   if (node.get_group_id() == 0) return pb::ReplicaStatus::UNASSIGNED;
@@ -52,6 +53,10 @@ pb::ReplicaStatus collect_status(const Node& node) {
   status.set_applied_index(node.applier.get_applied_index());
   status.set_is_rejoining(node.get_group_id() != 0 && node.rejoin.is_rejoining());
   status.set_is_rolled_back(node.metadata.get().is_rolled_back());
+  status.set_is_unproven(node.get_group_id() != 0 && node.rejoin.get_state() == wire::UNPROVEN);
+  status.set_divergence(node.metadata.get().divergence());
+  status.set_is_disputed(membership.is_disputed());
+  status.set_checksum_mismatch_count(node.comparison.get_checksum_mismatch_count());
   status.set_is_rebuilding(node.rebuild.is_running());
   status.set_rebuilt_bytes(node.rebuild.get_received_bytes());
   status.set_election_count(node.election.get_election_count());

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "common/big_endian.h"
@@ -15,6 +16,12 @@ namespace shoal {
 Error make_file_error(std::string_view operation, const std::filesystem::path& path, int error_number) {
   return make_system_error(error_number == EDQUOT ? ENOSPC : error_number,
                            fmt::format("{} {}", operation, escape_name(path.native())));
+}
+
+Error make_read_error(const std::filesystem::path& path, int error_number) {
+  Error error = make_file_error("read", path, error_number);
+  if (std::ranges::count(kUnreadableDataErrors, error_number) != 0) error.code = ErrorCode::kCorruption;
+  return error;
 }
 
 Status sync_local_directory(const std::filesystem::path& directory) {
@@ -29,7 +36,7 @@ Result<std::size_t> LocalFile::read(std::uint64_t offset, std::span<char> output
     const ssize_t size =
         TEMP_FAILURE_RETRY(::pread(descriptor_.get(), output.data() + total_size, output.size() - total_size,
                                    static_cast<off_t>(offset + total_size)));
-    SHOAL_TRY(check_result("read", size));
+    if (size < 0) return make_read_error(path_);
     if (size == 0) break;
     total_size += size;
   }

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <cerrno>
 #include <filesystem>
 
@@ -14,6 +15,14 @@ namespace shoal {
 // Returns the error of a system call, by default the last one, as "<operation> <path>: <strerror>".
 Error make_file_error(std::string_view operation, const std::filesystem::path& path,
                       int error_number = errno);
+
+// What a read fails with when the device or the file system cannot return the stored bytes. A direct
+// read passes on the block layer's ENODATA (medium error) and EILSEQ (failed integrity check). ext4 and XFS
+// report their own failed checksums as EBADMSG and their damaged structures as EUCLEAN.
+constexpr std::array kUnreadableDataErrors{EIO, ENODATA, EILSEQ, EBADMSG, EUCLEAN};
+
+// Like make_file_error, with kCorruption for kUnreadableDataErrors.
+Error make_read_error(const std::filesystem::path& path, int error_number = errno);
 
 // Makes the creations, renames and removals in `directory` durable.
 Status sync_local_directory(const std::filesystem::path& directory);

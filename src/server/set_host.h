@@ -31,6 +31,7 @@ class SetHost final : public StateMachine {
   void load_state() override {
     if (service_) service_->load_state();
   }
+  bool prepare_command(const Bytes& command) override { return get_service().prepare_command(command); }
   std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) override {
     return get_service().apply_command(command, payload_sizes);
   }

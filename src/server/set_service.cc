@@ -15,6 +15,19 @@ namespace {
 constexpr Duration kLeaseDrainTimeout = 500ms;
 constexpr Duration kMaxProbeWait = 250ms;
 
+bool has_unknown_fields(const auto& message) {
+  return !message.GetReflection()->GetUnknownFields(message).empty();
+}
+
+// A client may add fields to a request, and every replica ignores them. The leader has refused a request
+// whose operation it does not know.
+bool is_known_command(const pb::SetCommand& command) {
+  const pb::SetRequest& request = command.request();
+  return !has_unknown_fields(command) &&
+         (request.operation_case() != pb::SetRequest::OPERATION_NOT_SET ||
+          command.maintenance_case() != pb::SetCommand::MAINTENANCE_NOT_SET || !has_unknown_fields(request));
+}
+
 class ReplicaSetService final : public SetService {
  public:
   ReplicaSetService(SetId set_id, Transport& transport, VolumeLayout& layout, Store& store,
@@ -31,14 +44,19 @@ class ReplicaSetService final : public SetService {
     learn_destination();
   }
 
-  std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) override {
+  bool prepare_command(const Bytes& bytes) override {
+    pb::SetCommand& command = *prepared_command_.emplace();
+    return decode_body(bytes, command) && is_known_command(command);
+  }
+
+  std::any apply_command(const Bytes& /*command*/, std::span<const std::uint32_t> payload_sizes) override {
     std::any result;
     if (leader_) {
-      apply_to_machine(command, payload_sizes, result.emplace<pb::SetResponse>());
+      apply_to_machine(*prepared_command_.value(), payload_sizes, result.emplace<pb::SetResponse>());
       leader_->handle_applied_command();
     } else {
       ArenaMessage<pb::SetResponse> unused_response;
-      apply_to_machine(command, payload_sizes, *unused_response);
+      apply_to_machine(*prepared_command_.value(), payload_sizes, *unused_response);
     }
     return result;
   }
@@ -93,13 +111,10 @@ class ReplicaSetService final : public SetService {
     std::uint64_t layout_version = 0;
   };
 
-  void apply_to_machine(const Bytes& bytes, std::span<const std::uint32_t> payload_sizes,
+  void apply_to_machine(const pb::SetCommand& command, std::span<const std::uint32_t> payload_sizes,
                         pb::SetResponse& response) {
-    ArenaMessage<pb::SetCommand> command;
-    const Status status = decode_body(bytes, *command);
-    SHOAL_CHECK(status, "{}", status.error().to_string());
-    machine_.apply(*command, payload_sizes, response);
-    if (command->request().has_run_move()) learn_destination();
+    machine_.apply(command, payload_sizes, response);
+    if (command.request().has_run_move()) learn_destination();
   }
 
   Task<> drain_leases(Promise<bool> finished) {
@@ -149,7 +164,7 @@ class ReplicaSetService final : public SetService {
 
   // Fails unless this replica can serve `request` now.
   Status check_recipient(const pb::SetRequest& request) {
-    if (!is_for_this_set(request)) return ErrorCode::kNotLeader;
+    if (!is_for_this_set(request) || log_.has_diverged()) return ErrorCode::kNotLeader;
     if (request.has_read_blobs()) return {};
     if (!leader_) return ErrorCode::kNotLeader;
     if (!machine_.get_state().is_initialized() && request.has_import_batch()) return ErrorCode::kUnavailable;
@@ -199,6 +214,7 @@ class ReplicaSetService final : public SetService {
   VolumeLayout& layout_;
   ReplicatedLog& log_;
   SetStateMachine machine_;
+  std::optional<ArenaMessage<pb::SetCommand>> prepared_command_;
   absl::btree_map<int, std::uint64_t> request_counts_;
   std::map<int, DurationHistogram> request_latencies_;
   std::uint64_t stale_layout_count_ = 0;

@@ -8,11 +8,13 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 #include <filesystem>
 
 #include "common/units.h"
+#include "runtime/local_file.h"
 #include "storage/filtered_index.h"
 
 namespace shoal {
@@ -28,10 +30,21 @@ constexpr std::size_t kTombstoneWindowSize = 8192;
 constexpr std::size_t kTombstoneTriggerCount = 4096;
 constexpr std::size_t kBatchOverheadBytesPerWrite = 8;
 
+// RocksDB keeps the failed call and its errno only as text: "While pread offset 0 len 9: PATH: STRERROR".
+// Other I/O errors, such as EMFILE, say nothing about the data.
+bool is_unreadable_data(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  const auto has_text = [&text](const std::string& part) { return text.find(part) != std::string::npos; };
+  return (has_text("While pread") || has_text("While reading")) &&
+         std::ranges::any_of(kUnreadableDataErrors, [&](int error_number) {
+           return has_text(": " + std::generic_category().message(error_number));
+         });
+}
+
 Status convert_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIo;
-  if (status.IsCorruption()) code = ErrorCode::kCorruption;
+  if (status.IsCorruption() || is_unreadable_data(status)) code = ErrorCode::kCorruption;
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
   return make_error(code, "index {} failed: {}", operation, status.ToString());
 }

@@ -1,6 +1,7 @@
 #include "storage/storage_engine.h"
 
 #include "common/escape.h"
+#include "common/hash.h"
 #include "storage/checkpoint.h"
 #include "storage/engine_startup.h"
 #include "storage/generation_manager.h"
@@ -40,16 +41,20 @@ class Engine final : public StorageEngine {
   void put(std::string_view key, std::string_view value) override {
     check_writable(key);
     SHOAL_CHECK(!is_blob_key(key), "key={}", escape_name(key));
+    add_to_write_checksum(key, hash_bytes(value));
     get_state().get_index().put(key, value);
   }
 
   void put_blob(std::string_view key, std::size_t payload_index) override {
     SHOAL_CHECK(is_blob_key(key), "key={}", escape_name(key));
     get_generation().put_blob(key, payload_index);
+    if (const Result<BlobLocation> location = find_location(key))
+      add_to_write_checksum(key, hash_bytes(location->checksums, location->size));
   }
 
   void remove(std::string_view key) override {
     check_writable(key);
+    add_to_write_checksum(key, 0);
     if (is_blob_key(key)) {
       get_state().get_catalog().remove_blob(key);
     } else {
@@ -137,7 +142,11 @@ class Engine final : public StorageEngine {
   [[nodiscard]] const AppliedPosition& get_applied_position() const override {
     return get_state().get_position();
   }
-  void begin_entry(LogIndex index) override { get_generation().begin_entry(index); }
+  void begin_entry(LogIndex index) override {
+    write_checksum_ = 0;
+    get_generation().begin_entry(index);
+  }
+  [[nodiscard]] std::uint64_t get_write_checksum() const override { return write_checksum_; }
   void set_applied_record(std::string record) override { get_state().set_record(std::move(record)); }
   void finish_entry() override { get_generation().finish_entry(); }
 
@@ -187,6 +196,10 @@ class Engine final : public StorageEngine {
 
   void check_writable(std::string_view key) const {
     SHOAL_CHECK(get_state().is_applying() && key < kFirstLocalKey, "key={}", escape_name(key));
+  }
+
+  void add_to_write_checksum(std::string_view key, std::uint64_t value_hash) {
+    write_checksum_ += hash_bytes(key, value_hash + get_applied_position().index);
   }
 
   Result<BlobLocation> find_location(std::string_view key) {
@@ -248,6 +261,7 @@ class Engine final : public StorageEngine {
   RecoveryReport report_;
   GenerationManager generations_;
   LogRetention retention_;
+  std::uint64_t write_checksum_ = 0;
   TaskScope cleanup_task_;
   TaskScope tasks_;
 };

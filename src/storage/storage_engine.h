@@ -175,6 +175,8 @@ class StorageEngine : public Store {
   virtual void begin_entry(LogIndex index) = 0;
   virtual void set_applied_record(std::string record) = 0;
   virtual void finish_entry() = 0;
+  // Of the Store writes of the last applied entry, in any order. Covers blobs by their content checksums.
+  [[nodiscard]] virtual std::uint64_t get_write_checksum() const = 0;
   // Makes the applied state durable, so that the next start replays nothing. For a planned stop.
   virtual Task<Status> flush_applied_state() = 0;
 

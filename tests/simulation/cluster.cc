@@ -67,9 +67,13 @@ ClusterOptions ClusterOptions::generate(simulator::Random& random) {
   return options;
 }
 
+pb::NodeStatus Node::get_status() const {
+  if (!machine.is_running()) return {};
+  return is_config_server ? config_server->get_status() : storage_server->get_status();
+}
+
 pb::ReplicaStatus Node::get_replica_status() const {
-  return machine.is_running() && !is_config_server ? storage_server->get_status().replica()
-                                                   : pb::ReplicaStatus();
+  return is_config_server ? pb::ReplicaStatus() : get_status().replica();
 }
 
 Cluster::Cluster(Simulation& simulation, ClusterOptions options)
@@ -168,6 +172,7 @@ Status Cluster::open_server(Node& node) {
     options.config_addresses = config_addresses_;
     options.storage = options_.storage;
     options.replica = options_.replica;
+    options.replica.host_memory = node.machine.get_host_memory();
     options.replica.sample_loop_usage = make_usage_sampler(node, process.get_loop());
     options.on_fatal_error = [this, &node](const Error& error) { handle_fatal_error(node, error); };
     SHOAL_ASSIGN(auto opened,
@@ -271,6 +276,22 @@ Task<std::size_t> Cluster::race_changes(std::uint64_t version) {
   co_return std::ranges::count(responses, ErrorCode::kOk, &Result<pb::ConfigResponse>::code);
 }
 
+Task<std::vector<WaitingGroup>> Cluster::confirm_disks() {
+  std::vector<Address> addresses;
+  for (const Node* node : list_nodes()) addresses.push_back(node->get_address());
+  return confirm_waiting_disks(admin_->get_transport(), std::move(addresses), /*is_dry_run=*/false);
+}
+
+void Cluster::expect_no_divergence() {
+  if (options_.allows_divergence) return;
+  for (const Node* node : list_nodes()) {
+    const pb::ReplicaStatus replica = node->get_status().replica();
+    expect_true(replica.divergence().empty(), "divergence: {}: {}", node->name, replica.divergence());
+    expect_true(replica.checksum_mismatch_count() == 0, "divergence: {} found unequal write checksums",
+                node->name);
+  }
+}
+
 pb::ClusterStatus Cluster::fetch_status() {
   return expect_value(simulation_.run_task(admin_->get_status()), "get_status");
 }
@@ -289,6 +310,7 @@ bool Cluster::are_members_running(const pb::ClusterStatus& status) {
 pb::ClusterStatus Cluster::wait_until_healthy() {
   const Duration deadline = simulation_.now() + kConvergenceTimeout;
   while (true) {
+    expect_no_divergence();
     pb::ClusterStatus status = fetch_status();
     if (is_healthy(status) && are_members_running(status)) return status;
     if (simulation_.now() > deadline)
@@ -302,6 +324,7 @@ void Cluster::expect_clean_fsck() {
   const FsckReport report = expect_value(simulation_.run_task(run_fsck(*admin_, options), 1h), "fsck");
   if (!report.is_clean())
     fail_scenario("fsck: {}: {}", get_fault_name(report.faults[0].kind), report.faults[0].message);
+  expect_no_divergence();
 }
 
 }  // namespace shoal::simulation

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "admin/admin_client.h"
+#include "admin/disk_confirmation.h"
 #include "client/client.h"
 #include "config/config_server.h"
 #include "server/storage_server.h"
@@ -28,6 +29,7 @@ struct ClusterOptions {
   std::size_t host_count = 0;  // The storage servers' addresses name this many hosts in turn; 0: one each.
   std::uint32_t widening_threshold = 0;
   bool has_clock_drift = false;
+  bool allows_divergence = false;  // Otherwise any sign of it fails the scenario.
   std::uint64_t disk_capacity_bytes = simulator::DiskConditions().capacity_bytes;
   StorageOptions storage;
   ReplicaOptions replica;
@@ -36,6 +38,8 @@ struct ClusterOptions {
 
 struct Node {
   [[nodiscard]] const Address& get_address() const { return machine.get_address(); }
+  // Empty while no process runs.
+  [[nodiscard]] pb::NodeStatus get_status() const;
   // Empty for a configuration server, and while no process runs.
   [[nodiscard]] pb::ReplicaStatus get_replica_status() const;
 
@@ -88,6 +92,8 @@ class Cluster {
   Task<Status> drain_set(SetId set_id, bool cancel = false);
   // Sends three different changes of `version` at once, and returns how many succeeded.
   Task<std::size_t> race_changes(std::uint64_t version);
+  // As `shoal confirm-disks`.
+  Task<std::vector<WaitingGroup>> confirm_disks();
   AdminClient& get_admin() { return *admin_; }
   // Runs `task` in the administrator's process.
   void spawn_admin_task(Task<Status> task) { admin_process_.spawn(std::move(task)); }
@@ -105,6 +111,7 @@ class Cluster {
   void handle_fatal_error(Node& node, const Error& error);
   Task<> wait_for_registration(const pb::AddServers& servers);
   bool are_members_running(const pb::ClusterStatus& status);
+  void expect_no_divergence();
   NodeList select_nodes(absl::FunctionRef<bool(const Node&)> predicate);
 
   Simulation& simulation_;

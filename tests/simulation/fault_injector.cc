@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "runtime/async.h"
 #include "simulation/failure.h"
 
 namespace shoal::simulation {
@@ -31,6 +32,7 @@ constexpr std::array kFaultNames = {"crash",
                                     "restored snapshot",
                                     "bit flips",
                                     "corrupt index",
+                                    "unreadable segment",
                                     "destroyed server",
                                     "killed client",
                                     "paused client",
@@ -47,19 +49,13 @@ bool loses_durable_data(FaultType fault) { return fault >= kWipedDisk && fault <
 
 }  // namespace
 
-FaultPlan FaultPlan::generate(simulator::Random& random, ClusterOptions& cluster_options) {
+FaultPlan FaultPlan::generate(simulator::Random& random) {
   FaultPlan plan;
   const double probability = random.choose_value({0.08, 0.2, 0.5});
   for (std::size_t index = 0; index < kFaultNames.size(); ++index) {
     const auto fault = static_cast<FaultType>(index);
     if (!random.generate_bool(fault == kGrowth || fault == kDrain ? 0.5 : probability)) continue;
     plan.faults.insert(plan.faults.end(), random.generate_between(1, 4), fault);
-  }
-  if (std::ranges::count(plan.faults, kRestoredSnapshot) > 0) {
-    std::erase_if(plan.faults, [](FaultType fault) {
-      return fault == kWipedDisk || fault == kDestroyedServer || fault == kBitFlips || fault == kRestoredCopy;
-    });
-    cluster_options.replica.rejoin_grace_period = 1h;
   }
   const auto& operations = *Request::descriptor()->FindOneofByName("operation");
   for (int index = 0; index < operations.field_count(); ++index) {
@@ -152,7 +148,7 @@ void FaultInjector::inject_disk_damage(FaultType fault, Node& node) {
   logger_.info("  on {}", node.name);
   simulator::DiskImage& image = node.machine.get_disk_image();
   if (fault == kRestoredCopy || fault == kRestoredSnapshot)
-    return restore_disk(node, fault == kRestoredSnapshot);
+    return roll_back_disk(node, fault == kRestoredSnapshot);
   if (fault == kWipedDisk) {
     Cluster::erase_disk(node);
     end_process(node, false);
@@ -163,6 +159,8 @@ void FaultInjector::inject_disk_damage(FaultType fault, Node& node) {
   } else if (fault == kCorruptIndex) {
     node.is_damaged = true;
     for (auto& [name, index] : image.get_indexes()) index->corrupt();
+  } else if (fault == kUnreadableSegment) {
+    make_segment_unreadable(node);
   } else if (!node.is_config_server) {
     Cluster::destroy_node(node);
     ++destroyed_count_;
@@ -175,18 +173,67 @@ bool FaultInjector::claim_damage(Node& node) {
   return damaged_nodes_.emplace(set_id, &node).first->second == &node;
 }
 
-// The first call for a node saves its disk.
+void FaultInjector::roll_back_disk(Node& node, bool keeps_identity) {
+  if (random_.generate_bool()) return roll_back_beside_lagging_member(node, keeps_identity);
+  saved_disks_.contains(node.name) ? restore_disk(node, keeps_identity) : save_disk(node);
+}
+
+// The node commits with one peer, forgets that, and then reaches only the other peer.
+void FaultInjector::roll_back_beside_lagging_member(Node& node, bool keeps_identity) {
+  NodeList peers = node.is_config_server ? cluster_.list_config_nodes()
+                                         : cluster_.list_members(node.get_replica_status().group_id());
+  std::erase(peers, &node);
+  if (peers.empty()) return;
+  if (random_.generate_bool()) std::ranges::reverse(peers);
+  save_disk(node);
+  schedule_recovery([this, &node, keeps_identity, peers] {
+    network_.isolate(peers.front()->get_address());
+    schedule_recovery([this, &node, keeps_identity, peers] {
+      network_.reconnect(peers.front()->get_address());
+      if (!is_active_) return;
+      isolate_machine(peers.back()->machine);
+      restore_disk(node, keeps_identity);
+    });
+  });
+}
+
+// The disk may move to another host afterwards.
+void FaultInjector::save_disk(Node& node) {
+  SavedDisk& saved = saved_disks_[node.name] = {.image = node.machine.get_disk_image().clone()};
+  if (!random_.generate_bool(0.3)) return;
+  saved.former_host_memory = node.machine.get_host_memory();
+  end_process(node, /*loses_power=*/true);
+}
+
+// The host has kept running, has rebooted, or is the one that the disk left.
 void FaultInjector::restore_disk(Node& node, bool keeps_identity) {
-  // A snapshot of another member amounts to a lost disk, which needs the grace period.
-  const std::uint64_t member_id = keeps_identity ? node.get_replica_status().member_id() : 0;
-  const auto [saved, is_new] =
-      saved_images_.try_emplace({node.name, member_id}, node.machine.get_disk_image().clone());
-  if (is_new) return;
+  logger_.info("{} gets its saved disk", node.name);
+  SavedDisk& saved = saved_disks_.at(node.name);
   node.machine.crash();
-  simulator::DiskImage& image = node.machine.get_disk_image() = saved->second.clone();
+  simulator::DiskImage& image = node.machine.get_disk_image() = saved.image.clone();
   image.crash_process(random_);
   if (!keeps_identity) image.renew_identities(random_);
-  end_process(node, true);
+  if (const auto memory = std::exchange(saved.former_host_memory, std::nullopt))
+    node.machine.get_host_memory() = *memory;
+  end_process(node, random_.generate_bool(0.4));
+}
+
+void FaultInjector::make_segment_unreadable(Node& node) {
+  node.is_damaged = true;
+  for (const auto& [path, file] : node.machine.get_disk_image().get_entries()) {
+    if (path.starts_with("segments/") && random_.generate_bool()) file->is_unreadable = true;
+  }
+}
+
+// A group that has lost a member waits after a reboot of another. A server that is about to restart must not
+// be taken for lost, since a disk beside it may have been rolled back.
+Task<Status> FaultInjector::confirm_disks_periodically() {
+  while (true) {
+    co_await sleep_for(cluster_.get_admin().get_transport().get_loop(), 5s);
+    if (std::ranges::all_of(cluster_.list_nodes(),
+                            [](const Node* node) { return node->machine.is_running(); }))
+      co_await cluster_.confirm_disks();
+  }
 }
 
 void FaultInjector::fill_disk(Node& node) {
@@ -361,6 +408,7 @@ void FaultInjector::end_all_faults() {
     if (node->machine.is_running()) node->machine.interrupt_disk_job(0, nullptr);
   }
   for (auto& [recovery_id, recover] : std::exchange(recoveries_, {})) recover();
+  if (!damaged_nodes_.empty()) cluster_.spawn_admin_task(confirm_disks_periodically());
   expect_true(simulation_.run_until([this] { return running_change_count_ == 0; }, 4min),
               "a configuration change did not finish without faults");
   if (destroyed_count_ > 0)

@@ -1,8 +1,7 @@
 // Injects random faults and configuration changes. Each seed enables its own subset of the kinds.
 //
 // It stays within the fault model: in each Raft group only one server ever loses or corrupts durable data.
-// A rollback that keeps the disk's identity is combined neither with the loss of a server nor with the
-// rejoin grace period, since together they count as two faults.
+// The administrator confirms disks only after the faults have ended, in groups that have lost a member.
 #pragma once
 
 #include <map>
@@ -35,6 +34,7 @@ enum class FaultType : std::uint8_t {
   kRestoredSnapshot,
   kBitFlips,
   kCorruptIndex,
+  kUnreadableSegment,
   kDestroyedServer,
   kKilledClient,
   kPausedClient,
@@ -45,8 +45,7 @@ enum class FaultType : std::uint8_t {
 };
 
 struct FaultPlan {
-  // Also adapts `cluster_options` to the faults.
-  static FaultPlan generate(simulator::Random& random, ClusterOptions& cluster_options);
+  static FaultPlan generate(simulator::Random& random);
 
   std::vector<FaultType> faults;  // A frequent kind appears several times.
   // Requests of these kinds and their replies are delayed, dropped, repeated, or followed by a crash.
@@ -65,6 +64,12 @@ class FaultInjector {
   void end_all_faults();
 
  private:
+  struct SavedDisk {
+    simulator::DiskImage image;
+    // The memory of the host that the disk left when it was saved.
+    std::optional<simulator::HostMemoryImage> former_host_memory;
+  };
+
   void inject_fault(FaultType fault);
   void inject_node_fault(FaultType fault, Node& node);
   void inject_disk_damage(FaultType fault, Node& node);
@@ -87,7 +92,12 @@ class FaultInjector {
   void isolate_machine(Machine& machine);
   void partition_network();
   void degrade_network();
+  void roll_back_disk(Node& node, bool keeps_identity);
+  void roll_back_beside_lagging_member(Node& node, bool keeps_identity);
+  void save_disk(Node& node);
   void restore_disk(Node& node, bool keeps_identity);
+  void make_segment_unreadable(Node& node);
+  Task<Status> confirm_disks_periodically();
   void fill_disk(Node& node);
   // Calls `recover` after a random time, or in end_all_faults.
   void schedule_recovery(Callback recover);
@@ -103,9 +113,8 @@ class FaultInjector {
   SetTraffic traffic_;
   std::uint64_t last_recovery_id_ = 0;
   std::map<std::uint64_t, Callback> recoveries_;
-  std::map<SetId, Node*> damaged_nodes_;  // kNoSet is the configuration store.
-  std::map<std::pair<std::string, std::uint64_t>, simulator::DiskImage>
-      saved_images_;  // By name and member id.
+  std::map<SetId, Node*> damaged_nodes_;          // kNoSet is the configuration store.
+  std::map<std::string, SavedDisk> saved_disks_;  // By node name.
   std::size_t destroyed_count_ = 0;
   std::size_t growth_count_ = 0;
   std::size_t triggered_burst_count_ = 0;

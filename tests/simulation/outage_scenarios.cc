@@ -49,6 +49,10 @@ void run_power_loss_two_return(Simulation& simulation) {
   for (Node* node : cluster.list_nodes()) {
     if (std::ranges::count(absent_nodes, node) == 0) cluster.start_node(*node);
   }
+  simulation.run_for(30s);
+  const std::size_t waiting_count = simulation.run_task(cluster.confirm_disks()).size();
+  expect_true(waiting_count == absent_nodes.size(), "only {} groups waited for their third member",
+              waiting_count);
   test_bed.run_burst(10);
   test_bed.verify_history();
   cluster.start_all_nodes();
@@ -188,9 +192,7 @@ void forget_committed_change(TestBed& test_bed, NodeList group, DiskLoss loss,
   network.isolate(group[2]->get_address());
   test_bed.get_cluster().start_node(damaged_node);
   test_bed.get_driver().start_burst(10);
-  // A snapshot may leave no trace, and is then safe only within the grace period.
-  const Duration grace_period = test_bed.get_cluster().get_options().replica.rejoin_grace_period;
-  simulation.run_for(loss == DiskLoss::kOldSnapshot ? grace_period / 2 : grace_period * 4);
+  simulation.run_for(20s);
   network.heal();
 }
 
@@ -310,6 +312,9 @@ void run_discard_beside_lost_disk(Simulation& simulation) {
   cluster.start_all_nodes();
   simulation.run_for(random.generate_duration(0s, 10s));
   disk.capacity_bytes = options.disk_capacity_bytes;
+  // By then, a leader whose only follower has no proof of its disk has stepped down.
+  simulation.run_for(3s);
+  simulation.run_task(cluster.confirm_disks());
   test_bed.verify_convergence();
 }
 

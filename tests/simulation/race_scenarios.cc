@@ -227,7 +227,7 @@ void run_deposed_leader_and_rollback(Simulation& simulation) {
   cluster.start_node(*followers[0]);
   const Operation& create = test_bed.start_operation(
       late_client, {.type = kCreate, .location = {kRootInodeId, "committed"}, .file_type = S_IFREG});
-  simulation.run_for(options.replica.rejoin_grace_period / 2);
+  simulation.run_for(20s);
   network.heal();
   test_bed.wait_for_return(create);
   test_bed.verify_convergence();

@@ -5,8 +5,8 @@ namespace shoal::simulation {
 
 void run_random_faults(Simulation& simulation) {
   simulator::Random& random = simulation.get_random();
-  ClusterOptions cluster_options = ClusterOptions::generate(random);
-  FaultPlan plan = FaultPlan::generate(random, cluster_options);
+  const ClusterOptions cluster_options = ClusterOptions::generate(random);
+  FaultPlan plan = FaultPlan::generate(random);
   WorkloadOptions workload_options{.namespace_client_count = random.generate_between(2, 5),
                                    .publish_client_count = random.generate_between(0, 3),
                                    .reader_count = random.generate_between(0, 2)};

@@ -15,6 +15,7 @@ class DiskImage {
  public:
   struct Node {
     bool is_directory = false;
+    bool is_unreadable = false;  // Reads fail with EIO.
     std::uint64_t identity = 0;
     FileContent content;
   };

@@ -40,6 +40,7 @@ void Machine::crash() {
 void Machine::lose_power(PowerLossMode mode) {
   if (is_running()) end_process(false);
   network_.set_host(address_, nullptr, false);
+  host_memory_ = {};
   disk_image_.lose_power(mode, scheduler_.get_random());
 }
 

@@ -1,9 +1,11 @@
 // A simulated host: an address, a disk that outlives processes, and at most one running process.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
+#include "runtime/host_memory.h"
 #include "runtime/task_scope.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_transport.h"
@@ -11,6 +13,8 @@
 namespace shoal::simulator {
 
 class Machine;
+
+using HostMemoryImage = std::array<std::uint64_t, HostMemory::kWordCount>;
 
 // One incarnation. Its loop, transport and disk stay valid, but inert, after it has ended.
 class Process {
@@ -77,6 +81,8 @@ class Machine {
   // To wipe or roll back the disk, assign an empty or cloned image while no process runs.
   DiskImage& get_disk_image() { return disk_image_; }
   DiskConditions& get_disk_conditions() { return disk_conditions_; }
+  // Outlives processes. A power loss clears it.
+  HostMemoryImage& get_host_memory() { return host_memory_; }
   // Applies to the processes that start afterwards. At most kMaxClockDriftPpm in magnitude.
   void set_clock_drift(int drift_ppm) { clock_drift_ppm_ = drift_ppm; }
 
@@ -92,6 +98,7 @@ class Machine {
   int clock_drift_ppm_ = 0;
   DiskImage disk_image_;
   DiskConditions disk_conditions_;
+  HostMemoryImage host_memory_{};
   std::vector<std::unique_ptr<Process>> processes_;
   Process* running_process_ = nullptr;
 };

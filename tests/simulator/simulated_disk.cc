@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "runtime/local_file.h"
+
 namespace shoal::simulator {
 
 class SimulatedDisk::OpenFile final : public File {
@@ -11,6 +13,7 @@ class SimulatedDisk::OpenFile final : public File {
 
   Result<std::size_t> read(std::uint64_t offset, std::span<char> output) override {
     check_alignment(offset, output);
+    if (node_->is_unreadable) return make_read_error(path_, EIO);
     return node_->content.read(offset, output);
   }
   Status write(std::uint64_t offset, std::string_view content) override {

@@ -13,8 +13,20 @@ void add_replica_metrics(const pb::NodeStatus& status, MetricSnapshot& snapshot)
                      status.layout_version());
   snapshot.add_gauge("shoal_replica_is_leader", "1 if the replica leads its group",
                      replica.role() == pb::ReplicaStatus::LEADER);
-  snapshot.add_gauge("shoal_replica_is_rejoining", "1 from a restart until the replica may vote",
+  snapshot.add_gauge("shoal_replica_is_rejoining", "1 from a restart until the replica has caught up",
                      replica.is_rejoining());
+  snapshot.add_gauge("shoal_replica_is_unproven", "1 while the replica has no proof that its disk is current",
+                     replica.is_unproven());
+  snapshot.add_gauge("shoal_replica_is_rolled_back", "1 while the disk is known to be old, copied or damaged",
+                     replica.is_rolled_back());
+  snapshot.add_gauge("shoal_replica_is_diverged",
+                     "1 if the replica differs from its group and is out of service",
+                     replica.role() == pb::ReplicaStatus::DIVERGED);
+  snapshot.add_gauge("shoal_replica_is_disputed",
+                     "1 while the group's replicas differ and none has a majority", replica.is_disputed());
+  snapshot.add_counter("shoal_checksum_mismatches_total",
+                       "Comparisons of replicas that unequal write checksums have started",
+                       replica.checksum_mismatch_count());
   snapshot.add_gauge("shoal_replica_is_rebuilding", "1 while the replica is copied from a peer",
                      replica.is_rebuilding());
   snapshot.add_gauge("shoal_replica_rebuilt_bytes", "Bytes that the current rebuild has copied",
@@ -62,6 +74,9 @@ void add_membership_metrics(const pb::ClusterStatus& status, MetricSnapshot& sna
 
 void add_cluster_metrics(const pb::ClusterStatus& status, MetricSnapshot& snapshot) {
   add_membership_metrics(status, snapshot);
+  snapshot.add_gauge(
+      "shoal_cluster_diverged_servers", "Storage servers that keep a diverged replica",
+      std::ranges::count(status.servers(), pb::ReplicaStatus::DIVERGED, &pb::ServerStatus::role));
   snapshot.add_gauge("shoal_cluster_config_version", "Version of the configuration", status.config_version());
   snapshot.add_gauge("shoal_cluster_capacity_bytes", "Space for files, counting one replica",
                      status.usage().total_bytes());

@@ -15,13 +15,13 @@ std::optional<ElectionRule> select_rule(std::initializer_list<wire::RejoinState>
 }
 
 TEST(BallotTest, RejoinedMajorityWinsDespiteARefusal) {
-  EXPECT_EQ(select_rule({wire::REJOINED, wire::REJOINED}, 1), ElectionRule::kRejoinedMajority);
+  EXPECT_EQ(select_rule({wire::REJOINED, wire::REJOINED}, 1), ElectionRule::kProvenMajority);
 }
 
-TEST(BallotTest, RestartedAndRolledBackVotesCountOnlyWhenUnanimous) {
-  EXPECT_EQ(select_rule({wire::REJOINED, wire::RESTARTED}), std::nullopt);
-  EXPECT_EQ(select_rule({wire::GRACE_EXPIRED, wire::ROLLED_BACK}), std::nullopt);
-  EXPECT_EQ(select_rule({wire::REJOINED, wire::RESTARTED, wire::ROLLED_BACK}), ElectionRule::kUnanimous);
+TEST(BallotTest, UnprovenAndRolledBackVotesCountOnlyWhenUnanimous) {
+  EXPECT_EQ(select_rule({wire::REJOINED, wire::UNPROVEN}), std::nullopt);
+  EXPECT_EQ(select_rule({wire::PROVEN, wire::ROLLED_BACK}), std::nullopt);
+  EXPECT_EQ(select_rule({wire::REJOINED, wire::UNPROVEN, wire::ROLLED_BACK}), ElectionRule::kUnanimous);
 }
 
 TEST(BallotTest, RolledBackVoteDoesNotCountAmongTwoVoters) {
@@ -35,7 +35,7 @@ TEST(BallotTest, SwapNeedsAMajorityWithoutEachOfItsVoters) {
   const auto has_quorum = [](std::initializer_list<MemberId> ids) {
     Ballot ballot{.voter_count = 4, .swap = {3, 4}};
     for (const MemberId id : ids) ballot.granted_votes[id].rejoin_state = wire::REJOINED;
-    return ballot.satisfies(ElectionRule::kRejoinedMajority);
+    return ballot.satisfies(ElectionRule::kProvenMajority);
   };
   EXPECT_TRUE(has_quorum({1, 2}));
   EXPECT_TRUE(has_quorum({1, 3, 4}));
@@ -44,9 +44,9 @@ TEST(BallotTest, SwapNeedsAMajorityWithoutEachOfItsVoters) {
   EXPECT_FALSE(has_quorum({3, 4}));
 }
 
-TEST(BallotTest, GraceMajorityRequiresThatTheThirdIsSilent) {
-  EXPECT_EQ(select_rule({wire::REJOINED, wire::GRACE_EXPIRED}), ElectionRule::kGraceMajority);
-  EXPECT_EQ(select_rule({wire::REJOINED, wire::GRACE_EXPIRED}, 1), std::nullopt);
+TEST(BallotTest, MajorityNeedsProofOfEachDisk) {
+  EXPECT_EQ(select_rule({wire::PROVEN, wire::PROVEN}), ElectionRule::kProvenMajority);
+  EXPECT_EQ(select_rule({wire::PROVEN, wire::UNPROVEN}), std::nullopt);
 }
 
 }  // namespace

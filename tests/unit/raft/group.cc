@@ -31,6 +31,7 @@ void Group::start(Server& server) {
                                                       process.get_index_factory(), storage_options));
   server.state_machine = &process.emplace<KeyValueMachine>(*server.engine, checker);
   ReplicaOptions options = replica_options;
+  options.host_memory = server.machine.get_host_memory();
   options.sample_loop_usage = server.sample_loop_usage;
   options.on_fatal_error = [&server](const Error&) { server.machine.exit_process(); };
   server.replica = &process.emplace<Replica>(process.get_transport(), *server.engine, std::move(options));
@@ -38,6 +39,11 @@ void Group::start(Server& server) {
   server.member_id = server.get_status().member_id();
   process.get_loop().get_logger().info("test: started: member_id={}", server.member_id);
   if (on_start) on_start(server);
+}
+
+void Group::start_and_confirm(Server& server) {
+  start(server);
+  SHOAL_CHECK(server.get_status().is_unproven() && server.replica->confirm_disk(server.member_id));
 }
 
 void Group::start_stopped_servers() {
@@ -120,7 +126,7 @@ bool Group::is_healthy() {
            const Server* server = find_server(member.member().id());
            return server != nullptr && member.is_voter() && member.is_alive() && !member.is_rejoining() &&
                   member.match_index() == status.last_index() &&
-                  server->replica->get_high_water_mark().member_id() != 0;
+                  server->replica->get_high_water_mark().boot_count() != 0;
          });
 }
 

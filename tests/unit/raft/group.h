@@ -35,6 +35,8 @@ class Group {
   Group(std::uint64_t seed, int server_count);
 
   void start(Server& server);
+  // For a restart after a power loss, while another member is absent.
+  void start_and_confirm(Server& server);
   void start_stopped_servers();
   // Starts every server, founds the group from the first `founder_count`, and waits until it is healthy.
   void bootstrap_members(int founder_count);

@@ -59,7 +59,7 @@ TEST_F(SwapTest, OtherTwoElectALeaderAfterAPowerLossDuringTheSwap) {
   const LogIndex swap_index = leader->engine->get_last_index();
   ASSERT_TRUE(simulation.run_until([&] { return leader->engine->get_durable_index() >= swap_index; }, 1s));
   for (Server* server : {leader, second_follower}) server->machine.lose_power();
-  for (Server* server : {leader, second_follower}) group.start(*server);
+  for (Server* server : {leader, second_follower}) group.start_and_confirm(*server);
   ASSERT_EQ(leader->engine->get_last_index(), swap_index);
   ASSERT_TRUE(has_leader_within(20s));
   group.write_commands(5);

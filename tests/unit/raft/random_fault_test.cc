@@ -1,7 +1,7 @@
 // Whole replicas under load and random faults. SHOAL_RAFT_SEEDS=FIRST:COUNT selects other seeds.
 //
-// At most one disk at a time is wiped, damaged or rolled back. A rollback without a trace is injected only in
-// runs whose grace period never expires, because the two together are outside the fault model.
+// At most one disk at a time is wiped, damaged or rolled back. Nobody confirms a disk in the runs that
+// have rollbacks without a trace, because a false confirmation is outside the fault model.
 #include <gtest/gtest.h>
 
 #include <cstdlib>
@@ -26,7 +26,6 @@ class FaultRun {
         random_(group_.simulation.get_random()),
         network_(group_.simulation.get_network()) {
     group_.replica_options.replace_empty_disks = true;
-    group_.replica_options.rejoin_grace_period = has_traceless_rollbacks_ ? 24h : Duration(1s);
     group_.storage_options.max_retained_log_bytes =
         random_.choose_value<std::uint64_t>({0, 256 * kKiB, kGiB});
     group_.storage_options.memory_bytes = random_.choose_value<std::uint64_t>({256 * kKiB, 64 * kMiB});
@@ -36,6 +35,7 @@ class FaultRun {
     group_.on_start = [this](Server& server) {
       server.machine.get_process().spawn(record_member_id(server));
       server.machine.get_process().spawn(scrub_until_clean(server));
+      if (!has_traceless_rollbacks_) server.machine.get_process().spawn(confirm_disk(server));
       for (int index = 0; index < kClientsPerServer; ++index) {
         server.machine.get_process().spawn(run_client(server));
       }
@@ -174,6 +174,12 @@ class FaultRun {
   void copy_disk(Server& server) {
     if (durable_ids_.contains(server.member_id))
       disk_copies_[server.member_id] = server.machine.get_disk_image().clone();
+  }
+
+  // A copied or damaged disk refuses it.
+  static Task<Status> confirm_disk(Server& server) {
+    co_await sleep_for(server.get_loop(), 1s);
+    co_return server.replica->confirm_disk(server.member_id);
   }
 
   Task<> record_member_id(Server& server) { durable_ids_.insert(co_await server.replica->get_member_id()); }

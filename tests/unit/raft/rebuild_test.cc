@@ -129,7 +129,7 @@ TEST_F(DiscardTest, MemberStillVotesAfterTheDiscard) {
   wait_for_discard();
   second_follower->machine.lose_power();
   leader->machine.lose_power();
-  group.start(*leader);
+  group.start_and_confirm(*leader);
   expect_commit_without_second_follower();
 }
 
@@ -137,7 +137,7 @@ TEST_F(DiscardTest, MemberStillVotesAfterTheDiscardAndAPowerLoss) {
   start_with_full_disk();
   wait_for_discard();
   for (Server* server : {leader, first_follower, second_follower}) server->machine.lose_power();
-  for (Server* server : {leader, first_follower}) group.start(*server);
+  for (Server* server : {leader, first_follower}) group.start_and_confirm(*server);
   expect_commit_without_second_follower();
 }
 

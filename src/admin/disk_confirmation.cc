@@ -1,0 +1,91 @@
+#include "admin/disk_confirmation.h"
+
+#include <algorithm>
+#include <map>
+
+#include "admin/admin_client.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kCallTimeout = 3s;
+
+struct RunningMember {
+  Address address;
+  std::string name;
+  pb::ReplicaStatus replica;
+};
+using RunningMembers = std::vector<RunningMember>;
+
+bool is_in_service(const pb::ReplicaStatus& replica) {
+  return replica.role() == pb::ReplicaStatus::LEADER || replica.role() == pb::ReplicaStatus::FOLLOWER ||
+         replica.role() == pb::ReplicaStatus::CANDIDATE || replica.role() == pb::ReplicaStatus::LEARNER;
+}
+
+bool is_waiting(const RunningMembers& members) {
+  return std::ranges::none_of(members, [](const auto& member) { return member.replica.has_leader(); }) &&
+         std::ranges::any_of(members, [](const auto& member) {
+           return member.replica.is_unproven() || member.replica.is_rolled_back();
+         });
+}
+
+Status check_confirmation(const RunningMembers& members) {
+  const auto most_recent = std::ranges::max_element(members, {}, [](const RunningMember& member) {
+    return std::pair(member.replica.last_term(), member.replica.last_index());
+  });
+  int voter_count = 0;
+  int running_count = 0;
+  int intact_count = 0;
+  for (const pb::MemberStatus& voter : most_recent->replica.members()) {
+    if (!voter.is_voter()) continue;
+    ++voter_count;
+    const auto running = std::ranges::find(members, voter.member().id(),
+                                           [](const auto& member) { return member.replica.member_id(); });
+    if (running == members.end()) continue;
+    ++running_count;
+    intact_count += running->replica.is_rolled_back() ? 0 : 1;
+  }
+  if (running_count == voter_count && voter_count > 0)
+    return Error{ErrorCode::kNotPermitted,
+                 "all its members run, and compare their logs once they reach each other"};
+  // Two of four voters are a quorum while one voter replaces another.
+  if (2 * intact_count >= std::max(voter_count, 1)) return {};
+  return make_error(ErrorCode::kNotPermitted,
+                    "only {} of its {} voters run with a disk that is not known to be old or damaged",
+                    intact_count, voter_count);
+}
+
+Task<Status> confirm_members(Transport& transport, const RunningMembers& members, bool is_dry_run,
+                             std::vector<std::string>& confirmed_names) {
+  SHOAL_CO_TRY(check_confirmation(members));
+  for (const RunningMember& member : members) {
+    if (!member.replica.is_unproven()) continue;
+    pb::NodeRequest request;
+    request.set_confirm_disk(member.replica.member_id());
+    if (!is_dry_run) SHOAL_CO_TRY(co_await call_node(transport, member.address, request, kCallTimeout));
+    confirmed_names.push_back(member.name);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std::vector<Address> addresses,
+                                                      bool is_dry_run) {
+  const auto nodes = co_await fetch_node_statuses(transport, addresses, kCallTimeout);
+  std::map<std::uint64_t, RunningMembers> members_by_group;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (const Result<pb::NodeStatus>& node = nodes[index]; node && is_in_service(node->replica()))
+      members_by_group[node->replica().group_id()].push_back(
+          {addresses[index], node->name(), node->replica()});
+  }
+  std::vector<WaitingGroup> groups;
+  for (const auto& [group_id, members] : members_by_group) {
+    if (!is_waiting(members)) continue;
+    WaitingGroup& group = groups.emplace_back(WaitingGroup{.group_id = group_id});
+    group.status = co_await confirm_members(transport, members, is_dry_run, group.confirmed_names);
+  }
+  co_return groups;
+}
+
+}  // namespace shoal

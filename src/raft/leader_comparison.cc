@@ -1,0 +1,90 @@
+// The part of Leader that compares the members' states, and takes a minority out of service.
+//
+// Unequal write checksums only start a comparison. Its digests cover the whole state at one index, and
+// decide.
+#include <map>
+
+#include "raft/divergence.h"
+#include "raft/leader.h"
+#include "raft/node.h"
+
+namespace shoal::raft {
+namespace {
+
+constexpr Duration kMinComparisonPause = 1s;
+
+// By digest. A learner's digest is listed and has no vote, because its state is a copy of a voter's.
+std::map<std::uint64_t, int> count_voters(const pb::ReplicaComparison& comparison,
+                                          const wire::Membership& membership) {
+  std::map<std::uint64_t, int> voter_counts;
+  for (const pb::MemberDigest& digest : comparison.digests()) {
+    if (digest.error().empty())
+      voter_counts[digest.digest()] += is_voter(membership, digest.member().id()) ? 1 : 0;
+  }
+  return voter_counts;
+}
+
+std::vector<MemberId> list_other_members(const pb::ReplicaComparison& comparison,
+                                         std::uint64_t expected_digest) {
+  std::vector<MemberId> ids;
+  for (const pb::MemberDigest& digest : comparison.digests()) {
+    if (digest.error().empty() && digest.digest() != expected_digest) ids.push_back(digest.member().id());
+  }
+  return ids;
+}
+
+// Also drops the ids of former members.
+void add_diverged_ids(wire::Membership& membership, std::vector<MemberId> ids) {
+  for (const MemberId id : membership.diverged_ids()) {
+    if (is_member(membership, id) && std::ranges::count(ids, id) == 0) ids.push_back(id);
+  }
+  membership.mutable_diverged_ids()->Assign(ids.begin(), ids.end());
+}
+
+}  // namespace
+
+void Leader::check_write_checksum(const RemoteMember& member, const wire::WriteChecksum& checksum) {
+  if (!comparison_.empty() || !node_.applier.get_checksums().differs_from(checksum)) return;
+  node_.loop.get_logger().error("raft: {} has another write checksum: first_index={} last_index={}",
+                                member.replicator.get_member().name(), checksum.previous_index() + 1,
+                                checksum.last_index());
+  node_.comparison.record_checksum_mismatch();
+  start_comparison();
+}
+
+void Leader::start_comparison() {
+  if (comparison_.empty()) comparison_.spawn(run_comparison());
+}
+
+// A comparison that fails is started again by its cause. The pause limits them to half of the time.
+Task<> Leader::run_comparison() {
+  const MonotonicTime start_time = node_.loop.now();
+  static_cast<void>(co_await node_.comparison.compare_replicas(/*scrub=*/false));
+  co_await sleep_for(node_.loop, std::max(kMinComparisonPause, node_.loop.now() - start_time));
+}
+
+void Leader::handle_comparison(const pb::ReplicaComparison& comparison) {
+  if (comparison.index() < compared_index_) return;
+  wire::Membership membership = node_.memberships.get_latest();
+  const std::map<std::uint64_t, int> voter_counts = count_voters(comparison, membership);
+  const auto majority = std::ranges::find_if(
+      voter_counts, [&](const auto& item) { return item.second >= get_majority(membership.voters_size()); });
+  const bool is_disputed = majority == voter_counts.end();
+  if (is_disputed && voter_counts.size() < 2) return;
+  compared_index_ = comparison.index();
+
+  std::vector<MemberId> diverged_ids;
+  if (!is_disputed) {
+    node_.applier.get_checksums().drop_prefix(comparison.index());
+    diverged_ids = list_other_members(comparison, majority->first);
+  }
+  if (voter_counts.size() > 1)
+    node_.loop.get_logger().error("raft: the states differ: {}", comparison.ShortDebugString());
+  if (std::ranges::count(diverged_ids, node_.get_id()) != 0) return node_.mark_diverged(kDigestMismatch);
+  if (diverged_ids.empty() && is_disputed == membership.is_disputed()) return;
+  membership.set_is_disputed(is_disputed);
+  add_diverged_ids(membership, std::move(diverged_ids));
+  append_membership(std::move(membership));
+}
+
+}  // namespace shoal::raft
