@@ -12,6 +12,22 @@ constexpr Duration kRetryDelay = 50ms;
 // The batches of concurrent moves queue ahead of the destination's own commits.
 constexpr int kMaxMoveCountPerDestination = 2;
 
+// Each move adds an interval to the layout, so it takes at least this part of its source's capacity.
+constexpr std::uint64_t kTotalBytesPerMinMoveByte = 256;
+
+// A source frees space only when a move ends. It therefore moves no more bytes than it has available, so the
+// moves of a full set start small and double.
+std::uint32_t compute_max_slot_count(const ServerMonitor& monitor, const pb::SetRecord& source,
+                                     const SlotSet& owned_slots) {
+  const pb::Heartbeat* leader = monitor.find_leader(source.id());
+  if (leader == nullptr) return kSlotCount;
+  const pb::VolumeUsage usage = monitor.get_set_usage(source);
+  const std::uint64_t max_bytes =
+      std::max(usage.available_bytes(), usage.total_bytes() / kTotalBytesPerMinMoveByte);
+  const std::uint64_t slot_bytes = leader->stored_bytes() / owned_slots.count_values() + 1;
+  return std::clamp<std::uint64_t>(max_bytes / slot_bytes, 1, kSlotCount);
+}
+
 }  // namespace
 
 Rebalancer::Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor,
@@ -94,7 +110,16 @@ void Rebalancer::plan_balancing_moves(std::span<const pb::PlannedMove> planned_m
   if (const SlotUsage* usage = survey_.find_usage()) {
     usage_planner.emplace(*usage, configuration_.compute_future_slot_map(), configuration_.compute_shares());
   }
+  // The shortened moves come first, so that no full set waits for another set's whole share.
+  std::multimap<std::uint32_t, pb::PlannedMove> moves_by_slot_limit;
   for (const pb::PlannedMove& planned : planned_moves) {
+    if (busy_source_ids.contains(planned.source_set_id())) continue;
+    const std::uint32_t slot_limit =
+        compute_max_slot_count(monitor_, *configuration_.find_set(planned.source_set_id()),
+                               slots_by_owner.at(planned.source_set_id()));
+    moves_by_slot_limit.emplace(slot_limit < planned.slot_count() ? slot_limit : kSlotCount, planned);
+  }
+  for (const auto& [slot_limit, planned] : moves_by_slot_limit) {
     const SetId source_id = planned.source_set_id();
     int& incoming_move_count = incoming_move_counts[planned.destination_set_id()];
     if (incoming_move_count >= kMaxMoveCountPerDestination || !can_start_move(source_id) ||
@@ -102,10 +127,9 @@ void Rebalancer::plan_balancing_moves(std::span<const pb::PlannedMove> planned_m
       continue;
     }
     ++incoming_move_count;
+    const SlotSet slots = usage_planner ? usage_planner->assign_slots(planned) : slots_by_owner.at(source_id);
     add_move(source_id, planned.destination_set_id(),
-             usage_planner ? usage_planner->assign_slots(planned)
-                           : select_slots(slot_map, slots_by_owner.at(source_id), planned.slot_count()),
-             change);
+             select_slots(slot_map, slots, std::min(slot_limit, planned.slot_count())), change);
   }
 }
 

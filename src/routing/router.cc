@@ -62,6 +62,9 @@ bool Router::address_request(pb::SetRequest& request) const {
   request.set_volume_id(layout_.get_volume_id());
   request.set_layout_version(layout_.get_version());
   request.set_clock(std::max(request.clock(), clock_));
+  if (session_id_ != 0 && !request.has_opener_session_id() && !request.has_retry_id() &&
+      !request.has_resolve())
+    request.set_opener_session_id(session_id_);
   if (request.has_slots()) {
     const SlotSet slots(request.slots());
     const std::map<SetId, SlotSet> owners = slot_map.group_by_owner(slots);
@@ -86,6 +89,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
   Duration attempt_timeout = kFirstAttemptTimeout;
   Backoff backoff(loop_, 1ms, 100ms);
   Backoff overload_backoff(loop_, kFirstOverloadDelay, kMaxOverloadDelay);
+  bool has_only_bound_copies = request.has_retry_id();
   for (int refusal_count = 0;;) {
     const Duration remaining_time = start_time + options_.request_timeout - loop_.now();
     if (remaining_time <= 0s) {
@@ -94,6 +98,8 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
                                       locator_.describe_last_failure(request.set_id())));
     }
     if (!address_request(request)) co_return make_reply(ErrorCode::kStaleLayout);
+    if (has_only_bound_copies) request.set_leader_token(leader_tokens_[request.set_id()]);
+    has_only_bound_copies = request.leader_token() != 0;
 
     SetReply reply;
     ++statistics_.request_count;
@@ -103,6 +109,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
         co_await locator_.call_leader(request.set_id(), channel, std::move(message), attempt_timeout,
                                       remaining_time, reply.response, reply.payloads);
     observe_clock(reply.response.clock());
+    leader_tokens_[request.set_id()] = reply.response.leader_token();
     switch (delivery ? reply.get_code() : delivery.code()) {
       case ErrorCode::kTimeout:
         attempt_timeout = std::min(attempt_timeout * 2, kMaxAttemptTimeout);

@@ -3,6 +3,8 @@
 // timeout has passed, so a request must be idempotent or carry a retry id.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <vector>
@@ -89,6 +91,8 @@ class Router {
 
   [[nodiscard]] const VolumeLayout& get_layout() const { return layout_; }
   [[nodiscard]] const RouterStatistics& get_statistics() const { return statistics_; }
+  // Names the session in reads, so that servers know which sessions may have a file open.
+  void set_session_id(std::uint64_t session_id) { session_id_ = session_id; }
   void enable_standby_connections() { locator_.enable_standby_connections(); }
 
   [[nodiscard]] const RouterOptions& get_options() const { return options_; }
@@ -108,6 +112,8 @@ class Router {
   RouterOptions options_;
   RouterStatistics statistics_;
   Timestamp clock_ = 0;
+  std::uint64_t session_id_ = 0;
+  absl::flat_hash_map<SetId, std::uint64_t> leader_tokens_;  // Of each set's last reply.
   LeaderLocator locator_;
 };
 

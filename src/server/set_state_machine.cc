@@ -17,6 +17,7 @@
 namespace shoal {
 
 void SetStateMachine::load() {
+  counting_store_.load();
   state_.load();
   moves_.load();
 }
@@ -160,6 +161,9 @@ Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
     case pb::SetCommand::kAdvanceMove:
       moves_.advance(command.advance_move());
       break;
+    case pb::SetCommand::kCountInodes:
+      counting_store_.count_next_page();
+      break;
     case pb::SetCommand::kMarkRecord:
       mark_record(state_, command.mark_record());
       break;
@@ -167,6 +171,7 @@ Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
       fence_write_lease(state_, command.fence_write_lease());
       break;
     case pb::SetCommand::kRaiseClock:
+    case pb::SetCommand::kRecordSilences:
     case pb::SetCommand::MAINTENANCE_NOT_SET:
       break;
   }

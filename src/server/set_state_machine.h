@@ -7,6 +7,7 @@
 
 #include "migration/change_log.h"
 #include "migration/move_state.h"
+#include "namespace/inode_counting_store.h"
 #include "namespace/set_state.h"
 
 namespace shoal {
@@ -14,7 +15,7 @@ namespace shoal {
 class SetStateMachine {
  public:
   SetStateMachine(SetId set_id, Store& store)
-      : store_(store), state_(set_id, store_), moves_(state_, store_) {}
+      : counting_store_(store), store_(counting_store_), state_(set_id, store_), moves_(state_, store_) {}
 
   void load();
   // Requires an empty `response`.
@@ -29,6 +30,7 @@ class SetStateMachine {
   Status apply_mutation(const pb::SetCommand& command, std::uint32_t payload_size, pb::Outcome& outcome);
   Status apply_idempotent_request(const pb::SetRequest& request, pb::SetResponse& response);
 
+  InodeCountingStore counting_store_;
   ChangeLoggingStore store_;
   SetState state_;
   MoveState moves_;
