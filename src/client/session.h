@@ -10,6 +10,7 @@
 
 #include "client/content_cache.h"
 #include "client/file_watches.h"
+#include "client/inode_placement.h"
 #include "client/lease_cache.h"
 #include "client/recall_dispatcher.h"
 #include "client/types.h"
@@ -70,6 +71,7 @@ class Session {
   VolumeLayout layout;
   Router router;
   ReplicaReader replicas;
+  PlacementRefusals placement_refusals{router};
   // The files on which the session has advisory locks. A set refuses writes to them once those have expired.
   absl::btree_set<InodeId> locked_inodes;
   LeaseCache leases;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/transaction_id.h"
+#include "routing/reachability.h"
 
 namespace shoal {
 namespace {
@@ -41,6 +42,7 @@ Task<Status> Transaction::run(Session& session, Plan plan) {
 }
 
 Task<pb::Outcome> Transaction::send_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+  request.set_has_placement_alternative(has_placement_alternative_);
   SetReply reply = co_await session_.call_mutation(slot, std::move(request), std::move(payloads));
   if (reply.get_code() == ErrorCode::kDirectoryIsWide) {
     session_.record_wide_directory(reply.response.outcome().attributes().inode_id());
@@ -62,7 +64,8 @@ void Transaction::record_commit() {
   }
 }
 
-Task<pb::Outcome> Transaction::send_prepare(pb::Transaction identity, pb::Step step) {
+Task<pb::Outcome> Transaction::send_prepare(pb::Transaction identity, pb::Step step,
+                                            std::vector<Bytes> payloads) {
   const Slot slot = get_step_slot(step);
   record_steps({&step, 1});
   pb::SetRequest request;
@@ -70,13 +73,15 @@ Task<pb::Outcome> Transaction::send_prepare(pb::Transaction identity, pb::Step s
   *prepare.mutable_transaction() = std::move(identity);
   *prepare.mutable_step() = std::move(step);
   prepare.set_step_index(participant_slots_.size());
-  pb::Outcome outcome = co_await send_mutation(slot, std::move(request), {});
+  pb::Outcome outcome = co_await send_mutation(slot, std::move(request), std::move(payloads));
   if (to_status(outcome)) participant_slots_.push_back(slot);
   co_return outcome;
 }
 
-Task<Status> Transaction::prepare(pb::Step step) {
-  outcome_ = co_await send_prepare(identity_, std::move(step));
+Task<Status> Transaction::prepare(pb::Step step, std::vector<Bytes> payloads) {
+  if (participant_slots_.empty() && !session_.is_same_set(get_step_slot(step), identity_.decision_slot()))
+    SHOAL_CO_TRY(co_await wait_until_reachable(session_.router, identity_.decision_slot()));
+  outcome_ = co_await send_prepare(identity_, std::move(step), std::move(payloads));
   co_return to_status(outcome_);
 }
 
@@ -87,6 +92,8 @@ bool Transaction::may_commit_in_parallel(Slot left, Slot right) const {
 Task<Status> Transaction::commit_in_parallel(pb::Step first, pb::Step second) {
   identity_.set_decision_slot(get_step_slot(first));
   identity_.set_peer_slot(get_step_slot(second));
+  SHOAL_CO_TRY(co_await wait_until_reachable(session_.router, identity_.decision_slot()));
+  SHOAL_CO_TRY(co_await wait_until_reachable(session_.router, identity_.peer_slot()));
   std::vector<Task<pb::Outcome>> requests;
   requests.push_back(send_prepare(identity_, std::move(first)));
   requests.push_back(send_prepare(make_peer_transaction(identity_), std::move(second)));

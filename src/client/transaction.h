@@ -1,5 +1,6 @@
 // Runs the steps of one namespace operation atomically, on one set or on several.
 // The client drives the transaction but holds no state that recovery needs: servers finish or abort it.
+// An intent keeps its locks until the deciding set answers, so no step is prepared while that set is down.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -20,9 +21,11 @@ class Transaction {
 
   // Call it before the first prepare. The committed step must be in this slot.
   void set_decision_slot(Slot slot) { identity_.set_decision_slot(slot); }
+  // Lets a set refuse a new inode with kSlotImbalance or kSetImbalance.
+  void offer_placement_alternative() { has_placement_alternative_ = true; }
 
   // Checks `step` and locks what it concerns.
-  Task<Status> prepare(pb::Step step);
+  Task<Status> prepare(pb::Step step, std::vector<Bytes> payloads = {});
   // Runs `steps`, which are on one set, and with them every prepared step.
   Task<Status> commit(std::vector<pb::Step> steps, std::vector<Bytes> payloads = {});
 
@@ -42,7 +45,7 @@ class Transaction {
   Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index, bool is_first_attempt);
 
   Task<pb::Outcome> send_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads);
-  Task<pb::Outcome> send_prepare(pb::Transaction identity, pb::Step step);
+  Task<pb::Outcome> send_prepare(pb::Transaction identity, pb::Step step, std::vector<Bytes> payloads = {});
   void record_steps(std::span<const pb::Step> steps);
   void record_commit();
   // Tells the participants the decision. Returns the operation's result.
@@ -51,6 +54,7 @@ class Transaction {
   Session& session_;
   pb::Transaction identity_;
   bool is_first_attempt_;
+  bool has_placement_alternative_ = false;
   Phase phase_ = Phase::kPreparing;
   std::vector<Slot> participant_slots_;
   std::vector<InodeId> changed_wide_directories_;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "common/check.h"
 #include "layout/interval_set.h"
@@ -45,13 +46,20 @@ inline void scan_prefix(Store& store, const std::string& prefix, ScanVisitor vis
 }
 
 // Visits the records of `table` that belong to `slots`, in key order, starting at `begin` if it is given.
+// Requires keys that start with their slot. It seeks past the other slots, which may hold any number of
+// records.
 inline void scan_owned_records(Store& store, Table table, const SlotSet& slots, ScanVisitor visitor,
-                               const std::string& begin = {}) {
-  const std::string prefix = make_key(table);
-  store.scan(std::max(prefix, begin), get_prefix_end(prefix),
-             [&](std::string_view key, std::string_view value) {
-               return !slots.contains(*find_record_slot(key, value)) || visitor(key, value);
-             });
+                               std::string begin = {}) {
+  const std::string end = get_prefix_end(make_key(table));
+  begin = std::max(begin, make_key(table));
+  while (begin < end) {
+    store.scan(std::exchange(begin, end), end, [&](std::string_view key, std::string_view value) {
+      const Slot slot = *find_record_slot(key, value);
+      if (slots.contains(slot)) return visitor(key, value);
+      if (const Interval* next = slots.find_next(slot)) begin = make_key(table, to_key_field(next->begin));
+      return false;
+    });
+  }
 }
 
 inline std::string encode_integer(std::uint64_t integer) {

@@ -23,6 +23,8 @@ constexpr Duration kFastSearchDuration = 600ms;
 constexpr int kSlowSearchDelayDivisor = 2;
 constexpr Duration kMaxSlowSearchDelay = 1s;
 constexpr Duration kLeaderWaitTimeout = 250ms;
+constexpr Duration kUnreachableSearchDuration = 300ms;
+constexpr Duration kMaxRecentAnswerAge = 500ms;
 constexpr Duration kLayoutFetchTimeout = 2s;
 // The set's members may all have been replaced, or the set removed, so a long search refetches the layout.
 constexpr int kRoundsPerLayoutFetch = 8;
@@ -90,6 +92,7 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   state.last_progress = state.last_reply = loop_.now();
   state.round_trip_time = std::min(state.round_trip_time, state.last_progress - send_time);
   state.may_follow_hint = true;
+  record_answer(state);
   state.last_failure.clear();
   if (keeps_standby_connections_) refresh_standby_connections(set_id, state);
   co_return {};
@@ -98,6 +101,25 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
 std::string LeaderLocator::describe_last_failure(SetId set_id) {
   const std::string& failure = get_state(set_id).last_failure;
   return failure.empty() ? "" : ": " + failure;
+}
+
+void LeaderLocator::record_answer(SetState& state) const {
+  state.last_answer_time = loop_.now();
+  state.first_search_time.reset();
+}
+
+bool LeaderLocator::is_unreachable(SetId set_id) {
+  SetState& state = get_state(set_id);
+  if (!state.first_search_time) return false;
+  if (loop_.now() - state.last_probe_time >= kMaxProbeInterval) probe_members(set_id, state);
+  return loop_.now() - state.first_search_time.value_or(loop_.now()) >=
+         std::max(kUnreachableSearchDuration, kSilenceLimitInRoundTrips * state.round_trip_time);
+}
+
+bool LeaderLocator::has_recent_answer(SetId set_id) {
+  const SetState& state = get_state(set_id);
+  return !state.first_search_time && state.last_answer_time &&
+         loop_.now() - *state.last_answer_time < kMaxRecentAnswerAge;
 }
 
 void LeaderLocator::refresh_standby_connections(SetId set_id, SetState& state) {
@@ -139,6 +161,7 @@ void LeaderLocator::set_leader(SetState& state, const Address& leader) {
 
 void LeaderLocator::start_search(SetId set_id, SetState& state) {
   state.last_demand = loop_.now();
+  if (!state.first_search_time) state.first_search_time = state.last_demand;
   if (!state.is_searching) tasks_.spawn(search_for_leader(set_id, state));
 }
 
@@ -164,6 +187,7 @@ Task<> LeaderLocator::search_for_leader(SetId set_id, SetState& state) {
 }
 
 void LeaderLocator::probe_members(SetId set_id, SetState& state) {
+  state.last_probe_time = loop_.now();
   const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
   if (replica_set == nullptr) return;
   for (const pb::ServerEndpoint& server : replica_set->servers())
@@ -198,6 +222,7 @@ Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address addres
     state.last_progress = loop_.now();
     state.round_trip_time = state.last_progress - send_time;
     state.is_leader_slow = state.leader == address;
+    record_answer(state);
     set_leader(state, address);
   } else if (response && !response->leader_address().empty() &&
              !(state.is_leader_slow && response->leader_address() == state.leader)) {

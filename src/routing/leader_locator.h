@@ -38,6 +38,12 @@ class LeaderLocator {
   // Returns ": ERROR" for the set's last connection failure since its leader's last reply, or nothing.
   std::string describe_last_failure(SetId set_id);
 
+  // True if a search for the set's leader has had no success for longer than a failover takes. Polling it
+  // keeps the set probed, so that the result becomes false again without any other request.
+  bool is_unreachable(SetId set_id);
+  // True if the leader has answered a moment ago, and has not failed since.
+  bool has_recent_answer(SetId set_id);
+
   // Asks one server, a different one each time, for the layout.
   Task<Result<pb::VolumeUsage>> fetch_layout_once();
 
@@ -62,6 +68,9 @@ class LeaderLocator {
     MonotonicTime last_reply;               // To an attempt, or the start of the first one in flight.
     MonotonicTime last_progress;            // The same, or the leader's last answer to a probe.
     MonotonicTime last_demand;
+    MonotonicTime last_probe_time;
+    std::optional<MonotonicTime> last_answer_time;   // The leader's, to an attempt or a probe.
+    std::optional<MonotonicTime> first_search_time;  // Since last_answer_time.
     std::optional<MonotonicTime> next_standby_time;
     Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
@@ -71,6 +80,7 @@ class LeaderLocator {
   };
 
   SetState& get_state(SetId set_id);
+  void record_answer(SetState& state) const;
   static void set_leader(SetState& state, const Address& leader);
   static void handle_failure(SetState& state, const Address& address, const Address& leader_hint);
   Task<> wait_for_leader(SetId set_id, SetState& state);

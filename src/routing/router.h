@@ -85,6 +85,11 @@ class Router {
   // Asks the seed servers and known servers for the layout until one has it, or `timeout` passes.
   Task<Result<pb::VolumeUsage>> fetch_layout(Duration timeout);
 
+  // See LeaderLocator. routing/reachability.h builds on these.
+  bool is_unreachable(SetId set_id) { return locator_.is_unreachable(set_id); }
+  bool has_recent_answer(SetId set_id) { return locator_.has_recent_answer(set_id); }
+  [[nodiscard]] SetId find_owner(Slot slot) const { return layout_.get_slot_map().find_owner(slot).set_id; }
+
   // The greatest timestamp seen. Requests carry it, so their effects get greater timestamps.
   [[nodiscard]] Timestamp get_clock() const { return clock_; }
   void observe_clock(Timestamp timestamp) { clock_ = std::max(clock_, timestamp); }

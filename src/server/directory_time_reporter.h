@@ -17,8 +17,11 @@ class DirectoryTimeReporter {
  private:
   Task<> report_changes();
   Task<> send_changes(std::multimap<Slot, pb::DirectoryTime> times);
+  void queue_change(InodeId directory_id, Timestamp timestamp);
 
   LeaderContext& context_;
+  // One time for each directory. Those whose home is unreachable stay here.
+  std::map<InodeId, Timestamp> unsent_times_;
   bool is_reporting_ = false;
   TaskScope tasks_;
 };

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "common/safety_rule.h"
 #include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
 #include "namespace/garbage.h"
 #include "namespace/records.h"
+#include "server/decision_collector.h"
 
 namespace shoal {
 namespace {
@@ -98,33 +98,9 @@ Task<Status> GarbageCollector::collect_range(std::string begin, std::string end,
 }
 
 Task<Status> GarbageCollector::collect_decisions() {
-  // Batches continue from a cursor, so that new decisions cannot keep one round going.
-  for (std::optional<DecisionId> cursor;;) {
-    const auto& decisions = context_.state.transactions.get_decisions();
-    std::vector<std::string> keys;
-    std::multimap<Slot, pb::Resolution> resolutions;
-    for (auto position = cursor ? decisions.upper_bound(*cursor) : decisions.begin();
-         position != decisions.end(); ++position) {
-      const DecisionId id = position->first;
-      const pb::Decision& decision = *position->second;
-      if (!keys.empty() && resolutions.size() + decision.participant_slots_size() > 8 * kBatchKeyCount) break;
-      cursor = id;
-      if (!decision.committed()) continue;
-      keys.push_back(id.make_key());
-      for (const Slot slot : decision.participant_slots()) {
-        resolutions.emplace(slot, make_resolution(id.transaction_id, slot, true, decision.timestamp()));
-      }
-    }
-    if (keys.empty()) co_return {};
-    if (is_enforced(SafetyRule::kKeepCommitDecisionUntilResolved)) {
-      context_.router.observe_clock(context_.state.get_clock());
-      const auto add_resolution = [](pb::SetRequest& request, const pb::Resolution& resolution) {
-        *request.mutable_resolve()->add_resolutions() = resolution;
-      };
-      SHOAL_CO_TRY(co_await context_.router.call_item_owners(resolutions, {}, add_resolution));
-    }
-    SHOAL_CO_TRY(co_await remove_keys(std::move(keys)));
-  }
+  DecisionCollector collector(context_,
+                              [this](std::vector<std::string> keys) { return remove_keys(std::move(keys)); });
+  co_return co_await collector.collect_decisions();
 }
 
 Task<Status> GarbageCollector::collect_orphans() {

@@ -1,0 +1,12 @@
+// The leader's part in keeping inodes spread over the volume. client/inode_placement.h has the client's.
+#pragma once
+
+#include "server/leader_context.h"
+
+namespace shoal {
+
+// Fails with kSlotImbalance or kSetImbalance if `request` creates an inode that its sender should place
+// elsewhere.
+Status check_inode_placement(const LeaderContext& context, const pb::SetRequest& request);
+
+}  // namespace shoal
