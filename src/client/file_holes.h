@@ -3,11 +3,12 @@
 
 #include <cstdint>
 
-#include "proto/namespace.pb.h"
+#include "client/session.h"
 
 namespace shoal {
 
-// Returns the number of bytes of the file in chunks that no writer has reserved.
-std::uint64_t get_unreserved_size(const pb::Attributes& attributes);
+// The response has the file's attributes, and the first `limit` data ranges from `offset` on.
+Task<Result<pb::SetResponse>> fetch_data_ranges(Session& session, InodeId inode_id, std::uint64_t offset,
+                                                std::uint32_t limit);
 
 }  // namespace shoal

@@ -2,28 +2,32 @@
 
 #include <algorithm>
 
+#include "client/file_holes.h"
 #include "client/lookup.h"
+#include "routing/chunk_content.h"
 
 namespace shoal {
 namespace {
 
 // Reservations grow with the file, so that a sequential writer makes few.
 constexpr ChunkIndex kMaxReservedAheadCount = 256;
-// Bounds the memory that punching a hole takes.
-constexpr ChunkIndex kMaxHoleStepChunkCount = 16384;
-// Another client's unfinished append is cancelled after this long, doubled with each cancellation.
-constexpr Duration kAppendGracePeriod = 1s;
-constexpr Duration kMaxAppendGracePeriod = 32s;
+// These bound the memory and the log entry of one step of punching a hole.
+constexpr std::size_t kMaxHoleStepChunkCount = 4096;
+constexpr std::uint32_t kMaxHoleStepRangeCount = 256;
 
-// Returns the part of `content`, which starts at `offset` of the file, in `range`.
-std::vector<Bytes> slice_payload(const Bytes& content, std::uint64_t offset, const ChunkRange& range) {
-  if (content.empty()) return {};
-  return {content.slice(range.get_file_offset() - offset, range.get_length())};
-}
-
-// Requires that `end` lies beyond the first chunk.
-Interval get_later_chunks(std::uint64_t begin, std::uint64_t end) {
-  return get_chunk_indexes(std::max(begin, kChunkSize), end);
+// Returns the first parts of the hole [begin, end) in the later chunks that `data_ranges` overlap.
+std::vector<ChunkRange> list_hole_ranges(std::uint64_t begin, std::uint64_t end,
+                                         const ByteRangeList& data_ranges) {
+  std::vector<ChunkRange> ranges;
+  ChunkIndex index = 1;
+  for (const pb::ByteRange& data : data_ranges) {
+    if (data.begin() >= end) break;
+    const Interval indexes = get_chunk_indexes(data.begin(), std::min(data.end(), end));
+    for (index = std::max(index, indexes.begin);
+         index < indexes.end && ranges.size() < kMaxHoleStepChunkCount; ++index)
+      ranges.push_back(get_chunk_range(index, begin, end));
+  }
+  return ranges;
 }
 
 // Returns the parts of [begin, end) in reserved chunks.
@@ -73,6 +77,8 @@ Status check_file_range(std::uint64_t offset, std::uint64_t length) {
 void FileWriter::set_lease_id(std::uint64_t lease_id) {
   lease_id_ = lease_id;
   if (lease_id != 0) stripes_.reset();  // The grant has raised the data epoch.
+  size_bound_ = dense_size_ = 0;
+  unpublished_ranges_.clear();
 }
 
 pb::SetRequest FileWriter::make_request(pb::LeaseInterest interest) const {
@@ -104,9 +110,7 @@ Task<Status> FileWriter::check_free_space(std::uint64_t length) {
   // A server that has not reached the configuration store since it started knows no usage.
   if (usage.total_bytes() == 0 || length <= usage.available_bytes()) co_return {};
   SHOAL_CO_ASSIGN(const pb::Attributes attributes, co_await fetch_attributes(session_, inode_id_));
-  const std::uint64_t stored_size =
-      attributes.size() - session_.import_attributes(attributes).unreserved_size;
-  if (length <= usage.available_bytes() + stored_size) co_return {};
+  if (length <= usage.available_bytes() + get_stored_size(attributes)) co_return {};
   co_return make_error(ErrorCode::kNoSpace, "length {} exceeds the volume's {} available bytes", length,
                        usage.available_bytes());
 }
@@ -120,12 +124,19 @@ Task<Status> FileWriter::extend_file(std::uint64_t min_size) {
 
 Task<Status> FileWriter::punch_hole(std::uint64_t offset, std::uint64_t length) {
   for (const std::uint64_t end = offset + length; offset < end;) {
-    const ChunkIndex end_index = get_chunk_index(offset) + kMaxHoleStepChunkCount;
-    SHOAL_CO_ASSIGN(const pb::Outcome outcome,
-                    co_await modify({.offset = offset, .end = std::min(end, get_chunk_start(end_index))}));
-    const IntervalSet reserved(outcome.attributes().stripes().reserved_bounds());
-    const Interval* next = reserved.find_next(end_index);
-    offset = next == nullptr ? end : get_chunk_start(std::max(next->begin, end_index));
+    Modification hole{.offset = offset, .end = std::min(end, kChunkSize)};
+    offset = end;
+    if (end > kChunkSize) {
+      SHOAL_CO_ASSIGN(const pb::SetResponse data,
+                      co_await fetch_data_ranges(session_, inode_id_, std::max(hole.offset, kChunkSize),
+                                                 kMaxHoleStepRangeCount));
+      hole.hole_ranges = list_hole_ranges(hole.offset, end, data.data_ranges());
+      if (!hole.hole_ranges.empty()) hole.end = hole.hole_ranges.back().get_file_end();
+      const bool has_more_data = hole.hole_ranges.size() == kMaxHoleStepChunkCount ||
+                                 data.data_ranges_size() == kMaxHoleStepRangeCount;
+      if (!hole.hole_ranges.empty() && has_more_data) offset = hole.end;
+    }
+    SHOAL_CO_TRY(co_await modify(std::move(hole)));
   }
   co_return {};
 }
@@ -137,24 +148,31 @@ Task<Result<pb::Outcome>> FileWriter::modify(Modification modification) {
 
 // No other client can see the file, so an attempt may be repeated.
 Task<Result<pb::Outcome>> FileWriter::write_under_lease(const Modification& modification) {
+  const std::pair range(std::max(modification.offset, kChunkSize), modification.end);
   while (true) {
-    SHOAL_CO_ASSIGN(const pb::StripeState stripes,
-                    co_await reserve_under_lease(get_later_chunks(modification.offset, modification.end)));
+    SHOAL_CO_ASSIGN(const pb::StripeState stripes, co_await reserve_under_lease(modification));
+    unpublished_ranges_.insert(range);
     Result<pb::Outcome> outcome = co_await write_exclusively(modification, stripes);
+    if (outcome || outcome.code() == ErrorCode::kStaleDataEpoch) unpublished_ranges_.extract(range);
     if (outcome.code() != ErrorCode::kStaleDataEpoch) co_return outcome;
     if (stripes_ && stripes_->data_epoch() == stripes.data_epoch()) stripes_.reset();
   }
 }
 
-Task<Result<pb::StripeState>> FileWriter::reserve_under_lease(Interval chunk_indexes) {
+Task<Result<pb::StripeState>> FileWriter::reserve_under_lease(const Modification& modification) {
+  Interval chunk_indexes = get_later_chunks(modification.offset, modification.end);
   const IntervalSet reserved = stripes_ ? IntervalSet(stripes_->reserved_bounds()) : IntervalSet();
-  if (reserved.contains(chunk_indexes)) co_return *stripes_;
-  if (chunk_indexes.begin > 1 && reserved.contains(chunk_indexes.begin - 1)) {
+  const bool is_reserved = reserved.contains(chunk_indexes);
+  const bool may_fill_hole =
+      std::max(modification.offset, dense_size_) < std::min(modification.end, size_bound_);
+  if (is_reserved && !may_fill_hole) co_return *stripes_;
+  if (!is_reserved && chunk_indexes.begin > 1 && reserved.contains(chunk_indexes.begin - 1)) {
     chunk_indexes.end = std::min(chunk_indexes.end + std::min(chunk_indexes.end, kMaxReservedAheadCount),
                                  get_chunk_index(kMaxFileSize));
   }
-  SHOAL_CO_ASSIGN(const pb::Outcome outcome,
-                  co_await reserve_chunks(chunk_indexes, pb::ReserveChunks::PURPOSE_LEASED_WRITES));
+  SHOAL_CO_ASSIGN(
+      const pb::Outcome outcome,
+      co_await reserve_chunks(modification, chunk_indexes, pb::ReserveChunks::PURPOSE_LEASED_WRITES));
   stripes_ = outcome.attributes().stripes();
   co_return *stripes_;
 }
@@ -176,9 +194,13 @@ Task<Result<pb::Outcome>> FileWriter::modify_without_lease(Modification modifica
   const bool is_hole = modification.content.empty();
   const Purpose purpose = is_hole ? pb::ReserveChunks::PURPOSE_HOLE : pb::ReserveChunks::PURPOSE_WRITE;
   modification.closes_write = true;
-  SHOAL_CO_ASSIGN(pb::Outcome reservation, co_await reserve_chunks(indexes, purpose));
+  SHOAL_CO_ASSIGN(pb::Outcome reservation, co_await reserve_chunks(modification, indexes, purpose));
   std::vector<ChunkRange> ranges =
-      list_later_ranges(modification.offset, modification.end, reservation.attributes().stripes());
+      is_hole ? modification.hole_ranges
+              : list_later_ranges(modification.offset, modification.end, reservation.attributes().stripes());
+  // The block map can cover chunks that were never reserved, and that must get no record.
+  const IntervalSet reserved(reservation.attributes().stripes().reserved_bounds());
+  std::erase_if(ranges, [&](const ChunkRange& range) { return !reserved.contains(range.index); });
   while (true) {
     const pb::StripeState stripes = reservation.attributes().stripes();
     const std::vector<Status> statuses = co_await modify_later_chunks(modification, stripes, ranges);
@@ -188,18 +210,21 @@ Task<Result<pb::Outcome>> FileWriter::modify_without_lease(Modification modifica
     if (outcome.code() != ErrorCode::kStaleDataEpoch) {
       // If this fails too, the inode's leader fences the write after a timeout.
       static_cast<void>(
-          co_await reserve_chunks({}, pb::ReserveChunks::PURPOSE_ABANDON, stripes.data_epoch()));
+          co_await reserve_chunks({}, {}, pb::ReserveChunks::PURPOSE_ABANDON, stripes.data_epoch()));
       co_return outcome;
     }
-    SHOAL_CO_ASSIGN(reservation, co_await reserve_chunks(indexes, purpose, stripes.data_epoch()));
+    SHOAL_CO_ASSIGN(reservation,
+                    co_await reserve_chunks(modification, indexes, purpose, stripes.data_epoch()));
     ranges = list_unapplied_ranges(ranges, statuses, is_hole ? kMaxFileSize : reservation.offset());
     // The applied ranges precede the fence, so they must not undo a truncation by raising the size.
-    modification.end =
-        ranges.empty() ? kChunkSize : ranges.back().get_file_offset() + ranges.back().get_length();
+    modification.end = ranges.empty() ? kChunkSize : ranges.back().get_file_end();
+    // Other writes may have followed the applied parts of a hole.
+    if (is_hole) modification.hole_ranges = ranges;
   }
 }
 
-Task<Result<pb::Outcome>> FileWriter::reserve_chunks(Interval chunk_indexes, Purpose purpose,
+Task<Result<pb::Outcome>> FileWriter::reserve_chunks(const Modification& modification, Interval chunk_indexes,
+                                                     Purpose purpose,
                                                      std::optional<std::uint64_t> previous_epoch) {
   pb::SetRequest request = make_request();
   pb::ReserveChunks& reservation = *request.mutable_reserve_chunks();
@@ -207,14 +232,24 @@ Task<Result<pb::Outcome>> FileWriter::reserve_chunks(Interval chunk_indexes, Pur
   reservation.set_begin_index(chunk_indexes.begin);
   reservation.set_end_index(chunk_indexes.end);
   reservation.set_purpose(purpose);
+  if (!modification.content.empty() && modification.end > std::max(modification.offset, kChunkSize)) {
+    reservation.mutable_written_range()->set_begin(std::max(modification.offset, kChunkSize));
+    reservation.mutable_written_range()->set_end(modification.end);
+  }
   if (previous_epoch) reservation.set_previous_epoch(*previous_epoch);
   co_return co_await call_inode(std::move(request));
 }
 
 Task<Result<pb::Outcome>> FileWriter::call_inode(pb::SetRequest request, std::vector<Bytes> payloads) {
+  const std::uint64_t lease_id = request.write_lease_id();
   SetReply reply =
       co_await session_.call_mutation(get_slot(inode_id_), std::move(request), std::move(payloads));
   SHOAL_CO_TRY(reply.get_status());
+  if (lease_id != 0 && lease_id == lease_id_) {
+    const pb::Attributes& attributes = reply.response.outcome().attributes();
+    size_bound_ = std::max(size_bound_, attributes.size());
+    dense_size_ = std::max(dense_size_, attributes.block_map().prefix_block_count() * kFileBlockSize);
+  }
   co_return std::move(*reply.response.mutable_outcome());
 }
 
@@ -250,14 +285,8 @@ Task<> FileWriter::send_publications() {
 
 Task<Status> FileWriter::modify_later_chunk(const Modification& modification, const pb::StripeState& stripes,
                                             ChunkRange range) {
-  pb::SetRequest request;
-  pb::WriteChunk& write = *request.mutable_write_chunk();
-  write.set_inode_id(inode_id_);
-  write.set_chunk_index(range.index);
-  write.set_offset(range.bytes.begin);
-  if (modification.content.empty()) write.set_hole_length(range.get_length());
-  write.mutable_stripes()->set_data_epoch(stripes.data_epoch());
-  *write.mutable_stripes()->mutable_truncations() = stripes.truncations();
+  pb::SetRequest request = make_chunk_write(inode_id_, range, stripes);
+  if (modification.content.empty()) request.mutable_write_chunk()->set_hole_length(range.get_length());
   const SetReply reply =
       co_await session_.call_chunk_write(get_chunk_slot(inode_id_, range.index), std::move(request),
                                          slice_payload(modification.content, modification.offset, range));
@@ -275,6 +304,14 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
   if (!modification.content.empty() && modification.end > modification.offset)
     write.set_end(modification.end);
+  size_bound_ = std::max(size_bound_, write.end());
+  for (const auto& [begin, end] : unpublished_ranges_) {
+    if (begin < write.end()) append_byte_range(*write.mutable_written_ranges(), begin, end);
+  }
+  if (modification.finishes_append)
+    append_byte_range(*write.mutable_written_ranges(), modification.offset, modification.end);
+  for (const ChunkRange& range : modification.hole_ranges)
+    append_byte_range(*write.mutable_cleared_ranges(), range.get_file_offset(), range.get_file_end());
   std::vector<Bytes> payloads;
   if (modification.offset < kChunkSize) {
     const ChunkRange range = get_chunk_range(0, modification.offset, modification.end);
@@ -284,40 +321,31 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   co_return co_await call_inode(std::move(request), std::move(payloads));
 }
 
+// The inode's leader performs an append that carries its content, and gives a larger one an epoch.
 Task<Result<pb::Outcome>> FileWriter::append(Bytes content, pb::LeaseInterest interest) {
-  EventLoop& loop = session_.get_loop();
-  Backoff backoff(loop, 200us, 20ms);
-  Duration grace_period = kAppendGracePeriod;
-  std::uint64_t pending_epoch = 0;
-  MonotonicTime cancel_time;
   std::vector<Bytes> payloads;
   if (content.size() <= kChunkSize) payloads.push_back(content);
-  while (true) {
+  for (std::uint32_t attempt_index = 0;; ++attempt_index) {
     pb::SetRequest request = make_request(interest);
     request.mutable_append()->set_inode_id(inode_id_);
     request.mutable_append()->set_length(content.size());
-    if (loop.now() >= cancel_time) request.mutable_append()->set_cancelled_epoch(pending_epoch);
+    request.mutable_append()->set_attempt_index(attempt_index);
     const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request), payloads);
-    const std::uint64_t offset = reply.response.outcome().offset();
-    const pb::StripeState& stripes = reply.response.outcome().attributes().stripes();
-    if (reply.get_code() == ErrorCode::kConflict) {
-      if (std::exchange(pending_epoch, stripes.data_epoch()) != stripes.data_epoch())
-        cancel_time = loop.now() + grace_period;
-      co_await backoff.wait();
-      continue;
-    }
+    if (reply.get_code() == ErrorCode::kConflict) continue;
     if (reply.get_code() != ErrorCode::kNeedsTransaction) {
       SHOAL_CO_TRY(reply.get_status());
       co_return reply.response.outcome();
     }
-    const Modification modification{offset, offset + content.size(), content, true, interest};
-    Result<pb::Outcome> outcome = co_await write_exclusively(modification, stripes);
+    const std::uint64_t offset = reply.response.outcome().offset();
+    const Modification modification{.offset = offset,
+                                    .end = offset + content.size(),
+                                    .content = content,
+                                    .finishes_append = true,
+                                    .lease_interest = interest};
+    Result<pb::Outcome> outcome =
+        co_await write_exclusively(modification, reply.response.outcome().attributes().stripes());
     if (outcome) outcome->set_offset(offset);
     if (outcome.code() != ErrorCode::kStaleDataEpoch) co_return outcome;
-    // This attempt may still be pending; the next one cancels it at once.
-    pending_epoch = stripes.data_epoch();
-    cancel_time = loop.now();
-    grace_period = std::min(grace_period * 2, kMaxAppendGracePeriod);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "client/chunk_range.h"
@@ -42,6 +43,7 @@ class FileWriter {
     bool finishes_append = false;
     pb::LeaseInterest lease_interest = pb::LEASE_INTEREST_NONE;
     bool closes_write = false;
+    std::vector<ChunkRange> hole_ranges;  // The parts of a hole in the later chunks that hold data.
   };
 
   // One WriteInode request that publishes several finished writes to later chunks, all of one data epoch.
@@ -57,13 +59,13 @@ class FileWriter {
   Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);
   Task<Result<pb::Outcome>> modify(Modification modification);
   Task<Result<pb::Outcome>> write_under_lease(const Modification& modification);
-  Task<Result<pb::StripeState>> reserve_under_lease(Interval chunk_indexes);
+  Task<Result<pb::StripeState>> reserve_under_lease(const Modification& modification);
   // For the holder of the write lease or of an append's epoch.
   Task<Result<pb::Outcome>> write_exclusively(const Modification& modification,
                                               const pb::StripeState& stripes);
   Task<Result<pb::Outcome>> modify_without_lease(Modification modification);
-  Task<Result<pb::Outcome>> reserve_chunks(Interval chunk_indexes, Purpose purpose,
-                                           std::optional<std::uint64_t> previous_epoch = {});
+  Task<Result<pb::Outcome>> reserve_chunks(const Modification& modification, Interval chunk_indexes,
+                                           Purpose purpose, std::optional<std::uint64_t> previous_epoch = {});
   Task<Result<pb::Outcome>> call_inode(pb::SetRequest request, std::vector<Bytes> payloads = {});
   Task<std::vector<Status>> modify_later_chunks(const Modification& modification,
                                                 const pb::StripeState& stripes,
@@ -81,6 +83,13 @@ class FileWriter {
   std::uint64_t lease_id_ = 0;
   // From the latest reservation under the lease. Servers refuse it once it is outdated.
   std::optional<pb::StripeState> stripes_;
+  // Under the lease: at least the size that the inode has, or gets from a request in flight. A write below it
+  // is visible once it reaches its chunk, so its blocks must be in the block map first.
+  std::uint64_t size_bound_ = 0;
+  std::uint64_t dense_size_ = 0;  // Under the lease: the block map covers the bytes below it.
+  // The [begin, end) of the lease's writes to later chunks that are in progress or have failed. A request
+  // that may raise the size over one of them adds its blocks to the map.
+  std::multiset<std::pair<std::uint64_t, std::uint64_t>> unpublished_ranges_;
   std::deque<std::shared_ptr<Publication>> queued_publications_;  // Not sent yet.
   Notifier publication_finished_;
   TaskScope publisher_;

@@ -1,6 +1,6 @@
 // Client::rename. On one set it is one log entry. Across sets, both entries are prepared in parallel if the
 // source's inode is known and nothing is replaced. Otherwise the source is prepared and the destination
-// commits.
+// commits. The destination's leader drops the link of a replaced file.
 #include "client/client.h"
 #include "client/lookup.h"
 #include "client/steps.h"
@@ -36,10 +36,13 @@ class Rename {
         transaction.may_commit_in_parallel(get_step_slot(remove), destination_slot)) {
       co_return co_await rename_in_parallel(transaction, std::move(remove), std::move(insert));
     }
-    const bool is_target_local = !target_ || !may_replace_ ||
-                                 (!S_ISDIR(target_->file_type()) && !was_refused_ &&
-                                  session_.is_same_set(destination_slot, get_slot(target_->inode_id())));
-    if (!was_refused_ && is_target_local && session_.is_same_set(get_step_slot(remove), destination_slot)) {
+    const bool has_target = target_ && may_replace_;
+    const bool is_target_directory = has_target && S_ISDIR(target_->file_type());
+    insert.mutable_insert_entry()->set_needs_link_drop(
+        has_target && !is_target_directory &&
+        (was_refused_ || !session_.is_same_set(destination_slot, get_slot(target_->inode_id()))));
+    if (!was_refused_ && !is_target_directory &&
+        session_.is_same_set(get_step_slot(remove), destination_slot)) {
       std::vector<pb::Step> steps;
       steps.push_back(std::move(remove));
       steps.push_back(std::move(insert));
@@ -55,16 +58,12 @@ class Rename {
     renamed_directory_id_ = transaction.get_outcome().renamed_directory_id();
     const pb::Entry entry = transaction.get_outcome().entry();
     *insert.mutable_insert_entry()->mutable_entry() = entry;
-    const bool replaces_target = !is_target_local && target_->inode_id() != entry.inode_id() &&
-                                 S_ISDIR(target_->file_type()) == S_ISDIR(entry.file_type());
-    const InodeId replaced_id = replaces_target ? target_->inode_id() : 0;
-    insert.mutable_insert_entry()->set_replaced_inode_id(replaced_id);
-    if (changes_parent_of_directory(entry) || (replaces_target && S_ISDIR(entry.file_type()))) {
+    const bool replaces_directory =
+        is_target_directory && S_ISDIR(entry.file_type()) && target_->inode_id() != entry.inode_id();
+    if (changes_parent_of_directory(entry) || replaces_directory) {
+      const InodeId replaced_id = replaces_directory ? target_->inode_id() : 0;
+      insert.mutable_insert_entry()->set_replaced_inode_id(replaced_id);
       co_return co_await move_directory(transaction, std::move(insert), entry.inode_id(), replaced_id);
-    }
-    if (replaces_target) {
-      target_.reset();
-      SHOAL_CO_TRY(co_await prepare_drop_link(transaction, replaced_id));
     }
     Task<Status> commit = transaction.commit({std::move(insert)});
     co_return record_refusal(transaction, co_await commit_and_touch_inode(std::move(commit)));

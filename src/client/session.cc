@@ -4,10 +4,10 @@
 
 #include "client/buffered_writer.h"
 #include "client/directory_moves.h"
-#include "client/file_holes.h"
 #include "client/page_lease.h"
 #include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
+#include "layout/stripes.h"
 
 namespace shoal {
 namespace {
@@ -89,7 +89,7 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
                     .gid = attributes.gid(),
                     .link_count = attributes.link_count(),
                     .size = attributes.size(),
-                    .unreserved_size = get_unreserved_size(attributes),
+                    .unreserved_size = attributes.size() - get_stored_size(attributes),
                     .access_time = attributes.access_time(),
                     .modification_time = attributes.modification_time(),
                     .change_time = attributes.change_time(),

@@ -10,7 +10,22 @@
 namespace shoal {
 namespace {
 
-// An exclusive lock on a directory's inode also conflicts with the intents on its narrow entries.
+bool is_frozen(SetState& state, const pb::Step& step) {
+  const pb::EntryName* name = find_entry_name(step);
+  if (name != nullptr) return !name->wide() && find_running_attempt(state, name->directory_id());
+  if (!step.has_remove_directory() || !state.widening_directories.contains(step.remove_directory()) ||
+      has_obsolete_entries(state, step.remove_directory())) {
+    return false;
+  }
+  // Other sets may hold copies of former entries. The removal of a directory with entries fails anyway.
+  if (find_running_attempt(state, step.remove_directory())) return true;
+  // The directory is missing only if the index has failed, and then nothing is saved or answered.
+  const Result<pb::Inode> directory = get_directory(state, step.remove_directory());
+  return !directory || directory->attributes().directory().entry_count() == 0;
+}
+
+}  // namespace
+
 LockList get_locks(const SetState& state, const pb::SetRequest& request) {
   switch (request.operation_case()) {
     case pb::SetRequest::kLookup:
@@ -41,22 +56,6 @@ LockList get_locks(const SetState& state, const pb::SetRequest& request) {
   }
 }
 
-bool is_frozen(SetState& state, const pb::Step& step) {
-  const pb::EntryName* name = find_entry_name(step);
-  if (name != nullptr) return !name->wide() && find_running_attempt(state, name->directory_id());
-  if (!step.has_remove_directory() || !state.widening_directories.contains(step.remove_directory()) ||
-      has_obsolete_entries(state, step.remove_directory())) {
-    return false;
-  }
-  // Other sets may hold copies of former entries. The removal of a directory with entries fails anyway.
-  if (find_running_attempt(state, step.remove_directory())) return true;
-  // The directory is missing only if the index has failed, and then nothing is saved or answered.
-  const Result<pb::Inode> directory = get_directory(state, step.remove_directory());
-  return !directory || directory->attributes().directory().entry_count() == 0;
-}
-
-}  // namespace
-
 const pb::Transaction* find_transaction(const pb::SetRequest& request) {
   if (request.has_prepare()) return &request.prepare().transaction();
   return request.execute().has_transaction() ? &request.execute().transaction() : nullptr;
@@ -81,13 +80,13 @@ std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& reque
     const pb::Transaction* holder = state.transactions.find_entry_lock(
         is_listing ? listing.listing().directory_id() : request.detach_directory(), SlotSet(request.slots()),
         is_listing ? listing.timestamp() : UINT64_MAX);
-    return holder != nullptr ? std::optional(Blocker{holder}) : std::nullopt;
+    return holder != nullptr ? std::optional(Blocker{.transaction = holder}) : std::nullopt;
   }
   const pb::Transaction* requester = find_transaction(request);
   for (const Lock& lock : get_locks(state, request)) {
     const pb::Transaction* holder = state.transactions.find_conflict(
         lock, requester != nullptr ? get_transaction_id(*requester) : TransactionId());
-    if (holder != nullptr) return Blocker{holder};
+    if (holder != nullptr) return Blocker{holder, lock};
   }
   return std::nullopt;
 }

@@ -11,7 +11,11 @@ namespace shoal {
 struct Blocker {
   // The holder of a conflicting lock, valid until the state changes. Null for a frozen directory.
   const pb::Transaction* transaction = nullptr;
+  std::optional<Lock> lock;  // The one of the request's locks that conflicts.
 };
+
+// An exclusive lock on a directory's inode also conflicts with the intents on its narrow entries.
+LockList get_locks(const SetState& state, const pb::SetRequest& request);
 
 std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& request);
 

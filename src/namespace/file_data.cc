@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "common/safety_rule.h"
-#include "layout/stripes.h"
+#include "layout/chunk_range.h"
+#include "namespace/block_map.h"
 #include "namespace/extents.h"
 #include "namespace/inodes.h"
 #include "namespace/records.h"
@@ -75,31 +76,81 @@ void save_inode(SetState& state, pb::Inode& inode, pb::Outcome& outcome) {
   *outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
 }
 
-}  // namespace
-
-Status write_inode(SetState& state, const pb::WriteInode& request, std::uint32_t payload_size,
-                   pb::Outcome& outcome) {
-  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
-  pb::Attributes& attributes = *inode.mutable_attributes();
-  if (request.has_data_epoch() && request.data_epoch() != attributes.stripes().data_epoch() &&
-      is_enforced(SafetyRule::kCheckDataEpoch)) {
-    return ErrorCode::kStaleDataEpoch;
+// Keeps the blocks of the chunks that a concurrent write may have reached after the hole.
+void remove_cleared_blocks(SetState& state, pb::Attributes& attributes, const pb::ByteRange& hole) {
+  std::uint64_t begin = hole.begin();
+  if (is_enforced(SafetyRule::kKeepWrittenBlocks)) {
+    const IntervalSet written(attributes.stripes().open_writes().written_bounds());
+    for (const Interval& chunks : written.get_intervals()) {
+      remove_blocks(state, attributes, begin, std::min(hole.end(), get_chunk_start(chunks.begin)));
+      begin = std::max(begin, get_chunk_start(chunks.end));
+    }
   }
-  if (request.finishes_append() && attributes.size() != request.offset()) return ErrorCode::kStaleDataEpoch;
+  remove_blocks(state, attributes, begin, hole.end());
+}
+
+void update_block_map(SetState& state, pb::Attributes& attributes, const pb::WriteInode& request,
+                      std::uint32_t payload_size) {
+  create_block_map(state, attributes);
+  if (request.hole_length() != 0)
+    remove_blocks(state, attributes, request.offset(), request.offset() + request.hole_length());
+  for (const pb::ByteRange& hole : request.cleared_ranges()) remove_cleared_blocks(state, attributes, hole);
+  add_blocks(state, attributes, request.offset(), request.offset() + payload_size);
+  for (const pb::ByteRange& range : request.written_ranges())
+    add_blocks(state, attributes, range.begin(), range.end());
+}
+
+Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& request,
+                   std::uint32_t payload_size, pb::Outcome& outcome) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
   SHOAL_TRY(modify_chunk(state, get_slot(request.inode_id()), *inode.mutable_first_chunk(), request.offset(),
                          payload_size, request.hole_length()));
+  update_block_map(state, attributes, request, payload_size);
   if (request.finishes_append()) attributes.mutable_stripes()->set_append_pending(false);
   // A greater size must not expose the bytes of an unfinished append.
   if (is_extension(request, payload_size) && request.end() > attributes.size() &&
       attributes.stripes().append_pending()) {
     truncate_stripes(state, attributes, attributes.size());
   }
-  if (request.closes_write()) close_write(state, attributes);
   const std::uint64_t payload_end = payload_size == 0 ? 0 : request.offset() + payload_size;
   attributes.set_size(std::max({attributes.size(), payload_end, request.end()}));
+  if (request.closes_write()) close_write(state, attributes);
   update_modification_time(attributes, state.get_clock());
   save_inode(state, inode, outcome);
   return {};
+}
+
+}  // namespace
+
+Status write_inode(SetState& state, const pb::WriteInode& request, std::uint32_t payload_size,
+                   pb::Outcome& outcome) {
+  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
+  const pb::Attributes& attributes = inode.attributes();
+  if (request.has_data_epoch() && request.data_epoch() != attributes.stripes().data_epoch() &&
+      is_enforced(SafetyRule::kCheckDataEpoch)) {
+    return ErrorCode::kStaleDataEpoch;
+  }
+  if (request.finishes_append() && attributes.size() != request.offset()) return ErrorCode::kStaleDataEpoch;
+  return apply_write(state, inode, request, payload_size, outcome);
+}
+
+Status publish_append(SetState& state, const pb::Append& request, const pb::StagedAppend& staged,
+                      std::uint32_t payload_size, pb::Outcome& outcome) {
+  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
+  const pb::Attributes& attributes = inode.attributes();
+  if ((attributes.stripes().data_epoch() != staged.data_epoch() || attributes.size() != staged.offset()) &&
+      is_enforced(SafetyRule::kCheckStagedAppend)) {
+    return ErrorCode::kStalePlan;
+  }
+  pb::WriteInode write;
+  write.set_inode_id(request.inode_id());
+  write.set_offset(staged.offset());
+  write.set_end(staged.offset() + request.length());
+  write.set_data_epoch(staged.data_epoch());
+  write.set_finishes_append(staged.is_last());
+  append_byte_range(*write.mutable_written_ranges(), write.offset(), write.end());
+  outcome.set_offset(staged.offset());
+  return apply_write(state, inode, write, payload_size, outcome);
 }
 
 Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t payload_size,
@@ -113,13 +164,15 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
     pb::WriteInode write;
     write.set_inode_id(request.inode_id());
     write.set_offset(attributes.size());
-    return write_inode(state, write, payload_size, outcome);
+    return apply_write(state, inode, write, payload_size, outcome);
   }
+  if (payload_size == request.length() && state.command_version != 0) return ErrorCode::kStalePlan;
   pb::StripeState& stripes = *attributes.mutable_stripes();
   if (stripes.append_pending() && stripes.data_epoch() != request.cancelled_epoch()) {
     *outcome.mutable_attributes() = std::move(attributes);
     return ErrorCode::kConflict;
   }
+  create_block_map(state, attributes);
   if (stripes.append_pending() || stripes.has_open_writes()) {
     truncate_stripes(state, attributes, attributes.size());
   } else {
@@ -173,6 +226,7 @@ void defragment_chunk(SetState& state, const pb::DefragmentChunk& request) {
 
 void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
   pb::Attributes& attributes = *inode.mutable_attributes();
+  create_block_map(state, attributes);
   // An open write may have changed bytes on both sides of the old size. Those in the same chunk stay
   // together: if they reach it before the fence, all of them precede the truncation.
   if (attributes.stripes().has_open_writes() && attributes.size() > kChunkSize)
@@ -180,7 +234,11 @@ void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
   const std::uint64_t kept_size = std::min(size, attributes.size());
   clear_range(state, get_slot(attributes.inode_id()), *inode.mutable_first_chunk(),
               {static_cast<std::uint32_t>(std::min(kept_size, kChunkSize)), kChunkSize});
-  if (attributes.has_stripes()) truncate_stripes(state, attributes, kept_size);
+  if (attributes.has_stripes()) {
+    truncate_stripes(state, attributes, kept_size);
+  } else {
+    remove_blocks(state, attributes, kept_size, kMaxFileSize);
+  }
   attributes.set_size(size);
   update_modification_time(attributes, state.get_clock());
 }
@@ -189,6 +247,8 @@ void remove_file(SetState& state, pb::Inode inode) {
   const pb::Attributes& attributes = inode.attributes();
   clear_range(state, get_slot(attributes.inode_id()), *inode.mutable_first_chunk(), {0, kChunkSize});
   state.store.remove(make_inode_key(attributes.inode_id()));
+  // More ranges than one command removes imply reserved chunks, whose removal takes the rest.
+  if (attributes.block_map().other_block_count() != 0) remove_block_ranges(state, attributes.inode_id());
   if (!attributes.has_stripes()) return;
   const std::string key = make_key(Table::kTruncated, attributes.inode_id());
   if (attributes.stripes().reserved_bounds().empty()) {

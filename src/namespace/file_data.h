@@ -21,8 +21,12 @@ inline bool is_extension(const pb::WriteInode& request, std::size_t payload_size
 // They fail with kFragmented, and change nothing, if the chunk must be defragmented first.
 Status write_inode(SetState& state, const pb::WriteInode& request, std::uint32_t payload_size,
                    pb::Outcome& outcome);
+// Fails with kStalePlan if the payload does not fit in the first chunk.
 Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t payload_size,
                       pb::Outcome& outcome);
+// Fails with kStalePlan unless the file ends at the staged content, and that is still valid.
+Status publish_append(SetState& state, const pb::Append& request, const pb::StagedAppend& staged,
+                      std::uint32_t payload_size, pb::Outcome& outcome);
 Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t payload_size);
 
 Status trim_chunks(SetState& state, const pb::TrimChunks& request, const SlotSet& slots);

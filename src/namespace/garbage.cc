@@ -1,5 +1,6 @@
 #include "namespace/garbage.h"
 
+#include "namespace/block_map.h"
 #include "namespace/file_data.h"
 #include "namespace/inodes.h"
 #include "namespace/records.h"
@@ -36,7 +37,8 @@ void collect_record(SetState& state, const std::string& key) {
       if (is_unpinned(state, key)) state.store.remove(key);
       return;
     case Table::kTruncated:
-      return state.store.remove(key);
+      if (remove_block_ranges(state, parse_inode_id(key))) state.store.remove(key);
+      return;
     case Table::kListingPin:
       return state.pins.remove(
           {read_big_endian<InodeId>(key, 1), read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId))});

@@ -4,6 +4,7 @@
 
 #include "common/safety_rule.h"
 #include "layout/protocol_limits.h"
+#include "namespace/block_map.h"
 #include "namespace/file_data.h"
 #include "namespace/records.h"
 
@@ -124,6 +125,7 @@ Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Out
       is_enforced(SafetyRule::kVerifyCheckedInode)) {
     return ErrorCode::kConflict;
   }
+  if (request.has_size()) SHOAL_TRY(limit_range_count(state, inode, request.size(), kMaxFileSize));
   if (request.has_permissions()) {
     const std::uint32_t changed_bits = kPermissionBits & ~request.kept_permissions();
     attributes.set_mode((attributes.mode() & ~changed_bits) | (request.permissions() & changed_bits));

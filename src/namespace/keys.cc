@@ -88,6 +88,7 @@ InodeId parse_inode_id(std::string_view key) {
 std::optional<std::size_t> find_slot_offset(Table table) {
   switch (table) {
     case Table::kBlob:
+    case Table::kBlockRange:
     case Table::kChunk:
     case Table::kDecision:
     case Table::kWidening:

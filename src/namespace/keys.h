@@ -19,6 +19,7 @@ constexpr std::uint32_t kSetFormatVersion = 1;
 enum class Table : char {
   // Records that belong to a slot and move with it.
   kBlob = kBlobKeyPrefix,     // slot, blob id -> blob
+  kBlockRange = 'b',          // inode id, end block -> first block
   kChunk = 'c',               // slot, inode id, chunk index -> Chunk; index 0 has the epoch of the whole slot
   kDecision = 'd',            // slot, transaction id -> Decision
   kWidening = 'g',            // directory id -> Widening
@@ -47,10 +48,14 @@ enum class Table : char {
 };
 
 // In key order.
-constexpr std::array kSlotTables = {
-    Table::kBlob,   Table::kChunk,     Table::kDecision,  Table::kWidening,           Table::kRemovedEntry,
-    Table::kInode,  Table::kFileLocks, Table::kLeaseMark, Table::kRemovedNarrowEntry, Table::kNarrowEntry,
-    Table::kOrphan, Table::kRetry,     Table::kIntent,    Table::kWideEntry,          Table::kTruncated};
+constexpr std::array kSlotTables = {Table::kBlob,        Table::kBlockRange,
+                                    Table::kChunk,       Table::kDecision,
+                                    Table::kWidening,    Table::kRemovedEntry,
+                                    Table::kInode,       Table::kFileLocks,
+                                    Table::kLeaseMark,   Table::kRemovedNarrowEntry,
+                                    Table::kNarrowEntry, Table::kOrphan,
+                                    Table::kRetry,       Table::kIntent,
+                                    Table::kWideEntry,   Table::kTruncated};
 
 struct EntryKeyParts {
   InodeId directory_id = 0;

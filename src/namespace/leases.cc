@@ -24,6 +24,8 @@ InodeAccess get_inode_access(const pb::SetRequest& request) {
   switch (request.operation_case()) {
     case pb::SetRequest::kGetAttributes:
       return {.inode_id = request.get_attributes(), .uses_content = true};
+    case pb::SetRequest::kListDataRanges:
+      return {.inode_id = request.list_data_ranges().inode_id(), .uses_content = true};
     case pb::SetRequest::kReadChunk:
       return {.inode_id = request.read_chunk().inode_id(),
               .uses_content = request.read_chunk().chunk_index() == 0};

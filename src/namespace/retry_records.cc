@@ -56,7 +56,10 @@ void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outco
   }
   const Status status = mutate();
   set_status(outcome, status);
-  if (status.code() == ErrorCode::kBlocked || status.code() == ErrorCode::kFragmented) return;
+  if (status.code() == ErrorCode::kBlocked || status.code() == ErrorCode::kFragmented ||
+      status.code() == ErrorCode::kStalePlan) {
+    return;
+  }
   pb::RetryRecord record;
   record.set_slot(request.slot());
   record.set_sequence(retry_id.sequence());

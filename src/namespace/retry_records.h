@@ -7,8 +7,8 @@
 
 namespace shoal {
 
-// Runs `mutate` and records the outcome, unless the request has run before or may have. kBlocked and
-// kFragmented are not recorded; every other result is final.
+// Runs `mutate` and records the outcome, unless the request has run before or may have. kBlocked,
+// kFragmented and kStalePlan are not recorded; every other result is final.
 void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
               absl::FunctionRef<Status()> mutate);
 

@@ -14,15 +14,6 @@ using RemoveEntry = pb::Step::RemoveEntry;
 
 bool names_directory(const pb::Entry& entry) { return S_ISDIR(entry.file_type()); }
 
-// True if a step on an entry can change the entry's inode too, with no lock or recall.
-bool is_local_and_unlocked(const SetState& state, InodeId inode_id) {
-  const std::string key = make_inode_key(inode_id);
-  const pb::LeaseMark* mark = state.leases.find(key);
-  return state.owns(get_slot(inode_id)) && state.transactions.find_conflict({key, false}) == nullptr &&
-         (mark == nullptr || is_write_mark(*mark) || mark->covers_permissions_only()) &&
-         state.leases.find(make_directory_attributes_key(inode_id)) == nullptr;
-}
-
 // Checks that the link of `entry` is dropped either by the step for `expected_inode_id` or on this set.
 Status check_link_is_dropped(const SetState& state, const std::optional<pb::Entry>& entry,
                              InodeId expected_inode_id, const StepContext& context) {
@@ -156,6 +147,14 @@ void remove_directory(SetState& state, InodeId directory_id) {
 }
 
 }  // namespace
+
+bool is_local_and_unlocked(const SetState& state, InodeId inode_id) {
+  const std::string key = make_inode_key(inode_id);
+  const pb::LeaseMark* mark = state.leases.find(key);
+  return state.owns(get_slot(inode_id)) && state.transactions.find_conflict({key, false}) == nullptr &&
+         (mark == nullptr || is_write_mark(*mark) || mark->covers_permissions_only()) &&
+         state.leases.find(make_directory_attributes_key(inode_id)) == nullptr;
+}
 
 Status check_step(SetState& state, const pb::Step& step, StepContext& context) {
   switch (step.action_case()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/stripes.h"
+#include "namespace/block_map.h"
 #include "namespace/inodes.h"
 #include "namespace/records.h"
 
@@ -63,6 +64,10 @@ void open_write(SetState& state, pb::Attributes& attributes, const pb::ReserveCh
   if (request.purpose() == pb::ReserveChunks::PURPOSE_WRITE) {
     writes.set_max_chunk_count(
         std::max(writes.max_chunk_count(), request.end_index() - request.begin_index()));
+    if (attributes.has_block_map()) {
+      add_interval(*writes.mutable_written_bounds(), {request.begin_index(), request.end_index()},
+                   kMaxFencedIntervalCount);
+    }
   }
   // Cached content is valid for one change time, and this write may never be published.
   update_change_time(attributes, state.get_clock());
@@ -102,6 +107,7 @@ void truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t
   pb::Truncation& truncation = *truncations.Add();
   truncation.set_epoch(stripes.data_epoch());
   truncation.set_size(size);
+  remove_blocks(state, attributes, size, kMaxFileSize);
   if (stripes.has_open_writes()) fence_open_writes(stripes, attributes.size());
   state.store.put(make_key(Table::kTruncated, attributes.inode_id()), {});
 }
@@ -113,6 +119,8 @@ void close_write(SetState& state, pb::Attributes& attributes) {
     return;
   }
   stripes.clear_open_writes();
+  // A write that a truncation has cut off reserves its whole range again, but writes only a part of it.
+  remove_blocks(state, attributes, attributes.size(), kMaxFileSize);
   remove_finished_work_record(state, attributes);
 }
 
@@ -120,6 +128,8 @@ Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Out
   using Request = pb::ReserveChunks;
   SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
   pb::Attributes& attributes = *inode.mutable_attributes();
+  const pb::ByteRange& written = request.written_range();
+  SHOAL_TRY(limit_range_count(state, inode, written.begin(), written.end()));
   pb::StripeState& stripes = *attributes.mutable_stripes();
   const bool is_abandoning = request.purpose() == Request::PURPOSE_ABANDON;
   // An appender must be the only writer in its epoch.
@@ -130,6 +140,8 @@ Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Out
     SHOAL_TRY(fenced_size);
     outcome.set_offset(*fenced_size);
   }
+  create_block_map(state, attributes);
+  add_blocks(state, attributes, written.begin(), written.end());
   if (!is_abandoning && request.purpose() != Request::PURPOSE_HOLE)
     add_reservation(attributes, {request.begin_index(), request.end_index()});
   if (request.purpose() == Request::PURPOSE_WRITE || request.purpose() == Request::PURPOSE_HOLE)

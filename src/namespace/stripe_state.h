@@ -15,7 +15,7 @@ namespace shoal {
 void add_reservation(pb::Attributes& attributes, Interval chunk_indexes);
 // Hides the bytes from `size` on in every later chunk, and fences the open writes.
 void truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t size);
-// Ends one open write of the current epoch.
+// Ends one open write of the current epoch, whose size has been published.
 void close_write(SetState& state, pb::Attributes& attributes);
 
 // Returns the attributes in `outcome`, and for a fenced write the file size at its fence as the offset.

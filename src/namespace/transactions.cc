@@ -1,7 +1,5 @@
 #include "namespace/transactions.h"
 
-#include <absl/types/span.h>
-
 #include "common/safety_rule.h"
 #include "namespace/inodes.h"
 #include "namespace/steps.h"
@@ -13,6 +11,14 @@ DecisionId get_decision_id(const pb::Transaction& transaction) {
   return {transaction.decision_slot(), get_transaction_id(transaction)};
 }
 
+// Only the client can check that a wide directory is empty, after it has prepared the step.
+Status check_removal_is_local(const pb::Step& step, const pb::Outcome& outcome) {
+  const bool is_wide = outcome.attributes().directory().spread() == pb::SPREAD_WIDE;
+  return step.has_remove_directory() && is_wide ? ErrorCode::kDirectoryIsWide : Status();
+}
+
+}  // namespace
+
 void record_commit(SetState& state, const pb::Transaction& transaction, Timestamp timestamp,
                    absl::Span<const std::uint32_t> participant_slots) {
   pb::Decision decision;
@@ -21,14 +27,6 @@ void record_commit(SetState& state, const pb::Transaction& transaction, Timestam
   decision.mutable_participant_slots()->Add(participant_slots.begin(), participant_slots.end());
   state.transactions.add_decision(get_decision_id(transaction), std::move(decision));
 }
-
-// Only the client can check that a wide directory is empty, after it has prepared the step.
-Status check_removal_is_local(const pb::Step& step, const pb::Outcome& outcome) {
-  const bool is_wide = outcome.attributes().directory().spread() == pb::SPREAD_WIDE;
-  return step.has_remove_directory() && is_wide ? ErrorCode::kDirectoryIsWide : Status();
-}
-
-}  // namespace
 
 Status check_undecided(const SetState& state, const pb::Transaction& transaction) {
   if (transaction.started_at() < state.get_counters().retry_floor() ||

@@ -11,6 +11,8 @@
 // The caller has checked that no other transaction holds a conflicting lock.
 #pragma once
 
+#include <absl/types/span.h>
+
 #include "namespace/set_state.h"
 
 namespace shoal {
@@ -20,6 +22,8 @@ Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t 
                      pb::Outcome& outcome);
 Status prepare_step(SetState& state, const pb::Prepare& request, pb::Outcome& outcome);
 void resolve_intents(SetState& state, const pb::Resolve& request);
+void record_commit(SetState& state, const pb::Transaction& transaction, Timestamp timestamp,
+                   absl::Span<const std::uint32_t> participant_slots);
 
 // Fails with kConflict if the transaction is decided, after which its locks may have been released.
 Status check_undecided(const SetState& state, const pb::Transaction& transaction);

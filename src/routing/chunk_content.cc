@@ -22,4 +22,20 @@ Bytes assemble_chunk_content(const SetReply& reply, Interval range, std::uint32_
   return Bytes(std::move(content));
 }
 
+pb::SetRequest make_chunk_write(InodeId inode_id, const ChunkRange& range, const pb::StripeState& stripes) {
+  pb::SetRequest request;
+  pb::WriteChunk& write = *request.mutable_write_chunk();
+  write.set_inode_id(inode_id);
+  write.set_chunk_index(range.index);
+  write.set_offset(range.bytes.begin);
+  write.mutable_stripes()->set_data_epoch(stripes.data_epoch());
+  *write.mutable_stripes()->mutable_truncations() = stripes.truncations();
+  return request;
+}
+
+std::vector<Bytes> slice_payload(const Bytes& content, std::uint64_t offset, const ChunkRange& range) {
+  if (content.empty()) return {};
+  return {content.slice(range.get_file_offset() - offset, range.get_length())};
+}
+
 }  // namespace shoal

@@ -1,6 +1,8 @@
-// Turns the reply to a ReadChunk request into contiguous bytes.
+// Turns the reply to a ReadChunk request into contiguous bytes, and contiguous bytes into WriteChunk
+// requests.
 #pragma once
 
+#include "layout/chunk_range.h"
 #include "routing/router.h"
 
 namespace shoal {
@@ -8,5 +10,9 @@ namespace shoal {
 // Returns `range` of the chunk, with zeros for holes and for everything from `visible_length` on.
 Bytes assemble_chunk_content(const SetReply& reply, Interval range,
                              std::uint32_t visible_length = kChunkSize);
+
+pb::SetRequest make_chunk_write(InodeId inode_id, const ChunkRange& range, const pb::StripeState& stripes);
+// Returns the part of `content`, which starts at `offset` of the file, in `range`.
+std::vector<Bytes> slice_payload(const Bytes& content, std::uint64_t offset, const ChunkRange& range);
 
 }  // namespace shoal

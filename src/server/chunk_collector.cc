@@ -93,7 +93,13 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
     SHOAL_CO_TRY(
         co_await trim_chunks(trim, IntervalSet(parse_record<pb::StripeState>(record).reserved_bounds())));
     command.mutable_collect_garbage()->add_keys(make_key(Table::kTruncated, inode_id));
-    co_return to_status((co_await context_.propose(command, {}, Urgency::kDeferred)).outcome());
+    // Each command removes a part of the block map, and the last one the record.
+    for (Urgency urgency = Urgency::kDeferred; context_.state.owns(get_slot(inode_id)) &&
+                                               context_.state.store.find(command.collect_garbage().keys(0));
+         urgency = Urgency::kImmediate) {
+      SHOAL_CO_TRY(to_status((co_await context_.propose(command, {}, urgency)).outcome()));
+    }
+    co_return {};
   }
   const pb::StripeState& stripes = inode->attributes().stripes();
   if (stripes.has_open_writes()) SHOAL_CO_TRY(co_await expire_open_writes(inode_id, stripes.open_writes()));

@@ -1,5 +1,6 @@
 #include "server/leader_context.h"
 
+#include "namespace/blockers.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -48,6 +49,21 @@ Task<Status> LeaderContext::propose_for_slot(Slot slot, pb::SetCommand command, 
   command.mutable_request()->set_slot(slot);
   command.mutable_request()->set_slot_epoch(UINT64_MAX);
   co_return to_status((co_await propose(command, std::move(payloads), urgency)).outcome());
+}
+
+Task<SetReply> LeaderContext::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+  router.observe_clock(state.get_clock());
+  const std::uint32_t lane = retry_lanes.acquire_lane(request, router.get_clock());
+  SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
+  retry_lanes.release_lane(lane, reply.get_code());
+  co_return reply;
+}
+
+Timestamp LeaderContext::get_priority(const pb::SetRequest& request) const {
+  const pb::Transaction* transaction = find_transaction(request);
+  // The sender may have seen the clock of a set that is ahead of this one.
+  return std::min(transaction != nullptr ? transaction->priority() : request.retry_id().started_at(),
+                  state.get_clock());
 }
 
 }  // namespace shoal

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "raft/replicated_log.h"
+#include "routing/retry_lanes.h"
 #include "routing/router.h"
 #include "runtime/async.h"
 #include "server/set_state_machine.h"
@@ -24,6 +25,10 @@ struct LeaderContext {
   // Proposes the leader's own work, which applies only if the set then owns `slot`.
   Task<Status> propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads = {},
                                 Urgency urgency = Urgency::kImmediate);
+  // Sends the leader's own mutation to the owner of `slot`, with a retry id.
+  Task<SetReply> call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
+  // Returns the order of `request` among those that wait: the start of its operation, and 0 for a read.
+  [[nodiscard]] Timestamp get_priority(const pb::SetRequest& request) const;
 
   EventLoop& loop;
   SetState& state;
@@ -32,6 +37,7 @@ struct LeaderContext {
   VolumeLayout& layout;
   Router router;
   Notifier command_applied;
+  RetryLanes retry_lanes{loop.generate_random()};
 };
 
 }  // namespace shoal

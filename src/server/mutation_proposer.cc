@@ -38,17 +38,25 @@ bool is_final_refusal(ErrorCode code) {
 }  // namespace
 
 Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> payloads,
-                                 pb::SetResponse& response, Urgency urgency) {
+                                 pb::SetResponse& response, Urgency urgency, const pb::SetCommand* plan) {
   pb::SetCommand command;
+  if (plan != nullptr) command = *plan;
   command.unsafe_arena_set_allocated_request(&request);
   const absl::Cleanup release_request = [&] { command.unsafe_arena_release_request(); };
+  RecordQueues::Ticket lock_ticket = gate_.make_ticket();
+  RecordQueues::Ticket chunk_ticket(fragmented_chunks_);
+  if (!fragmented_chunks_.empty()) join_chunk_queue(request, payloads, false, chunk_ticket);
   while (true) {
+    if (chunk_ticket.is_waiting()) {
+      const bool has_turn = co_await chunk_ticket.wait_for_turn(kMaxQueueWait);
+      if (!has_turn) co_return set_refusal(response, ErrorCode::kUnavailable);
+    }
     LeaseManager::RevocationList revocations;
     command.clear_revoked_keys();
     pb::Outcome layout_refusal;
     Status status = ErrorCode::kNoSpace;
     if (!context_.log.is_out_of_space() || !consumes_space(request, payloads)) {
-      status = co_await prepare_command(command, revocations, layout_refusal);
+      status = co_await prepare_command(command, lock_ticket, revocations, layout_refusal);
     }
     if (status.code() == ErrorCode::kDirectoryIsWide) {
       *response.mutable_outcome() = std::move(layout_refusal);
@@ -57,12 +65,15 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     if (!status) {
       if (!request.has_retry_id() || !is_final_refusal(status.code()))
         co_return set_refusal(response, status);
+      lock_ticket.leave_queue();
       command.set_refusal_code(static_cast<std::uint32_t>(status.code()));
       payloads.clear();
     }
     LeaderContext::take_response(co_await context_.start_proposal(command, payloads, urgency), response);
     const ErrorCode code = get_error_code(response.outcome());
     if (code == ErrorCode::kFragmented) {
+      join_chunk_queue(request, payloads, true, chunk_ticket);
+      if (chunk_ticket.is_waiting()) continue;
       const Status defragmented = co_await defragment(request);
       if (defragmented.code() == ErrorCode::kCorruption) co_return set_refusal(response, defragmented);
       if (!defragmented) co_return set_refusal(response, ErrorCode::kUnavailable);
@@ -72,12 +83,12 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
   }
 }
 
-Task<Status> MutationProposer::prepare_command(pb::SetCommand& command,
+Task<Status> MutationProposer::prepare_command(pb::SetCommand& command, RecordQueues::Ticket& lock_ticket,
                                                LeaseManager::RevocationList& revocations,
                                                pb::Outcome& layout_refusal) {
   command.clear_attachments();
   const pb::SetRequest& request = command.request();
-  SHOAL_CO_TRY(co_await gate_.admit(request, false));
+  SHOAL_CO_TRY(co_await gate_.admit(request, false, &lock_ticket));
   SHOAL_CO_TRY(check_directory_layouts(context_.state, request, layout_refusal));
   // The state machine refuses a fenced writer, which must not recall its successor's lease.
   if (!check_write_lease(context_.state, request)) co_return {};
@@ -97,6 +108,17 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command,
     *command.add_attachments() = *std::move(attachment);
   }
   co_return {};
+}
+
+// A defragmented chunk takes a limited number of writes, so further ones would be logged in vain. Buffered
+// writes do not queue, since the writers ahead of them may be waiting for their lease.
+void MutationProposer::join_chunk_queue(const pb::SetRequest& request, const std::vector<Bytes>& payloads,
+                                        bool is_fragmented, RecordQueues::Ticket& ticket) {
+  if (payloads.empty() || request.write_lease_id() != 0) return;
+  const auto [inode_id, chunk_index] = get_written_chunk(request);
+  if (std::string key = make_chunk_key(inode_id, chunk_index);
+      is_fragmented || fragmented_chunks_.contains(key))
+    ticket.join_queue(std::move(key), context_.get_priority(request), {.capacity = kMaxExtentCount / 2});
 }
 
 Task<Status> MutationProposer::defragment(const pb::SetRequest& request) {

@@ -19,14 +19,17 @@ class MutationProposer {
   MutationProposer(LeaderContext& context, RequestGate& gate, LeaseManager& leases)
       : context_(context), gate_(gate), leases_(leases), attachments_(context) {}
 
-  // Replaces `response`. Does not change `request`, which the command borrows.
+  // Replaces `response`. Does not change `request`, which the command borrows. The command starts as
+  // a copy of `plan`, which has no request.
   Task<> propose(pb::SetRequest& request, std::vector<Bytes> payloads, pb::SetResponse& response,
-                 Urgency urgency = Urgency::kImmediate);
+                 Urgency urgency = Urgency::kImmediate, const pb::SetCommand* plan = nullptr);
 
  private:
-  Task<Status> prepare_command(pb::SetCommand& command, LeaseManager::RevocationList& revocations,
-                               pb::Outcome& layout_refusal);
+  Task<Status> prepare_command(pb::SetCommand& command, RecordQueues::Ticket& lock_ticket,
+                               LeaseManager::RevocationList& revocations, pb::Outcome& layout_refusal);
 
+  void join_chunk_queue(const pb::SetRequest& request, const std::vector<Bytes>& payloads, bool is_fragmented,
+                        RecordQueues::Ticket& ticket);
   Task<Status> defragment(const pb::SetRequest& request);
   Task<Status> rewrite_chunk(InodeId inode_id, ChunkIndex chunk_index);
 
@@ -34,6 +37,7 @@ class MutationProposer {
   RequestGate& gate_;
   LeaseManager& leases_;
   AttachmentFetcher attachments_;
+  RecordQueues fragmented_chunks_{context_.loop};  // The writers of a chunk, since one found it fragmented.
   absl::btree_set<std::pair<InodeId, ChunkIndex>> chunks_being_rewritten_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "layout/protocol_limits.h"
 #include "migration/usage_scan.h"
+#include "namespace/block_map.h"
 #include "namespace/entries.h"
 #include "namespace/file_data.h"
 #include "namespace/file_locks.h"
@@ -123,6 +124,8 @@ Status read_state(SetState& state, const MoveState& moves, const pb::SetRequest&
       SHOAL_ASSIGN(*response.mutable_inode(), get_inode(state, request.get_inode()));
       return {};
     }
+    case pb::SetRequest::kListDataRanges:
+      return list_data_ranges(state, request.list_data_ranges(), response);
     case pb::SetRequest::kGetManyAttributes:
       for (const InodeId inode_id : request.get_many_attributes().inode_ids()) {
         std::optional<pb::Attributes> attributes = find_settled_attributes(state, inode_id);
@@ -186,11 +189,6 @@ Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply&
     const std::uint32_t end =
         std::min(extent.offset() + extent.length(), request.offset() + request.length());
     if (begin >= end) continue;
-    if (request.omits_content()) {
-      reply.response.add_extent_bounds(begin);
-      reply.response.add_extent_bounds(end);
-      continue;
-    }
     reply.response.add_payload_offsets(begin);
     pb::BlobRange& range = *blobs.add_ranges();
     range.set_slot(get_chunk_slot(request.inode_id(), request.chunk_index()));

@@ -1,14 +1,16 @@
 #include "server/request_gate.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <tuple>
 
 #include "common/safety_rule.h"
+#include "namespace/steps.h"
 
 namespace shoal {
 namespace {
 
-constexpr Duration kMaxWait = 2500ms;
 constexpr Duration kAcquisitionWait = 200ms;
 // Most blockers are already committed and about to be resolved, so even a younger transaction waits briefly.
 constexpr Duration kYieldDelay = 10ms;
@@ -29,12 +31,17 @@ Duration get_yield_delay(const pb::SetRequest& request) {
   return kYieldDelay * (1 << std::min(find_transaction(request)->attempt_index(), 6U));
 }
 
-bool must_yield(const pb::SetRequest& request, const Blocker& blocker) {
+std::string make_queue_key(const Lock& lock) { return lock.key + (lock.is_exclusive ? 'X' : 'S'); }
+
+bool holds_locks(const pb::SetRequest& request) {
   const pb::Transaction* requester = find_transaction(request);
-  const bool holds_locks =
-      requester != nullptr &&
-      (request.has_execute() || request.prepare().step_index() > 0 || requester->has_peer_slot());
-  if (!holds_locks) return false;
+  return requester != nullptr &&
+         (request.has_execute() || request.prepare().step_index() > 0 || requester->has_peer_slot());
+}
+
+bool must_yield(const pb::SetRequest& request, const Blocker& blocker) {
+  if (!holds_locks(request)) return false;
+  const pb::Transaction* requester = find_transaction(request);
   return blocker.transaction == nullptr ||
          std::tuple(blocker.transaction->priority(), blocker.transaction->session_id()) <=
              std::tuple(requester->priority(), requester->session_id());
@@ -60,38 +67,87 @@ bool RequestGate::may_bypass(const pb::SetRequest& request, const Blocker& block
              nullptr;
 }
 
-Task<Status> RequestGate::admit(const pb::SetRequest& request, bool is_read) {
-  std::optional<Wait> wait;
+Task<Status> RequestGate::admit(const pb::SetRequest& request, bool is_read, RecordQueues::Ticket* ticket) {
+  RecordQueues::Ticket own_ticket(queues_);
+  if (ticket == nullptr) ticket = &own_ticket;
+  std::optional<MonotonicTime> start_time;
   while (true) {
-    if (is_read && !context_.log.has_leader_lease()) SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
+    if (is_read && !context_.log.has_leader_lease()) {
+      ticket->leave_queue();
+      SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
+    }
     const Status ownership = context_.state.check_ownership(request);
-    const std::optional<Blocker> blocker = ownership ? find_blocker(context_.state, request) : std::nullopt;
-    if (ownership && (!blocker || may_bypass(request, *blocker))) co_return {};
+    std::optional<Blocker> blocker = ownership ? find_blocker(context_.state, request) : std::nullopt;
+    if (blocker && may_bypass(request, *blocker)) blocker.reset();
+    if (ownership && (blocker || !is_read)) {
+      choose_queue(request, blocker, *ticket);
+    } else {
+      ticket->leave_queue();
+    }
+    if (ownership && !blocker && !ticket->is_waiting()) {
+      if (const std::string* key = ticket->find_key(); key != nullptr && !takes_lock(request, *key))
+        ticket->leave_queue();
+      co_return {};
+    }
 
-    if (!wait) wait = Wait{.start_time = context_.loop.now()};
+    if (!start_time) start_time = context_.loop.now();
+    ++waiter_count_;
+    const absl::Cleanup finish_wait = [this] { --waiter_count_; };
+    if (ticket->is_waiting()) {
+      SHOAL_CO_TRY(co_await wait_for_turn(request, *start_time, *ticket));
+      continue;
+    }
     Duration delay = kAcquisitionWait;
     if (blocker) {
-      SHOAL_CO_ASSIGN(delay, handle_blocker(request, *blocker, *wait));
-    } else if (!is_acquiring(request) || context_.loop.now() - wait->start_time >= kAcquisitionWait) {
+      SHOAL_CO_ASSIGN(delay, handle_blocker(request, *blocker, *start_time));
+    } else if (!is_acquiring(request) || context_.loop.now() - *start_time >= kAcquisitionWait) {
       co_return ownership;
     }
     context_.log.flush_deferred();
-    ++waiter_count_;
     co_await context_.command_applied.wait_for(delay);
-    --waiter_count_;
   }
 }
 
+void RequestGate::choose_queue(const pb::SetRequest& request, const std::optional<Blocker>& blocker,
+                               RecordQueues::Ticket& ticket) {
+  if (blocker && !blocker->lock) return ticket.leave_queue();
+  if (blocker) return ticket.join_queue(make_queue_key(*blocker->lock), context_.get_priority(request));
+  if (queues_.empty() || ticket.find_key() != nullptr) return;
+  // A lock that has just been released goes to its waiters first.
+  for (const Lock& lock : get_locks(context_.state, request)) {
+    if (std::string key = make_queue_key(lock); queues_.contains(key))
+      return ticket.join_queue(std::move(key), context_.get_priority(request));
+  }
+}
+
+// An earlier waiter may be blocked by the locks of this request's transaction.
+Task<Status> RequestGate::wait_for_turn(const pb::SetRequest& request, MonotonicTime start_time,
+                                        RecordQueues::Ticket& ticket) {
+  const bool yields = holds_locks(request) && is_enforced(SafetyRule::kBreakTransactionDeadlock);
+  const MonotonicTime deadline = start_time + (yields ? get_yield_delay(request) : kMaxQueueWait);
+  const bool has_turn = co_await ticket.wait_for_turn(deadline - context_.loop.now());
+  if (has_turn) co_return {};
+  co_return yields ? ErrorCode::kConflict : ErrorCode::kUnavailable;
+}
+
+bool RequestGate::takes_lock(const pb::SetRequest& request, const std::string& queue_key) {
+  if (!request.has_prepare() || !queue_key.ends_with('X')) return false;
+  pb::Outcome unused_outcome;
+  StepContext step_context{.outcome = unused_outcome};
+  return static_cast<bool>(check_step(context_.state, request.prepare().step(), step_context));
+}
+
 Result<Duration> RequestGate::handle_blocker(const pb::SetRequest& request, const Blocker& blocker,
-                                             Wait& wait) {
+                                             MonotonicTime start_time) {
   const MonotonicTime now = context_.loop.now();
-  if (now - wait.start_time >= kMaxWait) return ErrorCode::kUnavailable;
-  Duration delay = wait.start_time + kMaxWait - now;
+  if (now - start_time >= kMaxQueueWait) return ErrorCode::kUnavailable;
+  Duration delay = start_time + kMaxQueueWait - now;
   if (!is_enforced(SafetyRule::kBreakTransactionDeadlock)) return delay;
   if (blocker.transaction != nullptr) {
-    const TransactionId blocker_id = get_transaction_id(*blocker.transaction);
-    if (std::exchange(wait.blocker_id, blocker_id) != blocker_id) wait.blocked_since = now;
-    const Duration remaining_grace = wait.blocked_since + get_grace_period(*blocker.transaction) - now;
+    auto& blocking_since =
+        blocking_since_[{blocker.transaction->session_id(), blocker.transaction->sequence()}];
+    if (!blocking_since) blocking_since = now;
+    const Duration remaining_grace = *blocking_since + get_grace_period(*blocker.transaction) - now;
     if (remaining_grace > 0s) {
       delay = std::min(delay, remaining_grace);
     } else {
@@ -100,8 +156,8 @@ Result<Duration> RequestGate::handle_blocker(const pb::SetRequest& request, cons
   }
   if (request.has_detach_directory() || must_yield(request, blocker)) {
     const Duration yield_delay = get_yield_delay(request);
-    if (now - wait.start_time >= yield_delay) return ErrorCode::kConflict;
-    delay = std::min(delay, wait.start_time + yield_delay - now);
+    if (now - start_time >= yield_delay) return ErrorCode::kConflict;
+    delay = std::min(delay, start_time + yield_delay - now);
   }
   return delay;
 }

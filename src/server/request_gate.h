@@ -1,5 +1,8 @@
 // Holds a request until the set owns its slots and no transaction blocks it, and finishes the transactions
 // whose clients have stalled or died.
+//
+// The requests that need one lock in one mode form a queue, oldest first, and only its head watches the lock.
+// They pass in order up to the next one that is going to take the lock, so that none is logged in vain.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -7,6 +10,7 @@
 
 #include "namespace/blockers.h"
 #include "server/leader_context.h"
+#include "server/record_queues.h"
 
 namespace shoal {
 
@@ -17,20 +21,23 @@ class RequestGate {
   // On success nothing blocks `request` until the caller next suspends. With `is_read`, the state is then
   // also current. Fails with kConflict if the request's transaction must give way to an older one, and with
   // kUnavailable after a wait of a few seconds, so that abandoned requests do not accumulate.
-  Task<Status> admit(const pb::SetRequest& request, bool is_read);
+  // A proposer keeps `ticket` until the request has been applied.
+  Task<Status> admit(const pb::SetRequest& request, bool is_read, RecordQueues::Ticket* ticket = nullptr);
+  RecordQueues::Ticket make_ticket() { return RecordQueues::Ticket(queues_); }
 
   [[nodiscard]] bool has_waiters() const { return waiter_count_ != 0; }
 
  private:
-  // The state of one call of admit.
-  struct Wait {
-    MonotonicTime start_time;
-    TransactionId blocker_id;
-    MonotonicTime blocked_since;
-  };
-
+  // Puts `ticket` into the queue of the lock that `request` must wait for, if any.
+  void choose_queue(const pb::SetRequest& request, const std::optional<Blocker>& blocker,
+                    RecordQueues::Ticket& ticket);
+  Task<Status> wait_for_turn(const pb::SetRequest& request, MonotonicTime start_time,
+                             RecordQueues::Ticket& ticket);
+  // True if `request` would now take the exclusive lock that has `queue_key`.
+  bool takes_lock(const pb::SetRequest& request, const std::string& queue_key);
   // Returns how long to wait before looking again.
-  Result<Duration> handle_blocker(const pb::SetRequest& request, const Blocker& blocker, Wait& wait);
+  Result<Duration> handle_blocker(const pb::SetRequest& request, const Blocker& blocker,
+                                  MonotonicTime start_time);
   [[nodiscard]] bool is_acquiring(const pb::SetRequest& request) const;
   [[nodiscard]] bool may_bypass(const pb::SetRequest& request, const Blocker& blocker) const;
   void start_recovery(const pb::Transaction& transaction);
@@ -38,7 +45,11 @@ class RequestGate {
   Task<> recover_abandoned_transactions();
 
   LeaderContext& context_;
+  RecordQueues queues_{context_.loop};
   std::size_t waiter_count_ = 0;
+  // When a transaction first blocked a request, by its session id and sequence.
+  GenerationCache<std::pair<std::uint64_t, std::uint64_t>, std::optional<MonotonicTime>> blocking_since_{
+      4096};
   absl::btree_map<TransactionId, MonotonicTime> recovering_;  // With the start of the recovery.
   TaskScope tasks_;
 };

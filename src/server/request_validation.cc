@@ -156,7 +156,22 @@ Status validate_blob_ranges(const pb::BlobRangeList& blobs) {
                  "the blob ranges exceed one chunk");
 }
 
+bool is_valid_range(const pb::ByteRange& range) {
+  return range.begin() <= range.end() && range.end() <= kMaxFileSize;
+}
+
+Status validate_inode_write(const pb::WriteInode& write, std::size_t payload_size) {
+  SHOAL_TRY(require(write.written_ranges_size() + write.cleared_ranges_size() <= kMaxBatchItemCount &&
+                        std::ranges::all_of(write.written_ranges(), is_valid_range) &&
+                        std::ranges::all_of(write.cleared_ranges(), is_valid_range),
+                    "too many byte ranges, or one is reversed or exceeds the file size limit"));
+  return require(fits_in_chunk(write.offset(), std::max<std::uint64_t>(payload_size, write.hole_length())),
+                 "a write crosses the end of the first chunk");
+}
+
 Status validate_reservation(const pb::ReserveChunks& reservation) {
+  SHOAL_TRY(require(is_valid_range(reservation.written_range()),
+                    "written_range is reversed or exceeds the file size limit"));
   SHOAL_TRY(require(reservation.end_index() <= kMaxFileSize / kChunkSize, "a chunk index is too large"));
   const bool is_hole = reservation.purpose() == pb::ReserveChunks::PURPOSE_HOLE;
   SHOAL_TRY(require((!is_hole && reservation.purpose() != pb::ReserveChunks::PURPOSE_WRITE) ||
@@ -188,10 +203,10 @@ Status validate_fields(const Request& request, std::size_t payload_size) {
     case Request::kReadBlobs:
       return validate_blob_ranges(request.read_blobs());
     case Request::kWriteInode:
-      return require(
-          fits_in_chunk(request.write_inode().offset(),
-                        std::max<std::uint64_t>(payload_size, request.write_inode().hole_length())),
-          "a write crosses the end of the first chunk");
+      return validate_inode_write(request.write_inode(), payload_size);
+    case Request::kListDataRanges:
+      return require(request.list_data_ranges().limit() <= kMaxBatchItemCount,
+                     "the limit of data ranges is too large");
     case Request::kWriteChunk:
       return require(
           request.write_chunk().chunk_index() != 0 &&
@@ -306,6 +321,8 @@ std::optional<Slot> find_operation_slot(const Request& request) {
       return get_slot(request.get_permissions());
     case Request::kAnnounceMove:
       return get_slot(request.announce_move().directory_id());
+    case Request::kListDataRanges:
+      return get_slot(request.list_data_ranges().inode_id());
     case Request::kGetInode:
       return get_slot(request.get_inode());
     case Request::kListNarrowDirectory:

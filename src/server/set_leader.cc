@@ -94,8 +94,17 @@ Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& re
   if (lock_change.has_acquired())
     co_await wait_for_announced_releases(lock_change.inode_id(), session_id, lock_change.acquired());
 
-  co_await proposer_.propose(request, std::move(payloads), reply.response,
-                             is_streaming ? Urgency::kStreaming : Urgency::kImmediate);
+  if (request.has_append()) {
+    co_await appends_.propose_append(request, std::move(payloads), reply.response);
+  } else if (replacements_.should_queue(request)) {
+    reply.response = co_await replacements_.submit_request(request);
+  } else {
+    RecordQueues::Ticket ticket = stripe_gate_.make_ticket();
+    if (const std::optional<StripeAccess> access = find_stripe_access(request, payloads))
+      co_await stripe_gate_.wait_for_access(find_written_inode(request), *access, ticket);
+    co_await proposer_.propose(request, std::move(payloads), reply.response,
+                               is_streaming ? Urgency::kStreaming : Urgency::kImmediate);
+  }
 
   if (lock_change.has_acquired() && reply.get_status())
     lock_queues_.record_grant(lock_change.inode_id(), session_id, lock_change.acquired());

@@ -1,6 +1,7 @@
 // Serves a replica set's requests for one term of leadership. Destroying it fails the requests in progress.
 #pragma once
 
+#include "server/append_batcher.h"
 #include "server/chunk_collector.h"
 #include "server/directory_time_reporter.h"
 #include "server/directory_widener.h"
@@ -12,6 +13,7 @@
 #include "server/move_sender.h"
 #include "server/mutation_mix.h"
 #include "server/mutation_proposer.h"
+#include "server/replacement_batcher.h"
 #include "server/request_gate.h"
 
 namespace shoal {
@@ -54,6 +56,9 @@ class SetLeader {
   LeaseManager leases_;
   MoveAnnouncer move_announcer_;
   MutationProposer proposer_;
+  StripeGate stripe_gate_{context_};
+  AppendBatcher appends_{context_, proposer_, stripe_gate_};
+  ReplacementBatcher replacements_{context_, proposer_};
   DirectoryWidener widener_;
   DirectoryTimeReporter directory_times_;
   MutationMix mutation_mix_;

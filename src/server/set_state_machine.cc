@@ -9,6 +9,7 @@
 #include "namespace/inodes.h"
 #include "namespace/leases.h"
 #include "namespace/page_leases.h"
+#include "namespace/replacements.h"
 #include "namespace/retry_records.h"
 #include "namespace/stripe_state.h"
 #include "namespace/transactions.h"
@@ -61,6 +62,8 @@ Status SetStateMachine::apply_mutation(const pb::SetCommand& command, std::uint3
   SHOAL_TRY(check_page_lease(state_, request));
   switch (request.operation_case()) {
     case pb::SetRequest::kExecute:
+      if (command.has_link_drop())
+        return execute_replacement(state_, request.execute(), command.link_drop(), outcome);
       return execute_steps(state_, request.execute(), payload_size, outcome);
     case pb::SetRequest::kPrepare:
       return prepare_step(state_, request.prepare(), outcome);
@@ -69,6 +72,8 @@ Status SetStateMachine::apply_mutation(const pb::SetCommand& command, std::uint3
     case pb::SetRequest::kWriteChunk:
       return write_chunk(state_, request.write_chunk(), payload_size);
     case pb::SetRequest::kAppend:
+      if (command.has_staged_append())
+        return publish_append(state_, request.append(), command.staged_append(), payload_size, outcome);
       return append_to_file(state_, request.append(), payload_size, outcome);
     case pb::SetRequest::kReserveChunks:
       return reserve_chunks(state_, request.reserve_chunks(), outcome);

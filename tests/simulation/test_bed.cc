@@ -4,6 +4,7 @@
 #include "simulation/failure.h"
 #include "simulation/linearizability_checker.h"
 #include "simulation/operation_executor.h"
+#include "simulation/sparse_file_check.h"
 
 namespace shoal::simulation {
 namespace {
@@ -135,7 +136,8 @@ void TestBed::read_subtree(InodeId directory_id) {
     run_operation({.type = kGetExtendedAttributes, .inode_id = attributes.inode_id});
     if (S_ISDIR(attributes.mode) && attributes.parent_id == directory_id) read_subtree(attributes.inode_id);
     if (!S_ISREG(attributes.mode)) continue;
-    for (Operation& read : NamespaceWorkload::list_covering_reads(attributes)) run_operation(std::move(read));
+    for (Operation& read : NamespaceWorkload::list_covering_reads(attributes))
+      simulation_.run_task(expect_no_skipped_data(get_client(), run_operation(std::move(read))));
   }
 }
 

@@ -1,0 +1,108 @@
+#include "namespace/block_map.h"
+
+#include <gmock/gmock.h>
+
+#include "layout/stripes.h"
+#include "namespace/inodes.h"
+#include "test_set/test_set.h"
+
+namespace shoal {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class BlockMapTest : public testing::Test {
+ protected:
+  // Writes every second block of the later chunks.
+  void add_ranges(std::size_t count) {
+    for (std::uint64_t offset = kChunkSize; count > 0; --count, offset += 2 * kFileBlockSize) {
+      ASSERT_TRUE(
+          set_.call("reserve_chunks {{ inode_id: {} end_index: {} written_range {{ begin: {} end: {} }} }}",
+                    inode_id_, get_chunk_index(offset) + 1, offset, offset + 1)
+              .get_status());
+      ASSERT_TRUE(set_.call("write_inode {{ inode_id: {} end: {} }}", inode_id_, offset + 1).get_status());
+    }
+  }
+
+  void apply_format_2_request(const std::string& text) {
+    pb::SetCommand command;
+    *command.mutable_request() = parse_request(text);
+    command.mutable_request()->mutable_retry_id()->set_session_id(++session_count_);
+    command.mutable_request()->mutable_retry_id()->set_sequence(1);
+    ASSERT_TRUE(to_status(set_.apply(command).outcome()));
+  }
+
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> list_data() {
+    const SetReply reply = set_.call("list_data_ranges {{ inode_id: {} limit: 100 }}", inode_id_);
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges;
+    for (const pb::ByteRange& range : reply.response.data_ranges())
+      ranges.emplace_back(range.begin(), range.end());
+    return ranges;
+  }
+
+  pb::Attributes get_attributes() { return get_inode(set_.get_state(), inode_id_)->attributes(); }
+  std::size_t count_records() { return set_.list_keys(Table::kBlockRange).size(); }
+
+  TestSet set_;
+  InodeId inode_id_ = set_.create_file("file");
+  std::uint64_t session_count_ = 0;
+};
+
+TEST_F(BlockMapTest, FileThatBecomesDenseHasNoRecord) {
+  for (const std::uint64_t block : {4, 2, 0}) set_.write_first_chunk(inode_id_, block * kFileBlockSize, "x");
+  EXPECT_EQ(count_records(), 2);
+  EXPECT_EQ(get_stored_size(get_attributes()), 3 * kFileBlockSize);
+  for (const std::uint64_t block : {3, 1}) set_.write_first_chunk(inode_id_, block * kFileBlockSize, "x");
+  EXPECT_EQ(count_records(), 0);
+  EXPECT_THAT(list_data(), ElementsAre(Pair(0, 4 * kFileBlockSize + 1)));
+}
+
+TEST_F(BlockMapTest, TruncationOfManyRangesTakesBoundedSteps) {
+  add_ranges(3 * kMaxChangedRangeCount);
+  EXPECT_LT(get_attributes().ByteSizeLong(), 100);
+  const std::uint64_t old_size = get_attributes().size();
+  for (ErrorCode code = ErrorCode::kBlocked; code == ErrorCode::kBlocked;) {
+    EXPECT_EQ(get_attributes().size(), old_size);
+    const std::size_t record_count = count_records();
+    code = set_.call("set_attributes {{ inode_id: {} size: {} }}", inode_id_, kChunkSize + 9000).get_code();
+    EXPECT_LE(record_count - count_records(), kMaxChangedRangeCount);
+  }
+  EXPECT_THAT(list_data(),
+              ElementsAre(Pair(kChunkSize, kChunkSize + 4096), Pair(kChunkSize + 8192, kChunkSize + 9000)));
+  EXPECT_EQ(get_stored_size(get_attributes()), 2 * kFileBlockSize);
+}
+
+TEST_F(BlockMapTest, RemovalOfManyRangesTakesBoundedSteps) {
+  add_ranges(3 * kMaxChangedRangeCount - 1);
+  ASSERT_TRUE(set_.call("execute {{ steps {{ remove_entry {{ name {{ directory_id: 1 name: 'file' }} "
+                        "purpose: PURPOSE_UNLINK }} }} }}")
+                  .get_status());
+  set_.collect_orphans();
+  for (const std::size_t remaining_count : {kMaxChangedRangeCount - 1, std::size_t{0}}) {
+    pb::SetCommand command;
+    command.mutable_collect_garbage()->add_keys(set_.list_keys(Table::kTruncated).at(0));
+    set_.apply(command);
+    EXPECT_EQ(count_records(), remaining_count);
+  }
+  EXPECT_THAT(set_.list_keys(Table::kTruncated), IsEmpty());
+}
+
+TEST_F(BlockMapTest, FileOfFormat2KeepsItsReservedChunksAsData) {
+  apply_format_2_request(
+      fmt::format("reserve_chunks {{ inode_id: {} begin_index: 5 end_index: 6 }}", inode_id_));
+  apply_format_2_request(
+      fmt::format("set_attributes {{ inode_id: {} size: {} }}", inode_id_, 9 * kChunkSize));
+  const auto expected = ElementsAre(Pair(0, kChunkSize), Pair(5 * kChunkSize, 6 * kChunkSize));
+  EXPECT_FALSE(get_attributes().has_block_map());
+  EXPECT_THAT(list_data(), expected);
+  EXPECT_EQ(get_stored_size(get_attributes()), 2 * kChunkSize);
+
+  set_.write_first_chunk(inode_id_, 0, "x");
+  EXPECT_TRUE(get_attributes().has_block_map());
+  EXPECT_THAT(list_data(), expected);
+}
+
+}  // namespace
+}  // namespace shoal
