@@ -45,6 +45,7 @@ Controller::Controller(Transport& transport, Replica& replica, ConfigStore& stor
       configuration_(store.get_configuration()),
       options_(options),
       monitor_(loop_, configuration_, options.liveness_timeout),
+      clock_(loop_, monitor_),
       updater_(transport, store, monitor_),
       rebalancer_(transport, store, monitor_, options.leveling_delay, [this] { request_pass(); }),
       leader_balancer_(loop_, monitor_),
@@ -65,7 +66,13 @@ void Controller::handle_change(const pb::ConfigurationChange& change) {
 
 std::optional<pb::ClusterStatus> Controller::get_cluster_status() const {
   if (!monitor_.has_complete_view()) return std::nullopt;
-  return build_cluster_status(monitor_, rebalancer_.get_move_progress());
+  return build_status();
+}
+
+pb::ClusterStatus Controller::build_status() const {
+  pb::ClusterStatus status = build_cluster_status(monitor_, rebalancer_.get_move_progress());
+  clock_.add_clock_offsets(status);
+  return status;
 }
 
 Task<> Controller::serve_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder) {
@@ -86,7 +93,7 @@ Task<Status> Controller::execute_request(const pb::ConfigRequest& request, Conne
     case pb::ConfigRequest::kHeartbeat:
       co_return handle_heartbeat(request.heartbeat(), connection_id, response);
     case pb::ConfigRequest::kGetStatus:
-      *response.mutable_status() = build_cluster_status(monitor_, rebalancer_.get_move_progress());
+      *response.mutable_status() = build_status();
       *response.mutable_status()->mutable_config_replica() = replica_.get_status();
       co_return {};
     case pb::ConfigRequest::kCheckStop: {
@@ -107,6 +114,8 @@ Status Controller::handle_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId
   SHOAL_TRY(monitor_.record_heartbeat(heartbeat, connection_id));
   if (needs_pass) request_pass();
   *response.mutable_update() = updater_.make_reply(heartbeat);
+  clock_.update_median();
+  response.mutable_update()->set_cluster_time(clock_.get_time_ns());
   response.mutable_update()->set_successor_id(
       leader_balancer_.take_successor_id(heartbeat.server().member_id()));
   return {};

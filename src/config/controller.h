@@ -2,6 +2,7 @@
 // administrator. Destroying it cancels that work; the next leader continues from the configuration alone.
 #pragma once
 
+#include "config/cluster_clock.h"
 #include "config/config_store.h"
 #include "config/controller_options.h"
 #include "config/leader_balancer.h"
@@ -25,6 +26,7 @@ class Controller {
   [[nodiscard]] std::optional<pb::ClusterStatus> get_cluster_status() const;
 
  private:
+  [[nodiscard]] pb::ClusterStatus build_status() const;
   Task<> serve_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder);
   Task<Status> execute_request(const pb::ConfigRequest& request, ConnectionId connection_id,
                                pb::ConfigResponse& response);
@@ -44,6 +46,7 @@ class Controller {
   const Configuration& configuration_;
   ControllerOptions options_;
   ServerMonitor monitor_;
+  ClusterClock clock_;
   ServerUpdater updater_;
   Rebalancer rebalancer_;
   LeaderBalancer leader_balancer_;

@@ -61,6 +61,7 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   if (order.min_index_term() != 0 && !check_leader_entry(node_, {order.min_index_term(), order.min_index()}))
     return;
   node_.set_known_leader(heartbeat.leader());
+  node_.wall_clocks.set_reference(Duration(heartbeat.agreed_time()), node_.loop.now());
   node_.rejoin.add_marks(heartbeat.marks());
   node_.engine.set_retention_index(heartbeat.retention_index(), heartbeat.ignores_retention_limit());
   if (heartbeat.rejoin_incarnation() == node_.rejoin.get_incarnation()) {

@@ -42,6 +42,7 @@ void Heartbeats::send_round() {
   // The followers' promises start later than now.
   const Duration lease_duration = node_.options.get_lease_duration(is_idle());
   common.set_lease_expiry_ns((node_.loop.now() + lease_duration).time_since_epoch().count());
+  common.set_agreed_time(node_.get_agreed_time().count());
   common.set_commit_index(node_.applier.get_commit_index());
   common.set_min_checksum_index(node_.applier.get_checksums().get_min_request_index());
   set_retention(common);

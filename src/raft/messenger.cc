@@ -38,6 +38,7 @@ void Messenger::send(const pb::RaftMember& recipient, Channel channel, Packet pa
 
 void Messenger::reply(ReplyPath path, Packet packet) {
   if (!node_.is_running()) return;
+  if (path.responder) packet.envelope.set_wall_time(node_.loop.get_wall_time_ns());
   Message message = encode(path.member_id, std::move(packet));
   if (path.responder) {
     path.responder(std::move(message));
@@ -80,8 +81,13 @@ void Messenger::start_call(const pb::RaftMember& recipient, Channel channel, Pac
 Task<> Messenger::dispatch_reply(pb::RaftMember recipient, Channel channel, Packet packet) {
   const MemberId recipient_id = recipient.id();
   const Term request_term = node_.get_term();
+  const MonotonicTime send_time = node_.loop.now();
   const Result<Packet> reply =
       co_await call_address(std::move(recipient), channel, std::move(packet), kDispatchedCallTimeout);
+  if (reply && reply->envelope.wall_time() != 0 && is_from(reply->envelope, recipient_id)) {
+    node_.wall_clocks.add_sample(
+        {recipient_id, Duration(reply->envelope.wall_time()), send_time, node_.loop.now()});
+  }
   if (reply && request_term == node_.get_term()) node_.handle_reply(recipient_id, reply->envelope);
 }
 

@@ -12,6 +12,7 @@
 #include "raft/metadata_store.h"
 #include "raft/rebuild.h"
 #include "raft/rejoin.h"
+#include "raft/wall_clocks.h"
 
 namespace shoal::raft {
 
@@ -37,6 +38,10 @@ class Node {
   // Its id is 0 if no leader is known.
   [[nodiscard]] const pb::RaftMember& get_known_leader() const { return known_leader_; }
   void set_known_leader(const pb::RaftMember& member);
+  // Requires that this replica leads.
+  Duration get_agreed_time() {
+    return wall_clocks.get_agreed_time(Duration(loop.get_wall_time_ns()), loop.now());
+  }
 
   // Records a term and a vote in it, or 0. Requires that this replica does not lead.
   void enter_term(Term term, MemberId voted_for);
@@ -80,6 +85,7 @@ class Node {
   CheckpointServer checkpoint_server;
   Comparison comparison;
   LoadMeter load_meter;
+  WallClocks wall_clocks;
   std::unique_ptr<Leader> leader;  // Null unless this replica leads the current term.
 
  private:

@@ -61,6 +61,12 @@ void Replica::suggest_handover(std::uint64_t successor_id) {
   if (node_->leader) node_->leader->suggest_handover(successor_id);
 }
 
+void Replica::set_reference_time(std::uint64_t wall_time_ns) {
+  node_->wall_clocks.set_reference(Duration(wall_time_ns), node_->loop.now());
+}
+
+std::uint64_t Replica::get_agreed_time_ns() { return node_->get_agreed_time().count(); }
+
 void Replica::set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members) {
   if (const Status status = raft::validate_members(members); !status) {
     node_->loop.get_logger().error("raft: ignored desired members: version={}: {}", version,

@@ -36,6 +36,8 @@ class Replica final : public ReplicatedLog {
   Task<> prepare_to_stop();
   // Hands leadership over, if this replica leads and `successor_id` is a voter that has caught up.
   void suggest_handover(std::uint64_t successor_id);
+  // `wall_time_ns` decides which clock is right while only two members are up.
+  void set_reference_time(std::uint64_t wall_time_ns);
 
   // Returns once the id is durable and may be published.
   Task<std::uint64_t> get_member_id();
@@ -82,6 +84,7 @@ class Replica final : public ReplicatedLog {
   [[nodiscard]] bool has_diverged() const override;
   Task<Status> confirm_leadership() override;
   [[nodiscard]] std::uint64_t get_term() const override;
+  std::uint64_t get_agreed_time_ns() override;
   [[nodiscard]] Address get_leader_address() const override;
   [[nodiscard]] bool is_out_of_space() const override;
   [[nodiscard]] double get_available_fraction() const override;

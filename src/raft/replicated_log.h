@@ -62,6 +62,8 @@ class ReplicatedLog {
   virtual Task<Status> confirm_leadership() = 0;
 
   [[nodiscard]] virtual std::uint64_t get_term() const = 0;
+  // Nanoseconds since the Unix epoch, which one member's wrong clock does not affect. Only for a leader.
+  virtual std::uint64_t get_agreed_time_ns() = 0;
   // Empty if no leader is known.
   [[nodiscard]] virtual Address get_leader_address() const = 0;
   // True if a member has only its reserve of disk space left, which is kept for removals.
