@@ -78,7 +78,14 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   reply.set_applied_index(node_.applier.get_applied_index());
   reply.set_is_rebuilding(node_.rebuild.is_running());
   // A rebuild that fills the disk frees the old state itself, and must not make the group refuse writes.
-  reply.set_is_out_of_space(node_.engine.get_space().is_out_of_space && !node_.rebuild.is_running());
+  if (!node_.rebuild.is_running()) {
+    const StorageSpace space = node_.engine.get_space();
+    reply.set_is_out_of_space(space.is_out_of_space);
+    reply.mutable_space()->set_total_bytes(space.total_bytes);
+    reply.mutable_space()->set_available_bytes(space.available_bytes);
+    reply.mutable_space()->set_usable_bytes(space.usable_bytes);
+    reply.mutable_space()->set_writable_bytes(space.writable_bytes);
+  }
   if (!heartbeat.is_idle()) node_.load_meter.add_sample();
   if (const std::optional<wire::Load> load = node_.load_meter.get_reported_load())
     *reply.mutable_load() = *load;

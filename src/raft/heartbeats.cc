@@ -96,6 +96,7 @@ void Heartbeats::handle_reply(RemoteMember& member, const wire::HeartbeatReply& 
   contact.applied_index = reply.applied_index();
   contact.is_rebuilding = reply.is_rebuilding();
   contact.is_out_of_space = reply.is_out_of_space();
+  contact.space = reply.space();
   contact.load = reply.load();
   node_.rejoin.add_mark(reply.mark());
   if (!reply.is_saving()) contact.saved_round = reply.round();

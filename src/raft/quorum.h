@@ -29,6 +29,7 @@ struct Contact {
   LogIndex applied_index = 0;
   bool is_rebuilding = false;
   bool is_out_of_space = false;
+  wire::Space space;  // total_bytes is 0 if it is unknown.
   wire::Load load;
 
   [[nodiscard]] bool is_counted() const { return !is_rejoining || has_proof || is_term_confirmed; }

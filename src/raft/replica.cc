@@ -153,12 +153,19 @@ double Replica::get_available_fraction() const {
          static_cast<double>(std::max<std::uint64_t>(space.total_bytes, 1));
 }
 
-bool Replica::is_out_of_space() const {
-  if (engine_.get_space().is_out_of_space) return true;
-  return node_->leader &&
-         std::ranges::any_of(node_->leader->get_quorum().get_members(), [](const auto& member) {
-           return member.second.is_voter && member.second.is_alive() && member.second.contact.is_out_of_space;
-         });
+StorageSpace Replica::get_space() const {
+  StorageSpace space = engine_.get_space();
+  if (!node_->leader) return space;
+  for (const auto& [member_id, member] : node_->leader->get_quorum().get_members()) {
+    const auto& reported = member.contact.space;
+    if (!member.is_voter || !member.is_alive() || reported.total_bytes() == 0) continue;
+    space.total_bytes = std::min(space.total_bytes, reported.total_bytes());
+    space.available_bytes = std::min(space.available_bytes, reported.available_bytes());
+    space.usable_bytes = std::min(space.usable_bytes, reported.usable_bytes());
+    space.writable_bytes = std::min(space.writable_bytes, reported.writable_bytes());
+    space.is_out_of_space |= member.contact.is_out_of_space;
+  }
+  return space;
 }
 
 }  // namespace shoal

@@ -86,7 +86,7 @@ class Replica final : public ReplicatedLog {
   [[nodiscard]] std::uint64_t get_term() const override;
   std::uint64_t get_agreed_time_ns() override;
   [[nodiscard]] Address get_leader_address() const override;
-  [[nodiscard]] bool is_out_of_space() const override;
+  [[nodiscard]] StorageSpace get_space() const override;
   [[nodiscard]] double get_available_fraction() const override;
   [[nodiscard]] std::uint64_t get_revival_version() const override;
 

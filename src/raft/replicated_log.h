@@ -11,6 +11,7 @@
 #include "rpc/transport.h"
 #include "runtime/future.h"
 #include "runtime/task.h"
+#include "storage/storage_engine.h"
 
 namespace shoal {
 
@@ -66,8 +67,10 @@ class ReplicatedLog {
   virtual std::uint64_t get_agreed_time_ns() = 0;
   // Empty if no leader is known.
   [[nodiscard]] virtual Address get_leader_address() const = 0;
+  // Of each quantity but free_bytes, the least value among this member and the live voters that it leads.
+  [[nodiscard]] virtual StorageSpace get_space() const = 0;
   // True if a member has only its reserve of disk space left, which is kept for removals.
-  [[nodiscard]] virtual bool is_out_of_space() const = 0;
+  [[nodiscard]] bool is_out_of_space() const { return get_space().is_out_of_space; }
   // The share of this member's capacity that is free, from 0 to 1.
   [[nodiscard]] virtual double get_available_fraction() const = 0;
   // Rises whenever the group continues from one replica, and so may have lost committed entries.
