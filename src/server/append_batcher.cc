@@ -76,7 +76,10 @@ Task<> AppendBatcher::process_batch(RequestBatch batch) {
     const pb::SetRequest& request = item->request;
     if (!lanes.emplace(request.retry_id().session_id(), request.retry_id().lane()).second) continue;
     const auto offset = file_size ? std::optional(*file_size + byte_count) : std::nullopt;
-    if (choose_method(request, item->payloads, offset) != method) break;
+    if (choose_method(request, item->payloads, offset) != method ||
+        request.page_lease_id() != first.request.page_lease_id()) {
+      break;
+    }
     byte_count += request.append().length();
     if (byte_count > kMaxBatchBytes && !selected.empty()) break;
     selected.push_back(item);
@@ -116,7 +119,8 @@ Task<> AppendBatcher::append_staged(RequestBatch batch) {
       staged->set_is_last(item == batch.back());
       *plan.mutable_staged_append() = *staged;
       staged->set_offset(staged->offset() + item->request.append().length());
-    } else if (staged.code() == ErrorCode::kNoSpace || staged.code() == ErrorCode::kCorruption) {
+    } else if (staged.code() == ErrorCode::kNoSpace || staged.code() == ErrorCode::kCorruption ||
+               staged.code() == ErrorCode::kWouldBlock || staged.code() == ErrorCode::kLockExpired) {
       plan.set_refusal_code(static_cast<std::uint32_t>(staged.code()));
     } else {
       item->response.set_value(make_reply(ErrorCode::kUnavailable).response);
@@ -136,6 +140,7 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
   pb::SetRequest request;
   request.set_slot(get_slot(inode_id));
   request.set_slot_epoch(batch.front()->request.slot_epoch());
+  request.set_page_lease_id(batch.front()->request.page_lease_id());
   request.mutable_append()->set_inode_id(inode_id);
   request.mutable_append()->set_length(content.size());
   // A pending append has failed, has exceeded its grace period, or began under an earlier leader.

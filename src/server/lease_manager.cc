@@ -9,6 +9,7 @@
 #include "namespace/leases.h"
 #include "namespace/wide_directories.h"
 #include "rpc/message_codec.h"
+#include "server/clock_error.h"
 
 namespace shoal {
 
@@ -44,9 +45,6 @@ constexpr Duration kWriteMarkIdleTimeout = 15min;
 constexpr Duration kRecallRepeatPeriod = 500ms;
 constexpr std::size_t kMaxMarkCount = 65536;
 constexpr std::size_t kRemovalBatchSize = 256;
-
-// Returns a duration after which `term` has passed on every clock.
-Duration add_clock_error(Duration term) { return term * (100 + 2 * kMaxClockRateErrorPercent) / 100; }
 
 struct LeaseTarget {
   std::string key;

@@ -21,6 +21,8 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       leases_(context_, transport),
       move_announcer_(transport),
       proposer_(context_, gate_, leases_),
+      file_watches_(context_, transport),
+      page_leases_(context_, transport, proposer_),
       widener_(context_, leases_),
       directory_times_(context_),
       garbage_collector_(context_),
@@ -33,6 +35,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
 void SetLeader::handle_applied_command() {
   context_.command_applied.notify_all();
   leases_.handle_applied_command();
+  file_watches_.handle_applied_command();
   widener_.start_pending_widenings();
   directory_times_.start_pending_report();
 }
@@ -48,12 +51,14 @@ Task<> SetLeader::dispatch_request(ConnectionId connection_id, pb::SetRequest& r
                                    std::vector<Bytes> payloads, SetReply& reply) {
   if (request.has_write_chunk() || request.has_trim_chunks())
     return handle_chunk_change(request, std::move(payloads), reply);
+  if (request.has_change_page_lease()) return handle_page_lease_change(connection_id, request, reply);
   if (request.has_retry_id()) return handle_mutation(connection_id, request, std::move(payloads), reply);
   switch (request.operation_case()) {
     case pb::SetRequest::kResolve:
       return reply_with_status(handle_resolve(request), reply);
     case pb::SetRequest::kAcknowledgeRecall:
       leases_.acknowledge_recall(request);
+      file_watches_.acknowledge_change(request);
       move_announcer_.acknowledge_move(request.session_id(), request.acknowledge_recall());
       return reply_with_status(make_ready_task(Status()), reply);
     case pb::SetRequest::kPinListing:
@@ -89,6 +94,7 @@ Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& re
   if (insertion.is_contended()) co_await insertion.wait_for_freeze();
   const bool is_streaming = request.write_inode().has_data_epoch() || request.has_reserve_chunks();
   if (!is_streaming && !has_bulk_content(payloads)) mutation_mix_.record_small_mutation(context_.loop.now());
+  file_watches_.prepare_mutation(request);
   const pb::SetFileLocks& lock_change = request.set_file_locks();
   const std::uint64_t session_id = request.retry_id().session_id();
   if (lock_change.has_acquired())
@@ -114,6 +120,15 @@ Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& re
     lease.set_lease_id(outcome.write_lease_id());
     static_cast<void>(leases_.renew_write_lease(lease, connection_id));
   }
+  if (file_watches_.finish_mutation(request, connection_id, *reply.response.mutable_outcome()))
+    co_await file_watches_.notify_watchers(request, *reply.response.mutable_outcome());
+}
+
+Task<> SetLeader::handle_page_lease_change(ConnectionId connection_id, pb::SetRequest& request,
+                                           SetReply& reply) {
+  co_await page_leases_.change_lease(connection_id, request, reply.response);
+  if (file_watches_.finish_mutation(request, connection_id, *reply.response.mutable_outcome()))
+    co_await file_watches_.notify_watchers(request, *reply.response.mutable_outcome());
 }
 
 Task<> SetLeader::handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply) {
@@ -147,6 +162,9 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
   SHOAL_CO_TRY(co_await admit_read(request));
   if (request.has_renew_write_lease())
     co_return leases_.renew_write_lease(request.renew_write_lease(), connection_id);
+  if (request.has_renew_page_lease())
+    co_return page_leases_.renew_lease(connection_id, request, *reply.response.mutable_outcome());
+  if (request.has_watch_interest()) file_watches_.grant_watches(request, connection_id, reply.response);
   if (request.has_read_chunk()) co_return co_await read_chunk(context_.state, request.read_chunk(), reply);
   if (request.has_renew_handles()) {
     garbage_collector_.renew_handles(request.renew_handles());

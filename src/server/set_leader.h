@@ -5,6 +5,7 @@
 #include "server/chunk_collector.h"
 #include "server/directory_time_reporter.h"
 #include "server/directory_widener.h"
+#include "server/file_watch_manager.h"
 #include "server/garbage_collector.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
@@ -13,6 +14,7 @@
 #include "server/move_sender.h"
 #include "server/mutation_mix.h"
 #include "server/mutation_proposer.h"
+#include "server/page_lease_manager.h"
 #include "server/replacement_batcher.h"
 #include "server/request_gate.h"
 
@@ -40,6 +42,7 @@ class SetLeader {
                                 std::vector<Bytes> payloads, SetReply& reply);
   Task<> handle_mutation(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
                          SetReply& reply);
+  Task<> handle_page_lease_change(ConnectionId connection_id, pb::SetRequest& request, SetReply& reply);
   Task<> handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply);
   Task<Status> handle_run_move(const pb::SetRequest& request, SetReply& reply);
   Task<> handle_touch(pb::SetRequest& request, SetReply& reply);
@@ -59,6 +62,8 @@ class SetLeader {
   StripeGate stripe_gate_{context_};
   AppendBatcher appends_{context_, proposer_, stripe_gate_};
   ReplacementBatcher replacements_{context_, proposer_};
+  FileWatchManager file_watches_;
+  PageLeaseManager page_leases_;
   DirectoryWidener widener_;
   DirectoryTimeReporter directory_times_;
   MutationMix mutation_mix_;

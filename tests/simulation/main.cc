@@ -25,6 +25,8 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"CheckStagedAppend", kCheckStagedAppend},
           {"CheckLinkDrop", kCheckLinkDrop},
           {"KeepWrittenBlocks", kKeepWrittenBlocks},
+          {"CheckPageLease", kCheckPageLease},
+          {"WaitOutPreviousWatches", kWaitOutPreviousWatches},
           {"CheckRetryRecord", kCheckRetryRecord},
           {"CheckDataEpoch", kCheckDataEpoch},
           {"StopServingAtHandoff", kStopServingAtHandoff},

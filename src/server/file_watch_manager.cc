@@ -1,0 +1,196 @@
+#include "server/file_watch_manager.h"
+
+#include "common/safety_rule.h"
+#include "layout/file_cache_rules.h"
+#include "layout/file_lock_rules.h"
+#include "namespace/inodes.h"
+#include "rpc/message_codec.h"
+#include "server/clock_error.h"
+
+namespace shoal {
+namespace {
+
+// A short watch is renewed late when a host is busy. The leader that granted it can afford to keep it longer.
+constexpr Duration kShortWatchRetention = 1s;
+constexpr Duration kPushRepeatPeriod = 100ms;
+// Bounds the notifications for each append to a log that many mounts write.
+constexpr std::size_t kMaxOptionalWatchCount = 4;
+
+bool creates_file(const pb::SetRequest& request) {
+  return std::ranges::any_of(request.execute().steps(), [](const pb::Step& step) {
+    return S_ISREG(step.create_entry().inode().mode()) || S_ISREG(step.create_directory().inode().mode());
+  });
+}
+
+// The start of a writable page lease counts, because no watcher may keep unleased pages after it.
+bool changes_content(const pb::SetRequest& request) {
+  return request.change_page_lease().action() == pb::ChangePageLease::START_WRITABLE ||
+         (find_written_inode(request) != 0 && !request.has_reserve_chunks() && request.write_lease_id() == 0);
+}
+
+}  // namespace
+
+FileWatchManager::FileWatchManager(LeaderContext& context, Transport& transport)
+    : context_(context), transport_(transport), last_grant_id_(context.loop.generate_random()) {
+  handle_applied_command();
+  tasks_.spawn(remove_expired_watches());
+}
+
+void FileWatchManager::handle_applied_command() {
+  const SlotSet& slots = context_.state.get_owned_slots();
+  if (slots == owned_slots_) return;
+  SlotSet foreign_slots;
+  std::uint32_t begin = 0;
+  for (const Interval& interval : owned_slots_.get_intervals())
+    foreign_slots.add({std::exchange(begin, interval.end), interval.begin});
+  foreign_slots.add({begin, kSlotCount});
+  takeovers_.push_front({slots.intersect(foreign_slots), context_.loop.now()});
+  std::erase_if(created_ids_, [&](InodeId inode_id) { return !slots.contains(get_slot(inode_id)); });
+  owned_slots_ = slots;
+}
+
+bool FileWatchManager::add_watch(InodeId inode_id, const pb::SetRequest& request,
+                                 ConnectionId connection_id) {
+  const pb::WatchInterest& interest = request.watch_interest();
+  const std::pair key(inode_id, request.session_id());
+  if (interest.is_optional() && !watches_.contains(key) &&
+      find_granted_watches(inode_id, request.session_id(), kMaxOptionalWatchCount).size() ==
+          kMaxOptionalWatchCount) {
+    return false;
+  }
+  const Duration retention = interest.is_long() ? add_clock_error(kLongWatchTerm) : kShortWatchRetention;
+  watches_[key] = {connection_id, std::max(context_.loop.now() + retention, watches_[key].expiry_time),
+                   ++last_grant_id_};
+  return true;
+}
+
+void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId connection_id,
+                                     pb::SetResponse& response) {
+  for (const InodeId inode_id : request.get_many_attributes().inode_ids())
+    add_watch(inode_id, request, connection_id);
+  if (request.has_read_chunk())
+    response.set_is_watch_refused(!add_watch(request.read_chunk().inode_id(), request, connection_id));
+}
+
+void FileWatchManager::prepare_mutation(pb::SetRequest& request) {
+  if (request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
+      !find_granted_watches(find_written_inode(request), request.session_id(), 1).empty()) {
+    request.clear_lease_interest();
+  }
+}
+
+bool FileWatchManager::finish_mutation(const pb::SetRequest& request, ConnectionId connection_id,
+                                       pb::Outcome& outcome) {
+  const InodeId inode_id = outcome.attributes().inode_id();
+  if (get_error_code(outcome) != ErrorCode::kOk) return false;
+  if (creates_file(request)) {
+    // Other sessions may have used the file since a repeated request created it.
+    if (outcome.is_repeated()) return false;
+    if (request.has_watch_interest()) outcome.set_is_watched(add_watch(inode_id, request, connection_id));
+    if (!takeovers_.empty() &&
+        context_.loop.now() < takeovers_.front().time + add_clock_error(kShortWatchTerm)) {
+      created_ids_.insert(inode_id);
+    }
+  }
+  return changes_content(request) && !find_watches(inode_id, request.retry_id().session_id()).empty();
+}
+
+FileWatchManager::ExpiryTimes FileWatchManager::find_granted_watches(InodeId inode_id,
+                                                                     std::uint64_t session_id,
+                                                                     std::size_t max_count) {
+  ExpiryTimes watchers;
+  for (auto watch = watches_.lower_bound(std::pair<InodeId, std::uint64_t>(inode_id, 0));
+       watch != watches_.end() && watch->first.first == inode_id && watchers.size() < max_count; ++watch) {
+    if (watch->first.second != session_id && watch->second.expiry_time > context_.loop.now())
+      watchers[watch->first.second] = watch->second.expiry_time;
+  }
+  return watchers;
+}
+
+FileWatchManager::ExpiryTimes FileWatchManager::find_watches(InodeId inode_id, std::uint64_t session_id) {
+  ExpiryTimes watchers = find_granted_watches(inode_id, session_id);
+  const auto takeover = std::ranges::find_if(
+      takeovers_, [&](const Takeover& candidate) { return candidate.slots.contains(get_slot(inode_id)); });
+  if (takeover == takeovers_.end() || !is_enforced(SafetyRule::kWaitOutPreviousWatches)) return watchers;
+  const auto add_inherited_watch = [&](std::uint64_t watcher_id, Duration term) {
+    const MonotonicTime expiry_time = takeover->time + add_clock_error(term);
+    if (watcher_id != session_id && expiry_time > context_.loop.now())
+      watchers[watcher_id] = std::max(watchers[watcher_id], expiry_time);
+  };
+  if (!created_ids_.contains(inode_id)) add_inherited_watch(0, kShortWatchTerm);
+  if (const Result<pb::Inode> inode = get_inode(context_.state, inode_id)) {
+    if (inode->attributes().has_unlisted_watchers()) add_inherited_watch(0, kLongWatchTerm);
+    for (const pb::Watcher& watcher : inode->watchers())
+      add_inherited_watch(watcher.session_id(), kLongWatchTerm);
+  }
+  return watchers;
+}
+
+void FileWatchManager::push_change(const pb::Attributes& attributes, std::uint64_t notification_id,
+                                   const ExpiryTimes& watchers) {
+  pb::Recall message;
+  message.set_inode_id(attributes.inode_id());
+  *message.mutable_changed_attributes() = attributes;
+  pb::RecallAcknowledgement& acknowledgement = *message.mutable_acknowledgement();
+  acknowledgement.set_recall_id(notification_id);
+  acknowledgement.set_watched_inode_id(attributes.inode_id());
+  for (const auto& [session_id, expiry_time] : watchers) {
+    const auto watch = watches_.find(std::pair(attributes.inode_id(), session_id));
+    if (watch == watches_.end()) continue;
+    message.set_session_id(session_id);
+    acknowledgement.set_ended_grant_id(watch->second.grant_id);
+    transport_.push(watch->second.connection_id, Service::kClient, encode_message(message));
+  }
+}
+
+// A watch that is granted or renewed after the change returns the new attributes, so it does not extend the
+// wait.
+Task<> FileWatchManager::notify_watchers(const pb::SetRequest& request, pb::Outcome& outcome) {
+  const InodeId inode_id = outcome.attributes().inode_id();
+  const std::uint64_t session_id = request.retry_id().session_id();
+  const std::uint64_t notification_id = context_.loop.generate_random();
+  Notification& notification = notifications_.try_emplace(notification_id, context_.loop).first->second;
+  notification.pending = find_watches(inode_id, session_id);
+  Status ownership;
+  while (ownership && !notification.pending.empty()) {
+    push_change(outcome.attributes(), notification_id, notification.pending);
+    const MonotonicTime expiry_time =
+        std::ranges::max_element(notification.pending, {}, &ExpiryTimes::value_type::second)->second;
+    co_await notification.acknowledged.wait_for(
+        std::min(expiry_time - context_.loop.now(), kPushRepeatPeriod));
+    std::erase_if(notification.pending,
+                  [&](const auto& watcher) { return watcher.second <= context_.loop.now(); });
+    ownership = context_.state.check_ownership(request);
+  }
+  notifications_.erase(notification_id);
+  // A watch may have begun between prepare_mutation and the grant of the write lease.
+  outcome.set_is_write_lease_recalled(!find_granted_watches(inode_id, session_id, 1).empty());
+  if (ownership) co_return;
+  outcome.Clear();
+  set_status(outcome, ownership);
+}
+
+void FileWatchManager::acknowledge_change(const pb::SetRequest& request) {
+  const pb::RecallAcknowledgement& acknowledgement = request.acknowledge_recall();
+  const auto watch = watches_.find(std::pair(acknowledgement.watched_inode_id(), request.session_id()));
+  if (watch != watches_.end() && watch->second.grant_id == acknowledgement.ended_grant_id())
+    watches_.erase(watch);
+  const auto notification = notifications_.find(acknowledgement.recall_id());
+  if (notification == notifications_.end()) return;
+  notification->second.pending.erase(request.session_id());
+  if (notification->second.pending.empty()) notification->second.acknowledged.notify_all();
+}
+
+Task<> FileWatchManager::remove_expired_watches() {
+  while (true) {
+    co_await sleep_for(context_.loop, kShortWatchRetention);
+    const MonotonicTime now = context_.loop.now();
+    absl::erase_if(watches_, [&](const auto& watch) { return watch.second.expiry_time <= now; });
+    while (!takeovers_.empty() && takeovers_.back().time + add_clock_error(kLongWatchTerm) <= now)
+      takeovers_.pop_back();
+    if (takeovers_.empty() || takeovers_.front().time + add_clock_error(kShortWatchTerm) <= now)
+      created_ids_.clear();
+  }
+}
+
+}  // namespace shoal

@@ -1,0 +1,79 @@
+// A mount watches the files that are open on it, because its kernel uses their pages and sizes without
+// asking.
+//
+// Invariant: a change of a file's content is acknowledged only after every other watcher has applied it, or
+// its watch has expired. Watches live in the leader's memory. A new leader or owner waits out the short term,
+// and the long term for the watchers that the inode lists, unless they renew with it first.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "server/leader_context.h"
+
+namespace shoal {
+
+class FileWatchManager {
+ public:
+  FileWatchManager(LeaderContext& context, Transport& transport);
+
+  void handle_applied_command();
+
+  // For a read with a watch_interest. The caller must not suspend between this call and reading the
+  // attributes.
+  void grant_watches(const pb::SetRequest& request, ConnectionId connection_id, pb::SetResponse& response);
+  // Buffered writes notify nobody, so this removes the request for a write lease on a watched file.
+  void prepare_mutation(pb::SetRequest& request);
+  // Returns true if the reply must wait for notify_watchers.
+  bool finish_mutation(const pb::SetRequest& request, ConnectionId connection_id, pb::Outcome& outcome);
+  // Makes `outcome` a refusal if the slot has moved. The client then repeats the request, and the new owner
+  // notifies.
+  Task<> notify_watchers(const pb::SetRequest& request, pb::Outcome& outcome);
+  void acknowledge_change(const pb::SetRequest& request);
+
+ private:
+  struct Watch {
+    ConnectionId connection_id = 0;
+    MonotonicTime expiry_time;
+    std::uint64_t grant_id = 0;
+  };
+
+  struct Takeover {
+    SlotSet slots;
+    MonotonicTime time;
+  };
+
+  // By session id. Id 0 stands for the watchers that are not known.
+  using ExpiryTimes = std::map<std::uint64_t, MonotonicTime>;
+
+  struct Notification {
+    explicit Notification(EventLoop& loop) : acknowledged(loop) {}
+    ExpiryTimes pending;
+    Notifier acknowledged;
+  };
+
+  bool add_watch(InodeId inode_id, const pb::SetRequest& request, ConnectionId connection_id);
+  // Returns the valid watches that this leader has granted to other sessions.
+  ExpiryTimes find_granted_watches(InodeId inode_id, std::uint64_t session_id,
+                                   std::size_t max_count = SIZE_MAX);
+  // Also those that a former leader or owner may have granted.
+  ExpiryTimes find_watches(InodeId inode_id, std::uint64_t session_id);
+  void push_change(const pb::Attributes& attributes, std::uint64_t notification_id,
+                   const ExpiryTimes& watchers);
+  Task<> remove_expired_watches();
+
+  LeaderContext& context_;
+  Transport& transport_;
+  SlotSet owned_slots_;
+  std::deque<Takeover> takeovers_;  // The recent ones, newest first.
+  std::set<InodeId> created_ids_;   // Files that are newer than a takeover whose short watches may be valid.
+  absl::btree_map<std::pair<InodeId, std::uint64_t /*session_id*/>, Watch> watches_;
+  std::uint64_t last_grant_id_;
+  std::map<std::uint64_t, Notification> notifications_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal
