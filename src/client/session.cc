@@ -29,6 +29,7 @@ Session::Session(Transport& transport, RouterOptions options)
       hints_(kHintCacheSize),
       recalls_(transport, id, [this](const pb::Recall& recall) { handle_recall(recall); }) {
   router.enable_standby_connections();
+  router.set_session_id(id);
 }
 
 Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
@@ -147,6 +148,7 @@ std::uint64_t Session::get_write_lease_id(InodeId inode_id) const {
 }
 
 void Session::handle_recall(const pb::Recall& recall) {
+  if (recall.has_handle_poll()) return renewal_tasks_.spawn(answer_handle_poll(recall.handle_poll()));
   if (recall.has_changed_attributes()) return watches.handle_change(recall);
   if (recall.has_pages()) {
     if (const auto lease = page_leases.find(recall.inode_id()); lease != page_leases.end())
@@ -181,7 +183,7 @@ void Session::remove_handle(InodeId inode_id) {
 Task<> Session::renew_handles() {
   is_renewing_ = true;
   do {
-    co_await sleep_for(get_loop(), kOrphanGracePeriod / 5);
+    co_await sleep_for(get_loop(), kHandleRenewalPeriod);
     std::multimap<Slot, InodeId> inode_ids;
     for (const auto& [inode_id, count] : handle_counts_) {
       inode_ids.emplace(get_slot(inode_id), inode_id);
@@ -198,6 +200,19 @@ Task<> Session::send_renewals(std::multimap<Slot, InodeId> inode_ids) {
     request.mutable_renew_handles()->add_inode_ids(inode_id);
   };
   static_cast<void>(co_await router.call_item_owners(inode_ids, {}, add_inode));
+}
+
+Task<> Session::answer_handle_poll(pb::HandlePoll poll) {
+  // A pause of this process uses up only one of the two halves.
+  co_await sleep_for(get_loop(), kHandlePollDelay / 2);
+  co_await sleep_for(get_loop(), kHandlePollDelay / 2);
+  pb::SetRequest request;
+  pb::HandlePoll& answer = *request.mutable_report_closed_files();
+  answer.set_poll_id(poll.poll_id());
+  for (const InodeId inode_id : poll.inode_ids()) {
+    if (!handle_counts_.contains(inode_id)) answer.add_inode_ids(inode_id);
+  }
+  static_cast<void>(co_await router.call_set(poll.set_id(), std::move(request)));
 }
 
 void Session::send_cleanup(Slot slot, pb::SetRequest request) {

@@ -18,6 +18,7 @@
 #include "common/generation_cache.h"
 #include "routing/replica_reader.h"
 #include "routing/router.h"
+#include "routing/usage_fetcher.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -71,6 +72,7 @@ class Session {
   VolumeLayout layout;
   Router router;
   ReplicaReader replicas;
+  UsageFetcher usage{router, pb::USAGE_SCOPE_VOLUME, static_cast<std::uint32_t>(id), 2s};
   PlacementRefusals placement_refusals{router};
   // The files on which the session has advisory locks. A set refuses writes to them once those have expired.
   absl::btree_set<InodeId> locked_inodes;
@@ -90,6 +92,7 @@ class Session {
   void handle_recall(const pb::Recall& recall);
   [[nodiscard]] std::shared_ptr<BufferedWriter> find_writer(InodeId inode_id) const;
   Task<> renew_handles();
+  Task<> answer_handle_poll(pb::HandlePoll poll);
   Task<> send_renewals(std::multimap<Slot, InodeId> inode_ids);
 
   std::uint64_t last_sequence_ = 0;

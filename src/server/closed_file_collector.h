@@ -1,0 +1,81 @@
+// Removes an unlinked file before its grace period ends, once every session that may have it open has
+// answered that it does not. A session that stays silent leaves the file to the GarbageCollector. See
+// journal/full-volume.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <span>
+
+#include "server/chunk_collector.h"
+#include "server/file_use_log.h"
+#include "server/garbage_collector.h"
+
+namespace shoal {
+
+// Returns about the space that a file with `content_bytes` takes, with its records and its padding.
+constexpr std::int64_t estimate_stored_bytes(std::uint64_t content_bytes) {
+  return static_cast<std::int64_t>(content_bytes + std::min(content_bytes / 16, 4 * kKiB) + 256);
+}
+
+// Estimates of this set's space that is about to become usable.
+struct PendingSpace {
+  std::int64_t unlinked_bytes = 0;  // Of unlinked files that no session renews.
+  std::int64_t removed_bytes = 0;   // Of files whose removal may not have reached every chunk and member.
+};
+
+class ClosedFileCollector {
+ public:
+  ClosedFileCollector(LeaderContext& context, Transport& transport, GarbageCollector& garbage_collector,
+                      ChunkCollector& chunk_collector);
+
+  // Call for every reply that can lead to an open handle, or that renews one.
+  void record_reply(ConnectionId connection_id, const pb::SetRequest& request,
+                    const pb::SetResponse& response);
+  void record_closed_files(const pb::HandlePoll& answer);
+  PendingSpace estimate_pending_space();
+
+ private:
+  struct Orphan {
+    Timestamp unlinked_at = 0;
+    MonotonicTime found_at;
+    MonotonicTime open_until;  // The next renewal is due by then.
+    MonotonicTime next_poll_time;
+    std::int64_t byte_count = 0;
+    bool is_striped = false;
+  };
+  struct Poll {
+    std::uint64_t session_id = 0;
+    MonotonicTime sent_at;
+  };
+  using InodeAndSession = std::pair<InodeId, std::uint64_t>;
+
+  Task<> run_rounds();
+  // Reads a batch of new orphan records. Returns true if more may follow.
+  bool find_orphans();
+  Task<> forget_removed_orphans();
+  // Updates unlinked_bytes_. Returns no orphan if their space is not worth the polls.
+  std::vector<InodeId> select_candidates();
+  // Polls the sessions that may have one of `candidates` open, and returns the other candidates.
+  std::vector<InodeId> poll_sessions(std::vector<InodeId> candidates);
+  Task<> remove_orphans(std::vector<InodeId> inode_ids);
+  void record_removals(std::span<const InodeId> inode_ids);
+
+  LeaderContext& context_;
+  Transport& transport_;
+  GarbageCollector& garbage_collector_;
+  ChunkCollector& chunk_collector_;
+  FileUseLog uses_;
+  absl::btree_map<InodeId, Orphan> orphans_;
+  std::string cursor_ = make_key(Table::kOrphan);
+  Timestamp scanned_clock_ = 0;     // No record followed the cursor at this clock value.
+  Timestamp last_acquired_at_ = 0;  // Acquired slots bring records before the cursor.
+  absl::btree_map<std::uint64_t, Poll> polls_;
+  absl::btree_map<InodeAndSession, MonotonicTime> closed_times_;  // The session's uses until then are over.
+  std::int64_t unlinked_bytes_ = 0;
+  std::deque<std::pair<MonotonicTime, std::int64_t>> recent_removals_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,82 @@
+#include "server/space_gate.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "namespace/blockers.h"
+
+namespace shoal {
+namespace {
+
+// Below the timeout of a client's first attempt.
+constexpr Duration kMaxWait = 2s;
+constexpr Duration kCheckPeriod = 10ms;
+// A checkpoint, or the log that a lagging member needs, can keep garbage for much longer.
+constexpr Duration kStallTimeout = 10s;
+// This part of the reserve may be used in advance of the removal of unlinked files.
+constexpr std::int64_t kReserveBytesPerAdvanceByte = 8;
+
+bool consumes_space(const pb::SetRequest& request) {
+  if (request.has_append() || request.set_extended_attribute().has_value()) return true;
+  return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
+    return step->has_create_entry() || step->has_create_directory() || step->has_add_link();
+  });
+}
+
+}  // namespace
+
+std::int64_t estimate_required_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
+  if (payloads.empty())
+    return consumes_space(request) ? estimate_stored_bytes(request.set_extended_attribute().value().size())
+                                   : 0;
+  std::int64_t byte_count = 0;
+  for (const Bytes& payload : payloads) byte_count += estimate_stored_bytes(payload.size());
+  return byte_count;
+}
+
+bool SpaceGate::try_reserve(std::int64_t byte_count) {
+  return byte_count == 0 || try_reserve(byte_count, context_.log.get_space(), 0);
+}
+
+bool SpaceGate::try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes) {
+  if (std::min(space.usable_bytes + advance_bytes, space.writable_bytes) < reserved_bytes_ + byte_count)
+    return false;
+  reserved_bytes_ += byte_count;
+  stall_.reset();
+  return true;
+}
+
+Status SpaceGate::check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes) {
+  const StorageSpace space = context_.log.get_space();
+  const PendingSpace pending = closed_files_.estimate_pending_space();
+  const std::int64_t reserve_bytes = static_cast<std::int64_t>(space.available_bytes) - space.usable_bytes;
+  if (try_reserve(byte_count, space,
+                  std::min(pending.unlinked_bytes, reserve_bytes / kReserveBytesPerAdvanceByte)))
+    return {};
+  const std::int64_t missing_bytes = reserved_bytes_ + byte_count - space.usable_bytes;
+  if (missing_bytes > 0) {
+    stall_.reset();
+    const bool is_expected =
+        pending.unlinked_bytes + pending.removed_bytes >= missing_bytes + earlier_waiter_bytes;
+    return is_expected ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
+  }
+  const MonotonicTime now = context_.loop.now();
+  if (!stall_ || space.usable_bytes > stall_->usable_bytes) stall_ = {now, space.usable_bytes};
+  return now - stall_->start_time < kStallTimeout ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
+}
+
+Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count) {
+  const MonotonicTime deadline = context_.loop.now() + kMaxWait;
+  Status status = check_and_reserve(byte_count, waiting_bytes_);
+  waiting_bytes_ += byte_count;
+  const absl::Cleanup stop_waiting = [&] { waiting_bytes_ -= byte_count; };
+  while (status.code() == ErrorCode::kWouldBlock) {
+    if (context_.loop.now() >= deadline) co_return ErrorCode::kUnavailable;
+    co_await sleep_for(context_.loop, kCheckPeriod);
+    status = check_and_reserve(byte_count, 0);
+  }
+  co_return status;
+}
+
+}  // namespace shoal

@@ -1,0 +1,45 @@
+// Admits a mutation that takes space only if it fits on every member. One that will fit once unlinked files
+// are removed, or garbage is freed, waits for that.
+#pragma once
+
+#include <optional>
+
+#include "server/closed_file_collector.h"
+
+namespace shoal {
+
+// Returns 0 for a mutation that a full set accepts.
+std::int64_t estimate_required_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads);
+
+class SpaceGate {
+ public:
+  SpaceGate(LeaderContext& context, ClosedFileCollector& closed_files)
+      : context_(context), closed_files_(closed_files) {}
+
+  // Reserves `byte_count` if it is writable now.
+  bool try_reserve(std::int64_t byte_count);
+  // Fails with kNoSpace, or with kUnavailable if the space is still expected and the request should be
+  // repeated.
+  Task<Status> wait_and_reserve(std::int64_t byte_count);
+  // Call for each reservation once its mutation is applied or refused.
+  void release(std::int64_t byte_count) { reserved_bytes_ -= byte_count; }
+
+ private:
+  // A time in which space is usable but its garbage is not freed.
+  struct Stall {
+    MonotonicTime start_time;
+    std::int64_t usable_bytes = 0;
+  };
+
+  bool try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes);
+  // Fails with kWouldBlock if the caller should wait.
+  Status check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes);
+
+  LeaderContext& context_;
+  ClosedFileCollector& closed_files_;
+  std::int64_t reserved_bytes_ = 0;
+  std::int64_t waiting_bytes_ = 0;
+  std::optional<Stall> stall_;
+};
+
+}  // namespace shoal
