@@ -5,16 +5,19 @@
 #include <initializer_list>
 
 #include "c_api/loop_thread.h"
-#include "c_api/volume.h"
+#include "posix/volume.h"
 #include "rpc/tcp_transport.h"
 #include "settings/client_settings.h"
 #include "shoal/shoal.h"
 
 namespace shoal::c_api {
 
+using posix::LastSymlink;
+using posix::Volume;
+
 // Created, used and destroyed on the loop's thread.
 struct Connection {
-  Connection(AsioEventLoop& loop, TlsContext tls_context, const ClientSettings& settings, Identity identity)
+  Connection(AsioEventLoop& loop, TlsContext tls_context, const ClientSettings& settings, Caller identity)
       : transport(loop, std::move(tls_context)),
         client(transport, {.seed_addresses = settings.servers, .request_timeout = settings.request_timeout}),
         volume(client, std::move(identity)) {}

@@ -3,7 +3,7 @@
 #include <sys/xattr.h>
 
 #include "c_api/inode_target.h"
-#include "client/extended_attributes.h"
+#include "posix/extended_attributes.h"
 
 namespace shoal::c_api {
 namespace {
@@ -13,8 +13,10 @@ Status check_name(const char* name) {
   if (const std::size_t length = std::strlen(name); length > XATTR_NAME_MAX) {
     return make_error(ErrorCode::kNameTooLong, "name has {} bytes; the limit is {}", length, XATTR_NAME_MAX);
   }
-  const Status status = check_attribute_namespace(name);
-  return status ? Status() : Error{status.code(), R"(name must be "user." and at least one more byte)"};
+  const Status status = posix::check_attribute_name(name);
+  return status
+             ? Status()
+             : Error{status.code(), R"(name must be that of an ACL, or "user." and at least one more byte)"};
 }
 
 // A `size` of 0 asks for the length.
@@ -31,9 +33,8 @@ Result<std::string> get_value(const auto& target, const char* name, const void* 
   SHOAL_TRY(target.check_arguments());
   SHOAL_TRY(check_name(name));
   SHOAL_TRY(check_buffer({"buffer", buffer}, size));
-  return target.run_task([&](Volume& volume, Attributes& inode) -> Task<Result<std::string>> {
-    SHOAL_CO_TRY(volume.check_access(inode, R_OK));
-    co_return co_await fetch_attribute_value(volume.get_client(), inode.inode_id, name);
+  return target.run_task([&](Volume& volume, Attributes& inode) {
+    return posix::get_extended_attribute(volume.get_client(), volume.get_caller(), inode.inode_id, name);
   });
 }
 
@@ -41,7 +42,7 @@ Result<std::string> list_names(const auto& target, const void* buffer, std::size
   SHOAL_TRY(target.check_arguments());
   SHOAL_TRY(check_buffer({"buffer", buffer}, size));
   return target.run_task([&](Volume& volume, Attributes& inode) {
-    return fetch_attribute_names(volume.get_client(), inode.inode_id);
+    return posix::list_extended_attributes(volume.get_client(), inode.inode_id);
   });
 }
 
@@ -51,7 +52,9 @@ Status change_value(const auto& target, const char* name, const std::optional<st
   SHOAL_TRY(target.check_arguments());
   SHOAL_TRY(check_name(name));
   return target.run_task([&](Volume& volume, Attributes& inode) {
-    return volume.set_extended_attribute(inode, name, value, to_attribute_mode(flags));
+    return posix::set_extended_attribute(volume.get_client(), volume.get_caller(),
+                                         {.inode_id = inode.inode_id, .permissions = inode}, name, value,
+                                         flags);
   });
 }
 

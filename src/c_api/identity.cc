@@ -24,20 +24,13 @@ std::vector<gid_t> get_supplementary_groups() {
 
 }  // namespace
 
-Result<Identity> get_process_identity(Role role) {
-  Caller caller{.uid = ::geteuid(), .gid = ::getegid()};
-  std::vector<gid_t> groups = get_supplementary_groups();
-  if (role == Role::kRootSquashClient) {
-    if (caller.is_root()) groups.clear();
-    if (caller.is_root() || caller.gid == 0) caller.gid = kAnonymousId;
-    if (caller.is_root()) caller.uid = kAnonymousId;
-    std::erase(groups, 0);
-  }
-  caller.has_supplementary_group = [groups = std::move(groups)](std::uint32_t group_id) {
+Result<Caller> get_process_identity(Role role) {
+  Caller caller{.uid = ::geteuid(), .gid = ::getegid(), .is_read_only = role == Role::kReadOnlyClient};
+  caller.has_supplementary_group = [groups = get_supplementary_groups()](std::uint32_t group_id) {
     return std::ranges::find(groups, group_id) != groups.end();
   };
-  SHOAL_ASSIGN(const std::uint32_t umask, read_umask());
-  return Identity{std::move(caller), umask, role == Role::kReadOnlyClient};
+  SHOAL_ASSIGN(caller.umask, read_umask());
+  return role == Role::kRootSquashClient ? squash_root(caller) : caller;
 }
 
 }  // namespace shoal::c_api

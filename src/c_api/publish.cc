@@ -14,31 +14,32 @@ Task<Status> save_content(Client& client, InodeId inode_id, std::string_view con
 
 }  // namespace
 
-Task<Status> publish_file(EventLoop& loop, Volume& volume, Publication publication) {
-  SHOAL_CO_ASSIGN(const PathWalker walker, co_await volume.walk_to_parent(publication.path));
+Task<Status> publish_file(EventLoop& loop, posix::Volume& volume, Publication publication) {
+  SHOAL_CO_ASSIGN(const posix::PathWalker walker, co_await volume.walk_to_parent(publication.path));
   if (!walker.has_name() || walker.has_trailing_slash()) co_return ErrorCode::kIsDirectory;
-  const Location destination = walker.get_location();
+  Client& client = volume.get_client();
+  const Caller& caller = volume.get_caller();
+  const posix::Name destination = walker.get_name();
   const bool is_small = publication.content.size() <= kChunkSize;
   NewFile file{.mode = S_IFREG | publication.permissions};
   if (is_small) {
     file.content = Bytes(std::string(publication.content));
-    const Status created =
-        to_status(co_await volume.create_inode(walker.get_directory(), destination.name, file));
+    const Status created = to_status(co_await posix::create_inode(client, caller, destination, file));
     if (created.code() != ErrorCode::kExists || publication.rename_mode == RenameMode::kNoReplace) {
       co_return created;
     }
   }
 
-  SHOAL_CO_TRY(co_await volume.check_removal(walker));
-  Client& client = volume.get_client();
-  const Location temporary{destination.directory_id,
-                           fmt::format(".shoal-publish-{:016x}", loop.generate_random())};
+  const posix::Name temporary{.directory = destination.directory,
+                              .name = fmt::format(".shoal-publish-{:016x}", loop.generate_random())};
   SHOAL_CO_ASSIGN(const Attributes inode,
-                  co_await volume.create_inode(walker.get_directory(), temporary.name, std::move(file)));
+                  co_await posix::create_inode(client, caller, temporary, std::move(file)));
   Status status;
   if (!is_small) status = co_await save_content(client, inode.inode_id, publication.content);
-  if (status) status = co_await client.rename(temporary, destination, publication.rename_mode);
-  if (!status && status.code() != ErrorCode::kTimeout) static_cast<void>(co_await client.unlink(temporary));
+  if (status)
+    status = co_await posix::rename_entry(client, caller, temporary, destination, publication.rename_mode);
+  if (!status && status.code() != ErrorCode::kTimeout)
+    static_cast<void>(co_await client.unlink(temporary.get_location()));
   co_return status;
 }
 

@@ -1,7 +1,7 @@
 // Makes a whole file appear under its name atomically.
 #pragma once
 
-#include "c_api/volume.h"
+#include "posix/volume.h"
 
 namespace shoal::c_api {
 
@@ -14,6 +14,6 @@ struct Publication {
 
 // A new file of at most one chunk is one log entry. Otherwise a temporary file in the same directory is
 // written and renamed; it is removed after a failure other than a timeout.
-Task<Status> publish_file(EventLoop& loop, Volume& volume, Publication publication);
+Task<Status> publish_file(EventLoop& loop, posix::Volume& volume, Publication publication);
 
 }  // namespace shoal::c_api

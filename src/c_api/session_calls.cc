@@ -1,5 +1,6 @@
 // The exported functions on a client as a whole.
 #include "c_api/call.h"
+#include "c_api/identity.h"
 #include "client/file_status.h"
 
 namespace shoal::c_api {
@@ -8,7 +9,7 @@ namespace {
 constexpr Duration kDisconnectTimeout = 2s;
 
 Task<Status> open_connection(shoal_client& handle, TlsContext tls_context, const ClientSettings& settings,
-                             Identity identity, Duration timeout) {
+                             Caller identity, Duration timeout) {
   auto connection = std::make_unique<Connection>(handle.thread.get_loop(), std::move(tls_context), settings,
                                                  std::move(identity));
   SHOAL_CO_TRY(co_await connection->client.connect(timeout));
@@ -30,7 +31,7 @@ extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal
     if (timeout_ms == 0) return Error{ErrorCode::kInvalidArgument, "timeout_ms must be greater than 0"};
     SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(config_path));
     SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
-    SHOAL_ASSIGN(const Identity identity, get_process_identity(tls_context.get_role()));
+    SHOAL_ASSIGN(const Caller identity, get_process_identity(tls_context.get_role()));
     std::unique_ptr<shoal_client, shoal_client::Deleter> handle(new shoal_client);
     SHOAL_TRY(handle->thread.run_task(
         [&] { return open_connection(*handle, tls_context, settings, identity, timeout_ms * 1ms); }));

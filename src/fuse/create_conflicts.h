@@ -1,5 +1,5 @@
-// Creates that found the name taken by another mount after the kernel's lookup, and whose result only the
-// kernel can decide: the open flags are unknown, or the name is a symbolic link or a special file.
+// Creates that found the name taken by another mount after the kernel's lookup. The kernel checks no
+// permission of a file that it takes as new, so the mount never opens the other mount's file in its place.
 //
 // On ESTALE the kernel resolves the path again, but only once, and the second ESTALE fails the call. That
 // takes a removal of the name between the first ESTALE and the kernel's next lookup. So a create first waits

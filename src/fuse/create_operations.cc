@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "fuse/file_system.h"
+#include "fuse/node_paths.h"
 #include "fuse/thread_status.h"
 
 namespace shoal {
@@ -17,54 +18,63 @@ Task<Status> FileSystem::wait_for_removal(const FileCreation& creation) {
   return create_conflicts_.wait_for_removal(creation.thread_id, creation.location, check_existence);
 }
 
+Task<Result<FileCreation>> FileSystem::prepare_creation(Request& request, NodeLocation location,
+                                                        std::uint32_t mode) {
+  SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
+  FileCreation creation{
+      .thread_id = request.get_thread_id(), .location = std::move(location), .file = {.mode = mode}};
+  SHOAL_CO_ASSIGN(creation.file,
+                  co_await posix::authorize_creation(client_, request.get_caller(), name, creation.file));
+  co_return creation;
+}
+
 Task<Result<Attributes>> FileSystem::commit_creation(const FileCreation& creation) {
-  const Result<Attributes> created =
-      co_await create_inode(creation.caller, creation.location, {.mode = creation.mode});
+  const Result<Attributes> created = co_await client_.create(to_location(creation.location), creation.file);
   if (created) create_conflicts_.record_success(creation.thread_id);
   co_return created;
 }
 
 // The kernel found no such name, but another mount may have created it since.
-Task<Result<Attributes>> FileSystem::create_or_find_file(const FileCreation& creation) {
+Task<Result<Attributes>> FileSystem::commit_until_decided(const FileCreation& creation) {
   while (true) {
     const Result<Attributes> created = co_await commit_creation(creation);
     if (created.code() != ErrorCode::kExists || (creation.open_flags & O_EXCL) != 0) co_return created;
-    const Result<Attributes> existing = co_await client_.lookup(to_location(creation.location));
-    if (existing.code() == ErrorCode::kNotFound) continue;
-    SHOAL_CO_TRY(existing);
-    if (S_ISREG(existing->mode))
-      co_return co_await prepare_open(creation.caller, *existing, creation.open_flags);
-    if (S_ISDIR(existing->mode)) co_return ErrorCode::kIsDirectory;
     SHOAL_CO_TRY(co_await wait_for_removal(creation));
   }
 }
 
+Task<> FileSystem::retract_creation(NodeId node_id, NodeLocation location) {
+  const std::optional<std::vector<std::string>> names = nodes_.find_path(location.parent);
+  if (!names) co_return;
+  const std::function<int()> remove = [mount_point = kernel_.get_mount_point(), names = *names,
+                                       name = location.name] {
+    return ::unlinkat(open_names(mount_point, names).get(), name.c_str(), 0);
+  };
+  retracted_creations_[location] = node_id;
+  co_await kernel_.call(remove);
+  retracted_creations_.erase(location);
+}
+
 Task<Status> FileSystem::create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags) {
-  if (options_.commits_create_in_open && find_creating_call(request.get_thread_id()).open_flags) {
+  if (find_creating_call(request.get_thread_id()).open_flags) {
     has_refused_create_ = true;
     request.send_reply(fuse_reply_err, ENOSYS);
     co_return {};
   }
-  const FileCreation creation{.thread_id = request.get_thread_id(),
-                              .caller = request.get_caller(),
-                              .location = location,
-                              .mode = mode,
-                              .open_flags = flags};
-  SHOAL_CO_ASSIGN(const Attributes attributes, co_await create_or_find_file(creation));
-  const fuse_entry_param entry = make_entry(add_node(location, attributes), attributes);
+  SHOAL_CO_ASSIGN(FileCreation creation, co_await prepare_creation(request, location, mode));
+  creation.open_flags = flags;
+  SHOAL_CO_ASSIGN(const Attributes attributes, co_await commit_until_decided(creation));
+  const fuse_entry_param entry = make_entry(add_new_node(location, attributes), attributes);
   const fuse_file_info info = add_file_handle(attributes, flags);
   if (!request.send_reply(fuse_reply_create, &entry, &info)) files_.remove_handle(info.fh);
   co_return {};
 }
 
 Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation location, std::uint32_t mode) {
-  const Caller& caller = request.get_caller();
   CreatingCall call =
       has_refused_create_ ? find_creating_call(request.get_thread_id()) : CreatingCall{.is_mknod = true};
   if (call.is_mknod) co_return co_await create_node(request, std::move(location), {.mode = mode});
-  FileCreation creation{
-      .thread_id = request.get_thread_id(), .caller = caller, .location = location, .mode = mode};
-  if (call.open_flags) SHOAL_CO_TRY(co_await check_directory_change(caller, location.parent));
+  SHOAL_CO_ASSIGN(FileCreation creation, co_await prepare_creation(request, std::move(location), mode));
   while (!call.open_flags) {
     const Result<Attributes> created = co_await commit_creation(creation);
     if (created.code() != ErrorCode::kExists) {
@@ -80,9 +90,8 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
   }
   creation.open_flags = call.open_flags.value_or(0);
   const NodeId node_id = nodes_.add_created_file();
-  const Attributes attributes =
-      creation.result ? **creation.result
-                      : Attributes{.mode = mode, .uid = caller.uid, .gid = caller.gid, .link_count = 1};
+  const Attributes attributes = creation.get_attributes();
+  permissions_.record_permissions(node_id, attributes);
   creations_.add(node_id, std::move(creation));
   reply_entry(request, node_id, attributes);
   co_return {};
@@ -92,7 +101,10 @@ Task<Result<bool>> FileSystem::open_created_file(Request& request, NodeId node_i
   const std::shared_ptr<FileCreation> creation = creations_.find(node_id);
   if (!creation) co_return false;
   if (!std::exchange(creation->is_started, true)) {
-    creations_.set_result(*creation, co_await create_or_find_file(*creation));
+    const Result<Attributes> created = co_await commit_until_decided(*creation);
+    creations_.set_result(*creation, created);
+    if (created.code() == ErrorCode::kNoSpace || created.code() == ErrorCode::kNotFound)
+      co_await retract_creation(node_id, creation->location);
   }
   // A fanotify listener opens the file first, while the creator waits.
   const bool is_creator = request.get_thread_id() == creation->thread_id;

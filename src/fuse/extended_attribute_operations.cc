@@ -1,9 +1,8 @@
-// Only the "user" namespace is stored. The probes for ACLs, security labels and capabilities get EOPNOTSUPP
-// without a request to a server, after which ls and cp stop asking.
+// The probes for security labels and capabilities get EOPNOTSUPP without a request to a server.
 #include <cerrno>
 
-#include "client/extended_attributes.h"
 #include "fuse/file_system.h"
+#include "posix/extended_attributes.h"
 
 namespace shoal {
 namespace {
@@ -22,33 +21,33 @@ void reply_value(Request& request, std::string_view value, std::size_t max_size)
 
 Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id, std::string name,
                                                 std::size_t max_size) {
-  SHOAL_CO_TRY(check_attribute_namespace(name));
+  SHOAL_CO_TRY(posix::check_attribute_name(name));
   request.enable_abandonment();
   const InodeId inode_id = nodes_.get_inode_id(node_id);
-  SHOAL_CO_TRY(map_missing_inode(co_await check_node_access(request.get_caller(), node_id, R_OK)));
-  SHOAL_CO_ASSIGN(const std::string value,
-                  map_missing_inode(co_await fetch_attribute_value(client_, inode_id, std::move(name))));
+  const Result<std::string> fetched =
+      co_await posix::get_extended_attribute(client_, request.get_caller(), inode_id, std::move(name));
+  // A permission check reads the ACL of a removed directory, and that of a file which is still being created.
+  if (fetched.code() == ErrorCode::kNotFound && (nodes_.find_attributes(node_id) || creations_.find(node_id)))
+    co_return ErrorCode::kNoAttribute;
+  SHOAL_CO_ASSIGN(const std::string value, map_missing_inode(fetched));
   reply_value(request, value, max_size);
   co_return {};
 }
 
 Task<Status> FileSystem::list_extended_attributes(Request& request, NodeId node_id, std::size_t max_size) {
   request.enable_abandonment();
-  SHOAL_CO_ASSIGN(const std::string names,
-                  map_missing_inode(co_await fetch_attribute_names(client_, nodes_.get_inode_id(node_id))));
+  SHOAL_CO_ASSIGN(const std::string names, map_missing_inode(co_await posix::list_extended_attributes(
+                                               client_, nodes_.get_inode_id(node_id))));
   reply_value(request, names, max_size);
   co_return {};
 }
 
 Task<Status> FileSystem::set_extended_attribute(Request& request, NodeId node_id, std::string name,
                                                 std::optional<std::string> value, int flags) {
-  SHOAL_CO_TRY(check_attribute_namespace(name));
-  if (const Caller& caller = request.get_caller(); !caller.is_root()) {
-    SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_inode(co_await get_permissions(node_id)));
-    SHOAL_CO_TRY(check_extended_attribute_change(caller, permissions));
-  }
-  co_return map_missing_inode(co_await client_.set_extended_attribute(
-      nodes_.get_inode_id(node_id), std::move(name), std::move(value), to_attribute_mode(flags)));
+  SHOAL_CO_TRY(posix::check_attribute_name(name));
+  posix::ChangedInode inode = make_changed_inode(request, node_id, /*is_open_for_writing=*/false);
+  co_return map_missing_inode(co_await posix::set_extended_attribute(
+      client_, request.get_caller(), std::move(inode), std::move(name), std::move(value), flags));
 }
 
 }  // namespace shoal

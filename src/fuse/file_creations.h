@@ -13,17 +13,22 @@
 #include <string_view>
 #include <tuple>
 
-#include "client/permissions.h"
 #include "fuse/node_table.h"
 #include "runtime/async.h"
 
 namespace shoal {
 
 struct FileCreation {
+  // For the kernel, until the file is open. No application sees them.
+  [[nodiscard]] Attributes get_attributes() const {
+    return result && *result
+               ? **result
+               : Attributes{.mode = file.mode, .uid = file.uid, .gid = file.gid, .link_count = 1};
+  }
+
   pid_t thread_id = 0;
-  Caller caller;
   NodeLocation location;
-  std::uint32_t mode = 0;
+  NewFile file;  // With its final owner and permissions.
   int open_flags = 0;
   bool is_started = false;
   std::optional<Result<Attributes>> result;

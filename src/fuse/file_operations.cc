@@ -34,7 +34,9 @@ Task<Result<Bytes>> read_content(const OpenDescription& handle, std::uint64_t of
 Task<Result<Attributes>> FileSystem::prepare_open(const Caller& caller, Attributes attributes, int flags) {
   SHOAL_CO_TRY(check_access(caller, attributes, get_access_mask(flags)));
   if ((flags & O_TRUNC) == 0) co_return attributes;
-  co_return co_await change_attributes(caller, attributes, {.size = 0}, is_writable(flags));
+  const posix::ChangedInode inode{attributes.inode_id, is_writable(flags), attributes.uid, attributes};
+  const AttributeChanges truncation{.size = 0};
+  co_return co_await change_attributes(caller, inode, truncation);
 }
 
 // The kernel computes the offset of an append from a size that may be outdated, so it must not cache one.
@@ -56,12 +58,13 @@ void FileSystem::reply_open(Request& request, const Attributes& permissions, int
 Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) {
   SHOAL_CO_ASSIGN(const bool is_opened, co_await open_created_file(request, node_id, flags));
   if (is_opened) co_return {};
-  // The lookup may be that of an earlier open(O_PATH), so it is used only if permissions do not matter.
-  const bool needs_permissions = !request.get_caller().is_root() || (flags & kOpenForExecution) != 0;
-  const LookupRecord* lookup = needs_permissions ? nullptr : find_preceding_lookup(request, node_id);
-  SHOAL_CO_ASSIGN(const Attributes permissions, lookup != nullptr
-                                                    ? Result<Attributes>(lookup->attributes)
-                                                    : map_missing_inode(co_await get_permissions(node_id)));
+  // The kernel has just read the permissions, and checked them.
+  const PermissionBits checked = nodes_.find_state(node_id)->sent_permissions;
+  Attributes permissions{
+      .inode_id = nodes_.get_inode_id(node_id), .mode = checked.mode, .uid = checked.uid, .gid = checked.gid};
+  if (options_.squashes_root) {
+    SHOAL_CO_ASSIGN(permissions, map_missing_inode(co_await get_permissions(node_id)));
+  }
   SHOAL_CO_ASSIGN(const Attributes attributes,
                   co_await prepare_open(request.get_caller(), permissions, flags));
   reply_open(request, attributes, flags);
@@ -78,11 +81,8 @@ Task<Status> FileSystem::read_file(Request& request, std::uint64_t handle_id, st
 }
 
 Task<Status> FileSystem::clear_privilege_bits(const Caller& caller, const OpenInode& inode) {
-  if (get_bits_cleared_by_write(caller, inode.permissions) == 0) co_return {};
-  SHOAL_CO_ASSIGN(Attributes attributes, co_await client_.get_attributes(inode.permissions.inode_id));
-  const AttributeChanges changes{.permissions = attributes.mode & ALLPERMS &
-                                                ~get_bits_cleared_by_write(caller, attributes)};
-  SHOAL_CO_ASSIGN(attributes, co_await client_.set_attributes(attributes.inode_id, changes));
+  Attributes attributes = inode.permissions;
+  SHOAL_CO_TRY(co_await posix::clear_privilege_bits(client_, caller, attributes));
   files_.update_permissions(attributes);
   co_return {};
 }

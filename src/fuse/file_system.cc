@@ -8,24 +8,34 @@
 namespace shoal {
 namespace {
 
-// A thread's next request follows a lookup of the same system call within microseconds on an idle host.
-constexpr Duration kPrecedingLookupTimeout = 10ms;
-
-Caller make_caller(const fuse_ctx& context, bool squashes_root) {
-  if (squashes_root && context.uid == 0) return {.uid = kAnonymousId, .gid = kAnonymousId};
-  return {.uid = context.uid,
-          .gid = squashes_root && context.gid == 0 ? kAnonymousId : context.gid,
-          .has_supplementary_group = [thread_id = context.pid, squashes_root](std::uint32_t group_id) {
-            return !(squashes_root && group_id == 0) && is_in_supplementary_group(thread_id, group_id);
-          }};
+// /proc is read only to repeat a check of the kernel, or to decide on setuid and setgid where it gives no
+// verdict. Thread id 0 has no entry there. Under root squash, the kernel's check of its other groups still
+// holds.
+Caller make_caller(const fuse_ctx& context, const RequestFlags& flags, bool squashes_root) {
+  const pid_t thread_id = context.pid;
+  const auto has_group = [thread_id, squashes_root](std::uint32_t group_id) {
+    return thread_id == 0 ? squashes_root : is_in_supplementary_group(thread_id, group_id);
+  };
+  const Caller caller{
+      .uid = context.uid,
+      .gid = context.gid,
+      .has_supplementary_group = has_group,
+      .has_capabilities = [thread_id] { return thread_id == 0 || has_file_capabilities(thread_id); },
+      .keeps_privilege_bits = flags.keeps_privilege_bits,
+      .umask = context.umask,
+      .check_scope = CheckScope::kNoInodes};
+  return squashes_root ? squash_root(caller) : caller;
 }
 
 }  // namespace
 
-FileSystem::FileSystem(EventLoop& loop, Client& client, FileSystemOptions options)
+FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, FileSystemOptions options)
     : loop_(loop),
       client_(client),
+      kernel_(kernel),
       options_(options),
+      permissions_(loop, kernel, nodes_),
+      mover_(loop, client, kernel, nodes_),
       files_(client),
       creations_(loop),
       create_conflicts_(loop),
@@ -34,7 +44,7 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, FileSystemOptions option
 
 void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
   nodes_.forget_node(node_id, lookup_count);
-  creations_.remove(node_id);
+  if (nodes_.find_state(node_id) == nullptr) creations_.remove(node_id);
 }
 
 Task<> FileSystem::close_all_files() {
@@ -44,10 +54,14 @@ Task<> FileSystem::close_all_files() {
   directories_.clear();
 }
 
-Request FileSystem::make_request(fuse_req_t handle) {
+Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
   const fuse_ctx& context = *fuse_req_ctx(handle);
-  return {loop_, handle, make_caller(context, options_.squashes_root),
-          lookup_history_.take_lookups(context.pid)};
+  if (!flags.is_lookup) lookup_history_.record_other_request({context.pid, context.uid});
+  return {loop_, handle, make_caller(context, flags, options_.squashes_root)};
+}
+
+bool FileSystem::is_own_request(const Request& request) const {
+  return kernel_.has_running_calls() && KernelCaller::is_own_thread(request.get_thread_id());
 }
 
 void FileSystem::finish_request(Request& request, const Status& status) {
@@ -68,24 +82,17 @@ Task<Result<Attributes>> FileSystem::get_permissions(NodeId node_id) {
   return client_.get_permissions(nodes_.get_inode_id(node_id));
 }
 
-const LookupRecord* FileSystem::find_preceding_lookup(Request& request, NodeId node_id) const {
-  const LookupRecord& lookup = request.get_lookups().latest;
-  const bool is_recent = loop_.now() - lookup.finished_at < kPrecedingLookupTimeout;
-  return lookup.node_id == node_id && is_recent ? &lookup : nullptr;
-}
-
 Task<Status> FileSystem::check_node_access(const Caller& caller, NodeId node_id, int access_mask) {
-  if (caller.is_root()) co_return {};
+  if (caller.check_scope == CheckScope::kNoInodes) co_return {};
   SHOAL_CO_ASSIGN(const Attributes permissions, co_await get_permissions(node_id));
   co_return check_access(caller, permissions, access_mask);
 }
 
-NodeId FileSystem::add_node(const NodeLocation& location, const Attributes& attributes,
-                            const LookupRecord& excluded_lookup) {
-  const bool is_excluded = excluded_lookup.attributes.inode_id == attributes.inode_id;
-  if (S_ISDIR(attributes.mode)) return nodes_.add_directory(location, attributes, is_excluded);
-  files_.update_permissions(attributes);
-  return nodes_.add_file(attributes.inode_id, is_excluded ? excluded_lookup.node_id : 0);
+NodeId FileSystem::add_new_node(const NodeLocation& location, const Attributes& attributes) {
+  const NodeId node_id = S_ISDIR(attributes.mode) ? nodes_.add_directory(location, attributes)
+                                                  : nodes_.add_file(attributes.inode_id);
+  permissions_.record_permissions(node_id, attributes);
+  return node_id;
 }
 
 fuse_entry_param FileSystem::make_entry(NodeId node_id, const Attributes& attributes) {

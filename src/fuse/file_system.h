@@ -1,7 +1,7 @@
 // The operations of a mount, one coroutine for each kind of kernel request, on one event loop.
 //
 // The kernel caches no name, attribute or file content on behalf of a later call: every timeout is 0 and
-// files use direct I/O. All caching is done by the Client, under leases. Permissions are checked here.
+// files use direct I/O. All caching is done by the Client, under leases. The kernel checks permissions.
 // An operation that has sent no reply of its own is answered with the errno of its Status, or with success.
 // The definitions are in the *_operations.cc files.
 #pragma once
@@ -13,12 +13,18 @@
 #include "client/client.h"
 #include "fuse/create_conflicts.h"
 #include "fuse/directory_handle.h"
+#include "fuse/directory_mover.h"
 #include "fuse/file_creations.h"
 #include "fuse/file_table.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_table.h"
+#include "fuse/permission_installer.h"
 #include "fuse/request.h"
+#include "fuse/request_flags.h"
 #include "fuse/truncation_tracker.h"
+#include "posix/attribute_changes.h"
+#include "posix/name_changes.h"
+#include "posix/permissions.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -29,9 +35,6 @@ struct FileSystemOptions {
   // shared mmap on kernels before 6.6; turn it on only for that. It is off because it adds a request to
   // each uncached read, and a race in the kernel can return outdated bytes (journal/mount.md).
   bool uses_page_cache = false;
-  // Requires that the kernel sends no request for a new file between MKNOD and OPEN. With the mount option
-  // default_permissions it sends one, so this must be false.
-  bool commits_create_in_open = true;
 };
 
 struct FilePosition {
@@ -41,13 +44,15 @@ struct FilePosition {
 
 class FileSystem {
  public:
-  FileSystem(EventLoop& loop, Client& client, FileSystemOptions options);
+  FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, FileSystemOptions options);
 
   // Runs `operation` up to its first suspension. The reply is sent when it finishes.
   template <typename... Parameters, typename... Arguments>
-  void start_operation(fuse_req_t handle, Task<Status> (FileSystem::*operation)(Request&, Parameters...),
+  void start_operation(fuse_req_t handle, const RequestFlags& flags,
+                       Task<Status> (FileSystem::*operation)(Request&, Parameters...),
                        Arguments&&... arguments) {
-    tasks_.spawn(run_operation<Parameters...>(handle, operation, std::forward<Arguments>(arguments)...));
+    tasks_.spawn(
+        run_operation<Parameters...>(handle, flags, operation, std::forward<Arguments>(arguments)...));
   }
   void forget_node(NodeId node_id, std::uint64_t lookup_count);
   // Finishes the running operations and closes every file. Call it after the last request.
@@ -65,7 +70,6 @@ class FileSystem {
   Task<Status> get_attributes(Request& request, NodeId node_id, bool is_cache_validation);
   Task<Status> set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                               bool is_open_for_writing);
-  Task<Status> test_access(Request& request, NodeId node_id, int access_mask);
   Task<Status> read_symlink(Request& request, NodeId node_id);
   Task<Status> get_usage(Request& request);
 
@@ -103,47 +107,61 @@ class FileSystem {
                                       std::optional<std::string> value, int flags);
 
  private:
+  // How long a request waits for an own thread if its caller may hold a lock that the thread needs.
+  static constexpr Duration kLockedWaitTimeout = 50ms;
+
   template <typename... Parameters>
-  Task<> run_operation(fuse_req_t handle, Task<Status> (FileSystem::*operation)(Request&, Parameters...),
+  Task<> run_operation(fuse_req_t handle, RequestFlags flags,
+                       Task<Status> (FileSystem::*operation)(Request&, Parameters...),
                        Parameters... arguments) {
-    Request request = make_request(handle);
+    Request request = make_request(handle, flags);
+    // The end of each write makes the kernel discard the reply that installs the permissions.
+    if (permissions_.is_installing(flags.written_node_id))
+      co_await permissions_.wait_for_installation(flags.written_node_id, kLockedWaitTimeout);
     const Status status = co_await (this->*operation)(request, std::move(arguments)...);
     finish_request(request, status);
   }
-  Request make_request(fuse_req_t handle);
+  Request make_request(fuse_req_t handle, const RequestFlags& flags);
   void finish_request(Request& request, const Status& status);
 
   // As map_missing_inode, but a missing directory has the attributes that were seen last.
   Result<Attributes> map_missing_node(NodeId node_id, Result<Attributes> fetched) const;
 
   [[nodiscard]] Location to_location(const NodeLocation& location) const;
-  // Returns the current mode, uid and gid.
+  // True for a request of a KernelCaller. It must wait for nothing that waits for that caller.
+  [[nodiscard]] bool is_own_request(const Request& request) const;
+  // Returns the current mode, uid, gid and ACLs.
   Task<Result<Attributes>> get_permissions(NodeId node_id);
-  // Returns the lookup by which the current system call reached `node_id`, or null.
-  const LookupRecord* find_preceding_lookup(Request& request, NodeId node_id) const;
-  // Sends no request for root. `access_mask` must not contain X_OK unless the node is a directory.
+  // Sends no request unless the credential squashes root.
   Task<Status> check_node_access(const Caller& caller, NodeId node_id, int access_mask);
-  // Returns the permissions of `directory` if the caller may add and remove its entries.
-  Task<Result<Attributes>> check_directory_change(const Caller& caller, NodeId directory);
-  Task<Status> check_removal(const Caller& caller, NodeLocation location);
-  Task<Result<Attributes>> create_inode(const Caller& caller, NodeLocation location, NewFile file);
+  Task<Result<posix::Name>> make_name(NodeLocation location);
+  // For a removal or replacement. `found_node` is what the caller's lookup returned, if that is known.
+  Task<Result<posix::Name>> make_checked_name(const Request& request, NodeLocation location,
+                                              std::optional<NodeId> found_node);
+  posix::ChangedInode make_changed_inode(const Request& request, NodeId node_id, bool is_open_for_writing);
   Task<Status> apply_attribute_changes(Request& request, NodeId node_id, AttributeChanges changes,
                                        bool is_open_for_writing);
-  Task<Result<Attributes>> change_attributes(const Caller& caller, Attributes permissions,
-                                             AttributeChanges changes, bool is_open_for_writing);
+  Task<Result<Attributes>> change_attributes(const Caller& caller, posix::ChangedInode inode,
+                                             AttributeChanges changes);
 
-  // Counts a lookup of the node that it returns. The node differs from `excluded_lookup`'s.
-  NodeId add_node(const NodeLocation& location, const Attributes& attributes,
-                  const LookupRecord& excluded_lookup = {});
+  Task<Result<Resolved>> resolve_name(const Caller& caller, const NodeLocation& location);
+  Task<Status> look_up_for_own_thread(Request& request, NodeLocation location);
+  // As Client::get_attributes, after moving the dentry of a directory whose parent has changed.
+  Task<Result<Attributes>> fetch_attributes(Request& request, NodeId node_id);
+  // Counts a lookup of an inode that the caller has just created, and returns its node.
+  NodeId add_new_node(const NodeLocation& location, const Attributes& attributes);
   void reply_entry(Request& request, NodeId node_id, const Attributes& attributes);
   static fuse_entry_param make_entry(NodeId node_id, const Attributes& attributes);
 
   // Checks the open flags against the permissions and applies O_TRUNC.
   Task<Result<Attributes>> prepare_open(const Caller& caller, Attributes attributes, int flags);
+  Task<Result<FileCreation>> prepare_creation(Request& request, NodeLocation location, std::uint32_t mode);
   Task<Result<Attributes>> commit_creation(const FileCreation& creation);
   // Succeeds if the creation should be repeated. On kStaleHandle the kernel resolves the path again.
   Task<Status> wait_for_removal(const FileCreation& creation);
-  Task<Result<Attributes>> create_or_find_file(const FileCreation& creation);
+  Task<Result<Attributes>> commit_until_decided(const FileCreation& creation);
+  // Makes the kernel report the removal of a file whose creation it has reported, and which does not exist.
+  Task<> retract_creation(NodeId node_id, NodeLocation location);
   // Finishes the creation of `node_id`, if it has one. Returns true if it has answered the request.
   Task<Result<bool>> open_created_file(Request& request, NodeId node_id, int flags);
   fuse_file_info add_file_handle(const Attributes& permissions, int flags);
@@ -156,11 +174,15 @@ class FileSystem {
 
   EventLoop& loop_;
   Client& client_;
+  KernelCaller& kernel_;
   FileSystemOptions options_;
   NodeTable nodes_;
   LookupHistory lookup_history_;
+  PermissionInstaller permissions_;
+  DirectoryMover mover_;
   FileTable files_;
   FileCreations creations_;
+  absl::flat_hash_map<NodeLocation, NodeId> retracted_creations_;
   CreateConflicts create_conflicts_;
   TruncationTracker truncations_;
   bool has_refused_create_ = false;  // Until then, only mknod(2) sends MKNOD.

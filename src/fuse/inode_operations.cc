@@ -21,16 +21,48 @@ Result<Attributes> FileSystem::map_missing_node(NodeId node_id, Result<Attribute
   return *attributes;
 }
 
+Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId node_id) {
+  while (true) {
+    SHOAL_CO_ASSIGN(const Attributes attributes,
+                    map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id))));
+    if (!S_ISDIR(attributes.mode) || attributes.link_count == 0 ||
+        attributes.parent_id == nodes_.get_parent_inode_id(node_id)) {
+      co_return attributes;
+    }
+    const bool is_renaming = lookup_history_.is_renaming(request.get_thread());
+    const bool is_moved = co_await mover_.move_directory(
+        node_id, is_renaming ? kLockedWaitTimeout : DirectoryMover::kMoveTimeout);
+    if (is_moved) continue;
+    // The kernel releases its locks and resolves the paths again.
+    lookup_history_.finish_rename(request.get_thread());
+    mover_.pause_thread(request.get_thread_id());
+    co_return ErrorCode::kStaleHandle;
+  }
+}
+
+// Sent for stat and before every permission check, and nothing tells the two apart.
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
 Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool is_cache_validation) {
+  if ((node_id & kAliasBit) != 0) co_return ErrorCode::kStaleHandle;
+  const bool is_own = is_own_request(request);
+  std::optional<Attributes> known = is_own ? nodes_.find_attributes(node_id) : std::nullopt;
+  if (const std::shared_ptr<FileCreation> creation = creations_.find(node_id))
+    known = creation->get_attributes();
+  if (known) {
+    reply_attributes(request, *known);
+    co_return {};
+  }
   request.enable_abandonment();
-  const InodeId inode_id = nodes_.get_inode_id(node_id);
-  Result<Attributes> attributes = co_await client_.get_attributes(inode_id);
+  co_await mover_.wait_if_paused(request.get_thread_id());
+  Result<Attributes> attributes = co_await fetch_attributes(request, node_id);
   if (co_await truncations_.wait_for_truncation(node_id, request.get_thread_id()))
-    attributes = co_await client_.get_attributes(inode_id);
-  attributes = map_missing_node(node_id, std::move(attributes));
+    attributes = co_await fetch_attributes(request, node_id);
   SHOAL_CO_TRY(attributes);
-  nodes_.update_attributes(node_id, *attributes);
+  if (!permissions_.record_permissions(node_id, *attributes) && !is_own) {
+    const bool is_installed =
+        co_await permissions_.wait_for_installation(node_id, PermissionInstaller::kTimeout);
+    if (!is_installed) co_return ErrorCode::kStaleHandle;
+  }
   files_.update_permissions(*attributes);
   // The kernel drops cached pages when the modification time changes, but a writer can restore that time.
   // No application sees this reply.
@@ -40,11 +72,17 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool i
   co_return {};
 }
 
-Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, Attributes permissions,
-                                                       AttributeChanges changes, bool is_open_for_writing) {
-  SHOAL_CO_ASSIGN(changes, authorize_changes(caller, permissions, changes, is_open_for_writing));
-  SHOAL_CO_ASSIGN(const Attributes attributes,
-                  map_missing_inode(co_await client_.set_attributes(permissions.inode_id, changes)));
+posix::ChangedInode FileSystem::make_changed_inode(const Request& request, NodeId node_id,
+                                                   bool is_open_for_writing) {
+  return {.inode_id = nodes_.get_inode_id(node_id),
+          .is_open_for_writing = is_open_for_writing,
+          .kernel_checked_uid = permissions_.find_checked_uid(node_id, request.get_thread().uid)};
+}
+
+Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, posix::ChangedInode inode,
+                                                       AttributeChanges changes) {
+  SHOAL_CO_ASSIGN(const Attributes attributes, map_missing_inode(co_await posix::change_attributes(
+                                                   client_, caller, std::move(inode), std::move(changes))));
   files_.update_permissions(attributes);
   co_return attributes;
 }
@@ -60,23 +98,12 @@ Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, Attrib
 
 Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_id, AttributeChanges changes,
                                                  bool is_open_for_writing) {
-  const Caller& caller = request.get_caller();
-  // For root, only the effect of chown on setuid and setgid depends on the inode.
-  Attributes permissions{.inode_id = nodes_.get_inode_id(node_id)};
-  if (!caller.is_root() || changes.uid || changes.gid) {
-    SHOAL_CO_ASSIGN(permissions, map_missing_inode(co_await get_permissions(node_id)));
-  }
+  posix::ChangedInode inode = make_changed_inode(request, node_id, is_open_for_writing);
   SHOAL_CO_ASSIGN(const Attributes attributes,
-                  co_await change_attributes(caller, permissions, changes, is_open_for_writing));
+                  co_await change_attributes(request.get_caller(), std::move(inode), std::move(changes)));
+  permissions_.record_applied_permissions(node_id, attributes, request.get_thread_id());
   reply_attributes(request, attributes);
   co_return {};
-}
-
-Task<Status> FileSystem::test_access(Request& request, NodeId node_id, int access_mask) {
-  if (access_mask == F_OK) co_return {};
-  request.enable_abandonment();
-  SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_node(node_id, co_await get_permissions(node_id)));
-  co_return check_access(request.get_caller(), permissions, access_mask);
 }
 
 Task<Status> FileSystem::read_symlink(Request& request, NodeId node_id) {

@@ -14,8 +14,9 @@ namespace {
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6: shared mappings of files that use direct I/O.
 constexpr std::uint64_t kAllowMmapWithDirectIo = std::uint64_t{1} << 36;
 // FUSE_HANDLE_KILLPRIV_V2 leaves the clearing of setuid and setgid to the mount.
+// FUSE_SETXATTR_EXT tells whether setting an ACL clears setgid.
 constexpr std::uint64_t kExtraInitFlags =
-    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2 | kAllowMmapWithDirectIo;
+    FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 | kAllowMmapWithDirectIo;
 constexpr int kSecondFlagsShift = 32;
 constexpr int kMaxRequestsPerIteration = 64;
 constexpr unsigned kMaxBackgroundRequests = 256;
@@ -66,6 +67,7 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
                  void* /*session*/) { return ::read(descriptor, buffer, size); }};
   const int descriptor = fuse_session_fd(session_);
   SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
+  SHOAL_CO_TRY(kernel_.attach_device(descriptor, mount_point));
   reply_writer_.emplace(loop_, descriptor);
   watch_ = loop_.watch_descriptor(descriptor, [this] { read_requests(); });
   co_return co_await initialized_.get_future();
@@ -82,6 +84,8 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   connection.max_background = kMaxBackgroundRequests;
   // A symbolic link's target never changes, and inode ids are not reused.
   connection.want |= connection.capable & FUSE_CAP_CACHE_SYMLINKS;
+  // A default ACL replaces the umask, so the kernel must not apply that.
+  connection.want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   extra_init_flags_ = get_kernel_flags(buffer_) & kExtraInitFlags;
   if ((extra_init_flags_ & kAllowMmapWithDirectIo) == 0) {
     loop_.get_logger().info("on this kernel, shared mappings need the mount option page_cache");
@@ -100,6 +104,7 @@ void KernelSession::read_requests() {
     const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
     if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
     reply_writer_->record_request(*header);
+    request_flags_ = extract_request_flags(buffer_);
     fuse_session_process_buf(session_, &buffer_);
   }
 }

@@ -20,7 +20,8 @@ namespace shoal {
 
 class KernelSession {
  public:
-  explicit KernelSession(AsioEventLoop& loop) : loop_(loop), initialized_(loop), ended_(loop) {}
+  KernelSession(AsioEventLoop& loop, KernelCaller& kernel)
+      : loop_(loop), kernel_(kernel), initialized_(loop), ended_(loop) {}
   KernelSession(const KernelSession&) = delete;
   KernelSession& operator=(const KernelSession&) = delete;
   // Unmounts, if the file system is still mounted.
@@ -37,6 +38,7 @@ class KernelSession {
 
   // For libfuse's callbacks.
   [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
+  [[nodiscard]] const RequestFlags& get_request_flags() const { return request_flags_; }
   void configure_connection(fuse_conn_info& connection);
 
  private:
@@ -45,10 +47,12 @@ class KernelSession {
   ssize_t write_reply(std::span<iovec> parts);
 
   AsioEventLoop& loop_;
+  KernelCaller& kernel_;
   FileSystem* file_system_ = nullptr;
   RequestTimer* timer_ = nullptr;
   fuse_session* session_ = nullptr;
   fuse_buf buffer_ = {};
+  RequestFlags request_flags_;  // Of the request in `buffer_`.
   std::unique_ptr<DescriptorWatch> watch_;
   std::optional<ReplyWriter> reply_writer_;
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.

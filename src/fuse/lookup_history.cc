@@ -1,17 +1,56 @@
 #include "fuse/lookup_history.h"
 
-namespace shoal {
+#include <absl/hash/hash.h>
 
-ThreadLookups LookupHistory::take_lookups(pid_t thread_id) {
-  auto entry = current_generation_.extract(thread_id);
-  if (entry.empty()) entry = old_generation_.extract(thread_id);
-  return entry.empty() ? ThreadLookups() : std::move(entry.mapped());
+namespace shoal {
+namespace {
+
+// GETATTR and GETXATTR of both parents and of a moved directory.
+constexpr int kMaxChecksPerRename = 6;
+
+}  // namespace
+
+std::size_t LookupHistory::hash_lookup(CallingThread thread, const NodeLocation& location) {
+  return absl::HashOf(thread.get_key(), location);
 }
 
-void LookupHistory::store_lookups(pid_t thread_id, ThreadLookups lookups) {
-  if (thread_id == 0) return;
-  if (current_generation_.size() >= kGenerationSize) old_generation_ = std::exchange(current_generation_, {});
-  current_generation_[thread_id] = std::move(lookups);
+void LookupHistory::record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id,
+                                  MonotonicTime now) {
+  const std::size_t hash = hash_lookup(thread, location);
+  const FoundNode* previous = found_nodes_.find(hash);
+  const bool is_ambiguous = thread.thread_id == 0 && previous != nullptr && previous->node_id != node_id;
+  FoundNode& found = found_nodes_[hash];
+  found.node_id = node_id;
+  if (is_ambiguous) found.ambiguous_until = now + kAmbiguityPeriod;
+  const NodeId source = find_rename_source(thread, location);
+  threads_[thread.get_key()] = {hash, node_id, source, source == 0 ? 0 : kMaxChecksPerRename + 1};
+}
+
+void LookupHistory::record_other_request(CallingThread thread) {
+  if (ThreadState* state = threads_.find(thread.get_key()))
+    *state = {.remaining_check_count = std::max(state->remaining_check_count - 1, 0)};
+}
+
+std::optional<NodeId> LookupHistory::take_found_node(CallingThread thread, const NodeLocation& location,
+                                                     MonotonicTime now) {
+  const std::size_t hash = hash_lookup(thread, location);
+  const FoundNode* found = found_nodes_.find(hash);
+  if (found == nullptr || now < found->ambiguous_until) return std::nullopt;
+  const NodeId node_id = found->node_id;
+  found_nodes_.erase(hash);
+  return node_id;
+}
+
+// The kernel looks a name up a second time if the first result invalidated its dentry.
+NodeId LookupHistory::find_rename_source(CallingThread thread, const NodeLocation& location) {
+  const ThreadState* state = threads_.find(thread.get_key());
+  if (state == nullptr) return 0;
+  return state->location_hash == hash_lookup(thread, location) ? state->rename_source : state->node_id;
+}
+
+bool LookupHistory::is_renaming(CallingThread thread) {
+  const ThreadState* state = threads_.find(thread.get_key());
+  return state != nullptr && state->remaining_check_count != 0;
 }
 
 }  // namespace shoal

@@ -1,41 +1,67 @@
-// The LOOKUP requests that directly precede each thread's next request. The kernel splits one system call
-// into lookups and a final request, and the history lets the mount treat them as one operation.
-// Memory is bounded: the history of a thread is dropped after kGenerationSize other threads have left one.
+// What the LOOKUP requests of each thread found. The kernel splits a system call into lookups, permission
+// checks and a final request that carries only names, and the history lets the mount treat them as one
+// operation. Memory is bounded: a record lasts for at least kCapacity later lookups.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
-#include "client/types.h"
+#include <optional>
+
+#include "common/generation_cache.h"
 #include "common/units.h"
 #include "fuse/node_table.h"
 
 namespace shoal {
 
-struct LookupRecord {
-  NodeLocation location;
-  NodeId node_id = 0;     // 0 if the lookup failed.
-  Attributes attributes;  // Of a directory, only the id, mode, uid and gid may have been current.
-  MonotonicTime finished_at;
-};
+// The kernel reports thread id 0 for every thread outside the mount's pid namespace, so those of one user
+// share a history.
+struct CallingThread {
+  pid_t thread_id = 0;
+  uid_t uid = 0;
 
-struct ThreadLookups {
-  LookupRecord latest;
-  LookupRecord previous;  // The last lookup of another location than that of `latest`.
+  [[nodiscard]] std::uint64_t get_key() const { return std::uint64_t{uid} << 32 | thread_id; }
 };
 
 class LookupHistory {
  public:
-  static constexpr std::size_t kGenerationSize = 16384;
+  static constexpr std::size_t kCapacity = 16384;
+  // For this long after a shared history's result has changed, it is not known which one a caller received.
+  static constexpr Duration kAmbiguityPeriod = 1s;
 
-  // Removes and returns the history of `thread_id`, which is empty if there is none.
-  ThreadLookups take_lookups(pid_t thread_id);
-  // Ignores thread id 0, which the kernel reports for every thread outside the mount's pid namespace.
-  void store_lookups(pid_t thread_id, ThreadLookups lookups);
+  // `node_id` is 0 for a missing name.
+  void record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id, MonotonicTime now);
+  // Call it for every request other than LOOKUP.
+  void record_other_request(CallingThread thread);
+  // Call it when the kernel has checked a rename, or has been told to resolve its paths again.
+  void finish_rename(CallingThread thread) { threads_.erase(thread.get_key()); }
+
+  // Removes and returns the node that the thread last found at `location`, which is the one that the kernel
+  // has locked and checked for a removal or rename.
+  std::optional<NodeId> take_found_node(CallingThread thread, const NodeLocation& location,
+                                        MonotonicTime now);
+  // A permission check precedes every lookup of a path walk, so only a rename looks up two names in a row. If
+  // the thread's lookup of `location` is the second, returns the node of the first. Otherwise returns 0.
+  NodeId find_rename_source(CallingThread thread, const NodeLocation& location);
+  // True if the thread is probably between the lookups and the request of a rename, and so holds its locks.
+  bool is_renaming(CallingThread thread);
 
  private:
-  absl::flat_hash_map<pid_t, ThreadLookups> current_generation_;
-  absl::flat_hash_map<pid_t, ThreadLookups> old_generation_;
+  struct FoundNode {
+    NodeId node_id = 0;
+    MonotonicTime ambiguous_until;
+  };
+
+  struct ThreadState {
+    std::size_t location_hash = 0;  // Of the last request, if that was a lookup.
+    NodeId node_id = 0;
+    NodeId rename_source = 0;
+    int remaining_check_count = 0;
+  };
+
+  static std::size_t hash_lookup(CallingThread thread, const NodeLocation& location);
+
+  GenerationCache<std::size_t, FoundNode> found_nodes_{kCapacity};
+  GenerationCache<std::uint64_t, ThreadState> threads_{kCapacity};
 };
 
 }  // namespace shoal

@@ -76,7 +76,6 @@ Task<> shut_down(EventLoop& loop, FileSystem& file_system) {
 
 Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, const MountOptions& options,
                           bool squashes_root, const std::function<void()>& report_ready) {
-  SHOAL_CO_ASSIGN(std::vector<std::string> fuse_options, make_fuse_options(options));
   if (const Status status = co_await client.connect(options.connect_timeout); !status) {
     co_return make_error(status.code(), "cannot reach the servers in {}: {}", options.config_path.string(),
                          status.error().to_string());
@@ -86,15 +85,14 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, const MountOption
     collect_mount_metrics(timer, client.get_router(), snapshot);
   };
   SHOAL_CO_ASSIGN(const auto metrics, MetricsEndpoint::open(loop, options.metrics_address, collect_metrics));
-  KernelSession session(loop);
+  KernelCaller kernel(loop);
+  KernelSession session(loop, kernel);
   if (metrics) session.set_request_timer(timer);
-  FileSystem file_system(loop, client,
-                         {.squashes_root = squashes_root,
-                          .uses_page_cache = options.uses_page_cache,
-                          .commits_create_in_open = !options.has_default_permissions()});
+  FileSystem file_system(loop, client, kernel,
+                         {.squashes_root = squashes_root, .uses_page_cache = options.uses_page_cache});
   loop.set_termination_handler([&session] { session.stop_reading(); });
   const Status status =
-      co_await session.mount_file_system(file_system, options.mount_point, std::move(fuse_options));
+      co_await session.mount_file_system(file_system, options.mount_point, make_fuse_options(options));
   if (status) {
     loop.get_logger().info("process {} serves {}", ::getpid(), options.mount_point.string());
     report_ready();

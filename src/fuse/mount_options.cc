@@ -12,11 +12,13 @@ namespace shoal {
 namespace {
 
 constexpr auto kKernelOptions = std::to_array<std::string_view>(
-    {"default_permissions", "suid", "nosuid", "dev", "nodev", "exec", "noexec", "sync", "async", "dirsync"});
+    {"suid", "nosuid", "dev", "nodev", "exec", "noexec", "sync", "async", "dirsync"});
 // Options for mount(8) and systemd, and the access time options: reading never changes the access time.
+// default_permissions is always on.
 constexpr auto kIgnoredOptions = std::to_array<std::string_view>(
-    {"defaults", "auto", "noauto", "user", "nouser", "users", "owner", "group", "_netdev", "nofail",
-     "comment", "atime", "noatime", "relatime", "norelatime", "nodiratime", "strictatime", "lazytime"});
+    {"defaults", "default_permissions", "auto", "noauto", "user", "nouser", "users", "owner", "group",
+     "_netdev", "nofail", "comment", "atime", "noatime", "relatime", "norelatime", "nodiratime",
+     "strictatime", "lazytime"});
 
 struct OptionDefinition {
   std::string_view name;
@@ -94,8 +96,6 @@ Status apply_option(std::string_view option, MountOptions& options) {
 
 }  // namespace
 
-bool MountOptions::has_default_permissions() const { return contains(kernel_options, "default_permissions"); }
-
 Status apply_option_list(std::string_view option_list, MountOptions& options) {
   std::vector<std::string> items;
   boost::split(items, option_list, boost::is_any_of(","));
@@ -111,23 +111,18 @@ std::vector<std::pair<std::string, std::string>> describe_mount_options() {
   for (const OptionDefinition& definition : kOptionDefinitions) {
     descriptions.emplace_back(format_syntax(definition), definition.description);
   }
-  descriptions.emplace_back(
-      fmt::format("{}", fmt::join(kKernelOptions, ", ")),
-      "Passed to the kernel. The default is nosuid,nodev; dev requires default_permissions");
+  descriptions.emplace_back(fmt::format("{}", fmt::join(kKernelOptions, ", ")),
+                            "Passed to the kernel. The default is nosuid,nodev");
   descriptions.emplace_back(fmt::format("{}, x-*", fmt::join(kIgnoredOptions, ", ")), "Accepted and ignored");
   return descriptions;
 }
 
-Result<std::vector<std::string>> make_fuse_options(const MountOptions& options) {
-  // The kernel opens a device without asking the mount, so only it can check the permissions.
-  if (contains(options.kernel_options, "dev") && !options.has_default_permissions()) {
-    return make_error(ErrorCode::kInvalidArgument, "mount option dev requires default_permissions");
-  }
+std::vector<std::string> make_fuse_options(const MountOptions& options) {
   std::string source = boost::replace_all_copy(options.config_path.string(), "\\", "\\\\");
   boost::replace_all(source, ",", "\\,");
   std::vector<std::string> fuse_options = options.kernel_options;
-  fuse_options.insert(fuse_options.end(),
-                      {"subtype=shoal", "fsname=" + source, options.is_read_only ? "ro" : "rw"});
+  fuse_options.insert(fuse_options.end(), {"subtype=shoal", "default_permissions", "fsname=" + source,
+                                           options.is_read_only ? "ro" : "rw"});
   if (options.allows_other_users) fuse_options.emplace_back("allow_other");
   return fuse_options;
 }

@@ -24,8 +24,6 @@ struct MountOptions {
   bool allows_other_users = false;
   bool uses_page_cache = false;
   std::vector<std::string> kernel_options;  // Passed on to libfuse.
-
-  [[nodiscard]] bool has_default_permissions() const;
 };
 
 // Applies a comma-separated list. A later option overrides an earlier one; an unknown one is an error.
@@ -35,6 +33,6 @@ Status apply_option_list(std::string_view option_list, MountOptions& options);
 std::vector<std::pair<std::string, std::string>> describe_mount_options();
 
 // Returns the options for libfuse.
-Result<std::vector<std::string>> make_fuse_options(const MountOptions& options);
+std::vector<std::string> make_fuse_options(const MountOptions& options);
 
 }  // namespace shoal

@@ -1,5 +1,7 @@
 #include "fuse/node_table.h"
 
+#include <algorithm>
+
 namespace shoal {
 namespace {
 
@@ -11,122 +13,136 @@ void erase_if_equal(Index& index, const typename Index::key_type& key, NodeId no
 
 }  // namespace
 
+NodeTable::NodeTable() {
+  nodes_[kRootNodeId] = {.inode_id = kRootInodeId, .lookup_count = INT64_MAX};
+  directories_[kRootNodeId].attributes = {.inode_id = kRootInodeId, .mode = S_IFDIR, .link_count = 1};
+}
+
 InodeId NodeTable::get_inode_id(NodeId node_id) const {
-  if ((node_id & kCreatedFileBit) != 0) {
-    const auto node = created_files_.find(node_id);
-    return node == created_files_.end() ? 0 : node->second.inode_id;
-  }
-  if ((node_id & kDirectoryBit) == 0) return node_id & ~kAliasBit;
+  if ((node_id & (kDirectoryBit | kCreatedFileBit)) == 0) return node_id & ~kAliasBit;
   const auto node = nodes_.find(node_id);
-  return node == nodes_.end() ? 0 : node->second.attributes.inode_id;
+  return node == nodes_.end() ? 0 : node->second.inode_id;
 }
 
-InodeId NodeTable::get_parent_inode_id(NodeId node_id) const {
+NodeState* NodeTable::find_state(NodeId node_id) {
   const auto node = nodes_.find(node_id);
-  return node == nodes_.end() ? kRootInodeId : get_inode_id(node->second.location.parent);
+  return node == nodes_.end() ? nullptr : &node->second;
 }
 
-std::optional<NodeId> NodeTable::find_directory(const NodeLocation& location) const {
-  const auto node = nodes_by_location_.find(location);
-  if (node == nodes_by_location_.end()) return std::nullopt;
-  return node->second;
+NodeId NodeTable::find_node(InodeId inode_id) const {
+  if (const auto node = nodes_by_inode_.find(inode_id); node != nodes_by_inode_.end()) return node->second;
+  return nodes_.contains(inode_id) ? inode_id : 0;
 }
 
-NodeId NodeTable::add_file(InodeId inode_id, NodeId excluded_node_id) {
-  const auto created = created_files_by_inode_.find(inode_id);
-  if (created == created_files_by_inode_.end() || created->second == excluded_node_id)
-    return inode_id == excluded_node_id ? inode_id | kAliasBit : inode_id;
-  count_lookup(created->second);
-  return created->second;
+void NodeTable::forget_node(NodeId node_id, std::uint64_t lookup_count) {
+  NodeState* node = find_state(node_id);
+  if (node == nullptr) return;
+  node->lookup_count -= std::min(lookup_count, node->lookup_count);
+  if (node->lookup_count != 0) return;
+  erase_if_equal(nodes_by_inode_, node->inode_id, node_id);
+  clear_location(node_id);
+  directories_.erase(node_id);
+  nodes_.erase(node_id);
+}
+
+NodeId NodeTable::add_file(InodeId inode_id) {
+  const auto created = nodes_by_inode_.find(inode_id);
+  const NodeId node_id = created == nodes_by_inode_.end() ? inode_id : created->second;
+  ++nodes_.try_emplace(node_id, NodeState{.inode_id = inode_id}).first->second.lookup_count;
+  return node_id;
 }
 
 NodeId NodeTable::add_created_file() {
-  created_files_.try_emplace(++last_created_file_id_);
+  nodes_[++last_created_file_id_].lookup_count = 1;
   return last_created_file_id_;
 }
 
 void NodeTable::bind_created_file(NodeId node_id, InodeId inode_id) {
-  created_files_.at(node_id).inode_id = inode_id;
-  created_files_by_inode_.try_emplace(inode_id, node_id);
+  nodes_.at(node_id).inode_id = inode_id;
+  nodes_by_inode_.try_emplace(inode_id, node_id);
 }
 
-void NodeTable::count_lookup(NodeId node_id) {
-  const auto node = created_files_.find(node_id);
-  if (node != created_files_.end()) ++node->second.lookup_count;
-}
-
-void NodeTable::forget_created_file(NodeId node_id, std::uint64_t lookup_count) {
-  const auto node = created_files_.find(node_id);
-  if (node == created_files_.end()) return;
-  node->second.lookup_count -= std::min(lookup_count, node->second.lookup_count);
-  if (node->second.lookup_count != 0) return;
-  erase_if_equal(created_files_by_inode_, node->second.inode_id, node_id);
-  created_files_.erase(node);
-}
-
-NodeId NodeTable::add_directory(const NodeLocation& location, const Attributes& attributes,
-                                bool needs_new_node) {
-  const auto existing = nodes_by_parent_and_inode_.find(std::pair(location.parent, attributes.inode_id));
-  const bool is_reused = !needs_new_node && existing != nodes_by_parent_and_inode_.end();
-  const NodeId node_id = is_reused ? existing->second : ++last_node_id_;
-  DirectoryNode& node = nodes_[node_id];
-  node.attributes = attributes;
-  ++node.lookup_count;
+NodeId NodeTable::add_directory(const NodeLocation& location, const Attributes& attributes) {
+  NodeId node_id = find_directory(location).value_or(0);
+  if (get_inode_id(node_id) != attributes.inode_id) {
+    node_id = find_node(attributes.inode_id);
+    if (get_location(node_id).parent != location.parent) node_id = add_unplaced_directory(attributes);
+  }
+  count_lookup(node_id);
   set_location(node_id, location);
   return node_id;
 }
 
+NodeId NodeTable::add_unplaced_directory(const Attributes& attributes) {
+  const NodeId node_id = ++last_directory_id_;
+  nodes_[node_id].inode_id = attributes.inode_id;
+  directories_[node_id].attributes = attributes;
+  return node_id;
+}
+
+std::optional<NodeId> NodeTable::find_directory(const NodeLocation& location) const {
+  const auto node = directories_by_location_.find(location);
+  if (node == directories_by_location_.end()) return std::nullopt;
+  return node->second;
+}
+
+NodeLocation NodeTable::get_location(NodeId node_id) const {
+  const auto directory = directories_.find(node_id);
+  return directory == directories_.end() ? NodeLocation() : directory->second.location;
+}
+
+InodeId NodeTable::get_parent_inode_id(NodeId node_id) const {
+  if (node_id == kRootNodeId) return kRootInodeId;
+  const auto directory = directories_.find(node_id);
+  return directory == directories_.end() ? 0 : get_inode_id(directory->second.location.parent);
+}
+
+// While moves are in progress the locations can form a cycle.
+std::optional<std::vector<std::string>> NodeTable::find_path(NodeId node_id) const {
+  std::vector<std::string> names;
+  while (node_id != kRootNodeId) {
+    NodeLocation location = get_location(node_id);
+    if (find_directory(location) != node_id || names.size() > directories_.size()) return std::nullopt;
+    node_id = location.parent;
+    names.push_back(std::move(location.name));
+  }
+  std::ranges::reverse(names);
+  return names;
+}
+
 std::optional<Attributes> NodeTable::find_attributes(NodeId node_id) const {
-  const auto node = nodes_.find(node_id);
-  return node == nodes_.end() ? std::nullopt : std::optional(node->second.attributes);
+  const auto directory = directories_.find(node_id);
+  return directory == directories_.end() ? std::nullopt : std::optional(directory->second.attributes);
 }
 
 void NodeTable::update_attributes(NodeId node_id, const Attributes& attributes) {
-  const auto node = nodes_.find(node_id);
-  if (node != nodes_.end()) node->second.attributes = attributes;
-}
-
-void NodeTable::forget_node(NodeId node_id, std::uint64_t lookup_count) {
-  if ((node_id & kCreatedFileBit) != 0) return forget_created_file(node_id, lookup_count);
-  const auto node = nodes_.find(node_id);
-  if (node == nodes_.end()) return;
-  if (node->second.lookup_count > lookup_count) {
-    node->second.lookup_count -= lookup_count;
-    return;
-  }
-  remove_from_indexes(node_id);
-  nodes_.erase(node);
-}
-
-// The kernel marks the node as dead, even if another mount had just exchanged the directory of that name.
-void NodeTable::remove_entry(const NodeLocation& location) {
-  const auto node = nodes_by_location_.find(location);
-  if (node != nodes_by_location_.end()) remove_from_indexes(node->second);
-}
-
-void NodeTable::move_entry(const NodeLocation& source, const NodeLocation& destination) {
-  const auto node = nodes_by_location_.find(source);
-  if (node == nodes_by_location_.end()) return;
-  const NodeId node_id = node->second;
-  remove_entry(destination);
-  set_location(node_id, destination);
+  const auto directory = directories_.find(node_id);
+  if (directory != directories_.end()) directory->second.attributes = attributes;
 }
 
 void NodeTable::set_location(NodeId node_id, const NodeLocation& location) {
-  DirectoryNode& node = nodes_.at(node_id);
-  if (node.location != location) {
-    remove_from_indexes(node_id);
-    node.location = location;
+  const auto directory = directories_.find(node_id);
+  if (directory == directories_.end()) return;
+  if (directory->second.location != location) {
+    clear_location(node_id);
+    directory->second.location = location;
   }
-  nodes_by_location_[location] = node_id;
-  nodes_by_parent_and_inode_[std::pair(location.parent, node.attributes.inode_id)] = node_id;
+  directories_by_location_[location] = node_id;
+  nodes_by_inode_[directory->second.attributes.inode_id] = node_id;
 }
 
-void NodeTable::remove_from_indexes(NodeId node_id) {
-  const DirectoryNode& node = nodes_.at(node_id);
-  erase_if_equal(nodes_by_location_, node.location, node_id);
-  erase_if_equal(nodes_by_parent_and_inode_, std::pair(node.location.parent, node.attributes.inode_id),
-                 node_id);
+// The kernel marks the node as dead, even if another mount had just exchanged the directory of that name.
+void NodeTable::retire_directory(NodeId node_id) {
+  const auto directory = directories_.find(node_id);
+  if (directory == directories_.end()) return;
+  erase_if_equal(directories_by_location_, directory->second.location, node_id);
+  erase_if_equal(nodes_by_inode_, directory->second.attributes.inode_id, node_id);
+}
+
+void NodeTable::clear_location(NodeId node_id) {
+  const auto directory = directories_.find(node_id);
+  if (directory != directories_.end())
+    erase_if_equal(directories_by_location_, std::exchange(directory->second.location, {}), node_id);
 }
 
 }  // namespace shoal

@@ -1,10 +1,10 @@
-// Maps the node ids that the kernel knows to inode ids.
+// Mirrors the inodes and directory dentries of the kernel: their ids, their permissions and their locations.
 //
-// A non-directory's node id is its inode id, possibly with kAliasBit, and needs no state. The exception is a
-// file that this mount created, which needed a node before it had an inode id.
+// A non-directory's node id is its inode id. The exception is a file that this mount created, which needed a
+// node before it had an inode id.
 // The kernel allows one dentry for each directory node. If a lookup finds that node under another parent, it
-// moves the dentry, and fails with ESTALE or ELOOP when its locks or its outdated ancestry prevent that.
-// So a directory that another mount moved to another parent gets a new node, with the same st_ino.
+// moves the dentry, and fails with ESTALE or ELOOP when its locks or its outdated ancestry prevent that. So
+// an unused directory that another mount moved gets a new node, with the same st_ino. See directory_mover.h.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,6 +13,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "client/types.h"
 
@@ -20,8 +21,10 @@ namespace shoal {
 
 using NodeId = std::uint64_t;
 
+constexpr NodeId kRootNodeId = kRootInodeId;
 // Inode ids are issued from a counter that never reaches these bits.
 constexpr NodeId kDirectoryBit = NodeId{1} << (kSlotShift - 1);
+// With an inode id: a second node of that inode, for the destination of a rename. It has no state.
 constexpr NodeId kAliasBit = NodeId{1} << (kSlotShift - 2);
 constexpr NodeId kCreatedFileBit = NodeId{1} << (kSlotShift - 3);
 
@@ -37,59 +40,79 @@ struct NodeLocation {
   }
 };
 
+struct PermissionBits {
+  static PermissionBits extract(const Attributes& inode) { return {inode.mode, inode.uid, inode.gid}; }
+
+  std::uint32_t mode = 0;
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+
+  friend bool operator==(const PermissionBits&, const PermissionBits&) = default;
+};
+
+struct NodeState {
+  InodeId inode_id = 0;
+  std::uint64_t lookup_count = 0;
+  PermissionBits sent_permissions;        // Those of the latest reply. The mode is 0 before the first.
+  bool has_installed_permissions = true;  // Otherwise the kernel may have older ones.
+};
+
 class NodeTable {
  public:
-  // Returns 0 for a node that the kernel has forgotten, or that is not bound yet.
-  [[nodiscard]] InodeId get_inode_id(NodeId node_id) const;
-  // Returns the parent in which a directory was found. The root is its own parent.
-  [[nodiscard]] InodeId get_parent_inode_id(NodeId node_id) const;
-  // Returns the directory that the kernel last saw at `location`.
-  [[nodiscard]] std::optional<NodeId> find_directory(const NodeLocation& location) const;
+  NodeTable();
 
-  // Counts one lookup of a non-directory, and returns a node other than `excluded_node_id`.
-  NodeId add_file(InodeId inode_id, NodeId excluded_node_id = 0);
+  // Returns 0 for a directory or created file that the kernel has forgotten, or that is not bound yet.
+  [[nodiscard]] InodeId get_inode_id(NodeId node_id) const;
+  // Returns null for an alias or a forgotten node. The pointer is valid until the table changes.
+  NodeState* find_state(NodeId node_id);
+  // Returns the node that a lookup of the inode returned last, or 0.
+  [[nodiscard]] NodeId find_node(InodeId inode_id) const;
+  // For a node that the table has.
+  void count_lookup(NodeId node_id) { ++nodes_.at(node_id).lookup_count; }
+  void forget_node(NodeId node_id, std::uint64_t lookup_count);
+
+  // Counts one lookup of a non-directory.
+  NodeId add_file(InodeId inode_id);
   // Returns a node with one lookup. add_file returns it only once it is bound.
   NodeId add_created_file();
   void bind_created_file(NodeId node_id, InodeId inode_id);
-  // For a node of a non-directory that the kernel already knows.
-  void count_lookup(NodeId node_id);
 
-  // Counts one lookup of the directory at `location`. With `needs_new_node`, no existing node is returned.
-  NodeId add_directory(const NodeLocation& location, const Attributes& attributes,
-                       bool needs_new_node = false);
-  // The attributes that the kernel last received for a directory node, for when servers have removed it.
+  // Counts one lookup of the directory at `location`. An existing node is reused only under the same parent.
+  NodeId add_directory(const NodeLocation& location, const Attributes& attributes);
+  // Returns a node with no lookup and no location.
+  NodeId add_unplaced_directory(const Attributes& attributes);
+  // Returns the directory that the kernel last saw at `location`.
+  [[nodiscard]] std::optional<NodeId> find_directory(const NodeLocation& location) const;
+  // Returns where the directory's dentry is. The parent is 0 for the root, and if it is not known.
+  [[nodiscard]] NodeLocation get_location(NodeId node_id) const;
+  // The root is its own parent.
+  [[nodiscard]] InodeId get_parent_inode_id(NodeId node_id) const;
+  // Returns the names from the root to a directory, unless the kernel has dropped one of their entries.
+  [[nodiscard]] std::optional<std::vector<std::string>> find_path(NodeId node_id) const;
+  // The attributes that the kernel last received for a directory node.
   [[nodiscard]] std::optional<Attributes> find_attributes(NodeId node_id) const;
   void update_attributes(NodeId node_id, const Attributes& attributes);
-  void forget_node(NodeId node_id, std::uint64_t lookup_count);
 
-  // Both mirror what the kernel does to its dentries after a successful call.
-  void remove_entry(const NodeLocation& location);
-  void move_entry(const NodeLocation& source, const NodeLocation& destination);
+  // These mirror what the kernel does to its dentries. A dentry whose entry is dropped keeps its parent.
+  void set_location(NodeId node_id, const NodeLocation& location);
+  void drop_entry(const NodeLocation& location) { directories_by_location_.erase(location); }
+  // After rmdir or a replacing rename. No lookup returns the node again.
+  void retire_directory(NodeId node_id);
+  // For a move whose result is not known yet.
+  void clear_location(NodeId node_id);
 
  private:
-  struct DirectoryNode {
+  struct Directory {
     Attributes attributes;
     NodeLocation location;
-    std::uint64_t lookup_count = 0;
   };
 
-  struct CreatedFileNode {
-    InodeId inode_id = 0;
-    std::uint64_t lookup_count = 1;
-  };
-
-  void forget_created_file(NodeId node_id, std::uint64_t lookup_count);
-  void set_location(NodeId node_id, const NodeLocation& location);
-  // Removes the index entries that refer to `node_id`.
-  void remove_from_indexes(NodeId node_id);
-
-  NodeId last_node_id_ = kDirectoryBit;
-  absl::flat_hash_map<NodeId, DirectoryNode> nodes_;
-  absl::flat_hash_map<NodeLocation, NodeId> nodes_by_location_;
-  absl::flat_hash_map<std::pair<NodeId, InodeId>, NodeId> nodes_by_parent_and_inode_;
+  NodeId last_directory_id_ = kDirectoryBit;
   NodeId last_created_file_id_ = kCreatedFileBit;
-  absl::flat_hash_map<NodeId, CreatedFileNode> created_files_;
-  absl::flat_hash_map<InodeId, NodeId> created_files_by_inode_;
+  absl::flat_hash_map<NodeId, NodeState> nodes_;
+  absl::flat_hash_map<NodeId, Directory> directories_;
+  absl::flat_hash_map<NodeLocation, NodeId> directories_by_location_;
+  absl::flat_hash_map<InodeId, NodeId> nodes_by_inode_;  // Directories and created files.
 };
 
 }  // namespace shoal

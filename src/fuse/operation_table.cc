@@ -13,14 +13,17 @@
 namespace shoal {
 namespace {
 
-FileSystem& get_file_system(fuse_req_t request) {
-  return static_cast<KernelSession*>(fuse_req_userdata(request))->get_file_system();
+KernelSession& get_session(fuse_req_t request) {
+  return *static_cast<KernelSession*>(fuse_req_userdata(request));
 }
+
+FileSystem& get_file_system(fuse_req_t request) { return get_session(request).get_file_system(); }
 
 // The arguments must own their data, because libfuse reuses its buffer for the next request.
 template <typename Operation, typename... Arguments>
 void dispatch(fuse_req_t request, Operation operation, Arguments... arguments) {
-  get_file_system(request).start_operation(request, operation, std::move(arguments)...);
+  get_file_system(request).start_operation(request, get_session(request).get_request_flags(), operation,
+                                           std::move(arguments)...);
 }
 
 void add_name_operations(fuse_lowlevel_ops& table) {
@@ -76,9 +79,6 @@ void add_inode_operations(fuse_lowlevel_ops& table) {
                      fuse_file_info* info) {
     dispatch(request, &FileSystem::set_attributes, node_id, to_attribute_changes(*values, field_mask),
              info != nullptr);
-  };
-  table.access = [](fuse_req_t request, fuse_ino_t node_id, int access_mask) {
-    dispatch(request, &FileSystem::test_access, node_id, access_mask);
   };
   table.readlink = [](fuse_req_t request, fuse_ino_t node_id) {
     dispatch(request, &FileSystem::read_symlink, node_id);

@@ -12,11 +12,10 @@ constexpr Duration kFatalSignalPollInterval = 100ms;
 
 }  // namespace
 
-Request::Request(EventLoop& loop, fuse_req_t handle, Caller caller, ThreadLookups lookups)
+Request::Request(EventLoop& loop, fuse_req_t handle, Caller caller)
     : handle_(handle),
-      thread_id_(fuse_req_ctx(handle)->pid),
+      thread_{fuse_req_ctx(handle)->pid, fuse_req_ctx(handle)->uid},
       caller_(std::move(caller)),
-      lookups_(std::move(lookups)),
       interrupt_timer_(loop) {}
 
 Request::~Request() { send_reply(fuse_reply_err, ENOTCONN); }
@@ -31,7 +30,7 @@ void Request::enable_abandonment() {
 }
 
 void Request::abandon_if_killed() {
-  if (has_fatal_signal(thread_id_)) {
+  if (has_fatal_signal(thread_.thread_id)) {
     send_reply(fuse_reply_err, EINTR);
   } else {
     interrupt_timer_.start(kFatalSignalPollInterval, [this] { abandon_if_killed(); });

@@ -4,25 +4,24 @@
 // are ignored, so that no call fails with EINTR and no mutation takes effect after its caller has ended.
 #pragma once
 
-#include "client/permissions.h"
 #include "fuse/libfuse.h"
 #include "fuse/lookup_history.h"
+#include "posix/caller.h"
 #include "runtime/event_loop.h"
 
 namespace shoal {
 
 class Request {
  public:
-  Request(EventLoop& loop, fuse_req_t handle, Caller caller, ThreadLookups lookups);
+  Request(EventLoop& loop, fuse_req_t handle, Caller caller);
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
   // Replies ENOTCONN if the mount ends before the operation.
   ~Request();
 
   [[nodiscard]] const Caller& get_caller() const { return caller_; }
-  [[nodiscard]] pid_t get_thread_id() const { return thread_id_; }
-  // The lookups that the calling thread made directly before this request.
-  [[nodiscard]] ThreadLookups& get_lookups() { return lookups_; }
+  [[nodiscard]] pid_t get_thread_id() const { return thread_.thread_id; }
+  [[nodiscard]] CallingThread get_thread() const { return thread_; }
 
   // For operations without side effects: replies EINTR if the caller is killed while the operation runs.
   void enable_abandonment();
@@ -41,9 +40,8 @@ class Request {
   void abandon_if_killed();
 
   fuse_req_t handle_;
-  pid_t thread_id_;
+  CallingThread thread_;
   Caller caller_;
-  ThreadLookups lookups_;
   Timer interrupt_timer_;
 };
 

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/capability.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -30,7 +31,7 @@ std::istringstream read_status_field(pid_t thread_id, std::string_view label) {
   return {};
 }
 
-std::uint64_t read_signal_mask(pid_t thread_id, std::string_view label) {
+std::uint64_t read_mask(pid_t thread_id, std::string_view label) {
   std::uint64_t mask = 0;
   read_status_field(thread_id, label) >> std::hex >> mask;
   return mask;
@@ -42,6 +43,12 @@ bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id) {
   std::istringstream groups = read_status_field(thread_id, "Groups:");
   const std::istream_iterator<std::uint32_t> end;
   return std::find(std::istream_iterator<std::uint32_t>(groups), end, group_id) != end;
+}
+
+bool has_file_capabilities(pid_t thread_id) {
+  constexpr std::uint64_t kCapabilities =
+      1U << CAP_CHOWN | 1U << CAP_DAC_OVERRIDE | 1U << CAP_FOWNER | 1U << CAP_FSETID;
+  return (read_mask(thread_id, "CapEff:") & kCapabilities) == kCapabilities;
 }
 
 CreatingCall find_creating_call(pid_t thread_id) {
@@ -89,10 +96,9 @@ std::optional<unsigned> find_last_cpu(pid_t thread_id) {
 }
 
 bool has_fatal_signal(pid_t thread_id) {
-  const std::uint64_t pending =
-      read_signal_mask(thread_id, "SigPnd:") | read_signal_mask(thread_id, "ShdPnd:");
+  const std::uint64_t pending = read_mask(thread_id, "SigPnd:") | read_mask(thread_id, "ShdPnd:");
   std::uint64_t harmless = 0;
-  for (const char* label : {"SigBlk:", "SigIgn:", "SigCgt:"}) harmless |= read_signal_mask(thread_id, label);
+  for (const char* label : {"SigBlk:", "SigIgn:", "SigCgt:"}) harmless |= read_mask(thread_id, label);
   for (const int signal_number : {SIGCHLD, SIGCONT, SIGURG, SIGWINCH, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU}) {
     harmless |= std::uint64_t{1} << (signal_number - 1);
   }

@@ -11,6 +11,8 @@ namespace shoal {
 
 // These return false if the thread is not visible in /proc.
 bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id);
+// True if the thread has every capability that overrides file permissions.
+bool has_file_capabilities(pid_t thread_id);
 bool has_fatal_signal(pid_t thread_id);
 bool is_runnable(pid_t thread_id);
 

@@ -137,7 +137,7 @@ TEST_F(OperationsTest, ErrorsHaveTheirErrno) {
   EXPECT_EQ(rename_onto_file(RENAME_EXCHANGE), EINVAL);
   EXPECT_EQ(try_open(first_, O_TMPFILE | O_RDWR), EOPNOTSUPP);
   EXPECT_EQ(get_errno(::fallocate(file.get(), 0, 0, 1)), EOPNOTSUPP);
-  EXPECT_EQ(get_errno(::fgetxattr(file.get(), "system.posix_acl_access", nullptr, 0)), EOPNOTSUPP);
+  EXPECT_EQ(get_errno(::fgetxattr(file.get(), "system.nfs4_acl", nullptr, 0)), EOPNOTSUPP);
 }
 
 TEST_F(OperationsTest, StatfsReportsTheNameLimit) {

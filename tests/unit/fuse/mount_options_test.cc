@@ -14,8 +14,9 @@ TEST(MountOptions, AcceptsTheListOfAnFstabLine) {
       "rw,_netdev,x-systemd.automount,config=/etc/c.toml,allow_other,noexec,relatime,connect_timeout=3s,ro",
       options));
   EXPECT_EQ(options.connect_timeout, 3s);
-  EXPECT_THAT(*make_fuse_options(options),
-              UnorderedElementsAre("ro", "allow_other", "noexec", "subtype=shoal", "fsname=/etc/c.toml"));
+  EXPECT_THAT(make_fuse_options(options),
+              UnorderedElementsAre("ro", "allow_other", "noexec", "default_permissions", "subtype=shoal",
+                                   "fsname=/etc/c.toml"));
 }
 
 TEST(MountOptions, NamesAnUnknownOption) {
@@ -26,12 +27,15 @@ TEST(MountOptions, NamesAnUnknownOption) {
 }
 
 TEST(MountOptions, EscapesCommasInTheSource) {
-  EXPECT_THAT(*make_fuse_options({.config_path = "/a,suid"}), testing::Contains("fsname=/a\\,suid"));
+  EXPECT_THAT(make_fuse_options({.config_path = "/a,suid"}), testing::Contains("fsname=/a\\,suid"));
 }
 
-TEST(MountOptions, DevicesNeedTheKernelsPermissionChecks) {
-  EXPECT_FALSE(make_fuse_options({.kernel_options = {"dev"}}));
-  EXPECT_TRUE(make_fuse_options({.kernel_options = {"dev", "default_permissions"}}));
+TEST(MountOptions, TheKernelAlwaysChecksPermissions) {
+  for (const char* option_list : {"dev", "dev,default_permissions"}) {
+    MountOptions options;
+    ASSERT_TRUE(apply_option_list(option_list, options));
+    EXPECT_THAT(make_fuse_options(options), testing::IsSupersetOf({"dev", "default_permissions"}));
+  }
 }
 
 }  // namespace

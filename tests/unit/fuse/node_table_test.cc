@@ -21,12 +21,10 @@ TEST(NodeTable, CreatedFileKeepsItsNodeUntilEveryLookupIsForgotten) {
   EXPECT_EQ(nodes.get_inode_id(node), 0);
   nodes.bind_created_file(node, inode_id);
   EXPECT_EQ(nodes.add_file(inode_id), node);
-  EXPECT_EQ(nodes.add_file(inode_id, node), inode_id);
   nodes.forget_node(node, 1);
   EXPECT_EQ(nodes.get_inode_id(node), inode_id);
   nodes.forget_node(node, 1);
   EXPECT_EQ(nodes.add_file(inode_id), inode_id);
-  EXPECT_EQ(nodes.add_file(inode_id, inode_id), inode_id | kAliasBit);
 }
 
 TEST(NodeTable, DirectoryKeepsItsNodeUnlessAnotherMountChangesItsParent) {
@@ -34,7 +32,7 @@ TEST(NodeTable, DirectoryKeepsItsNodeUnlessAnotherMountChangesItsParent) {
   const NodeId parent = nodes.add_directory({kRootInodeId, "parent"}, {.inode_id = 10});
   const NodeId node = nodes.add_directory({kRootInodeId, "a"}, {.inode_id = 11});
   EXPECT_EQ(nodes.add_directory({kRootInodeId, "b"}, {.inode_id = 11}), node);
-  nodes.move_entry({kRootInodeId, "b"}, {parent, "c"});
+  nodes.set_location(node, {parent, "c"});
   EXPECT_EQ(nodes.add_directory({parent, "c"}, {.inode_id = 11}), node);
   EXPECT_EQ(nodes.get_parent_inode_id(node), 10);
 
@@ -60,22 +58,46 @@ TEST(NodeTable, RemovedNodeIsNotReusedAndDoesNotAffectItsSuccessor) {
   NodeTable nodes;
   const NodeLocation location{kRootInodeId, "a"};
   const NodeId removed_node = nodes.add_directory(location, {.inode_id = 10});
-  nodes.remove_entry(location);
+  nodes.retire_directory(removed_node);
   const NodeId node = nodes.add_directory(location, {.inode_id = 10});
   EXPECT_NE(node, removed_node);
   nodes.forget_node(removed_node, 1);
   EXPECT_EQ(nodes.find_directory(location), node);
 }
 
+const NodeLocation kFirstName{kRootNodeId, "first"};
+const NodeLocation kSecondName{kRootNodeId, "second"};
+
 TEST(LookupHistory, IsTakenOnceAndDroppedAfterTwoGenerations) {
   LookupHistory history;
-  const auto last_thread_id = static_cast<pid_t>(2 * LookupHistory::kGenerationSize + 1);
-  for (pid_t thread_id = 1; thread_id <= last_thread_id; ++thread_id) {
-    history.store_lookups(thread_id, {.latest = {.node_id = 5}});
-  }
-  EXPECT_EQ(history.take_lookups(1).latest.node_id, 0);
-  EXPECT_EQ(history.take_lookups(last_thread_id - 1).latest.node_id, 5);
-  EXPECT_EQ(history.take_lookups(last_thread_id - 1).latest.node_id, 0);
+  const auto last_thread_id = static_cast<pid_t>(2 * LookupHistory::kCapacity + 1);
+  for (pid_t thread_id = 1; thread_id <= last_thread_id; ++thread_id)
+    history.record_lookup({thread_id}, kFirstName, 5, {});
+  EXPECT_EQ(history.take_found_node({1}, kFirstName, {}), std::nullopt);
+  EXPECT_EQ(history.take_found_node({last_thread_id - 1}, kFirstName, {}), 5);
+  EXPECT_EQ(history.take_found_node({last_thread_id - 1}, kFirstName, {}), std::nullopt);
+}
+
+TEST(LookupHistory, OnlyConsecutiveLookupsOfTwoNamesAreARename) {
+  LookupHistory history;
+  const CallingThread thread{1};
+  history.record_lookup(thread, kFirstName, 5, {});
+  EXPECT_EQ(history.find_rename_source(thread, kFirstName), 0);
+  EXPECT_EQ(history.find_rename_source({2}, kSecondName), 0);
+  EXPECT_EQ(history.find_rename_source(thread, kSecondName), 5);
+  history.record_lookup(thread, kSecondName, 5 | kAliasBit, {});
+  EXPECT_EQ(history.find_rename_source(thread, kSecondName), 5);
+  history.record_other_request(thread);
+  EXPECT_TRUE(history.is_renaming(thread));
+  EXPECT_EQ(history.find_rename_source(thread, kFirstName), 0);
+}
+
+TEST(LookupHistory, ThreadsWithoutAnIdDoNotVouchForEachOther) {
+  LookupHistory history;
+  history.record_lookup({0}, kFirstName, 5, {});
+  history.record_lookup({0}, kFirstName, 6, {});
+  EXPECT_EQ(history.take_found_node({0}, kFirstName, {}), std::nullopt);
+  EXPECT_EQ(history.take_found_node({0}, kFirstName, MonotonicTime(LookupHistory::kAmbiguityPeriod)), 6);
 }
 
 }  // namespace

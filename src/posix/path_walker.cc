@@ -1,10 +1,10 @@
-#include "c_api/path_walker.h"
+#include "posix/path_walker.h"
 
 #include <absl/strings/str_split.h>
 
 #include <climits>
 
-namespace shoal::c_api {
+namespace shoal::posix {
 namespace {
 
 constexpr int kMaxFollowedLinkCount = 40;  // As on Linux.
@@ -89,4 +89,4 @@ Task<Result<Attributes>> PathWalker::get_inode(LastSymlink last_symlink) {
   co_return *inode;
 }
 
-}  // namespace shoal::c_api
+}  // namespace shoal::posix

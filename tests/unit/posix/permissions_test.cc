@@ -1,4 +1,4 @@
-#include "client/permissions.h"
+#include "posix/permissions.h"
 
 #include <gtest/gtest.h>
 

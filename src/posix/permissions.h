@@ -1,36 +1,25 @@
 // The POSIX permission rules, as Linux applies them, with uid 0 as the only privileged user.
-// These functions do no I/O and use only the mode, uid and gid of an Attributes.
+// These functions do no I/O and use only the mode, uid, gid and access ACL of an Attributes. The checks pass
+// for an inode outside the caller's CheckScope.
 #pragma once
 
 #include <unistd.h>
 
 #include <cstdint>
-#include <functional>
 
 #include "client/types.h"
 #include "common/result.h"
+#include "posix/caller.h"
 
 namespace shoal {
-
-// The uid and gid that root acts as under a root-squash credential.
-constexpr std::uint32_t kAnonymousId = 65534;
-
-struct Caller {
-  std::uint32_t uid = 0;
-  std::uint32_t gid = 0;
-  // May be expensive, so it is called only when the result depends on it. Empty: no supplementary groups.
-  std::function<bool(std::uint32_t gid)> has_supplementary_group;
-
-  [[nodiscard]] bool is_root() const { return uid == 0; }
-  [[nodiscard]] bool is_in_group(std::uint32_t group_id) const;
-  [[nodiscard]] bool is_owner_or_root(const Attributes& inode) const { return is_root() || uid == inode.uid; }
-};
 
 // `access_mask` is a combination of R_OK, W_OK and X_OK.
 Status check_access(const Caller& caller, const Attributes& inode, int access_mask);
 
 // Returns true if `caller` may remove or rename only its own files in `directory`.
 bool is_restricted_by_sticky_bit(const Caller& caller, const Attributes& directory);
+
+bool may_set_group_id_bit(const Caller& caller, std::uint32_t group_id);
 
 // Sets the uid, the gid and the setgid bit of a `file` that `caller` creates in `directory`.
 void set_owner(const Caller& caller, const Attributes& directory, NewFile& file);

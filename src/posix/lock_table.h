@@ -7,7 +7,7 @@
 #include "client/client.h"
 #include "client/file_locks.h"
 
-namespace shoal::c_api {
+namespace shoal::posix {
 
 class LockTable {
  public:
@@ -22,4 +22,4 @@ class LockTable {
   absl::flat_hash_map<InodeId, std::weak_ptr<FileLocks>> locks_;  // None is expired.
 };
 
-}  // namespace shoal::c_api
+}  // namespace shoal::posix

@@ -6,9 +6,10 @@
 #include <vector>
 
 #include "client/client.h"
-#include "client/permissions.h"
+#include "posix/name_changes.h"
+#include "posix/permissions.h"
 
-namespace shoal::c_api {
+namespace shoal::posix {
 
 enum class LastSymlink : std::uint8_t { kFollow, kNoFollow };
 
@@ -25,9 +26,10 @@ class PathWalker {
   // False if the path is the root or ends in "." or "..". It then denotes get_directory().
   [[nodiscard]] bool has_name() const { return !name_.empty(); }
   [[nodiscard]] bool has_trailing_slash() const { return has_trailing_slash_; }
-  // Only its id, mode, uid and gid are current.
+  // Only its id and its permissions are current.
   [[nodiscard]] const Attributes& get_directory() const { return directories_.back(); }
   [[nodiscard]] Location get_location() const { return {get_directory().inode_id, name_}; }
+  [[nodiscard]] Name get_name() const { return {.directory = get_directory(), .name = name_}; }
 
  private:
   PathWalker(Client& client, const Caller& caller, const Attributes& root)
@@ -49,4 +51,4 @@ class PathWalker {
   int followed_link_count_ = 0;
 };
 
-}  // namespace shoal::c_api
+}  // namespace shoal::posix

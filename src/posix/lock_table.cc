@@ -1,6 +1,6 @@
-#include "c_api/lock_table.h"
+#include "posix/lock_table.h"
 
-namespace shoal::c_api {
+namespace shoal::posix {
 
 std::shared_ptr<FileLocks> LockTable::open_locks(InodeId inode_id) {
   if (const auto position = locks_.find(inode_id); position != locks_.end()) return position->second.lock();
@@ -19,4 +19,4 @@ Task<Status> LockTable::check_locks(InodeId inode_id) {
   co_return co_await locks->check_locks();
 }
 
-}  // namespace shoal::c_api
+}  // namespace shoal::posix

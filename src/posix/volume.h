@@ -1,17 +1,15 @@
-// The operations of a Client by path, with the permission checks that a mount makes.
+// The operations of a Client by path, with the permission checks that the kernel makes for a mount.
 // Thread safety: belongs to the Client's event loop. A string_view argument outlives the task.
 #pragma once
 
-#include "c_api/identity.h"
-#include "c_api/lock_table.h"
-#include "c_api/path_walker.h"
+#include "posix/lock_table.h"
+#include "posix/path_walker.h"
 
-namespace shoal::c_api {
+namespace shoal::posix {
 
 class Volume {
  public:
-  Volume(Client& client, Identity identity)
-      : client_(client), identity_(std::move(identity)), lock_table_(client) {}
+  Volume(Client& client, Caller caller) : client_(client), caller_(std::move(caller)), lock_table_(client) {}
 
   Task<Result<PathWalker>> walk_to_parent(std::string_view path);
   Task<Result<Attributes>> get_attributes(std::string_view path, LastSymlink last_symlink);
@@ -24,34 +22,27 @@ class Volume {
   Task<Status> truncate_file(Attributes& inode, std::uint64_t size);
   Task<Status> clear_privilege_bits(Attributes& inode);
 
-  // These use the id, mode, uid and gid of `inode`. change_attributes updates it.
+  // These use the id and the permissions of `inode`. change_attributes updates it.
   [[nodiscard]] Status check_access(const Attributes& inode, int access_mask) const;
   Task<Status> change_attributes(Attributes& inode, AttributeChanges changes);
-  // Removes the attribute if `value` is absent.
-  Task<Status> set_extended_attribute(Attributes inode, std::string name, std::optional<std::string> value,
-                                      ExtendedAttributeMode mode);
 
-  // Sets the owner of `file` and applies the umask.
+  // Sets the owner of `file`, and applies the umask or the default ACL.
   Task<Result<Attributes>> create_inode(std::string_view path, NewFile file);
-  Task<Result<Attributes>> create_inode(const Attributes& directory, std::string name, NewFile file);
   Task<Status> create_link(std::string_view old_path, std::string_view new_path);
   Task<Status> remove_file(std::string_view path);
   Task<Status> remove_directory(std::string_view path);
   Task<Status> rename_entry(std::string_view old_path, std::string_view new_path, RenameMode mode);
-  // Checks that the caller may remove or replace the walker's last component, if that exists.
-  Task<Status> check_removal(const PathWalker& walker);
 
+  [[nodiscard]] const Caller& get_caller() const { return caller_; }
   [[nodiscard]] Client& get_client() const { return client_; }
   [[nodiscard]] LockTable& get_lock_table() { return lock_table_; }
 
  private:
-  Task<Status> check_creation(const Attributes& directory, const std::string& name);
-  Task<Status> check_moved_inode(const PathWalker& source, const PathWalker& destination);
   Task<Result<Attributes>> open_existing_file(Attributes inode, int flags);
 
   Client& client_;
-  Identity identity_;
+  Caller caller_;
   LockTable lock_table_;
 };
 
-}  // namespace shoal::c_api
+}  // namespace shoal::posix

@@ -1,0 +1,241 @@
+#include "fuse/directory_mover.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "fuse/node_paths.h"
+
+namespace shoal {
+namespace {
+
+// A thread takes at most about this long from finding a dentry to its LOOKUP, and from the reply to its
+// effect.
+constexpr Duration kRevalidationDelay = 20ms;
+constexpr Duration kMaxPause = 250ms;
+
+}  // namespace
+
+DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, NodeTable& nodes)
+    : loop_(loop),
+      client_(client),
+      kernel_(kernel),
+      nodes_(nodes),
+      scanner_(loop, kernel, nodes),
+      plan_finished_(loop),
+      listener_(client.watch_directory_moves(std::bind_front(&DirectoryMover::handle_announcement, this))) {
+  tasks_.spawn(check_used_directories());
+}
+
+Task<> DirectoryMover::handle_announcement(InodeId directory_id, Location destination) {
+  const NodeId node_id = nodes_.find_node(directory_id);
+  if (node_id == 0) co_return;
+  name_hints_[directory_id] = std::move(destination.name);
+  const DirectoryUses uses = co_await scanner_.scan_uses();
+  if (!uses.used_nodes.contains(node_id) && !moves_.contains(node_id)) co_return;
+  co_await move_directory(node_id, kMoveTimeout);
+  // A lookup of the old name that was in progress may have dropped the entry again.
+  co_await restore_entry(node_id);
+}
+
+// Reading a directory's attributes also renews the watch for its announcements.
+Task<> DirectoryMover::check_used_directories() {
+  while (true) {
+    co_await sleep_for(loop_, kCheckPeriod);
+    if (!std::exchange(may_have_uses_, false)) continue;
+    const DirectoryUses uses = co_await scanner_.scan_uses();
+    may_have_uses_ |= !uses.used_nodes.empty();
+    for (const NodeId node_id : uses.used_nodes) tasks_.spawn(check_location(node_id));
+  }
+}
+
+Task<> DirectoryMover::check_location(NodeId node_id) {
+  if (!checked_nodes_.insert(node_id).second) co_return;
+  const NodeLocation location = nodes_.get_location(node_id);
+  const InodeId inode_id = nodes_.get_inode_id(node_id);
+  const Result<Attributes> attributes = co_await client_.get_attributes(inode_id);
+  if (attributes) {
+    const Location entry{nodes_.get_inode_id(location.parent), location.name};
+    const Result<Resolved> found = co_await client_.resolve(entry);
+    if (!found || found->attributes.inode_id != inode_id || nodes_.find_directory(location) != node_id)
+      co_await move_directory(node_id, kMoveTimeout);
+  }
+  checked_nodes_.erase(node_id);
+}
+
+Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const Attributes& attributes,
+                                           pid_t thread_id) {
+  may_have_uses_ = true;
+  const NodeId node_id = nodes_.find_node(attributes.inode_id);
+  const auto is_elsewhere = [&] {
+    return nodes_.get_inode_id(nodes_.find_directory(location).value_or(0)) != attributes.inode_id &&
+           nodes_.find_state(node_id) != nullptr;
+  };
+  if (!is_elsewhere()) co_return nodes_.add_directory(location, attributes);
+  name_hints_[attributes.inode_id] = location.name;
+  const DirectoryUses uses = co_await scanner_.scan_uses();
+  const bool is_needed = uses.used_nodes.contains(node_id) || moves_.contains(node_id) ||
+                         std::ranges::count(running_plan_, node_id, &Plan::value_type::second) != 0;
+  if (!is_elsewhere() || !is_needed) co_return nodes_.add_directory(location, attributes);
+  // The reply makes the kernel try the move. An own thread finds out whether it succeeded.
+  nodes_.count_lookup(node_id);
+  record_departure(node_id, location);
+  tasks_.spawn(move_directory(node_id, kMoveTimeout));
+  pause_thread(thread_id);
+  co_return node_id;
+}
+
+NodeId DirectoryMover::find_revalidated_node(const NodeLocation& location) {
+  if (const std::optional<NodeId> node_id = nodes_.find_directory(location)) return *node_id;
+  const Departure* departure = departures_.find(location);
+  const bool is_recent = departure != nullptr && (moves_.contains(departure->node_id) ||
+                                                  loop_.now() - departure->time < kRevalidationDelay);
+  return is_recent ? departure->node_id : 0;
+}
+
+Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
+  const InodeId inode_id = nodes_.get_inode_id(node_id);
+  if (inode_id == 0) co_return true;
+  const Result<Attributes> attributes = co_await client_.get_permissions(inode_id);
+  if (attributes.code() == ErrorCode::kNotFound) co_return true;
+  const DirectoryUses uses = co_await scanner_.scan_uses();
+  if (uses.used_nodes.contains(node_id)) tasks_.spawn(restore_entry(node_id));
+  if (!uses.nodes_with_mounts.contains(node_id)) co_return true;
+  // Then the caller's next attempt no longer finds the dentry at the old name.
+  co_await move_directory(node_id, kMaxPause);
+  co_await sleep_for(loop_, kRevalidationDelay);
+  co_return false;
+}
+
+Task<> DirectoryMover::restore_entry(NodeId node_id) {
+  co_await sleep_for(loop_, kRevalidationDelay);
+  co_await move_directory(node_id, kMoveTimeout);
+}
+
+NodeId DirectoryMover::answer_own_lookup(const NodeLocation& location) {
+  const auto step = std::ranges::find(running_plan_, location, &Plan::value_type::first);
+  if (step == running_plan_.end()) return nodes_.find_directory(location).value_or(0);
+  has_reached_plan_end_ |= std::next(step) == running_plan_.end();
+  record_departure(step->second, location);
+  return step->second;
+}
+
+// A move within one parent cannot fail, and it does not change "..".
+void DirectoryMover::record_departure(NodeId node_id, const NodeLocation& destination) {
+  const NodeLocation source = nodes_.get_location(node_id);
+  if (source == destination) return;
+  departures_[source] = {node_id, loop_.now()};
+  if (source.parent == destination.parent) return nodes_.set_location(node_id, destination);
+  nodes_.clear_location(node_id);
+}
+
+void DirectoryMover::pause_thread(pid_t thread_id) {
+  if (!moves_.empty()) paused_threads_.insert(thread_id);
+}
+
+Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
+  if (moves_.empty() || paused_threads_.erase(thread_id) == 0) co_return;
+  const std::shared_ptr<Move> move = moves_.begin()->second;
+  co_await move->finished.wait_for(kMaxPause);
+}
+
+Task<bool> DirectoryMover::move_directory(NodeId node_id, Duration timeout) {
+  if (!moves_.contains(node_id)) tasks_.spawn(run_move(node_id));
+  const std::shared_ptr<Move> move = moves_.at(node_id);
+  co_await move->finished.wait_for(timeout);
+  co_return move->has_succeeded;
+}
+
+Task<> DirectoryMover::run_move(NodeId node_id) {
+  const auto move = std::make_shared<Move>(loop_);
+  moves_.emplace(node_id, move);
+  // The scanner must see the mounts below the directory while their paths still resolve.
+  co_await scanner_.scan_uses();
+  const MonotonicTime deadline = loop_.now() + kMoveTimeout;
+  Backoff backoff(loop_, 200us, 20ms);
+  Status status = co_await try_move(node_id);
+  while (status.code() == ErrorCode::kStaleHandle && loop_.now() < deadline) {
+    co_await backoff.wait();
+    status = co_await try_move(node_id);
+  }
+  // A directory that was removed needs no move.
+  move->has_succeeded = status || status.code() == ErrorCode::kNotFound;
+  if (!move->has_succeeded) {
+    loop_.get_logger().warn("cannot follow the rename of directory inode {}: {}",
+                            nodes_.get_inode_id(node_id), status.error().to_string());
+  }
+  moves_.erase(node_id);
+  if (moves_.empty()) paused_threads_.clear();
+  move->finished.notify_all();
+}
+
+std::string DirectoryMover::get_name_hint(InodeId directory_id) {
+  const std::string* hint = name_hints_.find(directory_id);
+  return hint != nullptr ? *hint : nodes_.get_location(nodes_.find_node(directory_id)).name;
+}
+
+// Ancestors move first, so no step makes a dentry its own descendant.
+Task<Status> DirectoryMover::try_move(NodeId node_id) {
+  if (nodes_.find_state(node_id) == nullptr) co_return ErrorCode::kNotFound;
+  const posix::NameHint get_hint = std::bind_front(&DirectoryMover::get_name_hint, this);
+  SHOAL_CO_ASSIGN(const std::vector<posix::PathStep> steps,
+                  co_await posix::find_directory_path(client_, nodes_.get_inode_id(node_id), get_hint));
+  while (is_applying_plan_) co_await plan_finished_.wait();
+  is_applying_plan_ = true;
+  Plan plan;
+  const absl::Cleanup finish_plan = [&] {
+    for (const auto& [location, planned_id] : plan) nodes_.forget_node(planned_id, 1);
+    is_applying_plan_ = false;
+    plan_finished_.notify_all();
+  };
+  for (const posix::PathStep& step : steps) {
+    const NodeLocation location{plan.empty() ? kRootNodeId : plan.back().second, step.name};
+    const NodeId occupant = nodes_.find_directory(location).value_or(0);
+    const bool is_same_directory = nodes_.get_inode_id(occupant) == step.directory.inode_id;
+    NodeId planned_id = is_same_directory ? occupant : nodes_.find_node(step.directory.inode_id);
+    if (&step == &steps.back()) planned_id = node_id;
+    if (planned_id == 0) planned_id = nodes_.add_unplaced_directory(step.directory);
+    if (nodes_.find_state(planned_id) == nullptr) co_return ErrorCode::kNotFound;
+    nodes_.count_lookup(planned_id);
+    plan.emplace_back(location, planned_id);
+    if (occupant == 0 || occupant == planned_id) continue;
+    const DirectoryUses uses = co_await scanner_.scan_uses();
+    if (!uses.used_nodes.contains(occupant)) continue;
+    // Two nodes of one directory are in use, and only one of them can have its name.
+    if (is_same_directory) {
+      plan.back().first.name = make_private_name(planned_id);
+    } else {
+      SHOAL_CO_TRY(co_await vacate_location(occupant, plan));
+    }
+  }
+  co_return co_await apply_plan(plan);
+}
+
+Task<Status> DirectoryMover::vacate_location(NodeId node_id, Plan plan) {
+  plan.back() = {{plan.back().first.parent, make_private_name(node_id)}, node_id};
+  SHOAL_CO_TRY(co_await apply_plan(std::move(plan)));
+  tasks_.spawn(move_directory(node_id, kMoveTimeout));
+  co_return {};
+}
+
+Task<Status> DirectoryMover::apply_plan(Plan plan) {
+  std::vector<std::string> names;
+  for (const auto& [location, node_id] : plan) names.push_back(location.name);
+  running_plan_ = plan;
+  has_reached_plan_end_ = false;
+  const std::function<int()> look_up_path = [mount_point = kernel_.get_mount_point(), names] {
+    return open_names(mount_point, names) ? 0 : errno;
+  };
+  const int error_number = co_await kernel_.call(look_up_path);
+  running_plan_.clear();
+  if (error_number != 0) {
+    const Error error = make_system_error(error_number, "looking up the new path");
+    co_return Error{error_number == EACCES ? error.code : ErrorCode::kStaleHandle, error.message};
+  }
+  if (!has_reached_plan_end_) co_return Error{ErrorCode::kIo, "another mount covers the new path"};
+  for (const auto& [location, node_id] : plan) nodes_.set_location(node_id, location);
+  co_return {};
+}
+
+}  // namespace shoal

@@ -1,0 +1,93 @@
+// Moves the kernel's dentry of a directory that another mount has renamed (journal/directory-moves.md).
+//
+// The kernel resolves "..", getcwd and mount points from its dentries alone. It moves a dentry when a lookup
+// returns its node at another location, so an own thread looks up the directory's new path.
+//
+// Invariant: the GETATTR of a directory succeeds only if its dentry has the parent that the servers report.
+// The kernel sends one before it follows "..", so that holds even if this mount was stopped or cut off.
+// getcwd sends no request. It relies on the announcement of the rename, or else on the next periodic check.
+#pragma once
+
+#include <memory>
+
+#include "client/client.h"
+#include "common/generation_cache.h"
+#include "fuse/directory_uses.h"
+#include "posix/directory_path.h"
+
+namespace shoal {
+
+class DirectoryMover {
+ public:
+  static constexpr Duration kMoveTimeout = 5s;
+  static constexpr Duration kCheckPeriod = 15s;
+
+  DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, NodeTable& nodes);
+
+  // Moves the dentry to where the directory is now. Returns false if that has failed, or has not ended within
+  // `timeout`, which happens if the waiting caller holds a lock that the move needs.
+  Task<bool> move_directory(NodeId node_id, Duration timeout);
+  // A move needs the kernel's rename mutex, and does not queue for it. So during a move, a thread that has
+  // released that mutex pauses at its next GETATTR.
+  void pause_thread(pid_t thread_id);
+  Task<> wait_if_paused(pid_t thread_id);
+
+  // Counts a lookup that found a directory, and returns its node.
+  Task<NodeId> add_directory(const NodeLocation& location, const Attributes& attributes, pid_t thread_id);
+  // Returns the directory whose dentry a LOOKUP that arrives now may be revalidating, or 0.
+  NodeId find_revalidated_node(const NodeLocation& location);
+  // Call it before such a LOOKUP is answered with an error or another inode, which drops the dentry from the
+  // tree. Returns false if that would detach a mount below a directory that still exists.
+  Task<bool> may_invalidate_entry(NodeId node_id);
+
+  // Returns the node for the lookup of an own thread, or 0.
+  NodeId answer_own_lookup(const NodeLocation& location);
+
+ private:
+  // Each pair is a location and the node that belongs there, from the root on.
+  using Plan = std::vector<std::pair<NodeLocation, NodeId>>;
+
+  struct Move {
+    explicit Move(EventLoop& loop) : finished(loop) {}
+    Notifier finished;
+    bool has_succeeded = false;
+  };
+
+  struct Departure {
+    NodeId node_id = 0;
+    MonotonicTime time;
+  };
+
+  Task<> handle_announcement(InodeId directory_id, Location destination);
+  Task<> check_used_directories();
+  Task<> check_location(NodeId node_id);
+  Task<> restore_entry(NodeId node_id);
+  Task<> run_move(NodeId node_id);
+  Task<Status> apply_plan(Plan plan);
+  Task<Status> try_move(NodeId node_id);
+  // Gives the node at the last location of `plan` a private name, and then moves it in the background.
+  Task<Status> vacate_location(NodeId node_id, Plan plan);
+  // For a reply that returns the node at `destination`, on which the kernel tries to move it.
+  void record_departure(NodeId node_id, const NodeLocation& destination);
+  std::string get_name_hint(InodeId directory_id);
+
+  EventLoop& loop_;
+  Client& client_;
+  KernelCaller& kernel_;
+  NodeTable& nodes_;
+  DirectoryUseScanner scanner_;
+  absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;
+  Plan running_plan_;
+  bool has_reached_plan_end_ = false;
+  absl::flat_hash_set<pid_t> paused_threads_;
+  GenerationCache<NodeLocation, Departure> departures_{64};
+  GenerationCache<InodeId, std::string> name_hints_{256};
+  absl::flat_hash_set<NodeId> checked_nodes_;  // Those with a check_location in progress.
+  bool is_applying_plan_ = false;
+  bool may_have_uses_ = false;
+  Notifier plan_finished_;
+  TaskScope tasks_;
+  std::unique_ptr<DirectoryMoveListener> listener_;
+};
+
+}  // namespace shoal

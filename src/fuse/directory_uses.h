@@ -1,0 +1,50 @@
+// The directories whose place in the kernel's tree matters to a process: working directories, mount points,
+// and their ancestors. The kernel reports neither chdir nor mount, so they are read from /proc. Processes
+// that are outside the mount's pid namespace, or that the mount may not inspect, are not seen.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <sys/types.h>
+
+#include <filesystem>
+#include <iosfwd>
+#include <vector>
+
+#include "fuse/kernel_caller.h"
+#include "fuse/node_table.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+struct DirectoryUses {
+  absl::flat_hash_set<NodeId> used_nodes;
+  absl::flat_hash_set<NodeId> nodes_with_mounts;  // Those of them with a mount point at or below them.
+};
+
+// `text` is the content of /proc/ID/mountinfo. Returns the mount points on `device`, relative to its root.
+std::vector<std::filesystem::path> parse_mount_points(std::istream& text, dev_t device);
+
+class DirectoryUseScanner {
+ public:
+  DirectoryUseScanner(EventLoop& loop, KernelCaller& kernel, const NodeTable& nodes)
+      : loop_(loop), kernel_(kernel), nodes_(nodes), finished_(loop) {}
+
+  // Returns the result of a scan that starts after this call. Concurrent calls share scans.
+  Task<DirectoryUses> scan_uses();
+
+ private:
+  Task<> run_scan();
+  void add_with_ancestors(NodeId node_id, absl::flat_hash_set<NodeId>& node_ids) const;
+
+  EventLoop& loop_;
+  KernelCaller& kernel_;
+  const NodeTable& nodes_;
+  std::uint64_t started_count_ = 0;
+  std::uint64_t finished_count_ = 0;
+  DirectoryUses uses_;
+  absl::flat_hash_map<NodeId, MonotonicTime> mount_times_;  // When each node was last seen above a mount.
+  Notifier finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

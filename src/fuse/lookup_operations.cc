@@ -1,0 +1,72 @@
+#include "fuse/file_system.h"
+#include "fuse/node_paths.h"
+
+namespace shoal {
+
+Task<Result<Resolved>> FileSystem::resolve_name(const Caller& caller, const NodeLocation& location) {
+  SHOAL_CO_TRY(co_await check_node_access(caller, location.parent, X_OK));
+  SHOAL_CO_TRY(validate_name(location.name));
+  co_await creations_.wait_for_results(location.parent, location.name);
+  co_return co_await client_.resolve(to_location(location));
+}
+
+// The kernel looks up both names of a rename and reports success, without sending the rename, if they have
+// one node. That is wrong when another mount made the same rename between the two lookups. So the destination
+// then gets an alias, and the servers decide.
+Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
+  if (is_own_request(request)) co_return co_await look_up_for_own_thread(request, std::move(location));
+  request.enable_abandonment();
+  const CallingThread thread = request.get_thread();
+  const NodeId revalidated_id = mover_.find_revalidated_node(location);
+  const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
+  const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
+  const bool needs_alias =
+      resolved && nodes_.get_inode_id(lookup_history_.find_rename_source(thread, location)) == inode_id;
+  if (revalidated_id != 0 && (needs_alias || nodes_.get_inode_id(revalidated_id) != inode_id)) {
+    // The kernel keeps the dentry only after EINTR or ENOMEM.
+    const bool may_invalidate = co_await mover_.may_invalidate_entry(revalidated_id);
+    if (!may_invalidate) co_return ErrorCode::kInterrupted;
+    if (nodes_.find_directory(location) == revalidated_id) nodes_.drop_entry(location);
+  }
+  if (!resolved) {
+    lookup_history_.record_lookup(thread, location, 0, loop_.now());
+    co_return resolved.error();
+  }
+
+  const Attributes& attributes = resolved->attributes;
+  NodeId node_id = inode_id | kAliasBit;
+  if (!needs_alias && S_ISDIR(attributes.mode)) {
+    node_id = co_await mover_.add_directory(location, attributes, thread.thread_id);
+  } else if (!needs_alias) {
+    node_id = nodes_.add_file(inode_id);
+  }
+  // The rules for owners and sticky directories use the attributes of this reply, without a GETATTR.
+  if (!permissions_.record_permissions(node_id, attributes))
+    co_await permissions_.wait_for_installation(node_id, kLockedWaitTimeout);
+  files_.update_permissions(attributes);
+  create_conflicts_.record_found_name(thread.thread_id, location);
+  lookup_history_.record_lookup(thread, location, node_id, loop_.now());
+  reply_entry(request, node_id, attributes);
+  co_return {};
+}
+
+// An own thread walks the kernel's present tree, whatever the servers have, and so invalidates no dentry.
+Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation location) {
+  NodeId node_id = mover_.answer_own_lookup(location);
+  std::optional<Attributes> attributes = nodes_.find_attributes(node_id);
+  if (const auto retracted = retracted_creations_.find(location); retracted != retracted_creations_.end()) {
+    node_id = retracted->second;
+    attributes = creations_.find(node_id)->get_attributes();
+  } else if (const std::optional<NodeId> file_id = parse_private_name(location.name);
+             file_id && !attributes) {
+    node_id = *file_id;
+    SHOAL_CO_ASSIGN(attributes, co_await client_.get_attributes(nodes_.get_inode_id(node_id)));
+  }
+  if (!attributes || nodes_.find_state(node_id) == nullptr) co_return ErrorCode::kNotFound;
+  nodes_.count_lookup(node_id);
+  permissions_.record_permissions(node_id, *attributes);
+  reply_entry(request, node_id, *attributes);
+  co_return {};
+}
+
+}  // namespace shoal

@@ -1,0 +1,64 @@
+// Makes sure that the kernel checks permissions against a node's current mode and owner.
+//
+// The kernel discards an attribute reply if it changed the inode's attributes after sending the request, even
+// with an older reply or for a write. The permission check that sent the request then uses the old values. So
+// after a node's permissions change, an own thread refreshes them and reads them back from the kernel's
+// inode. Until then, GETATTR replies wait. Older replies that arrive afterwards are discarded by the same
+// rule.
+#pragma once
+
+#include <memory>
+
+#include "common/generation_cache.h"
+#include "fuse/kernel_caller.h"
+#include "fuse/node_table.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class PermissionInstaller {
+ public:
+  static constexpr Duration kTimeout = 2s;
+
+  PermissionInstaller(EventLoop& loop, KernelCaller& kernel, NodeTable& nodes)
+      : loop_(loop), kernel_(kernel), nodes_(nodes) {}
+
+  // Call it for the attributes of each reply but those below. Returns true if the kernel has their
+  // permissions.
+  bool record_permissions(NodeId node_id, const Attributes& attributes);
+  // For the replies to SETATTR and LINK, which the kernel applies unconditionally.
+  void record_applied_permissions(NodeId node_id, const Attributes& attributes, pid_t thread_id);
+  // Returns the owner that the kernel's inode has, if that is known. A caller who has just lost the
+  // ownership may have been checked before the installation.
+  std::optional<std::uint32_t> find_checked_uid(NodeId node_id, uid_t caller_uid);
+
+  // Starts an installation if one is needed. Returns false if it has not ended within `timeout`, which
+  // happens if the waiting caller holds a lock that the own thread needs.
+  Task<bool> wait_for_installation(NodeId node_id, Duration timeout);
+  [[nodiscard]] bool is_installing(NodeId node_id) const { return installations_.contains(node_id); }
+
+ private:
+  struct AppliedReply {
+    pid_t thread_id = 0;
+    MonotonicTime sent_at;
+  };
+
+  struct FormerOwner {
+    uid_t uid = 0;
+    MonotonicTime replaced_at;
+  };
+
+  Task<> install_permissions(NodeId node_id);
+  Task<> wait_for_applied_reply(NodeId node_id);
+  [[nodiscard]] bool needs_installation(NodeId node_id);
+
+  EventLoop& loop_;
+  KernelCaller& kernel_;
+  NodeTable& nodes_;
+  GenerationCache<NodeId, AppliedReply> applied_replies_{1024};
+  GenerationCache<NodeId, FormerOwner> former_owners_{1024};
+  absl::flat_hash_map<NodeId, std::shared_ptr<Notifier>> installations_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

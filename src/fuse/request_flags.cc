@@ -1,0 +1,45 @@
+#include "fuse/request_flags.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+
+#include <cstring>
+
+namespace shoal {
+namespace {
+
+void remove_setxattr_extension(fuse_buf& request) {
+  constexpr std::size_t kBegin = sizeof(fuse_in_header) + FUSE_COMPAT_SETXATTR_IN_SIZE;
+  constexpr std::size_t kEnd = sizeof(fuse_in_header) + sizeof(fuse_setxattr_in);
+  char* const bytes = static_cast<char*>(request.mem);
+  std::memmove(bytes + kBegin, bytes + kEnd, request.size - kEnd);
+  request.size -= kEnd - kBegin;
+  static_cast<fuse_in_header*>(request.mem)->len = request.size;
+}
+
+}  // namespace
+
+RequestFlags extract_request_flags(fuse_buf& request) {
+  const auto* header = static_cast<const fuse_in_header*>(request.mem);
+  const void* body = header + 1;
+  RequestFlags flags{.is_lookup = header->opcode == FUSE_LOOKUP};
+  if (header->opcode == FUSE_WRITE) {
+    const auto* write = static_cast<const fuse_write_in*>(body);
+    flags.keeps_privilege_bits = (write->write_flags & FUSE_WRITE_KILL_SUIDGID) == 0;
+    if ((write->write_flags & FUSE_WRITE_CACHE) == 0) flags.written_node_id = header->nodeid;
+  } else if (header->opcode == FUSE_SETATTR) {
+    const std::uint32_t fields = static_cast<const fuse_setattr_in*>(body)->valid;
+    if ((fields & FATTR_SIZE) != 0) flags.keeps_privilege_bits = (fields & FATTR_KILL_SUIDGID) == 0;
+  } else if (header->opcode == FUSE_OPEN) {
+    const auto* open = static_cast<const fuse_open_in*>(body);
+    if ((open->flags & O_TRUNC) != 0)
+      flags.keeps_privilege_bits = (open->open_flags & FUSE_OPEN_KILL_SUIDGID) == 0;
+  } else if (header->opcode == FUSE_SETXATTR) {
+    const auto* set = static_cast<const fuse_setxattr_in*>(body);
+    flags.keeps_privilege_bits = (set->setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) == 0;
+    remove_setxattr_extension(request);
+  }
+  return flags;
+}
+
+}  // namespace shoal

@@ -1,0 +1,22 @@
+// The fields of a kernel request that libfuse 3.14 does not pass on.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "fuse/libfuse.h"
+
+namespace shoal {
+
+struct RequestFlags {
+  bool is_lookup = false;
+  // The node of a WRITE from a system call, or 0.
+  std::uint64_t written_node_id = 0;
+  // Present in the requests that can clear setuid or setgid. See Caller.
+  std::optional<bool> keeps_privilege_bits;
+};
+
+// Also converts a SETXATTR from the format of FUSE_SETXATTR_EXT to the one that libfuse reads.
+RequestFlags extract_request_flags(fuse_buf& request);
+
+}  // namespace shoal

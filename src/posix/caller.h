@@ -1,0 +1,42 @@
+// The user on whose behalf an operation runs, and the checks that a kernel has already made for that user.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "client/types.h"
+
+namespace shoal {
+
+// The uid and gid that root acts as under a root-squash credential.
+constexpr std::uint32_t kAnonymousId = 65534;
+
+// The inodes whose permissions this layer checks. A kernel has checked those of the others.
+enum class CheckScope : std::uint8_t { kAllInodes, kInodesOfRoot, kNoInodes };
+
+// The two functions may be expensive, so they are called only when a result depends on them.
+struct Caller {
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::function<bool(std::uint32_t gid)> has_supplementary_group;  // Empty: none.
+  std::function<bool()> has_capabilities;                          // Asked of uid 0. Empty: it has them.
+  // A kernel's verdict on whether the operation keeps setuid and setgid, which takes CAP_FSETID.
+  std::optional<bool> keeps_privilege_bits;
+  std::uint32_t umask = 0;
+  bool is_read_only = false;
+  CheckScope check_scope = CheckScope::kAllInodes;
+
+  [[nodiscard]] bool is_root() const { return uid == 0 && (!has_capabilities || has_capabilities()); }
+  [[nodiscard]] bool is_in_group(std::uint32_t group_id) const;
+  [[nodiscard]] bool is_owner_or_root(const Attributes& inode) const { return uid == inode.uid || is_root(); }
+  [[nodiscard]] bool may_keep_privilege_bits() const;
+  [[nodiscard]] bool needs_check(const Attributes& inode) const;
+};
+
+// For an inode or an owner that has changed since the kernel's check.
+Caller discard_kernel_checks(Caller caller);
+// Applies a root-squash credential. The kernel's checks no longer count where user or group 0 can matter.
+Caller squash_root(Caller caller);
+
+}  // namespace shoal
