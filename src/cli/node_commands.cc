@@ -62,7 +62,8 @@ Status run_node(const NodeSettings& settings, Options options) {
   } else {
     spdlog::error("no restart will have proof that the disk is current: {}", host_memory.error().to_string());
   }
-  TcpTransport transport(loop, std::move(tls_context));
+  TcpTransport transport(loop, std::move(tls_context),
+                         {.admission_budget_bytes = std::min(settings.memory / 2, kMaxAdmissionBudget)});
   SHOAL_TRY(wait_for_release(ErrorCode::kUnavailable, [&] { return transport.listen(settings.listen); }));
 
   options.address = settings.advertise;
@@ -70,8 +71,9 @@ Status run_node(const NodeSettings& settings, Options options) {
   options.on_fatal_error = exit_on_storage_failure;
   options.replica.sample_loop_usage = [&loop] { return sample_loop_usage(loop); };
   SHOAL_ASSIGN(const auto server, Server::open(loop, *disk, *index_factory, transport, std::move(options)));
-  const auto collect_metrics = [&server](MetricSnapshot& snapshot) {
+  const auto collect_metrics = [&server, &transport](MetricSnapshot& snapshot) {
     collect_node_metrics(*server, snapshot);
+    collect_admission_metrics(transport.get_admission_statistics(), snapshot);
   };
   SHOAL_ASSIGN(const auto metrics, MetricsEndpoint::open(loop, settings.metrics_address, collect_metrics));
   spdlog::info("started: pid={} address={} data_directory={}", ::getpid(), settings.advertise,

@@ -9,7 +9,7 @@ namespace {
 // Fractions of the budget.
 constexpr std::size_t kReserveDivisor = 8;  // For each TransferClass.
 constexpr std::size_t kWindowDivisor = 2;   // For all windows.
-constexpr std::size_t kTransitDivisor = 2;  // For the transfers that wait for one caller.
+constexpr std::size_t kTransitDivisor = 2;  // Of the rest, for the transfers that wait for one caller.
 
 constexpr Duration kTickInterval = 250ms;
 // Outlasts the caller's term by the time that its last request may take to arrive.
@@ -204,7 +204,8 @@ void AdmissionController::set_window_usage(Account& account, std::size_t window_
 }
 
 void AdmissionController::update_queue(Account& account) {
-  const bool is_eligible = !account.is_polled && account.transit_bytes < budget_bytes_ / kTransitDivisor;
+  const bool is_eligible =
+      !account.is_polled && account.transit_bytes < get_grantable_bytes() / kTransitDivisor;
   for (const TransferClass transfer_class : kTransferClasses) {
     const Flow& flow = account.flows[transfer_class];
     if (flow.waiting_call_ids.empty()) continue;
@@ -222,12 +223,14 @@ void AdmissionController::suspend_timeout(const Account& account, std::uint64_t 
     owner_.send_signal(account.connection_id, {SignalKind::kQueued, call_id});
 }
 
+std::size_t AdmissionController::get_grantable_bytes() const {
+  return budget_bytes_ - std::min<std::size_t>(statistics_.window_bytes, budget_bytes_ / kWindowDivisor);
+}
+
 void AdmissionController::admit_transfers() {
-  const std::size_t limit_bytes =
-      budget_bytes_ - std::min<std::size_t>(statistics_.window_bytes, budget_bytes_ / kWindowDivisor);
-  while (const std::optional<AdmissionQueue::FlowId> flow_id = queue_.find_next_flow(limit_bytes)) {
+  while (const std::optional<AdmissionQueue::FlowId> flow_id = queue_.find_next_flow(get_grantable_bytes())) {
     Account& account = accounts_.at(flow_id->connection_id);
-    if (tick_ - account.input_tick <= kPollTickCount) {
+    if (try_skip_poll(account)) {
       const std::uint64_t call_id = *account.flows[flow_id->transfer_class].waiting_call_ids.begin();
       admit_transfer(account, call_id, account.transfers.at(call_id));
     } else if (recent_poll_count_ < kMaxPollsPerInterval) {
@@ -254,8 +257,8 @@ void AdmissionController::admit_transfer(Account& account, std::uint64_t call_id
     if (was_suspended) owner_.send_signal(account.connection_id, {SignalKind::kGrant, call_id});
     return;
   }
-  set_stage(account, transfer, Stage::kReceiving);
   const auto window_size = static_cast<std::uint32_t>(grant_window(account, transfer.requested_window_size));
+  set_stage(account, transfer, Stage::kReceiving);
   owner_.send_signal(account.connection_id,
                      {.kind = SignalKind::kGrant, .call_id = call_id, .window_size = window_size});
 }
@@ -269,6 +272,17 @@ std::size_t AdmissionController::grant_window(Account& account, std::size_t requ
   set_window_usage(account, window_size, account.unoffered_bytes);
   account.window_tick = tick_;
   return window_size;
+}
+
+// Others pass a connection during its poll. One at a time is exempt, so that this cannot happen every time.
+bool AdmissionController::try_skip_poll(const Account& account) {
+  const auto is_silent = [this](const Account& other) { return tick_ - other.input_tick > kPollTickCount; };
+  if (!is_silent(account)) return true;
+  const auto previous = accounts_.find(unpolled_connection_id_);
+  if (previous != accounts_.end() && is_silent(previous->second) && previous->second.has_admitted_transfers())
+    return false;
+  unpolled_connection_id_ = account.connection_id;
+  return true;
 }
 
 void AdmissionController::poll_connection(Account& account) {
@@ -311,7 +325,7 @@ void AdmissionController::check_transfers(Account& account) {
              kReplyStallTickCount) {
     remove_transfer(account, *reply_ids.begin());
   }
-  if (account.is_closed || account.transfers.size() == account.waiting_count) return;
+  if (account.is_closed || !account.has_admitted_transfers()) return;
   for (auto& [call_id, transfer] : account.transfers) {
     if (transfer.stage == Stage::kServing && !transfer.is_admitted && transfer.size > kBaseWindowSize &&
         tick_ - transfer.arrival_tick > kSlowRequestTickCount) {

@@ -2,9 +2,9 @@
 // I/O. docs/admission.md has the protocol and the bound on memory.
 //
 // A request holds budget from its grant until its reply, and a reply from before it is read until the caller
-// confirms its arrival. Budget goes only to connections with recent input, and a connection that holds budget
-// and falls silent is closed while others wait.
-// Time is counted in ticks, so that a pause of this process closes nothing.
+// confirms its arrival. Silent connections are polled before they get budget, and a connection that holds
+// budget and falls silent is closed while others wait. Time is counted in ticks, so that a pause of this
+// process closes nothing.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -71,6 +71,7 @@ class AdmissionController : public std::enable_shared_from_this<AdmissionControl
   // Exists only for a connection with recent transfers.
   struct Account {
     [[nodiscard]] std::size_t get_window_charge() const { return std::max(window_size, unoffered_bytes); }
+    [[nodiscard]] bool has_admitted_transfers() const { return transfers.size() > waiting_count; }
 
     ConnectionId connection_id = 0;
     absl::btree_map<std::uint64_t, Transfer> transfers;  // By call id.
@@ -96,10 +97,14 @@ class AdmissionController : public std::enable_shared_from_this<AdmissionControl
   void update_queue(Account& account);
   void suspend_timeout(const Account& account, std::uint64_t call_id, Transfer& transfer);
 
+  // The part of the budget that windows do not take.
+  [[nodiscard]] std::size_t get_grantable_bytes() const;
   void admit_transfers();
   void admit_transfer(Account& account, std::uint64_t call_id, Transfer& transfer);
   // Returns the new size of the window, or 0 if it stays as it is.
   std::size_t grant_window(Account& account, std::size_t requested_size);
+  // False if `account` must answer a poll before it gets budget.
+  bool try_skip_poll(const Account& account);
   void poll_connection(Account& account);
 
   void schedule_tick();
@@ -114,7 +119,8 @@ class AdmissionController : public std::enable_shared_from_this<AdmissionControl
   AdmissionStatistics statistics_;
   std::uint64_t tick_ = 0;
   std::uint64_t reply_admission_tick_ = 0;
-  Timer tick_timer_;  // Runs while there are accounts.
+  Timer tick_timer_;                         // Runs while there are accounts.
+  ConnectionId unpolled_connection_id_ = 0;  // The last silent connection that got budget without a poll.
   std::size_t recent_poll_count_ = 0;
   Timer poll_timer_;
 };

@@ -3,9 +3,11 @@
 #include <array>
 #include <optional>
 
+#include "rpc/admission_signal.h"
 #include "rpc/message_codec.h"
 #include "server/arena_message.h"
 #include "server/read_operations.h"
+#include "server/reply_size.h"
 #include "server/request_validation.h"
 #include "server/set_leader.h"
 
@@ -136,7 +138,8 @@ class ReplicaSetService final : public SetService {
     if (status)
       status =
           validate_request(*request, message.payloads, peer.role, transport_.get_loop().get_wall_time_ns());
-    if (status && should_hold_probe(*request)) co_await leading_started_.wait_for(kMaxProbeWait);
+    if (status && should_hold_probe(*request))
+      co_await leading_started_.wait_for(request->ping().is_long_poll() ? kLongPollDuration : kMaxProbeWait);
     if (status) status = check_recipient(*request);
     if (!status) co_return send_refusal(context, *request, status);
 
@@ -144,7 +147,13 @@ class ReplicaSetService final : public SetService {
     const int operation = request->operation_case();
     ++request_counts_[operation];
     if (request->has_read_blobs())
-      co_return blob_read_tasks_.spawn(serve_blobs(std::move(context), request->read_blobs()));
+      co_return blob_read_tasks_.spawn(serve_blobs(peer, std::move(context), *request));
+    if (may_have_large_reply(*request)) {
+      // A read must not hold budget while it waits for a lease or a transaction.
+      status = co_await leader_->admit_read(*request);
+      if (status) status = co_await admit_reply(peer, *request);
+      if (!status) co_return send_refusal(context, *request, status);
+    }
     SetReply reply;
     co_await leader_->handle_request(peer.connection_id, *request, std::move(message.payloads), reply);
     send_reply(context, reply);
@@ -179,9 +188,19 @@ class ReplicaSetService final : public SetService {
     send_reply(context, reply);
   }
 
-  Task<> serve_blobs(ReplyContext context, pb::BlobRangeList blobs) {
+  Task<Status> admit_reply(Peer peer, const pb::SetRequest& request) {
+    const std::size_t size = estimate_reply_size(machine_.get_state(), request);
+    if (size <= kBaseWindowSize) co_return {};
+    const bool is_admitted = co_await transport_.admit_reply(peer, size);
+    if (is_admitted) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "the reply was not admitted: size={}", size);
+  }
+
+  Task<> serve_blobs(Peer peer, ReplyContext context, pb::SetRequest request) {
     SetReply reply;
-    const Status status = co_await read_blobs(machine_.get_state().store, blobs, reply.payloads);
+    Status status = co_await admit_reply(peer, request);
+    if (status)
+      status = co_await read_blobs(machine_.get_state().store, request.read_blobs(), reply.payloads);
     if (!status) reply = make_reply(status);
     send_reply(context, reply);
   }

@@ -167,6 +167,7 @@ void Cluster::start_node(Node& node) {
 
 Status Cluster::open_server(Node& node) {
   simulator::Process& process = node.machine.get_process();
+  process.get_transport().set_admission_budget(options_.storage.memory_bytes / 2);
   const auto open = [&]<typename Server>(Server*& server, auto options) -> Status {
     options.address = node.get_address();
     options.config_addresses = config_addresses_;

@@ -20,7 +20,7 @@ using HostMemoryImage = std::array<std::uint64_t, HostMemory::kWordCount>;
 class Process {
  public:
   SimulatedEventLoop& get_loop() { return loop_; }
-  Transport& get_transport() { return transport_; }
+  SimulatedTransport& get_transport() { return transport_; }
   Disk& get_disk() { return disk_; }
   IndexFactory& get_index_factory() { return disk_; }
 

@@ -113,4 +113,25 @@ void collect_node_metrics(const ConfigServer& server, MetricSnapshot& snapshot) 
   }
 }
 
+void collect_admission_metrics(const AdmissionStatistics& statistics, MetricSnapshot& snapshot) {
+  snapshot.add_gauge("shoal_admission_budget_bytes", "Budget for the file content of requests and replies",
+                     statistics.budget_bytes);
+  snapshot.add_gauge("shoal_admission_admitted_bytes",
+                     "Bytes of the admitted requests and replies in progress", statistics.admitted_bytes);
+  snapshot.add_gauge("shoal_admission_window_bytes",
+                     "Bytes of the granted windows, and of requests sent without an offer",
+                     statistics.window_bytes);
+  snapshot.add_gauge("shoal_admission_waiting_transfers", "Requests and replies that wait for admission",
+                     statistics.waiting_count);
+  snapshot.add_gauge("shoal_admission_waiting_bytes", "Bytes that wait for admission",
+                     statistics.waiting_bytes);
+  snapshot.add_counter("shoal_admission_transfers_total", "Requests and replies admitted",
+                       statistics.admission_count);
+  snapshot.add_counter("shoal_admission_delayed_transfers_total",
+                       "Requests and replies that had to wait for admission", statistics.delayed_count);
+  snapshot.add_counter("shoal_admission_stalled_connections_total",
+                       "Connections closed because they held budget and were silent",
+                       statistics.stalled_connection_count);
+}
+
 }  // namespace shoal

@@ -9,5 +9,6 @@ namespace shoal {
 
 void collect_node_metrics(const StorageServer& server, MetricSnapshot& snapshot);
 void collect_node_metrics(const ConfigServer& server, MetricSnapshot& snapshot);
+void collect_admission_metrics(const AdmissionStatistics& statistics, MetricSnapshot& snapshot);
 
 }  // namespace shoal
