@@ -1,6 +1,7 @@
 // Client::create and Client::link.
 #include "client/client.h"
 #include "client/steps.h"
+#include "routing/reachability.h"
 
 namespace shoal {
 namespace {
@@ -18,32 +19,41 @@ pb::NewInode make_new_inode(const NewFile& file) {
   return inode;
 }
 
+std::vector<Bytes> make_payloads(const NewFile& file) {
+  if (file.content.empty()) return {};
+  return {file.content};
+}
+
 // The inode goes into the slot of its entry, in one log entry.
 Task<Status> create_in_entry_slot(Transaction& transaction, pb::EntryName name, const NewFile& file,
                                   pb::Attributes& attributes) {
   std::vector<pb::Step> steps(1);
   *steps[0].mutable_create_entry()->mutable_name() = std::move(name);
   *steps[0].mutable_create_entry()->mutable_inode() = make_new_inode(file);
-  std::vector<Bytes> payloads;
-  if (!file.content.empty()) payloads.push_back(file.content);
-  SHOAL_CO_TRY(co_await transaction.commit(std::move(steps), std::move(payloads)));
+  SHOAL_CO_TRY(co_await transaction.commit(std::move(steps), make_payloads(file)));
   attributes = transaction.get_outcome().attributes();
   co_return {};
 }
 
-// A subdirectory of a narrow directory gets a random home, or a whole tree would share one slot.
-Task<Status> create_directory_elsewhere(Transaction& transaction, pb::EntryName name, const NewFile& file,
-                                        pb::Attributes& attributes) {
+// Fails with kNeedsTransaction if the owner of `slot` is unreachable. Should that set still prepare the
+// inode, it finds the transaction uncommitted and removes the inode.
+Task<Status> create_in_other_slot(Transaction& transaction, Slot slot, pb::EntryName name,
+                                  const NewFile& file, pb::Attributes& attributes) {
   transaction.set_decision_slot(get_entry_slot(name));
   pb::Step step;
   pb::Step::CreateDirectory& create = *step.mutable_create_directory();
-  create.set_home_slot(transaction.get_session().get_loop().generate_random() % kSlotCount);
+  create.set_home_slot(slot);
   create.set_parent_id(name.directory_id());
   *create.mutable_inode() = make_new_inode(file);
-  SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
+  const Status status =
+      co_await run_while_reachable(transaction.get_session().router, SlotSet(Interval{slot, slot + 1}),
+                                   transaction.prepare(std::move(step), make_payloads(file)));
+  if (status.code() == ErrorCode::kUnavailable) co_return ErrorCode::kNeedsTransaction;
+  SHOAL_CO_TRY(status);
   attributes = transaction.get_outcome().attributes();
-  SHOAL_CO_TRY(
-      co_await transaction.commit({make_insert_entry(std::move(name), attributes.inode_id(), S_IFDIR)}));
+  SHOAL_CO_TRY(co_await transaction.commit(
+      {make_insert_entry(std::move(name), attributes.inode_id(), file.mode & S_IFMT)}));
+  if (!S_ISDIR(file.mode)) co_return {};
   const auto commit_time = static_cast<std::int64_t>(transaction.get_outcome().decision().timestamp());
   attributes.set_access_time(commit_time);
   attributes.set_modification_time(commit_time);
@@ -61,12 +71,21 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
                          kChunkSize, file.mode, file.content.size());
   }
   pb::Attributes attributes;
-  SHOAL_CO_TRY(co_await Transaction::run(*session_, [&](Transaction& transaction) {
+  InodePlacer placer(session_->router, session_->placement_refusals);
+  const auto plan = [&](Transaction& transaction) -> Task<Status> {
     pb::EntryName name = session_->make_entry_name(location);
-    return S_ISDIR(file.mode) && !name.wide()
-               ? create_directory_elsewhere(transaction, std::move(name), file, attributes)
-               : create_in_entry_slot(transaction, std::move(name), file, attributes);
-  }));
+    // A subdirectory of a narrow directory gets a random home, or a whole tree would share one slot.
+    SHOAL_CO_ASSIGN(const InodePlacement placement,
+                    placer.choose_placement(get_entry_slot(name), !S_ISDIR(file.mode) || name.wide()));
+    if (placement.has_alternative) transaction.offer_placement_alternative();
+    Task<Status> creation =
+        placement.is_with_entry
+            ? create_in_entry_slot(transaction, std::move(name), file, attributes)
+            : create_in_other_slot(transaction, placement.slot, std::move(name), file, attributes);
+    const Status status = co_await creation;
+    co_return placer.record_result(placement, status.code()) ? ErrorCode::kNeedsTransaction : status;
+  };
+  SHOAL_CO_TRY(co_await Transaction::run(*session_, plan));
   co_return session_->import_attributes(attributes);
 }
 

@@ -7,6 +7,7 @@
 #include "namespace/block_map.h"
 #include "namespace/file_data.h"
 #include "namespace/records.h"
+#include "namespace/slot_balance.h"
 
 namespace shoal {
 namespace {
@@ -112,8 +113,9 @@ void change_link_count(SetState& state, InodeId inode_id, int difference, Timest
     if (is_directory(inode) || attributes.link_count() == 0) return;
     attributes.set_link_count(attributes.link_count() + difference);
     update_change_time(attributes, timestamp);
-    if (attributes.link_count() == 0)
-      state.store.put(make_key(Table::kOrphan, state.get_clock(), inode_id), {});
+    if (attributes.link_count() != 0) return;
+    state.store.put(make_key(Table::kOrphan, state.get_clock(), inode_id), {});
+    record_inode_count_change(state, inode_id, false, -1);
   });
 }
 

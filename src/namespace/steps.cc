@@ -4,8 +4,10 @@
 #include "layout/protocol_limits.h"
 #include "namespace/entries.h"
 #include "namespace/extents.h"
+#include "namespace/file_data.h"
 #include "namespace/inodes.h"
 #include "namespace/leases.h"
+#include "namespace/slot_balance.h"
 
 namespace shoal {
 namespace {
@@ -97,16 +99,22 @@ Status check_link_step(SetState& state, InodeId inode_id, bool is_added, StepCon
   return {};
 }
 
+void store_new_inode(SetState& state, pb::Inode& inode, std::uint32_t payload_size) {
+  const InodeId inode_id = inode.attributes().inode_id();
+  if (payload_size != 0) {
+    write_payload(state, get_slot(inode_id), *inode.mutable_first_chunk(), {0, payload_size});
+    inode.mutable_attributes()->set_size(payload_size);
+  }
+  put_inode(state, inode);
+  record_inode_count_change(state, inode_id, is_directory(inode), 1);
+}
+
 void create_entry(SetState& state, const pb::Step::CreateEntry& step, StepContext& context,
                   Timestamp timestamp) {
   const Slot slot = get_entry_slot(step.name());
   pb::Inode inode =
       make_inode(state, state.allocate_inode_id(slot), step.name().directory_id(), step.inode(), timestamp);
-  if (context.payload_size != 0) {
-    write_payload(state, slot, *inode.mutable_first_chunk(), {0, context.payload_size});
-    inode.mutable_attributes()->set_size(context.payload_size);
-  }
-  put_inode(state, inode);
+  store_new_inode(state, inode, context.payload_size);
   pb::Entry entry;
   entry.set_inode_id(inode.attributes().inode_id());
   entry.set_file_type(step.inode().mode() & S_IFMT);
@@ -144,6 +152,7 @@ void set_parent(SetState& state, const pb::Step::SetParent& step) {
 void remove_directory(SetState& state, InodeId directory_id) {
   state.store.remove(make_inode_key(directory_id));
   state.widening_candidates.erase(directory_id);
+  record_inode_count_change(state, directory_id, true, -1);
 }
 
 }  // namespace
@@ -195,8 +204,10 @@ void apply_step(SetState& state, const pb::Step& step, StepContext& context, Tim
       return remove_entry(state, step.remove_entry(), timestamp);
     case pb::Step::kCreateDirectory: {
       const pb::Step::CreateDirectory& create = step.create_directory();
-      return put_inode(
-          state, make_inode(state, create.directory_id(), create.parent_id(), create.inode(), timestamp));
+      if (!S_ISDIR(create.inode().mode())) return;
+      pb::Inode inode =
+          make_inode(state, create.directory_id(), create.parent_id(), create.inode(), timestamp);
+      return store_new_inode(state, inode, 0);
     }
     case pb::Step::kRemoveDirectory:
       return remove_directory(state, step.remove_directory());
@@ -210,6 +221,22 @@ void apply_step(SetState& state, const pb::Step& step, StepContext& context, Tim
     case pb::Step::ACTION_NOT_SET:
       return;
   }
+}
+
+void prepare_inode(SetState& state, pb::Step::CreateDirectory& step, StepContext& context) {
+  step.set_directory_id(state.allocate_inode_id(step.home_slot() % kSlotCount));
+  pb::Inode inode = make_inode(state, step.directory_id(), step.parent_id(), step.inode(), state.get_clock());
+  if (!is_directory(inode)) store_new_inode(state, inode, context.payload_size);
+  *context.outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
+}
+
+void abort_step(SetState& state, const pb::Step& step) {
+  if (!step.has_create_directory()) return;
+  const InodeId inode_id = step.create_directory().directory_id();
+  Result<pb::Inode> inode = get_inode(state, inode_id);
+  if (!inode) return;
+  remove_file(state, *std::move(inode));
+  record_inode_count_change(state, inode_id, false, -1);
 }
 
 void touch_renamed_inode(SetState& state, StepContext& context) {

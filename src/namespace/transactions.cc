@@ -1,7 +1,6 @@
 #include "namespace/transactions.h"
 
 #include "common/safety_rule.h"
-#include "namespace/inodes.h"
 #include "namespace/steps.h"
 
 namespace shoal {
@@ -53,9 +52,10 @@ Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t 
   return {};
 }
 
-Status prepare_step(SetState& state, const pb::Prepare& request, pb::Outcome& outcome) {
+Status prepare_step(SetState& state, const pb::Prepare& request, std::uint32_t payload_size,
+                    pb::Outcome& outcome) {
   const Slot slot = get_step_slot(request.step());
-  StepContext context{.outcome = outcome};
+  StepContext context{.outcome = outcome, .payload_size = payload_size};
   const bool is_parallel = request.transaction().has_peer_slot();
   if (is_parallel) SHOAL_TRY(check_undecided(state, request.transaction()));
   SHOAL_TRY(check_step(state, request.step(), context));
@@ -68,13 +68,8 @@ Status prepare_step(SetState& state, const pb::Prepare& request, pb::Outcome& ou
   *intent.mutable_transaction() = request.transaction();
   *intent.mutable_step() = request.step();
   intent.set_prepared_at(state.get_clock());
-  if (request.step().has_create_directory()) {
-    pb::Step::CreateDirectory& create = *intent.mutable_step()->mutable_create_directory();
-    create.set_directory_id(state.allocate_inode_id(slot));
-    *outcome.mutable_attributes() =
-        make_inode(state, create.directory_id(), create.parent_id(), create.inode(), state.get_clock())
-            .attributes();
-  }
+  if (request.step().has_create_directory())
+    prepare_inode(state, *intent.mutable_step()->mutable_create_directory(), context);
   state.transactions.add_intent(slot, request.step_index(), std::move(intent));
   return {};
 }
@@ -83,7 +78,10 @@ void resolve_intents(SetState& state, const pb::Resolve& request) {
   for (const pb::Resolution& resolution : request.resolutions()) {
     for (const pb::Intent& intent :
          state.transactions.take_intents(resolution.slot(), get_transaction_id(resolution))) {
-      if (!resolution.committed()) continue;
+      if (!resolution.committed()) {
+        abort_step(state, intent.step());
+        continue;
+      }
       pb::Outcome unused_outcome;
       StepContext context{.outcome = unused_outcome};
       apply_step(state, intent.step(), context, resolution.timestamp());

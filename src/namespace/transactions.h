@@ -20,7 +20,8 @@ namespace shoal {
 // Fails with kConflict if the transaction was aborted, or if this set does not own the slot of every step.
 Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t payload_size,
                      pb::Outcome& outcome);
-Status prepare_step(SetState& state, const pb::Prepare& request, pb::Outcome& outcome);
+Status prepare_step(SetState& state, const pb::Prepare& request, std::uint32_t payload_size,
+                    pb::Outcome& outcome);
 void resolve_intents(SetState& state, const pb::Resolve& request);
 void record_commit(SetState& state, const pb::Transaction& transaction, Timestamp timestamp,
                    absl::Span<const std::uint32_t> participant_slots);

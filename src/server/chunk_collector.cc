@@ -7,6 +7,7 @@
 #include "namespace/file_data.h"
 #include "namespace/inodes.h"
 #include "namespace/records.h"
+#include "routing/reachability.h"
 
 namespace shoal {
 namespace {
@@ -141,7 +142,10 @@ Task<Status> ChunkCollector::trim_chunks(pb::TrimChunks trim, IntervalSet chunk_
     for (ChunkIndex index = interval.begin; index < interval.end; ++index) {
       chunks.emplace(get_chunk_slot(trim.inode_id(), index), index);
       if (--remaining_count != 0 && chunks.size() < kChunkBatchSize) continue;
-      SHOAL_CO_TRY(co_await context_.router.call_item_owners(chunks, request, add_chunk));
+      SlotSet slots;
+      for (const auto& [slot, chunk_index] : chunks) slots.add(slot);
+      SHOAL_CO_TRY(co_await run_while_reachable(
+          context_.router, std::move(slots), context_.router.call_item_owners(chunks, request, add_chunk)));
       chunks.clear();
     }
   }
@@ -149,6 +153,8 @@ Task<Status> ChunkCollector::trim_chunks(pb::TrimChunks trim, IntervalSet chunk_
 }
 
 Task<Status> ChunkCollector::trim_slots(pb::TrimChunks trim, SlotSet slots) {
+  // Each round during an outage would otherwise repeat the batches that precede the failed set's.
+  if (has_unreachable_owner(context_.router, slots)) co_return ErrorCode::kUnavailable;
   pb::SetRequest request;
   *request.mutable_trim_chunks() = std::move(trim);
   std::uint64_t remaining_count = slots.count_values();
@@ -159,7 +165,8 @@ Task<Status> ChunkCollector::trim_slots(pb::TrimChunks trim, SlotSet slots) {
       if (--remaining_count % kSlotBatchSize != 0) continue;
       Status status;
       do {
-        status = to_status(co_await context_.router.call_owners(batch, request));
+        status =
+            co_await run_while_reachable(context_.router, batch, context_.router.call_owners(batch, request));
       } while (status.code() == ErrorCode::kWouldBlock);
       SHOAL_CO_TRY(status);
       batch = {};

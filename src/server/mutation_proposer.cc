@@ -7,6 +7,7 @@
 #include "namespace/leases.h"
 #include "namespace/retry_records.h"
 #include "routing/chunk_content.h"
+#include "server/placement_check.h"
 #include "server/read_operations.h"
 
 namespace shoal {
@@ -32,7 +33,8 @@ void set_refusal(pb::SetResponse& response, const Status& status) {
 
 bool is_final_refusal(ErrorCode code) {
   return code == ErrorCode::kConflict || code == ErrorCode::kNotFound || code == ErrorCode::kNotDirectory ||
-         code == ErrorCode::kInvalidArgument || code == ErrorCode::kNoSpace;
+         code == ErrorCode::kInvalidArgument || code == ErrorCode::kNoSpace ||
+         code == ErrorCode::kSlotImbalance || code == ErrorCode::kSetImbalance;
 }
 
 }  // namespace
@@ -90,6 +92,7 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command, RecordQu
   const pb::SetRequest& request = command.request();
   SHOAL_CO_TRY(co_await gate_.admit(request, false, &lock_ticket));
   SHOAL_CO_TRY(check_directory_layouts(context_.state, request, layout_refusal));
+  SHOAL_CO_TRY(check_inode_placement(context_, request));
   // The state machine refuses a fenced writer, which must not recall its successor's lease.
   if (!check_write_lease(context_.state, request)) co_return {};
   for (std::string& key : find_lease_conflicts(context_.state, request)) {

@@ -60,6 +60,20 @@ Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) 
   return {};
 }
 
+// The attributes of a striped file can take kilobytes. A client asks separately for those that are omitted.
+void read_many_attributes(SetState& state, const pb::InodeList& inodes, pb::SetResponse& response) {
+  std::size_t byte_count = 0;
+  for (const InodeId inode_id : inodes.inode_ids()) {
+    std::optional<pb::Attributes> attributes = find_settled_attributes(state, inode_id);
+    if (!attributes ||
+        attributes->access_acl().size() + attributes->default_acl().size() > kMaxBatchedAclSize)
+      continue;
+    byte_count += attributes->ByteSizeLong();
+    if (byte_count > kMaxScanBytes) return;
+    *response.add_many_attributes() = *std::move(attributes);
+  }
+}
+
 Status list_narrow_directory(SetState& state, InodeId directory_id, pb::SetResponse& response) {
   SHOAL_ASSIGN(const pb::Inode directory, get_directory(state, directory_id));
   if (directory.attributes().directory().spread() == pb::SPREAD_WIDE) return ErrorCode::kDirectoryIsWide;
@@ -127,12 +141,7 @@ Status read_state(SetState& state, const MoveState& moves, const pb::SetRequest&
     case pb::SetRequest::kListDataRanges:
       return list_data_ranges(state, request.list_data_ranges(), response);
     case pb::SetRequest::kGetManyAttributes:
-      for (const InodeId inode_id : request.get_many_attributes().inode_ids()) {
-        std::optional<pb::Attributes> attributes = find_settled_attributes(state, inode_id);
-        if (attributes &&
-            attributes->access_acl().size() + attributes->default_acl().size() <= kMaxBatchedAclSize)
-          *response.add_many_attributes() = *std::move(attributes);
-      }
+      read_many_attributes(state, request.get_many_attributes(), response);
       return {};
     case pb::SetRequest::kListNarrowDirectory:
       return list_narrow_directory(state, request.list_narrow_directory(), response);

@@ -107,9 +107,8 @@ Status validate_step(const pb::Step& step, bool is_prepared, std::size_t payload
     return validate_new_inode(step.create_entry().inode(), payload_size);
   }
   if (step.has_create_directory()) {
-    SHOAL_TRY(require(is_prepared && S_ISDIR(step.create_directory().inode().mode()),
-                      "CreateDirectory must be prepared, with the mode of a directory"));
-    return validate_new_inode(step.create_directory().inode(), 0);
+    SHOAL_TRY(require(is_prepared, "CreateDirectory must be prepared"));
+    return validate_new_inode(step.create_directory().inode(), payload_size);
   }
   return require(step.action_case() != pb::Step::ACTION_NOT_SET, "a step has no action");
 }
@@ -282,8 +281,8 @@ Status validate_payloads(const Request& request, std::span<const Bytes> payloads
         [](const pb::Record& record) { return record.has_value() && is_blob_key(record.key()); });
     return require(blob_count == std::ssize(payloads), "an import needs one payload for each blob");
   }
-  const bool takes_payload =
-      request.has_execute() || request.has_write_inode() || request.has_write_chunk() || request.has_append();
+  const bool takes_payload = request.has_execute() || request.prepare().step().has_create_directory() ||
+                             request.has_write_inode() || request.has_write_chunk() || request.has_append();
   return require(payloads.empty() || (takes_payload && payloads.size() == 1 && !payloads.front().empty() &&
                                       payloads.front().size() <= kChunkSize),
                  "unexpected, empty or oversized payload");

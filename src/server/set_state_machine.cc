@@ -66,7 +66,7 @@ Status SetStateMachine::apply_mutation(const pb::SetCommand& command, std::uint3
         return execute_replacement(state_, request.execute(), command.link_drop(), outcome);
       return execute_steps(state_, request.execute(), payload_size, outcome);
     case pb::SetRequest::kPrepare:
-      return prepare_step(state_, request.prepare(), outcome);
+      return prepare_step(state_, request.prepare(), payload_size, outcome);
     case pb::SetRequest::kWriteInode:
       return write_inode(state_, request.write_inode(), payload_size, outcome);
     case pb::SetRequest::kWriteChunk:
