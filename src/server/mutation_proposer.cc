@@ -13,13 +13,6 @@
 namespace shoal {
 namespace {
 
-bool consumes_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
-  if (!payloads.empty() || request.has_append() || request.set_extended_attribute().has_value()) return true;
-  return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
-    return step->has_create_entry() || step->has_create_directory() || step->has_add_link();
-  });
-}
-
 std::pair<InodeId, ChunkIndex> get_written_chunk(const pb::SetRequest& request) {
   if (request.has_write_inode()) return {request.write_inode().inode_id(), 0};
   if (request.has_append()) return {request.append().inode_id(), 0};
@@ -31,16 +24,34 @@ void set_refusal(pb::SetResponse& response, const Status& status) {
   set_status(*response.mutable_outcome(), status);
 }
 
+bool is_space_refusal(ErrorCode code) {
+  return code == ErrorCode::kNoSpace || code == ErrorCode::kSlotImbalance || code == ErrorCode::kSetImbalance;
+}
+
 bool is_final_refusal(ErrorCode code) {
   return code == ErrorCode::kConflict || code == ErrorCode::kNotFound || code == ErrorCode::kNotDirectory ||
-         code == ErrorCode::kInvalidArgument || code == ErrorCode::kNoSpace ||
-         code == ErrorCode::kSlotImbalance || code == ErrorCode::kSetImbalance;
+         code == ErrorCode::kInvalidArgument || is_space_refusal(code);
 }
 
 }  // namespace
 
 Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> payloads,
                                  pb::SetResponse& response, Urgency urgency, const pb::SetCommand* plan) {
+  const std::int64_t required_bytes = estimate_required_space(request, payloads);
+  Status admission;
+  if (!space_gate_.try_reserve(required_bytes)) {
+    // The state machine answers a request that has run with its first outcome.
+    admission = ErrorCode::kNoSpace;
+    if (!request.has_retry_id() || !has_run(context_.state, request))
+      admission = co_await space_gate_.wait_and_reserve(required_bytes);
+  }
+  const absl::Cleanup release_space = [&] { space_gate_.release(admission ? required_bytes : 0); };
+  std::optional<RefusalFence::Proposal> proposal;
+  if (required_bytes > 0) {
+    if (const Status status = refusals_.check_request(request); !status)
+      co_return set_refusal(response, status);
+    proposal.emplace(refusals_, request.retry_id());
+  }
   pb::SetCommand command;
   if (plan != nullptr) command = *plan;
   command.unsafe_arena_set_allocated_request(&request);
@@ -56,8 +67,8 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     LeaseManager::RevocationList revocations;
     command.clear_revoked_keys();
     pb::Outcome layout_refusal;
-    Status status = ErrorCode::kNoSpace;
-    if (!context_.log.is_out_of_space() || !consumes_space(request, payloads)) {
+    Status status = admission;
+    if (status) {
       status = co_await prepare_command(command, lock_ticket, revocations, layout_refusal);
     }
     if (status.code() == ErrorCode::kDirectoryIsWide) {
@@ -67,11 +78,17 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     if (!status) {
       if (!request.has_retry_id() || !is_final_refusal(status.code()))
         co_return set_refusal(response, status);
+      proposal.reset();
+      if (is_space_refusal(status.code()) && try_refuse_unlogged(request, status.code(), response)) co_return;
       lock_ticket.leave_queue();
       command.set_refusal_code(static_cast<std::uint32_t>(status.code()));
       payloads.clear();
     }
-    LeaderContext::take_response(co_await context_.start_proposal(command, payloads, urgency), response);
+    const std::uint64_t leader_token = request.leader_token();
+    request.clear_leader_token();  // The log does not need it.
+    Future<Result<std::any>> result = context_.start_proposal(command, payloads, urgency);
+    request.set_leader_token(leader_token);
+    LeaderContext::take_response(co_await result, response);
     const ErrorCode code = get_error_code(response.outcome());
     if (code == ErrorCode::kFragmented) {
       join_chunk_queue(request, payloads, true, chunk_ticket);
@@ -83,6 +100,16 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
       co_return;
     }
   }
+}
+
+bool MutationProposer::try_refuse_unlogged(const pb::SetRequest& request, ErrorCode code,
+                                           pb::SetResponse& response) {
+  response.Clear();
+  Status status = context_.state.check_ownership(request);
+  if (status) status = check_directory_layouts(context_.state, request, *response.mutable_outcome());
+  if (status && !refusals_.try_record_refusal(request, code)) return false;
+  set_status(*response.mutable_outcome(), status ? code : status);
+  return true;
 }
 
 Task<Status> MutationProposer::prepare_command(pb::SetCommand& command, RecordQueues::Ticket& lock_ticket,

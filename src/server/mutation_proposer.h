@@ -3,6 +3,7 @@
 //
 // A refusal that tells the client that the mutation did not happen is logged too. Otherwise a delayed
 // duplicate of the request could still take effect. kDirectoryIsWide is not, since a directory stays wide.
+// Neither is a refusal for lack of space, if the RefusalFence can stop the duplicates.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -10,21 +11,26 @@
 #include "server/attachment_fetcher.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
+#include "server/refusal_fence.h"
 #include "server/request_gate.h"
+#include "server/space_gate.h"
 
 namespace shoal {
 
 class MutationProposer {
  public:
-  MutationProposer(LeaderContext& context, RequestGate& gate, LeaseManager& leases)
-      : context_(context), gate_(gate), leases_(leases), attachments_(context) {}
+  MutationProposer(LeaderContext& context, RequestGate& gate, SpaceGate& space_gate, LeaseManager& leases)
+      : context_(context), gate_(gate), space_gate_(space_gate), leases_(leases), attachments_(context) {}
 
   // Replaces `response`. Does not change `request`, which the command borrows. The command starts as
   // a copy of `plan`, which has no request.
   Task<> propose(pb::SetRequest& request, std::vector<Bytes> payloads, pb::SetResponse& response,
                  Urgency urgency = Urgency::kImmediate, const pb::SetCommand* plan = nullptr);
+  [[nodiscard]] std::uint64_t get_leader_token() const { return refusals_.get_token(); }
 
  private:
+  // Returns false if the refusal has to be logged. Otherwise replies with it, or redirects the request.
+  bool try_refuse_unlogged(const pb::SetRequest& request, ErrorCode code, pb::SetResponse& response);
   Task<Status> prepare_command(pb::SetCommand& command, RecordQueues::Ticket& lock_ticket,
                                LeaseManager::RevocationList& revocations, pb::Outcome& layout_refusal);
 
@@ -35,8 +41,10 @@ class MutationProposer {
 
   LeaderContext& context_;
   RequestGate& gate_;
+  SpaceGate& space_gate_;
   LeaseManager& leases_;
   AttachmentFetcher attachments_;
+  RefusalFence refusals_{context_};
   RecordQueues fragmented_chunks_{context_.loop};  // The writers of a chunk, since one found it fragmented.
   absl::btree_set<std::pair<InodeId, ChunkIndex>> chunks_being_rewritten_;
 };

@@ -20,13 +20,14 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       gate_(context_),
       leases_(context_, transport),
       move_announcer_(transport),
-      proposer_(context_, gate_, leases_),
+      garbage_collector_(context_),
+      chunk_collector_(context_),
+      closed_files_(context_, transport, garbage_collector_, chunk_collector_),
+      proposer_(context_, gate_, space_gate_, leases_),
       file_watches_(context_, transport),
       page_leases_(context_, transport, proposer_),
       widener_(context_, leases_),
       directory_times_(context_),
-      garbage_collector_(context_),
-      chunk_collector_(context_),
       move_sender_(context_, leases_) {
   widener_.start_pending_widenings();
   directory_times_.start_pending_report();
@@ -61,6 +62,11 @@ Task<> SetLeader::dispatch_request(ConnectionId connection_id, pb::SetRequest& r
       file_watches_.acknowledge_change(request);
       move_announcer_.acknowledge_move(request.session_id(), request.acknowledge_recall());
       return reply_with_status(make_ready_task(Status()), reply);
+    case pb::SetRequest::kReportClosedFiles:
+      closed_files_.record_closed_files(request.report_closed_files());
+      return reply_with_status(make_ready_task(Status()), reply);
+    case pb::SetRequest::kGetUsage:
+      return reply_with_status(usage_reporter_.report_usage(request.get_usage(), reply.response), reply);
     case pb::SetRequest::kPinListing:
       return handle_pin(request, reply);
     case pb::SetRequest::kPullEntries:
@@ -112,6 +118,7 @@ Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& re
                                is_streaming ? Urgency::kStreaming : Urgency::kImmediate);
   }
 
+  closed_files_.record_reply(connection_id, request, reply.response);
   if (lock_change.has_acquired() && reply.get_status())
     lock_queues_.record_grant(lock_change.inode_id(), session_id, lock_change.acquired());
   if (const pb::Outcome& outcome = reply.response.outcome(); outcome.write_lease_id() != 0) {
@@ -168,6 +175,7 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
   if (request.has_read_chunk()) co_return co_await read_chunk(context_.state, request.read_chunk(), reply);
   if (request.has_renew_handles()) {
     garbage_collector_.renew_handles(request.renew_handles());
+    closed_files_.record_reply(connection_id, request, reply.response);
     co_return {};
   }
   if (request.has_announce_move()) {
@@ -175,6 +183,7 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
     co_return {};
   }
   SHOAL_CO_TRY(read_state(context_.state, context_.moves, request, reply.response));
+  closed_files_.record_reply(connection_id, request, reply.response);
   if (request.watches_moves() && reply.response.outcome().attributes().has_directory())
     move_announcer_.add_watch(request.get_attributes(), request.session_id(), connection_id);
   if (request.lease_interest() != pb::LEASE_INTEREST_NONE)

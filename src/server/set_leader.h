@@ -3,6 +3,7 @@
 
 #include "server/append_batcher.h"
 #include "server/chunk_collector.h"
+#include "server/closed_file_collector.h"
 #include "server/directory_time_reporter.h"
 #include "server/directory_widener.h"
 #include "server/file_watch_manager.h"
@@ -17,6 +18,8 @@
 #include "server/page_lease_manager.h"
 #include "server/replacement_batcher.h"
 #include "server/request_gate.h"
+#include "server/space_gate.h"
+#include "server/usage_reporter.h"
 
 namespace shoal {
 
@@ -33,6 +36,7 @@ class SetLeader {
   Task<bool> drain_leases() { return leases_.drain(kAllSlots); }
   void resume_lease_grants() { leases_.resume_grants(); }
 
+  [[nodiscard]] std::uint64_t get_leader_token() const { return proposer_.get_leader_token(); }
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return move_sender_.get_exported_bytes(); }
 
  private:
@@ -58,6 +62,11 @@ class SetLeader {
   RequestGate gate_;
   LeaseManager leases_;
   MoveAnnouncer move_announcer_;
+  GarbageCollector garbage_collector_;
+  ChunkCollector chunk_collector_;
+  ClosedFileCollector closed_files_;
+  SpaceGate space_gate_{context_, closed_files_};
+  UsageReporter usage_reporter_{context_};
   MutationProposer proposer_;
   StripeGate stripe_gate_{context_};
   AppendBatcher appends_{context_, proposer_, stripe_gate_};
@@ -68,8 +77,6 @@ class SetLeader {
   DirectoryTimeReporter directory_times_;
   MutationMix mutation_mix_;
   LockQueues lock_queues_;
-  GarbageCollector garbage_collector_;
-  ChunkCollector chunk_collector_;
   MoveSender move_sender_;
 };
 
