@@ -14,9 +14,7 @@ Task<Status> Client::connect(Duration timeout) {
   co_return to_status(co_await session_->router.fetch_layout(timeout));
 }
 
-Task<Result<pb::VolumeUsage>> Client::get_usage() {
-  return session_->router.fetch_layout(session_->router.get_request_timeout());
-}
+Task<Result<pb::VolumeUsage>> Client::get_usage() { return session_->usage.fetch_usage(); }
 
 Task<> Client::disconnect(Duration timeout) {
   EventLoop& loop = session_->get_loop();
