@@ -7,11 +7,12 @@
 
 namespace shoal {
 
-Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location) {
+Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose) {
   SHOAL_CO_TRY(validate_name(location.name));
   while (true) {
     pb::SetRequest request;
     *request.mutable_lookup() = session.make_entry_name(location);
+    if (purpose == LookupPurpose::kRemoval) request.set_opener_session_id(0);
     const Slot slot = get_entry_slot(request.lookup());
     auto [outcome, is_cached] = co_await session.leases.read(slot, std::move(request));
     if (get_error_code(outcome) == ErrorCode::kDirectoryIsWide) {

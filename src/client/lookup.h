@@ -5,8 +5,14 @@
 
 namespace shoal {
 
+enum class LookupPurpose : std::uint8_t {
+  kAny,
+  kRemoval,  // No handle is opened from the result.
+};
+
 // The outcome has the entry, and the attributes if they came with it. Updates the name's hint.
-Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location);
+Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location,
+                                      LookupPurpose purpose = LookupPurpose::kAny);
 
 // With `is_hot`, asks for a read lease at once.
 Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot = false);

@@ -24,7 +24,7 @@ pb::Step make_removal(pb::EntryName name, RemovalPurpose purpose, InodeId remove
 }
 
 Task<Status> fetch_expectation(Session& session, const Location& location, Expectation& expectation) {
-  SHOAL_CO_ASSIGN(pb::Outcome outcome, co_await fetch_entry(session, location));
+  SHOAL_CO_ASSIGN(pb::Outcome outcome, co_await fetch_entry(session, location, LookupPurpose::kRemoval));
   expectation.entry = std::move(*outcome.mutable_entry());
   co_return {};
 }

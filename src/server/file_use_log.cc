@@ -10,8 +10,8 @@
 namespace shoal {
 namespace {
 
-// Beyond the grace period, it covers a read lease on the attributes and the delay of the first renewal.
-constexpr Duration kUseRetention = kOrphanGracePeriod + 10s;
+// Beyond the grace period, it covers the delay of the first renewal and the longest read lease on a file.
+constexpr Duration kUseRetention = kOrphanGracePeriod + kHandleRenewalPeriod + 11s;
 constexpr Duration kUseDuration = 1s;
 constexpr Duration kExpiryPeriod = 1s;
 // After a longer pause of the leader, renewals have not been received.

@@ -207,6 +207,7 @@ class ReplicaSetService final : public SetService {
 
   void send_reply(ReplyContext& context, SetReply& reply) {
     pb::SetResponse& response = reply.response;
+    if (leader_) response.set_leader_token(leader_->get_leader_token());
     response.set_clock(machine_.get_state().get_clock());
     if (reply.get_code() == ErrorCode::kStaleLayout) {
       ++stale_layout_count_;
