@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -93,12 +94,15 @@ class KeyValueMachine final : public StateMachine {
 
   void load_state() override { sequence_number_ = read_number(kSequenceNumberKey); }
 
+  bool prepare_command(const Bytes& bytes) override { return Command::decode(bytes).key != unknown_key; }
+
   std::any apply_command(const Bytes& bytes, std::span<const std::uint32_t> payload_sizes) override {
     const Command command = Command::decode(bytes);
     const std::uint64_t counter = get_counter(command.key) + 1;
     write_number(get_counter_key(command.key), counter);
     write_number(kSequenceNumberKey, ++sequence_number_);
     if (!payload_sizes.empty()) store_.put_blob(get_blob_key(command.key), 0);
+    if (stray_value != 0) write_number("stray", std::exchange(stray_value, 0));
     checker_.record_apply(sequence_number_, command, counter);
     return sequence_number_;
   }
@@ -115,6 +119,9 @@ class KeyValueMachine final : public StateMachine {
   [[nodiscard]] std::uint64_t get_sequence_number() const { return sequence_number_; }
   std::uint64_t get_counter(std::uint32_t key) { return read_number(get_counter_key(key)); }
   static std::string get_blob_key(std::uint32_t key) { return fmt::format("{}{}", kBlobKeyPrefix, key); }
+
+  std::optional<std::uint32_t> unknown_key;  // Commands with this key are unknown.
+  std::uint64_t stray_value = 0;             // Unless it is 0, the next command also writes it.
 
  private:
   static constexpr std::string_view kSequenceNumberKey = "s";

@@ -1,4 +1,5 @@
 // The engine on the real event loop, disk and RocksDB.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -6,11 +7,28 @@
 #include "engine_fixture.h"
 #include "runtime/async.h"
 #include "runtime/local_disk.h"
+#include "runtime/local_file.h"
 #include "storage/rocksdb_index.h"
 #include "support/temporary_directory.h"
 
 namespace shoal::storage {
 namespace {
+
+// Reads at low offsets fail with EIO, because those addresses are not mapped.
+constexpr const char* kUnreadablePath = "/proc/self/mem";
+
+FileDescriptor open_unreadable_file() {
+  return FileDescriptor(::open(kUnreadablePath, O_RDONLY | O_CLOEXEC));
+}
+
+void make_open_tables_unreadable() {
+  const FileDescriptor unreadable_file = open_unreadable_file();
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code ignored;
+    if (read_symlink(entry.path(), ignored).extension() == ".sst")
+      ::dup2(unreadable_file.get(), std::stoi(entry.path().filename()));
+  }
+}
 
 class LocalEngineTest : public testing::Test {
  protected:
@@ -113,6 +131,22 @@ TEST_F(LocalEngineTest, FindsAKeyThatIsWrittenAmongTombstones) {
     commit({{key, "again"}});
   }
   EXPECT_EQ(loop_.run_until_complete(read_state(*engine_)).size(), 3U);
+}
+
+TEST(LocalFileTest, ReportsAnUnreadableBlockAsCorruption) {
+  std::string block(kDiskBlockSize, '\0');
+  EXPECT_EQ(LocalFile(open_unreadable_file(), kUnreadablePath).read(0, block).code(), ErrorCode::kCorruption);
+}
+
+TEST_F(LocalEngineTest, StopsOnAnUnreadableTableAndRestartsEmpty) {
+  commit_mixed_keys();
+  ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
+  make_open_tables_unreadable();
+  static_cast<void>(engine_->find("key30"));
+  EXPECT_TRUE(fatal_error_);
+  restart();
+  EXPECT_TRUE(engine_->get_recovery_report().has_data_loss);
+  EXPECT_EQ(engine_->get_last_index(), 0U);
 }
 
 TEST_F(LocalEngineTest, DetectsADamagedIndexTable) {

@@ -1,0 +1,123 @@
+#include <gmock/gmock.h>
+
+#include "group_fixture.h"
+
+namespace shoal::raft_test {
+namespace {
+
+using testing::HasSubstr;
+
+class DivergenceTest : public GroupFixture {
+ protected:
+  // The spare replaces the diverged member.
+  void TearDown() override {
+    std::vector<Server*> members{leader, first_follower, second_follower};
+    std::ranges::replace_if(members, has_diverged, &spare);
+    ASSERT_LE(std::ranges::count(members, &spare), 1);
+    group.set_desired_members(1, members);
+    GroupFixture::TearDown();
+  }
+
+  static bool has_diverged(const Server* server) {
+    return server->is_running() && server->get_status().role() == pb::ReplicaStatus::DIVERGED;
+  }
+  [[nodiscard]] bool wait_for_divergence(const Server* server) {
+    return group.wait_until([server] { return has_diverged(server); }, 10s);
+  }
+  void restart_server(Server& server) {
+    simulation.run_for(100ms);
+    server.machine.crash();
+    group.start(server);
+    simulation.run_for(5s);
+  }
+
+  // The second follower is down, so `wrong_server` and the other member each have one vote.
+  void expect_dispute_until_third_member_returns(Server* wrong_server) {
+    second_follower->machine.crash();
+    wrong_server->state_machine->stray_value = 1;
+    group.write_commands(1);
+    simulation.run_for(8s);
+    for (Server* server : {leader, first_follower}) {
+      EXPECT_FALSE(has_leader_within(20s));
+      EXPECT_TRUE(server->get_status().is_disputed());
+      EXPECT_FALSE(has_diverged(server));
+      restart_server(*server);
+    }
+    EXPECT_FALSE(has_leader_within(20s));
+    group.start(*second_follower);
+    EXPECT_TRUE(wait_for_divergence(wrong_server));
+    group.write_commands(1);
+  }
+};
+
+TEST_F(DivergenceTest, FollowerWithOtherWritesStaysOutOfServiceAndKeepsItsLog) {
+  first_follower->state_machine->stray_value = 1;
+  group.write_commands(1);
+  ASSERT_TRUE(wait_for_divergence(first_follower));
+  const LogIndex last_index = first_follower->get_status().last_index();
+  group.write_commands(5);
+  restart_server(*first_follower);
+  EXPECT_THAT(first_follower->get_status().divergence(), HasSubstr("digest"));
+  EXPECT_EQ(first_follower->get_status().last_index(), last_index);
+  EXPECT_EQ(leader->get_status().checksum_mismatch_count(), 1U);
+}
+
+TEST_F(DivergenceTest, LeaderInTheMinorityTakesItselfOutOfService) {
+  leader->state_machine->stray_value = 1;
+  group.write_commands(1);
+  ASSERT_TRUE(wait_for_divergence(leader));
+  EXPECT_FALSE(leader->replica->has_leader_lease());
+  group.write_commands(1);
+}
+
+TEST_F(DivergenceTest, ComparisonFindsADifferenceThatNoWriteShows) {
+  for (auto& [name, index] : leader->machine.get_disk_image().get_indexes())
+    ASSERT_TRUE(index->write(std::array{IndexWrite{"stray", "value"}}));
+  EXPECT_FALSE(simulation.run_task(leader->replica->compare_replicas(/*scrub=*/false))->is_consistent());
+  EXPECT_TRUE(has_diverged(leader));
+}
+
+TEST_F(DivergenceTest, ThirdMemberDecidesADisputeAgainstTheLeader) {
+  expect_dispute_until_third_member_returns(leader);
+}
+
+TEST_F(DivergenceTest, ThirdMemberDecidesADisputeAgainstTheFollower) {
+  expect_dispute_until_third_member_returns(first_follower);
+}
+
+TEST_F(DivergenceTest, UnknownCommandStopsAMemberUntilItsReleaseKnowsIt) {
+  constexpr std::uint32_t kKey = 99;
+  group.on_start = [](Server& server) { server.state_machine->unknown_key = std::uint32_t{kKey}; };
+  restart_server(*first_follower);
+  const LogIndex applied_index = first_follower->get_status().applied_index();
+  ASSERT_TRUE(simulation.run_task(group.write(*leader, kKey)));
+  ASSERT_TRUE(wait_for_divergence(first_follower));
+  EXPECT_EQ(first_follower->get_status().applied_index(), applied_index);
+  restart_server(*first_follower);
+  EXPECT_THAT(first_follower->get_status().divergence(), HasSubstr("unknown"));
+
+  group.on_start = nullptr;
+  restart_server(*first_follower);
+  EXPECT_TRUE(becomes_healthy());
+  EXPECT_EQ(first_follower->state_machine->get_counter(kKey), 1U);
+}
+
+TEST_F(DivergenceTest, MemberWhoseCommittedEntryWasOverwrittenKeepsIt) {
+  disabled_safety_rule = SafetyRule::kRequireProofOfDisk;
+  second_follower->machine.crash();
+  simulator::DiskImage image = first_follower->machine.get_disk_image().clone();
+  group.write_commands(5);
+  const LogIndex applied_index = leader->get_status().applied_index();
+  network.isolate(leader->get_address());
+  first_follower->machine.crash();
+  first_follower->machine.get_disk_image() = std::move(image);
+  group.start_stopped_servers();
+  simulation.run_for(5s);
+  network.heal();
+  ASSERT_TRUE(wait_for_divergence(leader));
+  EXPECT_THAT(leader->get_status().divergence(), HasSubstr("conflicts"));
+  EXPECT_EQ(leader->get_status().applied_index(), applied_index);
+}
+
+}  // namespace
+}  // namespace shoal::raft_test
