@@ -119,7 +119,7 @@ Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t sa
                                          std::uint64_t first_segment_bytes,
                                          absl::FunctionRef<Status()> record_data_loss) {
   if (files.segments->is_marked_damaged())
-    return make_error(ErrorCode::kCorruption, "a read of the index failed its checksum");
+    return make_error(ErrorCode::kCorruption, "an earlier read found the index damaged");
   SHOAL_ASSIGN(const auto applied, load_record<pb::AppliedRecord>(*files.index, kAppliedRecordKey));
   SHOAL_ASSIGN(const auto point, load_record<pb::RecoveryPoint>(*files.index, kRecoveryPointKey));
   SHOAL_ASSIGN(UsageTable usage_table, load_usage_table(*files.index));

@@ -280,7 +280,10 @@ Task<std::size_t> Cluster::race_changes(std::uint64_t version) {
 Task<std::vector<WaitingGroup>> Cluster::confirm_disks() {
   std::vector<Address> addresses;
   for (const Node* node : list_nodes()) addresses.push_back(node->get_address());
-  return confirm_waiting_disks(admin_->get_transport(), std::move(addresses), /*is_dry_run=*/false);
+  // Unlike a new command, this process may hold connections from before a power loss. A call replaces them.
+  co_await fetch_node_statuses(admin_->get_transport(), addresses, 10s);
+  co_return co_await confirm_waiting_disks(admin_->get_transport(), std::move(addresses),
+                                           /*is_dry_run=*/false);
 }
 
 void Cluster::expect_no_divergence() {
