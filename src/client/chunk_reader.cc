@@ -1,6 +1,7 @@
 #include "client/chunk_reader.h"
 
 #include "common/safety_rule.h"
+#include "layout/inode_version.h"
 #include "routing/chunk_content.h"
 
 namespace shoal {
@@ -44,7 +45,7 @@ Task<Result<Bytes>> read_chunk_range(Session& session, pb::Attributes attributes
     pb::Attributes current;
     SHOAL_CO_ASSIGN(Bytes content,
                     co_await read_first_chunk(session, attributes.inode_id(), range.bytes, current));
-    if (current.change_time() != attributes.change_time()) co_return ErrorCode::kStaleDataEpoch;
+    if (get_inode_version(current) != get_inode_version(attributes)) co_return ErrorCode::kStaleDataEpoch;
     co_return content;
   }
   const pb::StripeState& stripes = attributes.stripes();

@@ -1,6 +1,6 @@
 // File content that a session has read ahead, or reads repeatedly.
-// Content is keyed by the file's change time, and is used only after current attributes have shown that
-// time, so the cache needs no invalidation. Under a read lease those attributes cost no request.
+// Content is keyed by the file's version, and is used only after current attributes have shown that
+// version, so the cache needs no invalidation. Under a read lease those attributes cost no request.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,6 +11,7 @@
 
 #include "common/bytes.h"
 #include "common/generation_cache.h"
+#include "layout/inode_version.h"
 #include "layout/placement.h"
 #include "runtime/async.h"
 
@@ -42,11 +43,11 @@ class ContentCache {
   std::uint64_t claim_read_ahead(std::uint64_t& last_period);
 
  private:
-  using Key = std::tuple<InodeId, std::int64_t, ChunkIndex>;
+  using Key = std::tuple<InodeId, Timestamp, ChunkIndex>;
   using Cache = GenerationCache<Key, std::shared_ptr<Item>>;
 
   static Key make_key(const pb::Attributes& attributes, ChunkIndex index) {
-    return {attributes.inode_id(), attributes.change_time(), index};
+    return {attributes.inode_id(), get_inode_version(attributes), index};
   }
   Cache& get_cache(const pb::Attributes& attributes);
   std::shared_ptr<Item> start_load(std::uint32_t offset, Task<Result<Bytes>> load);

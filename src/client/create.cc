@@ -1,6 +1,7 @@
 // Client::create and Client::link.
 #include "client/client.h"
 #include "client/steps.h"
+#include "layout/inode_version.h"
 #include "routing/reachability.h"
 
 namespace shoal {
@@ -54,10 +55,11 @@ Task<Status> create_in_other_slot(Transaction& transaction, Slot slot, pb::Entry
   SHOAL_CO_TRY(co_await transaction.commit(
       {make_insert_entry(std::move(name), attributes.inode_id(), file.mode & S_IFMT)}));
   if (!S_ISDIR(file.mode)) co_return {};
-  const auto commit_time = static_cast<std::int64_t>(transaction.get_outcome().decision().timestamp());
+  const pb::Decision& decision = transaction.get_outcome().decision();
+  const std::int64_t commit_time = get_file_time(decision);
   attributes.set_access_time(commit_time);
   attributes.set_modification_time(commit_time);
-  attributes.set_change_time(commit_time);
+  set_change_time(attributes, decision.timestamp(), commit_time);
   co_return {};
 }
 
@@ -102,7 +104,8 @@ Task<Result<Attributes>> Client::link(InodeId inode_id, Location location) {
     SHOAL_CO_TRY(co_await transaction.commit(
         {make_insert_entry(std::move(name), inode_id, attributes.mode() & S_IFMT)}));
     attributes.set_link_count(attributes.link_count() + 1);
-    attributes.set_change_time(static_cast<std::int64_t>(transaction.get_outcome().decision().timestamp()));
+    const pb::Decision& decision = transaction.get_outcome().decision();
+    set_change_time(attributes, decision.timestamp(), get_file_time(decision));
     co_return {};
   };
   SHOAL_CO_TRY(co_await Transaction::run(*session_, plan));

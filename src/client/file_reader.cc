@@ -3,6 +3,7 @@
 #include "client/chunk_reader.h"
 #include "client/lookup.h"
 #include "common/bulk_memory.h"
+#include "layout/inode_version.h"
 
 namespace shoal {
 namespace {
@@ -60,7 +61,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
     SHOAL_CO_ASSIGN(attributes, co_await fetch_attributes(session_, inode_id_, is_stream));
   }
   if (attributes.has_writable_pages() && !is_pinned) co_return ErrorCode::kWouldBlock;
-  if (std::exchange(change_time_, attributes.change_time()) != attributes.change_time()) {
+  if (std::exchange(version_, get_inode_version(attributes)) != get_inode_version(attributes)) {
     sequential_length_ = std::min(sequential_length_, end - std::min(offset, end));
   }
   // An open write changes chunks without changing the change time that validates cached content.

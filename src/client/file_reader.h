@@ -29,7 +29,7 @@ class FileReader {
   InodeId inode_id_;
   std::uint64_t next_offset_ = 0;
   std::uint64_t sequential_length_ = 0;  // Bytes read in order since the last seek or change of the file.
-  std::int64_t change_time_ = 0;
+  Timestamp version_ = 0;
   std::uint64_t read_ahead_period_ = 0;  // For ContentCache::claim_read_ahead.
 };
 

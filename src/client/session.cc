@@ -6,6 +6,7 @@
 #include "client/directory_moves.h"
 #include "client/page_lease.h"
 #include "layout/file_lock_rules.h"
+#include "layout/inode_version.h"
 #include "layout/protocol_limits.h"
 #include "layout/stripes.h"
 
@@ -78,9 +79,9 @@ pb::EntryName Session::make_entry_name(const Location& location) {
   return name;
 }
 
-void Session::record_wide_directory(InodeId directory_id, Timestamp changed_at) {
-  Timestamp& last_changed_at = wide_directories_[directory_id];
-  last_changed_at = std::max(last_changed_at, changed_at);
+void Session::record_wide_directory(InodeId directory_id, const pb::Decision& change) {
+  DirectoryChange& last_change = wide_directories_[directory_id];
+  if (change.timestamp() > last_change.timestamp) last_change = {change.timestamp(), get_file_time(change)};
 }
 
 Attributes Session::import_attributes(const pb::Attributes& attributes) {
@@ -98,16 +99,16 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
                     .parent_id = attributes.directory().parent_id(),
                     .access_acl = attributes.access_acl(),
                     .default_acl = attributes.default_acl()};
-  result.version = attributes.changed_at() != 0 ? attributes.changed_at() : attributes.change_time();
+  result.version = get_inode_version(attributes);
   result.has_open_writes = attributes.stripes().has_open_writes();
   result.has_writable_pages = attributes.has_writable_pages();
   if (attributes.directory().has_subdirectory_count())
     result.subdirectory_count = attributes.directory().subdirectory_count();
   if (attributes.directory().spread() != pb::SPREAD_WIDE) return result;
-  if (const Timestamp changed_at = wide_directories_[result.inode_id];
-      changed_at > attributes.directory().modified_at()) {
-    result.modification_time = static_cast<std::int64_t>(changed_at);
-    result.change_time = std::max(result.change_time, result.modification_time);
+  if (const DirectoryChange change = wide_directories_[result.inode_id];
+      change.timestamp > attributes.directory().modified_at()) {
+    result.modification_time = change.file_time;
+    if (change.timestamp > result.version) result.change_time = change.file_time;
   }
   return result;
 }

@@ -43,8 +43,8 @@ class Session {
   // Uses the layout that the directory is known to have; a server answers kDirectoryIsWide if it is wrong.
   pb::EntryName make_entry_name(const Location& location);
   bool is_wide(InodeId directory_id) { return wide_directories_.find(directory_id) != nullptr; }
-  // `changed_at` is the time of this session's change of the directory, which its home learns later.
-  void record_wide_directory(InodeId directory_id, Timestamp changed_at = 0);
+  // `change` is the commit of this session's change of the directory, which its home learns later.
+  void record_wide_directory(InodeId directory_id, const pb::Decision& change = {});
   // Also records a directory's layout.
   Attributes import_attributes(const pb::Attributes& attributes);
 
@@ -84,6 +84,11 @@ class Session {
   DirectoryMoveListener* move_listener = nullptr;
 
  private:
+  struct DirectoryChange {
+    Timestamp timestamp = 0;
+    std::int64_t file_time = 0;
+  };
+
   struct Hint {
     InodeId inode_id = 0;
     std::uint32_t file_type = 0;
@@ -98,7 +103,7 @@ class Session {
   std::uint64_t last_sequence_ = 0;
   std::uint32_t lane_count_ = 0;
   std::vector<std::uint32_t> free_lanes_;
-  GenerationCache<InodeId, Timestamp> wide_directories_;
+  GenerationCache<InodeId, DirectoryChange> wide_directories_;
   GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
   absl::btree_map<InodeId, std::size_t> handle_counts_;
   bool is_renewing_ = false;

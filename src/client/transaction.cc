@@ -60,7 +60,7 @@ void Transaction::record_steps(std::span<const pb::Step> steps) {
 void Transaction::record_commit() {
   phase_ = Phase::kCommitted;
   for (const InodeId directory_id : changed_wide_directories_) {
-    session_.record_wide_directory(directory_id, outcome_.decision().timestamp());
+    session_.record_wide_directory(directory_id, outcome_.decision());
   }
 }
 
@@ -107,10 +107,10 @@ Task<Status> Transaction::commit_in_parallel(pb::Step first, pb::Step second) {
     phase_ = Phase::kRefused;
     co_return ErrorCode::kNeedsTransaction;
   }
-  const Timestamp timestamp =
-      std::max(outcomes[0].decision().timestamp(), outcomes[1].decision().timestamp());
+  const pb::Decision decision =
+      std::ranges::max(outcomes[0].decision(), outcomes[1].decision(), {}, &pb::Decision::timestamp);
   outcome_ = std::move(outcomes[0]);
-  outcome_.mutable_decision()->set_timestamp(timestamp);
+  *outcome_.mutable_decision() = decision;
   record_commit();
   co_return {};
 }

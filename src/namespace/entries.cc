@@ -26,7 +26,7 @@ void update_narrow_directory(SetState& state, InodeId directory_id, const EntryC
                                      count_directories(change.previous));
   }
   // The time advances with every change, also when a transaction is resolved with an earlier timestamp.
-  update_modification_time(*inode->mutable_attributes(),
+  update_modification_time(state, *inode->mutable_attributes(),
                            std::max(change.timestamp, directory.modified_at() + 1));
   put_inode(state, *inode);
   const std::uint32_t threshold = state.get_identity().options().widening_threshold();

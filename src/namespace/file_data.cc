@@ -115,7 +115,7 @@ Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& requ
   const std::uint64_t payload_end = payload_size == 0 ? 0 : request.offset() + payload_size;
   attributes.set_size(std::max({attributes.size(), payload_end, request.end()}));
   if (request.closes_write()) close_write(state, attributes);
-  update_modification_time(attributes, state.get_clock());
+  update_modification_time(state, attributes, state.get_clock());
   save_inode(state, inode, outcome);
   return {};
 }
@@ -240,7 +240,7 @@ void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
     remove_blocks(state, attributes, kept_size, kMaxFileSize);
   }
   attributes.set_size(size);
-  update_modification_time(attributes, state.get_clock());
+  update_modification_time(state, attributes, state.get_clock());
 }
 
 void remove_file(SetState& state, pb::Inode inode) {

@@ -51,6 +51,7 @@ Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb
   }
   *record.mutable_locks() = request.locks();
   record.set_renewed_at(state.get_clock());
+  record.clear_silence_ms();
   record.set_sequence(retry_id.sequence());
   put_record(state.store, key, record);
   return {};
@@ -68,6 +69,7 @@ void expire_file_locks(SetState& state, const pb::ExpireFileLocks& request) {
     if (has_exclusive_lock(record->locks())) fence_chunk_writes(state, inode_id);
     record->clear_locks();
     record->set_renewed_at(state.get_clock());
+    record->clear_silence_ms();
     put_record(state.store, key, *record);
   }
 }

@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "common/safety_rule.h"
+#include "layout/inode_version.h"
 #include "layout/protocol_limits.h"
 #include "namespace/block_map.h"
 #include "namespace/file_data.h"
+#include "namespace/logical_clock.h"
 #include "namespace/records.h"
 #include "namespace/slot_balance.h"
 
@@ -14,16 +16,15 @@ namespace {
 
 constexpr std::uint32_t kPermissionBits = 07777;
 
-std::int64_t to_time(Timestamp timestamp) { return static_cast<std::int64_t>(timestamp); }
-
-void set_times(pb::Attributes& attributes, const pb::SetAttributes& request, Timestamp now) {
+void set_times(const SetState& state, pb::Attributes& attributes, const pb::SetAttributes& request) {
+  const Timestamp now = state.get_clock();
   if (request.has_access_time()) attributes.set_access_time(request.access_time());
-  if (request.access_time_now()) attributes.set_access_time(to_time(now));
+  if (request.access_time_now()) attributes.set_access_time(to_file_time(state.get_counters(), now));
   if (request.has_modification_time() || request.modification_time_now()) {
-    update_modification_time(attributes, now);
+    update_modification_time(state, attributes, now);
   }
   if (request.has_modification_time()) attributes.set_modification_time(request.modification_time());
-  update_change_time(attributes, now);
+  update_change_time(state, attributes, now);
 }
 
 }  // namespace
@@ -73,7 +74,7 @@ pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
   if (!new_inode.default_acl().empty()) attributes.set_default_acl(new_inode.default_acl());
   attributes.set_link_count(1);
   attributes.set_size(new_inode.symlink_target().size());
-  attributes.set_access_time(to_time(timestamp));
+  attributes.set_access_time(to_file_time(state.get_counters(), timestamp));
   if (is_directory(inode)) {
     attributes.mutable_directory()->set_parent_id(parent_id);
     const bool is_always_wide = state.get_identity().options().widening_threshold() == 0;
@@ -81,7 +82,7 @@ pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
     if (new_inode.counts_subdirectories() && !is_always_wide)
       attributes.mutable_directory()->set_subdirectory_count(0);
   }
-  update_modification_time(attributes, timestamp);
+  update_modification_time(state, attributes, timestamp);
   return inode;
 }
 
@@ -93,17 +94,18 @@ void create_root_directory(SetState& state) {
   put_inode(state, make_inode(state, kRootInodeId, kRootInodeId, root, state.get_clock()));
 }
 
-void update_change_time(pb::Attributes& attributes, Timestamp timestamp) {
-  attributes.set_change_time(std::max(attributes.change_time(), to_time(timestamp)));
+void update_change_time(const SetState& state, pb::Attributes& attributes, Timestamp timestamp) {
+  if (timestamp > get_inode_version(attributes))
+    set_change_time(attributes, timestamp, to_file_time(state.get_counters(), timestamp));
 }
 
-void update_modification_time(pb::Attributes& attributes, Timestamp timestamp) {
+void update_modification_time(const SetState& state, pb::Attributes& attributes, Timestamp timestamp) {
   if (attributes.has_directory()) {
     if (timestamp <= attributes.directory().modified_at()) return;
     attributes.mutable_directory()->set_modified_at(timestamp);
   }
-  attributes.set_modification_time(to_time(timestamp));
-  update_change_time(attributes, timestamp);
+  attributes.set_modification_time(to_file_time(state.get_counters(), timestamp));
+  update_change_time(state, attributes, timestamp);
 }
 
 void change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp) {
@@ -112,7 +114,7 @@ void change_link_count(SetState& state, InodeId inode_id, int difference, Timest
     pb::Attributes& attributes = *inode.mutable_attributes();
     if (is_directory(inode) || attributes.link_count() == 0) return;
     attributes.set_link_count(attributes.link_count() + difference);
-    update_change_time(attributes, timestamp);
+    update_change_time(state, attributes, timestamp);
     if (attributes.link_count() != 0) return;
     state.store.put(make_key(Table::kOrphan, state.get_clock(), inode_id), {});
     record_inode_count_change(state, inode_id, false, -1);
@@ -137,7 +139,7 @@ Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Out
   if (request.has_uid()) attributes.set_uid(request.uid());
   if (request.has_gid()) attributes.set_gid(request.gid());
   if (request.has_size()) resize_file(state, inode, request.size());
-  set_times(attributes, request, state.get_clock());
+  set_times(state, attributes, request);
   put_inode(state, inode);
   *outcome.mutable_attributes() = std::move(attributes);
   return {};
@@ -166,7 +168,7 @@ Status set_extended_attribute(SetState& state, const pb::SetExtendedAttribute& r
     return make_error(ErrorCode::kNoSpace, "extended attributes would have {} bytes; the limit is {}",
                       total_size, kMaxExtendedAttributeBytes);
   }
-  update_change_time(*inode.mutable_attributes(), state.get_clock());
+  update_change_time(state, *inode.mutable_attributes(), state.get_clock());
   put_inode(state, inode);
   return {};
 }

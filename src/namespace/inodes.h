@@ -25,9 +25,9 @@ pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
                      const pb::NewInode& new_inode, Timestamp timestamp);
 void create_root_directory(SetState& state);
 
-// Times never decrease, although a transaction is resolved with its earlier commit timestamp.
-void update_change_time(pb::Attributes& attributes, Timestamp timestamp);
-void update_modification_time(pb::Attributes& attributes, Timestamp timestamp);
+// These ignore a `timestamp` before that of the last change, as the resolution of a transaction may have.
+void update_change_time(const SetState& state, pb::Attributes& attributes, Timestamp timestamp);
+void update_modification_time(const SetState& state, pb::Attributes& attributes, Timestamp timestamp);
 
 // `difference` is 1 or -1. Has no effect unless `inode_id` is a linked file in one of the set's slots.
 void change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp);

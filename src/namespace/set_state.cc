@@ -5,6 +5,7 @@
 #include "common/safety_rule.h"
 #include "layout/protocol_limits.h"
 #include "namespace/inodes.h"
+#include "namespace/logical_clock.h"
 #include "namespace/records.h"
 
 namespace shoal {
@@ -71,10 +72,7 @@ void SetState::initialize(const pb::InitializeSet& request) {
   if (owns(get_slot(kRootInodeId))) create_root_directory(*this);
 }
 
-void SetState::start_command(Timestamp wall_time, Timestamp observed_clock) {
-  counters_.set_clock(
-      std::max({counters_.clock() + 1, observed_clock + 1, std::min(wall_time, kMaxWallTimeNs)}));
-}
+void SetState::start_command(const pb::SetCommand& command) { advance_clock(counters_, command); }
 
 void SetState::skip_lost_ids(std::uint64_t revival_version) {
   // Ids have 45 bits, which allows thousands of revivals.

@@ -29,8 +29,7 @@ class SetState {
   void load();
   void initialize(const pb::InitializeSet& request);
 
-  // Gives the command a timestamp that is greater than every earlier one and than `observed_clock`.
-  void start_command(Timestamp wall_time, Timestamp observed_clock);
+  void start_command(const pb::SetCommand& command);
   // After a revival, other sets may still hold names and chunks of inodes whose creation was lost.
   void skip_lost_ids(std::uint64_t revival_version);
   void finish_command();

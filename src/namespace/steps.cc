@@ -243,8 +243,9 @@ void touch_renamed_inode(SetState& state, StepContext& context) {
   if (!context.renamed_entry) return;
   const InodeId inode_id = context.renamed_entry->inode_id();
   if (!is_local_and_unlocked(state, inode_id)) return context.outcome.set_untouched_inode_id(inode_id);
-  update_inode(state, inode_id,
-               [&](pb::Inode& inode) { update_change_time(*inode.mutable_attributes(), state.get_clock()); });
+  update_inode(state, inode_id, [&](pb::Inode& inode) {
+    update_change_time(state, *inode.mutable_attributes(), state.get_clock());
+  });
 }
 
 }  // namespace shoal

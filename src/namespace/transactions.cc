@@ -16,6 +16,11 @@ Status check_removal_is_local(const pb::Step& step, const pb::Outcome& outcome) 
   return step.has_remove_directory() && is_wide ? ErrorCode::kDirectoryIsWide : Status();
 }
 
+void set_decision_time(const SetState& state, pb::Outcome& outcome) {
+  outcome.mutable_decision()->set_timestamp(state.get_clock());
+  outcome.mutable_decision()->set_clock_offset(state.get_counters().clock_offset());
+}
+
 }  // namespace
 
 void record_commit(SetState& state, const pb::Transaction& transaction, Timestamp timestamp,
@@ -48,7 +53,7 @@ Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t 
   touch_renamed_inode(state, context);
   if (request.has_transaction())
     record_commit(state, request.transaction(), state.get_clock(), request.participant_slots());
-  outcome.mutable_decision()->set_timestamp(state.get_clock());
+  set_decision_time(state, outcome);
   return {};
 }
 
@@ -61,7 +66,7 @@ Status prepare_step(SetState& state, const pb::Prepare& request, std::uint32_t p
   SHOAL_TRY(check_step(state, request.step(), context));
   if (is_parallel) {
     SHOAL_TRY(check_removal_is_local(request.step(), outcome));
-    outcome.mutable_decision()->set_timestamp(state.get_clock());
+    set_decision_time(state, outcome);
   }
   touch_renamed_inode(state, context);
   pb::Intent intent;

@@ -220,7 +220,7 @@ void touch_directories(SetState& state, const pb::TouchDirectories& request) {
   for (const pb::DirectoryTime& time : request.times()) {
     Result<pb::Inode> inode = get_directory(state, time.directory_id());
     if (!inode) continue;
-    update_modification_time(*inode->mutable_attributes(), time.timestamp());
+    update_modification_time(state, *inode->mutable_attributes(), time.timestamp());
     put_inode(state, *inode);
   }
 }

@@ -115,8 +115,7 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
 
 // A fence is safe at any time, so the wall clock may decide.
 Task<Status> ChunkCollector::expire_open_writes(InodeId inode_id, pb::OpenWrites writes) {
-  const Timestamp now = std::max(context_.state.get_clock(), context_.loop.get_wall_time_ns());
-  if (Duration(now - writes.started_at()) <
+  if (context_.estimate_age(writes.started_at()) <
       kWriteLeaseTerm + writes.max_chunk_count() * kWriteTimeoutPerChunk)
     co_return {};
   pb::SetCommand command;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
 #include "namespace/garbage.h"
 #include "namespace/records.h"
@@ -20,7 +19,6 @@ GarbageCollector::GarbageCollector(LeaderContext& context) : context_(context) {
   tasks_.spawn(repeat(&GarbageCollector::sample_clock, 2s));
   tasks_.spawn(repeat(&GarbageCollector::collect_decisions, 1s));
   tasks_.spawn(repeat(&GarbageCollector::collect_orphans, 2s));
-  tasks_.spawn(repeat(&GarbageCollector::collect_file_locks, 2s));
   tasks_.spawn(repeat(&GarbageCollector::collect_listings, 10s));
   tasks_.spawn(repeat(&GarbageCollector::collect_retry_records, 5min));
 }
@@ -140,32 +138,6 @@ Task<Status> GarbageCollector::collect_retry_records() {
   };
   const std::string prefix = make_key(Table::kRetry);
   co_return co_await collect_range(prefix, get_prefix_end(prefix), is_expired, retry_floor);
-}
-
-Task<Status> GarbageCollector::collect_file_locks() {
-  const Timestamp deadline = get_past_clock(kFileLockTimeout);
-  const Timestamp removal_deadline = get_past_clock(kRetryRetention);
-  std::optional<std::string> cursor = "";
-  // The renewal times in acquired slots come from another set's clock, so their timeout starts again.
-  while (cursor && deadline != 0 && deadline >= context_.state.get_identity().last_acquired_at()) {
-    pb::SetCommand command;
-    pb::ExpireFileLocks& expiry = *command.mutable_expire_file_locks();
-    expiry.set_deadline(deadline);
-    std::size_t key_count = 0;
-    const auto add_if_expired = [&](std::string_view key, std::string_view value) {
-      const auto record = parse_record<pb::HeldFileLocks>(value);
-      if (record.renewed_at() <= (record.locks().empty() ? removal_deadline : deadline)) {
-        expiry.add_keys(std::string(key));
-      }
-      if (++key_count == kBatchKeyCount) cursor = std::string(key) + '\0';
-      return !cursor;
-    };
-    scan_owned_records(context_.state.store, Table::kFileLocks, context_.state.get_owned_slots(),
-                       add_if_expired, *std::exchange(cursor, std::nullopt));
-    if (!expiry.keys().empty()) SHOAL_CO_TRY(to_status((co_await context_.propose(command)).outcome()));
-    if (cursor) co_await sleep_for(context_.loop, 1ms);
-  }
-  co_return {};
 }
 
 Task<Status> GarbageCollector::collect_listings() {

@@ -33,7 +33,6 @@ class GarbageCollector {
   Task<Status> collect_orphans();
   Task<Status> collect_retry_records();
   Task<Status> collect_listings();
-  Task<Status> collect_file_locks();
   // Removes the records in [begin, end) that satisfy `is_garbage`, in batches.
   Task<Status> collect_range(std::string begin, std::string end, Predicate is_garbage,
                              Timestamp retry_floor = 0);

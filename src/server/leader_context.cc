@@ -1,6 +1,7 @@
 #include "server/leader_context.h"
 
 #include "namespace/blockers.h"
+#include "namespace/logical_clock.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -30,10 +31,16 @@ Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vecto
 
 Future<Result<std::any>> LeaderContext::start_proposal(pb::SetCommand& command, std::vector<Bytes> payloads,
                                                        Urgency urgency) {
-  command.set_wall_time(loop.get_wall_time_ns());
+  command.set_agreed_time(log.get_agreed_time_ns());
   command.set_version(kCommandVersion);
   command.set_revival_version(log.get_revival_version());
   return log.propose(encode_body(command), std::move(payloads), urgency);
+}
+
+Duration LeaderContext::estimate_age(Timestamp timestamp) const {
+  const Duration age =
+      Duration(log.get_agreed_time_ns()) - Duration(to_file_time(state.get_counters(), timestamp));
+  return std::max(age, Duration::zero());
 }
 
 void LeaderContext::take_response(Result<std::any> result, pb::SetResponse& response) {

@@ -29,6 +29,8 @@ struct LeaderContext {
   Task<SetReply> call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
   // Returns the order of `request` among those that wait: the start of its operation, and 0 for a read.
   [[nodiscard]] Timestamp get_priority(const pb::SetRequest& request) const;
+  // Depends on the wall clocks, so it must not decide safety.
+  [[nodiscard]] Duration estimate_age(Timestamp timestamp) const;
 
   EventLoop& loop;
   SetState& state;

@@ -7,6 +7,7 @@
 #include "common/safety_rule.h"
 #include "layout/protocol_limits.h"
 #include "namespace/leases.h"
+#include "namespace/silences.h"
 #include "namespace/wide_directories.h"
 #include "rpc/message_codec.h"
 #include "server/clock_error.h"
@@ -43,6 +44,8 @@ constexpr Duration kMarkIdleTimeout = 5s;
 // A silent writer is fenced without a conflict only after this long, since fencing can lose its writes.
 constexpr Duration kWriteMarkIdleTimeout = 15min;
 constexpr Duration kRecallRepeatPeriod = 500ms;
+// Longer than the period of a live writer's renewals.
+constexpr Duration kMinLoggedSilence = 1500ms;
 constexpr std::size_t kMaxMarkCount = 65536;
 constexpr std::size_t kRemovalBatchSize = 256;
 
@@ -53,12 +56,6 @@ struct LeaseTarget {
   bool is_busy_directory = false;
 };
 
-// Ages only tune the leases, so they may depend on the wall clock.
-Duration get_age(const LeaderContext& context, Timestamp timestamp) {
-  return Duration(static_cast<std::int64_t>(
-      std::max(context.state.get_clock(), context.loop.get_wall_time_ns()) - timestamp));
-}
-
 bool is_widening(const SetState& state, InodeId directory_id) {
   return state.widening_candidates.contains(directory_id) ||
          (state.widening_directories.contains(directory_id) && !has_obsolete_entries(state, directory_id));
@@ -66,8 +63,7 @@ bool is_widening(const SetState& state, InodeId directory_id) {
 
 std::optional<LeaseTarget> find_directory_target(const LeaderContext& context,
                                                  const pb::Attributes& attributes) {
-  const bool is_busy =
-      std::chrono::abs(get_age(context, attributes.directory().modified_at())) < kQuietPeriod;
+  const bool is_busy = context.estimate_age(attributes.directory().modified_at()) < kQuietPeriod;
   const bool is_narrow = attributes.directory().spread() != pb::SPREAD_WIDE;
   // The resolution of an intent changes the directory without a recall.
   if ((is_narrow && (is_busy || is_widening(context.state, attributes.inode_id()))) ||
@@ -170,7 +166,7 @@ void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId 
   grant.set_term_ms(mark->term_ms());
   grant.set_lifetime_ms((target->is_busy_directory ? kBusyDirectoryLifetime : lifetime) / 1ms);
   sessions_.renew_session(request.session_id(), connection_id, grant);
-  if (term < target->max_term && get_age(context_, mark->marked_at()) >= 2 * term * kAgePerTerm &&
+  if (term < target->max_term && context_.estimate_age(mark->marked_at()) >= 2 * term * kAgePerTerm &&
       !holders.is_marking) {
     tasks_.spawn(mark_record(target->key, 2 * term, target->covers_permissions_only));
   }
@@ -212,8 +208,7 @@ void LeaseManager::invalidate_directory_times(InodeId directory_id) {
 
 MonotonicTime LeaseManager::get_inherited_expiry(const pb::LeaseMark& mark) const {
   if (mark.marked_at() > takeover_clock_ || !is_enforced(SafetyRule::kWaitOutPreviousLeases)) return {};
-  return takeover_time_ +
-         add_clock_error(is_write_mark(mark) ? kWriteLeaseTerm : std::chrono::milliseconds(mark.term_ms()));
+  return takeover_time_ + add_clock_error(mark.term_ms() * 1ms);
 }
 
 void LeaseManager::push_write_recall(const std::string& key, const Holders& holders) {
@@ -278,13 +273,18 @@ bool LeaseManager::may_grant_write_lease(InodeId inode_id) {
   return context_.state.leases.size() < kMaxMarkCount && !was_recently_recalled(make_inode_key(inode_id));
 }
 
-// A lease that this leader has not seen renewed counts from now.
+// If a former leader or owner received the renewals, the writer's silence continues from the logged value.
 LeaseManager::Holders& LeaseManager::get_writer(const std::string& key, const pb::LeaseMark& mark) {
   Holders& holders = get_holders(key);
-  if (std::exchange(holders.write_lease_id, mark.marked_at()) != mark.marked_at()) {
+  const std::uint64_t slot_epoch =
+      context_.state.get_slot_map().find_owner(get_slot(parse_inode_id(key))).epoch;
+  if (holders.write_lease_id != mark.marked_at() || holders.slot_epoch != slot_epoch) {
+    holders.write_lease_id = mark.marked_at();
+    holders.slot_epoch = slot_epoch;
+    holders.earlier_silence = mark.silence_ms() * 1ms;
     holders.last_used = context_.loop.now();
     holders.by_session = {{mark.writer_session_id(), Holder{}}};
-    holders.write_recall_time.reset();
+    holders.write_recall_time = mark.silence_ms() != 0 ? std::optional(holders.last_used) : std::nullopt;
     holders.is_fencing = false;
   }
   return holders;
@@ -296,6 +296,7 @@ Status LeaseManager::renew_write_lease(const pb::WriteLease& lease, ConnectionId
   const pb::LeaseMark& mark = *context_.state.leases.find(key);
   Holders& holders = get_writer(key, mark);
   if (holders.is_fencing) return ErrorCode::kIo;
+  holders.earlier_silence = {};
   holders.last_used = context_.loop.now();
   holders.by_session[mark.writer_session_id()].connection_id = connection_id;
   return holders.write_recall_time ? ErrorCode::kWouldBlock : Status();
@@ -319,8 +320,8 @@ Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lea
     holders.write_recall_time = recall_time;
     recall_times_[key] = now;
     detect_pause();
-    const MonotonicTime silent_since = std::max(holders.last_used, resume_time_);
-    if (now >= std::max(silent_since + add_clock_error(kWriteLeaseTerm), get_inherited_expiry(mark))) {
+    const Duration silence = holders.earlier_silence + (now - std::max(holders.last_used, resume_time_));
+    if (silence >= add_clock_error(kWriteLeaseTerm)) {
       holders.is_fencing = true;
       pb::SetCommand command;
       command.mutable_fence_write_lease()->set_inode_id(inode_id);
@@ -331,6 +332,12 @@ Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lea
     if (now >= next_push_time) {
       push_write_recall(key, holders);
       next_push_time = now + kRecallRepeatPeriod;
+    }
+    if ((silence >= kMinLoggedSilence || mark.silence_ms() != 0) && now >= holders.next_silence_log_time) {
+      holders.next_silence_log_time = now + kRecallRepeatPeriod;
+      pb::SetCommand command;
+      add_silence(command, key, lease_id, silence);
+      tasks_.spawn(context_.propose_for_slot(get_slot(inode_id), std::move(command)));
     }
     // Writes that wait for a slow holder must not keep the admission budget from other files.
     if (holds_budget && now - recall_time >= kRecallRepeatPeriod &&

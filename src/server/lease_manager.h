@@ -62,6 +62,9 @@ class LeaseManager {
     bool has_quiet_grants = false;     // Of a wide directory's attributes, since the last invalidation.
     std::uint64_t write_lease_id = 0;  // That to which by_session belongs, if any.
     std::optional<MonotonicTime> write_recall_time;
+    std::uint64_t slot_epoch = 0;
+    Duration earlier_silence{};  // The writer's, before `last_used`.
+    MonotonicTime next_silence_log_time;
     bool is_fencing = false;
   };
 

@@ -55,7 +55,7 @@ Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) 
   for (const auto& [key, intent] : state.transactions.get_intents()) {
     const pb::EntryName* name = find_entry_name(intent.step());
     if (name != nullptr && name->directory_id() == inode_id)
-      update_modification_time(*outcome.mutable_attributes(), intent.prepared_at());
+      update_modification_time(state, *outcome.mutable_attributes(), intent.prepared_at());
   }
   return {};
 }

@@ -10,6 +10,7 @@
 #include "server/garbage_collector.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
+#include "server/lock_expirer.h"
 #include "server/lock_queues.h"
 #include "server/move_announcer.h"
 #include "server/move_sender.h"
@@ -63,6 +64,7 @@ class SetLeader {
   LeaseManager leases_;
   MoveAnnouncer move_announcer_;
   GarbageCollector garbage_collector_;
+  LockExpirer lock_expirer_{context_};
   ChunkCollector chunk_collector_;
   ClosedFileCollector closed_files_;
   SpaceGate space_gate_{context_, closed_files_};

@@ -11,6 +11,7 @@
 #include "namespace/page_leases.h"
 #include "namespace/replacements.h"
 #include "namespace/retry_records.h"
+#include "namespace/silences.h"
 #include "namespace/stripe_state.h"
 #include "namespace/transactions.h"
 #include "namespace/wide_directories.h"
@@ -27,7 +28,7 @@ void SetStateMachine::apply(const pb::SetCommand& command, std::span<const std::
                             pb::SetResponse& response) {
   const pb::SetRequest& request = command.request();
   pb::Outcome& outcome = *response.mutable_outcome();
-  state_.start_command(command.wall_time(), request.clock());
+  state_.start_command(command);
   state_.command_version = command.version();
   state_.skip_lost_ids(command.revival_version());
   for (const std::string& key : command.revoked_keys()) remove_read_mark(state_, key);
@@ -175,8 +176,10 @@ Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
     case pb::SetCommand::kFenceWriteLease:
       fence_write_lease(state_, command.fence_write_lease());
       break;
-    case pb::SetCommand::kRaiseClock:
     case pb::SetCommand::kRecordSilences:
+      record_silences(state_, command.record_silences());
+      break;
+    case pb::SetCommand::kRaiseClock:
     case pb::SetCommand::MAINTENANCE_NOT_SET:
       break;
   }

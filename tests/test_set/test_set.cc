@@ -66,7 +66,7 @@ SetReply TestSet::read(const pb::SetRequest& request) {
 }
 
 pb::SetResponse TestSet::apply(pb::SetCommand command, std::vector<Bytes> payloads) {
-  if (command.wall_time() == 0) command.set_wall_time(kWallTime);
+  if (command.wall_time() == 0) command.set_agreed_time(kWallTime);
   std::vector<std::uint32_t> payload_sizes(payloads.size());
   std::ranges::transform(payloads, payload_sizes.begin(), &Bytes::size);
   store_.set_payloads(std::move(payloads));
