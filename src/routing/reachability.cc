@@ -42,6 +42,17 @@ Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Status> tas
   co_return co_await result.get_future();
 }
 
+Task<SetReply> call_while_reachable(Router& router, Slot slot, pb::SetRequest request) {
+  SetReply reply;
+  const auto call_slot = [&]() -> Task<Status> {
+    reply = co_await router.call_slot(slot, std::move(request));
+    co_return {};
+  };
+  const Status status = co_await run_while_reachable(router, SlotSet(Interval{slot, slot + 1}), call_slot());
+  if (!status) co_return make_reply(status);
+  co_return reply;
+}
+
 Task<Status> wait_until_reachable(Router& router, Slot slot) {
   if (router.has_recent_answer(router.find_owner(slot))) co_return {};
   pb::SetRequest request;

@@ -17,6 +17,9 @@ Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Result<T>> 
   co_return co_await run_while_reachable(router, std::move(slots), get_status(std::move(task)));
 }
 
+// Router::call_slot under run_while_reachable.
+Task<SetReply> call_while_reachable(Router& router, Slot slot, pb::SetRequest request);
+
 // Sends a request only if the owner of `slot` has not answered recently. Fails after the request timeout.
 Task<Status> wait_until_reachable(Router& router, Slot slot);
 

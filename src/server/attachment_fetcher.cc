@@ -1,5 +1,7 @@
 #include "server/attachment_fetcher.h"
 
+#include "routing/reachability.h"
+
 namespace shoal {
 
 Task<Result<pb::Attachment>> AttachmentFetcher::fetch_attachment(InodeId directory_id) {
@@ -25,7 +27,8 @@ Task<Result<pb::Attachment>> AttachmentFetcher::call_home(InodeId directory_id) 
   attachment.set_requested_at(context_.state.get_clock());
   pb::SetRequest request;
   request.mutable_fetch_directory()->set_directory_id(directory_id);
-  const SetReply reply = co_await context_.router.call_slot(get_slot(directory_id), std::move(request));
+  const SetReply reply =
+      co_await call_while_reachable(context_.router, get_slot(directory_id), std::move(request));
   SHOAL_CO_TRY(reply.get_status());
   if (reply.response.outcome().attributes().directory().spread() != pb::SPREAD_WIDE) {
     co_return ErrorCode::kInvalidArgument;

@@ -27,6 +27,7 @@ constexpr std::array kFaultNames = {"crash",
                                     "slow disk",
                                     "failed sync",
                                     "full disk",
+                                    "uneven space",
                                     "wiped disk",
                                     "restored copy",
                                     "restored snapshot",
@@ -138,6 +139,8 @@ void FaultInjector::inject_node_fault(FaultType fault, Node& node) {
       return schedule_recovery([&disk] { disk.fail_next_sync = false; });
     case kFullDisk:
       return fill_disk(node);
+    case kUnevenSpace:
+      return occupy_disks_of_set(node);
     default:
       return end_process(node, fault == kPowerLoss);
   }
@@ -243,6 +246,14 @@ void FaultInjector::fill_disk(Node& node) {
   node.may_fail_writes = true;
   driver_.allow_error(ErrorCode::kNoSpace);
   schedule_recovery([&disk] { disk.capacity_bytes = simulator::DiskConditions().capacity_bytes; });
+}
+
+void FaultInjector::occupy_disks_of_set(const Node& node) {
+  for (Node* member : cluster_.list_members(node.get_replica_status().group_id())) {
+    simulator::DiskConditions& disk = member->machine.get_disk_conditions();
+    disk.foreign_percent = 90;
+    recoveries_.emplace(++last_recovery_id_, [&disk] { disk.foreign_percent = 0; });
+  }
 }
 
 Task<Status> FaultInjector::run_configuration_change(FaultType fault) {

@@ -29,6 +29,7 @@ enum class FaultType : std::uint8_t {
   kSlowDisk,
   kFailedSync,
   kFullDisk,
+  kUnevenSpace,
   kWipedDisk,
   kRestoredCopy,
   kRestoredSnapshot,
@@ -99,6 +100,8 @@ class FaultInjector {
   void make_segment_unreadable(Node& node);
   Task<Status> confirm_disks_periodically();
   void fill_disk(Node& node);
+  // Leaves the node's set so little free space that new inodes go to other sets.
+  void occupy_disks_of_set(const Node& node);
   // Calls `recover` after a random time, or in end_all_faults.
   void schedule_recovery(Callback recover);
 

@@ -217,7 +217,8 @@ Status SimulatedDisk::sync_directory(const std::string& path) {
 
 Result<DiskSpace> SimulatedDisk::get_space() {
   const std::uint64_t capacity = conditions_.capacity_bytes;
-  return DiskSpace{capacity, capacity - std::min(capacity, image_.get_used_bytes())};
+  return DiskSpace{capacity, capacity - std::min(capacity, image_.get_used_bytes() +
+                                                               capacity / 100 * conditions_.foreign_percent)};
 }
 
 Result<std::shared_ptr<Index>> SimulatedDisk::open_index(const std::string& name) {

@@ -18,6 +18,7 @@ struct DiskConditions {
   double stall_probability = 0;  // For each job.
   Duration max_stall = 2s;
   std::uint64_t capacity_bytes = 1024 * kGiB;  // Indexes take no space.
+  std::uint64_t foreign_percent = 0;           // Of the capacity, used by other programs.
   // The next File::sync fails with kIo and damages the unsynced writes as a power loss does.
   bool fail_next_sync = false;
 };
