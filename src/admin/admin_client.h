@@ -6,6 +6,7 @@
 
 #include "layout/volume_layout.h"
 #include "proto/config.pb.h"
+#include "routing/node_call.h"
 #include "rpc/transport.h"
 #include "runtime/task.h"
 
@@ -41,10 +42,6 @@ class AdminClient {
   std::size_t next_index_ = 0;
 };
 
-// Sends one request to one storage or configuration server.
-Task<Result<pb::NodeResponse>> call_node(Transport& transport, Address address, pb::NodeRequest request,
-                                         Duration timeout);
-Task<Result<pb::NodeStatus>> fetch_node_status(Transport& transport, Address address, Duration timeout);
 // The results have the order of `addresses`.
 Task<std::vector<Result<pb::NodeStatus>>> fetch_node_statuses(Transport& transport,
                                                               std::vector<Address> addresses,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/escape.h"
 #include "common/units.h"
 
 namespace shoal {
@@ -29,6 +30,7 @@ std::string describe_unavailability(const ProbedMember& probed, const std::vecto
   if (!probed.node) return "does not answer";
   const pb::ReplicaStatus& replica = probed.node->replica();
   if (replica.member_id() != probed.member.id()) return "has lost its data";
+  if (probed.node->name() != probed.member.name()) return "answers as " + escape_name(probed.node->name());
   if (probed.node->is_stopping()) return "is stopping";
   if (const std::uint64_t remaining_ms = get_peer_reservation_ms(probed.member.name(), members);
       remaining_ms > 0)

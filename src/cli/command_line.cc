@@ -39,16 +39,18 @@ std::string get_examples(const CLI::App& command) {
       .substr(1);
 }
 
+void fail_command(const CLI::App& command, const Error& error, int exit_code) {
+  std::fflush(stdout);
+  fmt::print(stderr, "{}: {}\n", get_command_path(command), error.to_string());
+  throw CLI::RuntimeError(exit_code);
+}
+
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       const std::vector<std::string>& examples, std::function<Status()> action) {
   CLI::App& command = *parent.add_subcommand(name, summary);
   set_examples(command, examples);
   command.callback([&command, action = std::move(action)] {
-    const Status status = action();
-    if (status) return;
-    std::fflush(stdout);
-    fmt::print(stderr, "{}: {}\n", get_command_path(command), status.error().to_string());
-    throw CLI::RuntimeError(kFailureExitCode);
+    if (const Status status = action(); !status) fail_command(command, status.error(), kFailureExitCode);
   });
   return command;
 }

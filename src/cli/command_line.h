@@ -21,6 +21,9 @@ namespace shoal {
 constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
 
+// Prints "shoal NAME: MESSAGE" to stderr, and ends the command with `exit_code`.
+[[noreturn]] void fail_command(const CLI::App& command, const Error& error, int exit_code);
+
 // An error from `action` is printed to stderr as "shoal NAME: MESSAGE" and exits with kFailureExitCode.
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       const std::vector<std::string>& examples, std::function<Status()> action);

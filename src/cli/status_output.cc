@@ -12,6 +12,7 @@ namespace shoal {
 namespace {
 
 constexpr std::size_t kMaxSummarySetCount = 12;
+constexpr int kMaxSummaryWarningCount = 5;
 constexpr std::uint64_t kNearFullAvailablePercent = 10;
 
 std::string get_name(pb::SetStatus::Health health) {
@@ -181,6 +182,7 @@ Json to_json(const pb::ClusterStatus& status) {
           {"balanced", status.is_balanced()},
           {"total_bytes", status.usage().total_bytes()},
           {"available_bytes", status.usage().available_bytes()},
+          {"warnings", std::vector(status.warnings().begin(), status.warnings().end())},
           {"replica_sets", sets},
           {"servers", servers}};
 }
@@ -203,6 +205,10 @@ void print_status_summary(const pb::ClusterStatus& status) {
   if (status.has_volume()) rows.push_back({"Rebalance:", format_rebalance(status)});
   if (!down_names.empty()) rows.push_back({"Down:", format_short_list(down_names)});
   if (!near_full_names.empty()) rows.push_back({"Near full:", format_short_list(near_full_names)});
+  for (int index = 0; index < std::min(status.warnings_size(), kMaxSummaryWarningCount); ++index)
+    rows.push_back({"Warning:", status.warnings(index)});
+  if (status.warnings_size() > kMaxSummaryWarningCount)
+    rows.push_back({"Warning:", fmt::format("--json lists all {} warnings", status.warnings_size())});
   if (!shared_domain_set_ids.empty()) {
     rows.push_back({"Warning:", "sets with two members in one failure domain: " +
                                     format_short_list(shared_domain_set_ids)});

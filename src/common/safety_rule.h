@@ -20,6 +20,7 @@ enum class SafetyRule : std::uint8_t {
   kConfirmTermBeforeRejoin,
   kRequireProofOfDisk,
   kCheckMemberEpoch,
+  kCheckDirectoryOwner,
   kFenceAttach,
   kWaitOutPreviousLeases,
   kRaiseClockBeforeListing,

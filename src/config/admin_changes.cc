@@ -5,6 +5,7 @@
 #include "common/escape.h"
 #include "config/set_formation.h"
 #include "config/set_revival.h"
+#include "config/spare_capacity.h"
 #include "config/stop_check.h"
 
 namespace shoal {
@@ -208,18 +209,19 @@ class AdminPlanner {
   Status replace_in_set(const pb::SetRecord& set, const std::string& name, const std::string& spare_name,
                         const std::set<std::string>& excluded_names) {
     SHOAL_TRY(check_set_survives(monitor_, set.id(), {name}));
-    const pb::ServerRecord* spare = choose_spare(monitor_, set, name, excluded_names);
+    Result<const pb::ServerRecord*> spare = choose_spare(monitor_, set, name, excluded_names);
     if (!spare_name.empty()) {
       SHOAL_ASSIGN(spare, get_unassigned_server(spare_name));
-      (*change_.add_servers() = *spare).set_is_added(true);
+      SHOAL_TRY(check_spare_capacity(monitor_, set, **spare));
+      (*change_.add_servers() = **spare).set_is_added(true);
     }
-    if (spare == nullptr) {
+    if (!spare) {
       return make_error(ErrorCode::kNotPermitted,
-                        "no live spare can replace server {} in set {}: add a server, or drain the set", name,
-                        set.id());
+                        "no live spare can replace server {} in set {} ({}): add a server, or drain the set",
+                        name, set.id(), spare.error().message);
     }
     const std::uint64_t replaced_id = std::ranges::find(set.members(), name, &pb::RaftMember::name)->id();
-    replace_member(*change_.add_sets() = set, replaced_id, *spare, change_.version());
+    replace_member(*change_.add_sets() = set, replaced_id, **spare, change_.version());
     return {};
   }
 

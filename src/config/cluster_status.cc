@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/spare_capacity.h"
 #include "layout/member_status.h"
 
 namespace shoal {
@@ -122,6 +123,8 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   for (const auto& [name, server] : configuration.get_servers()) {
     *status.add_servers() = build_server_status(monitor, server);
   }
+  for (const std::string& message : monitor.list_refusals()) status.add_warnings(message);
+  for (const std::string& message : list_spare_warnings(monitor)) status.add_warnings(message);
   if (!configuration.has_volume()) return status;
 
   status.set_layout_version(configuration.get_layout().get_version());

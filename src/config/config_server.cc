@@ -8,6 +8,7 @@
 #include "config/controller.h"
 #include "layout/outcome.h"
 #include "node/data_erasure.h"
+#include "node/directory_owner.h"
 #include "node/node_service.h"
 #include "rpc/message_codec.h"
 #include "runtime/async.h"
@@ -40,7 +41,10 @@ class ConfigNode {
     for (const auto& [name, server] : store_.get_configuration().get_servers())
       transport_.prepare_address(server.address());
     replica_.found_group_by_addresses(options_.config_addresses, options_.address);
-    node_service_.emplace(transport, replica_, NodeCallbacks{.get_status = [this] { return get_status(); }});
+    node_service_.emplace(
+        transport, replica_,
+        NodeCallbacks{.get_status = [this] { return get_status(); },
+                      .identify_disk = [this](const auto& request) { return identify_disk(request); }});
     transport_.set_handler(Service::kConfig,
                            [this](const Peer& peer, const Message& message, Responder responder) {
                              if (responder) handle_request(peer, message, std::move(responder));
@@ -76,6 +80,21 @@ class ConfigNode {
     options.replace_empty_disks = true;
     options.on_fatal_error = options_.on_fatal_error;
     return options;
+  }
+
+  [[nodiscard]] pb::DiskIdentification identify_disk(const pb::IdentifyDisk& request) const {
+    const Configuration& configuration = store_.get_configuration();
+    const pb::ReplicaStatus replica = replica_.get_status();
+    pb::DiskIdentification answer;
+    answer.set_volume_id(configuration.get_volume().id());
+    answer.set_store_group_id(replica.group_id());
+    if (const pb::RaftMember* member = configuration.find_member(request.member_id()))
+      answer.set_member_name(member->name());
+    if (const pb::MemberStatus* member = find_member_status(replica, request.member_id()))
+      answer.set_member_name(member->member().name());
+    if (const pb::ServerRecord* server = configuration.find_server(request.server_name()))
+      answer.set_server_address(server->address());
+    return answer;
   }
 
   ConfigStoreCallbacks make_store_callbacks() {
@@ -190,6 +209,10 @@ class RunningConfigServer final : public ConfigServer {
 
 }  // namespace
 
+pb::DirectoryOwner make_directory_owner(const ConfigServerOptions& options) {
+  return make_directory_owner(pb::DirectoryOwner::CONFIG_SERVER, options.address, options);
+}
+
 Result<std::unique_ptr<ConfigServer>> ConfigServer::open(EventLoop& /*loop*/, Disk& disk,
                                                          IndexFactory& index_factory, Transport& transport,
                                                          ConfigServerOptions options) {
@@ -201,6 +224,8 @@ Result<std::unique_ptr<ConfigServer>> ConfigServer::open(EventLoop& /*loop*/, Di
                       "config_addresses={}",
                       options.address, fmt::join(options.config_addresses, ","));
   }
+  SHOAL_ASSIGN(const DirectoryIdentity identity, read_directory_identity(disk));
+  SHOAL_TRY(claim_directory(disk, identity, make_directory_owner(options)));
   auto server = std::make_unique<RunningConfigServer>(disk, index_factory, transport, std::move(options));
   SHOAL_TRY(server->start_node());
   return {std::move(server)};

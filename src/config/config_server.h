@@ -22,6 +22,7 @@ namespace shoal {
 struct ConfigServerOptions {
   Address address;                        // Where the transport listens; one of config_addresses.
   std::vector<Address> config_addresses;  // Every configuration server; the same list on each.
+  std::string authority;                  // Names the issuer of the credential.
   StorageOptions storage;
   ReplicaOptions replica;  // The server sets replace_empty_disks and on_status_change.
   ControllerOptions controller;
@@ -30,9 +31,12 @@ struct ConfigServerOptions {
   std::function<void(const Error&)> on_fatal_error;
 };
 
+pb::DirectoryOwner make_directory_owner(const ConfigServerOptions& options);
+
 class ConfigServer {
  public:
   // Opens the data directory, blocking on its I/O, and starts serving. The arguments outlive the server.
+  // Fails with kConflict, and changes nothing, if the directory belongs to another node.
   static Result<std::unique_ptr<ConfigServer>> open(EventLoop& loop, Disk& disk, IndexFactory& index_factory,
                                                     Transport& transport, ConfigServerOptions options);
   virtual ~ConfigServer() = default;

@@ -143,6 +143,13 @@ const pb::SetRecord* Configuration::find_set_of_member(std::uint64_t member_id) 
   return position == set_id_by_member_id_.end() ? nullptr : find_set(position->second);
 }
 
+const pb::RaftMember* Configuration::find_member(std::uint64_t member_id) const {
+  const pb::SetRecord* set = find_set_of_member(member_id);
+  if (set == nullptr) return nullptr;
+  const auto& members = has_member(*set, member_id) ? set->members() : set->departing_members();
+  return &*std::ranges::find(members, member_id, &pb::RaftMember::id);
+}
+
 bool Configuration::shares_failure_domain(const pb::SetRecord& set) const {
   std::set<std::string> domains;
   return std::ranges::any_of(set.members(), [&](const pb::RaftMember& member) {

@@ -60,6 +60,8 @@ class Configuration {
   [[nodiscard]] const pb::SetRecord* find_set(SetId set_id) const;
   // Returns the set in which `member_id` is a member or a departing member.
   [[nodiscard]] const pb::SetRecord* find_set_of_member(std::uint64_t member_id) const;
+  // Returns the entry of `member_id` in that set.
+  [[nodiscard]] const pb::RaftMember* find_member(std::uint64_t member_id) const;
   [[nodiscard]] bool shares_failure_domain(const pb::SetRecord& set) const;
   // Returns the version that a recent administrative request created.
   [[nodiscard]] std::optional<std::uint64_t> find_request_version(std::uint64_t request_id) const;

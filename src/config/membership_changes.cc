@@ -18,6 +18,28 @@ bool is_up_to_date(const pb::ServerRecord& record, const pb::ServerRecord& repor
          !differ_by_more_than(record.capacity_bytes(), reported.capacity_bytes(), kCapacityTolerancePercent);
 }
 
+// Release 0.2.1 registered a renamed member a second time, under its new name.
+bool is_duplicate_record(const Configuration& configuration, const pb::ServerRecord& server) {
+  const pb::RaftMember* member = configuration.find_member(server.member_id());
+  if (member == nullptr || member->name() == server.name()) return false;
+  const pb::ServerRecord* original = configuration.find_server(member->name());
+  return original != nullptr && original->member_id() == server.member_id();
+}
+
+// True if `set` is known to hold its data without the sender of `heartbeat`, which it does not list. The
+// record alone is no proof: the store may have gone back in time, and the set may have lost its disks since.
+bool is_replica_redundant(const ServerMonitor& monitor, const pb::SetRecord& set,
+                          const pb::Heartbeat& heartbeat) {
+  if (heartbeat.replica().role() == pb::ReplicaStatus::DIVERGED) return false;
+  if (is_removed(set)) return true;
+  // A set that still has its founders has no former members.
+  if (set.membership_version() == 0 || !is_converged(set)) return false;
+  const pb::Heartbeat* leader = monitor.find_leader(set.id());
+  return leader != nullptr && leader->replica().converged_version() == set.membership_version() &&
+         heartbeat.replica().converged_version() <= set.membership_version() &&
+         find_member_status(leader->replica(), heartbeat.server().member_id()) == nullptr;
+}
+
 class SetRepairPlanner {
  public:
   SetRepairPlanner(const ServerMonitor& monitor, Duration replacement_delay, std::uint64_t version)
@@ -33,7 +55,7 @@ class SetRepairPlanner {
     const pb::Heartbeat* leader = monitor_.find_leader(set.id());
     if (leader == nullptr) return false;
     return record_convergence(set, leader->replica()) || replace_lost_member(set, leader->replica()) ||
-           update_weight(set);
+           replace_undersized_learner(set, *leader) || update_weight(set);
   }
 
  private:
@@ -72,6 +94,20 @@ class SetRepairPlanner {
            heartbeat->replica().role() == pb::ReplicaStatus::DIVERGED;
   }
 
+  // The set may have grown since the spare was chosen.
+  [[nodiscard]] bool is_undersized_learner(const pb::RaftMember& member, const pb::Heartbeat& leader) const {
+    const pb::MemberStatus* status = find_member_status(leader.replica(), member.id());
+    const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member);
+    return status != nullptr && !status->is_voter() && heartbeat != nullptr &&
+           heartbeat->server().capacity_bytes() < leader.stored_bytes();
+  }
+
+  bool replace_undersized_learner(pb::SetRecord& set, const pb::Heartbeat& leader) {
+    return std::ranges::any_of(set.members(), [&](const pb::RaftMember& member) {
+      return is_undersized_learner(member, leader) && assign_spare(set, member);
+    });
+  }
+
   bool replace_lost_member(pb::SetRecord& set, const pb::ReplicaStatus& leader) {
     if (set.members_size() < kReplicaCount) return assign_spare(set, {});
     for (const pb::RaftMember& member : set.members()) {
@@ -100,10 +136,10 @@ class SetRepairPlanner {
   }
 
   bool assign_spare(pb::SetRecord& set, const pb::RaftMember& replaced) {
-    const pb::ServerRecord* spare = choose_spare(monitor_, set, replaced.name(), assigned_names_);
-    if (spare == nullptr) return false;
-    assigned_names_.insert(spare->name());
-    replace_member(set, replaced.id(), *spare, version_);
+    const auto spare = choose_spare(monitor_, set, replaced.name(), assigned_names_);
+    if (!spare) return false;
+    assigned_names_.insert((*spare)->name());
+    replace_member(set, replaced.id(), **spare, version_);
     return true;
   }
 
@@ -143,8 +179,9 @@ void plan_registrations(const ServerMonitor& monitor, Duration expiry, pb::Confi
   for (const auto& [name, server] : configuration.get_servers()) {
     const bool has_expired =
         server.was_removed() ? !monitor.is_possibly_alive(name) : monitor.get_silence(name) >= expiry;
-    if (!server.is_added() && has_expired &&
-        configuration.find_set_of_member(server.member_id()) == nullptr) {
+    const bool is_unused =
+        !server.is_added() && configuration.find_set_of_member(server.member_id()) == nullptr;
+    if ((is_unused && has_expired) || is_duplicate_record(configuration, server)) {
       change.add_removed_server_names(name);
     }
   }
@@ -159,7 +196,8 @@ void plan_set_repairs(const ServerMonitor& monitor, Duration replacement_delay,
   }
 }
 
-pb::Assignment make_server_assignment(const Configuration& configuration, const pb::Heartbeat& heartbeat) {
+pb::Assignment make_server_assignment(const ServerMonitor& monitor, const pb::Heartbeat& heartbeat) {
+  const Configuration& configuration = monitor.get_configuration();
   const std::uint64_t member_id = heartbeat.server().member_id();
   pb::Assignment assignment;
   assignment.set_version(configuration.get_version());
@@ -173,9 +211,7 @@ pb::Assignment make_server_assignment(const Configuration& configuration, const 
   } else if (former_set != nullptr) {
     const bool is_of_volume = heartbeat.volume_id() == configuration.get_volume().id();
     assignment.set_is_revoked(former_set->has_revival() && is_of_volume);
-    // A set that still has its founders has no former members.
-    assignment.set_must_erase(former_set->membership_version() != 0 && is_converged(*former_set) &&
-                              is_of_volume);
+    assignment.set_must_erase(is_of_volume && is_replica_redundant(monitor, *former_set, heartbeat));
   }
   return assignment;
 }

@@ -15,6 +15,6 @@ void plan_set_repairs(const ServerMonitor& monitor, Duration replacement_delay,
                       pb::ConfigurationChange& change);
 
 // Returns what the server that sent `heartbeat` must do.
-pb::Assignment make_server_assignment(const Configuration& configuration, const pb::Heartbeat& heartbeat);
+pb::Assignment make_server_assignment(const ServerMonitor& monitor, const pb::Heartbeat& heartbeat);
 
 }  // namespace shoal

@@ -10,6 +10,7 @@ namespace shoal {
 namespace {
 
 constexpr std::size_t kMaxServerCount = 16384;
+constexpr std::size_t kMaxRefusalCount = 1024;
 
 }  // namespace
 
@@ -33,7 +34,17 @@ ServerMonitor::ServerMonitor(const EventLoop& loop, const Configuration& configu
       started_at_(loop.now()) {}
 
 Status ServerMonitor::record_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id) {
-  SHOAL_TRY(check_heartbeat(heartbeat));
+  const pb::ServerRecord& server = heartbeat.server();
+  SHOAL_TRY(validate_server_identity(server));
+  refusals_.erase(server.address());
+  if (Status status = check_heartbeat(heartbeat); !status) {
+    if (refusals_.size() < kMaxRefusalCount) {
+      refusals_[server.address()] = {fmt::format("server {} at {} is refused: {}", server.name(),
+                                                 server.address(), status.error().message),
+                                     loop_.now()};
+    }
+    return status;
+  }
   ServerReport& report = reports_[heartbeat.server().name()];
   const pb::HighWaterMark previous_mark = report.heartbeat.high_water_mark();
   report = {heartbeat, loop_.now(), connection_id};
@@ -45,7 +56,6 @@ Status ServerMonitor::record_heartbeat(const pb::Heartbeat& heartbeat, Connectio
 
 Status ServerMonitor::check_heartbeat(const pb::Heartbeat& heartbeat) const {
   const pb::ServerRecord& server = heartbeat.server();
-  SHOAL_TRY(validate_server_identity(server));
   if (server.member_id() == 0 || server.capacity_bytes() == 0) {
     return make_error(ErrorCode::kInvalidArgument, "member_id and capacity_bytes must not be 0: name={}",
                       server.name());
@@ -63,13 +73,40 @@ Status ServerMonitor::check_heartbeat(const pb::Heartbeat& heartbeat) const {
     return make_error(ErrorCode::kNoSpace, "too many servers: max_server_count={}", kMaxServerCount);
   }
   if (holder != nullptr && holder->address() != server.address() && is_possibly_alive(server.name())) {
-    return make_error(ErrorCode::kExists, "the server name is in use: name={} address={}", server.name(),
-                      holder->address());
+    // A new leader has no evidence yet that the holder runs.
+    return make_error(report == reports_.end() ? ErrorCode::kWouldBlock : ErrorCode::kExists,
+                      "the server name is in use: name={} address={}", server.name(), holder->address());
+  }
+  return check_disk_is_unique(server);
+}
+
+Status ServerMonitor::check_disk_is_unique(const pb::ServerRecord& server) const {
+  const auto make_refusal = [&server](const std::string& owner_name) {
+    return make_error(ErrorCode::kExists,
+                      "the data directory belongs to storage server {}, not to {}: member_id={:x}",
+                      owner_name, server.name(), server.member_id());
+  };
+  if (const pb::RaftMember* member = configuration_.find_member(server.member_id()))
+    return member->name() == server.name() ? Status() : make_refusal(member->name());
+  if (find_heartbeat(make_member(server)) != nullptr) return {};
+  for (const auto& [name, report] : reports_) {
+    if (report.heartbeat.server().member_id() == server.member_id() && is_possibly_alive(name))
+      return make_refusal(name);
   }
   return {};
 }
 
+std::vector<std::string> ServerMonitor::list_refusals() const {
+  std::vector<std::string> messages;
+  for (const auto& [address, refusal] : refusals_) {
+    if (loop_.now() - refusal.time < liveness_timeout_) messages.push_back(refusal.message);
+  }
+  return messages;
+}
+
 void ServerMonitor::remove_obsolete_reports() {
+  std::erase_if(refusals_,
+                [this](const auto& item) { return loop_.now() - item.second.time >= liveness_timeout_; });
   std::erase_if(reports_, [this](const auto& item) {
     return loop_.now() - item.second.received_at >= liveness_timeout_ &&
            configuration_.find_server(item.first) == nullptr;

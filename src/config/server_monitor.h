@@ -4,6 +4,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "config/configuration.h"
 #include "rpc/transport.h"
@@ -25,8 +26,11 @@ class ServerMonitor {
  public:
   ServerMonitor(const EventLoop& loop, const Configuration& configuration, Duration liveness_timeout);
 
-  // Refuses a malformed heartbeat, one from another volume, and one that takes the name of a live server.
+  // Refuses a malformed heartbeat and one from another volume. Refuses with kExists one that has the name of
+  // a live server at another address, or the disk of another server.
   Status record_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id);
+  // Returns a message for each server whose heartbeats are being refused.
+  [[nodiscard]] std::vector<std::string> list_refusals() const;
   // Forgets the dead servers that the configuration does not list.
   void remove_obsolete_reports();
 
@@ -54,6 +58,12 @@ class ServerMonitor {
   [[nodiscard]] pb::VolumeUsage get_volume_usage() const;
 
  private:
+  struct Refusal {
+    std::string message;
+    MonotonicTime time;
+  };
+
+  [[nodiscard]] Status check_disk_is_unique(const pb::ServerRecord& server) const;
   [[nodiscard]] Status check_heartbeat(const pb::Heartbeat& heartbeat) const;
 
   const EventLoop& loop_;
@@ -61,6 +71,7 @@ class ServerMonitor {
   Duration liveness_timeout_;
   MonotonicTime started_at_;
   std::map<std::string, ServerReport> reports_;
+  std::map<Address, Refusal> refusals_;
 };
 
 }  // namespace shoal

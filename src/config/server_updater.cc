@@ -29,7 +29,7 @@ pb::ServerUpdate ServerUpdater::make_reply(const pb::Heartbeat& heartbeat) const
   pb::ServerUpdate update;
   if (!can_publish()) return update;
   update.set_volume_id(configuration_.get_volume().id());
-  *update.mutable_assignment() = make_server_assignment(configuration_, heartbeat);
+  *update.mutable_assignment() = make_server_assignment(monitor_, heartbeat);
   if (usage_) *update.mutable_usage() = *usage_;
   if (heartbeat.layout_version() < configuration_.get_layout().get_version()) {
     *update.mutable_layout_delta() = configuration_.get_layout().get_delta(heartbeat.layout_version());
@@ -65,7 +65,7 @@ Task<> ServerUpdater::push_layout() {
   std::size_t unpaused_bytes = 0;
   for (auto position = reports.begin(); position != reports.end();) {
     const std::string name = position->first;
-    *update.mutable_assignment() = make_server_assignment(configuration_, position->second.heartbeat);
+    *update.mutable_assignment() = make_server_assignment(monitor_, position->second.heartbeat);
     Message message = encode_message(request);
     unpaused_bytes += message.body.size();
     transport_.push(position->second.connection_id, Service::kNode, std::move(message));

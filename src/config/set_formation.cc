@@ -4,10 +4,10 @@
 #include <functional>
 #include <tuple>
 
+#include "config/spare_capacity.h"
+
 namespace shoal {
 namespace {
-
-constexpr int kWeightTolerancePercent = 2;
 
 // The servers of one failure domain. The next one to use is last.
 using DomainServers = std::vector<pb::ServerRecord>;
@@ -60,9 +60,9 @@ std::vector<ServerGroup> form_groups(std::vector<pb::ServerRecord>& servers, std
   return groups;
 }
 
-const pb::ServerRecord* choose_spare(const ServerMonitor& monitor, const pb::SetRecord& set,
-                                     const std::string& replaced_name,
-                                     const std::set<std::string>& excluded_names) {
+Result<const pb::ServerRecord*> choose_spare(const ServerMonitor& monitor, const pb::SetRecord& set,
+                                             const std::string& replaced_name,
+                                             const std::set<std::string>& excluded_names) {
   const Configuration& configuration = monitor.get_configuration();
   std::set<std::string> used_names;
   std::set<std::string> used_domains;
@@ -73,22 +73,19 @@ const pb::ServerRecord* choose_spare(const ServerMonitor& monitor, const pb::Set
     used_domains.insert(server->failure_domain());
   }
   const auto get_rank = [&](const pb::ServerRecord& server) {
-    const bool is_too_small =
-        server.capacity_bytes() < set.weight() &&
-        differ_by_more_than(server.capacity_bytes(), set.weight(), kWeightTolerancePercent);
-    return std::tuple(used_domains.contains(server.failure_domain()), is_too_small,
+    const bool is_smaller = is_smaller_than_set(server, set);
+    return std::tuple(used_domains.contains(server.failure_domain()), is_smaller,
                       server.name() != replaced_name,
-                      is_too_small ? set.weight() - server.capacity_bytes() : server.capacity_bytes());
+                      is_smaller ? set.weight() - server.capacity_bytes() : server.capacity_bytes());
   };
-  const pb::Heartbeat* leader = monitor.find_leader(set.id());
-  const std::uint64_t stored_bytes = leader == nullptr ? 0 : leader->stored_bytes();
-  const pb::ServerRecord* best = nullptr;
-  for (const auto& [name, server] : configuration.get_servers()) {
-    if (!server.is_added() || !monitor.is_unassigned(server) || server.capacity_bytes() < stored_bytes ||
-        excluded_names.contains(name) || used_names.contains(name)) {
-      continue;
+  Result<const pb::ServerRecord*> best = Error{ErrorCode::kNotFound, "no spare is available"};
+  for (const pb::ServerRecord* spare : list_spares(monitor)) {
+    if (excluded_names.contains(spare->name()) || used_names.contains(spare->name())) continue;
+    if (const Status status = check_spare_capacity(monitor, set, *spare); !status) {
+      if (!best) best = status.error();
+    } else if (!best || get_rank(*spare) < get_rank(**best)) {
+      best = spare;
     }
-    if (best == nullptr || get_rank(server) < get_rank(*best)) best = &server;
   }
   return best;
 }

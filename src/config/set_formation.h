@@ -10,6 +10,8 @@
 
 namespace shoal {
 
+constexpr int kWeightTolerancePercent = 2;
+
 using ServerGroup = std::array<pb::ServerRecord, kReplicaCount>;
 
 // Forms up to `max_group_count` groups whose members are in different failure domains, as many as there can
@@ -18,11 +20,12 @@ using ServerGroup = std::array<pb::ServerRecord, kReplicaCount>;
 std::vector<ServerGroup> form_groups(std::vector<pb::ServerRecord>& servers, std::size_t max_group_count,
                                      bool allow_shared_domains);
 
-// Returns the best spare to join `set` in place of the member named `replaced_name` (or of none), or null.
-// It prefers a new failure domain, then sufficient capacity, then the replaced server with a new disk.
-const pb::ServerRecord* choose_spare(const ServerMonitor& monitor, const pb::SetRecord& set,
-                                     const std::string& replaced_name,
-                                     const std::set<std::string>& excluded_names);
+// Returns the best spare to join `set` in place of the member named `replaced_name` (or of none).
+// It prefers a new failure domain, then the set's capacity, then the replaced server with a new disk.
+// Fails with kNoSpace if every spare is too small, and with kNotFound if there is none.
+Result<const pb::ServerRecord*> choose_spare(const ServerMonitor& monitor, const pb::SetRecord& set,
+                                             const std::string& replaced_name,
+                                             const std::set<std::string>& excluded_names);
 
 // Makes `spare` a member of `set` as of configuration `version`. The member with `replaced_id` departs.
 void replace_member(pb::SetRecord& set, std::uint64_t replaced_id, const pb::ServerRecord& spare,

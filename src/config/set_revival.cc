@@ -93,13 +93,15 @@ class RevivalPlanner {
         *revival.add_revoked_members() = member;
     }
     while (set.members_size() < kReplicaCount) {
-      const pb::ServerRecord* spare = choose_spare(monitor_, set, "", {});
-      if (spare == nullptr) {
+      const Result<const pb::ServerRecord*> spare = choose_spare(monitor_, set, "", {});
+      if (!spare) {
         return make_refusal(
-            "it needs two live spares. Start the lost servers with empty data directories, or add others "
-            "with `shoal add-servers --spares 2`");
+            fmt::format("it needs two live spares, and {}. Start the lost servers with empty data "
+                        "directories, or add others "
+                        "with `shoal add-servers --spares 2`",
+                        spare.code() == ErrorCode::kNoSpace ? spare.error().message : "has fewer"));
       }
-      replace_member(set, 0, *spare, version);
+      replace_member(set, 0, **spare, version);
     }
     return set;
   }

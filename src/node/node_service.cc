@@ -46,6 +46,8 @@ Task<Status> NodeService::execute_request(Role role, Bytes body, pb::NodeRespons
     if (role != Role::kAdministrator)
       co_return Error{ErrorCode::kAccessDenied, "confirming a disk needs an administrator credential"};
     co_return replica_.confirm_disk(request.confirm_disk());
+  } else if (request.has_identify_disk() && callbacks_.identify_disk) {
+    *response.mutable_identification() = callbacks_.identify_disk(request.identify_disk());
   } else if (request.has_update() && callbacks_.on_update) {
     if (role != Role::kServer)
       co_return Error{ErrorCode::kAccessDenied, "an update needs a server credential"};

@@ -13,7 +13,8 @@ namespace shoal {
 
 struct NodeCallbacks {
   std::function<pb::NodeStatus()> get_status;
-  std::function<void(const pb::ServerUpdate&)> on_update;  // May be empty.
+  std::function<void(const pb::ServerUpdate&)> on_update;                        // May be empty.
+  std::function<pb::DiskIdentification(const pb::IdentifyDisk&)> identify_disk;  // May be empty.
 };
 
 class NodeService {

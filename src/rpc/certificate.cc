@@ -97,7 +97,7 @@ Result<CertificateChain> create_authority_chain() {
 
 Result<CertificateChain> issue_chain(const CertificateChain& authority, std::string_view common_name) {
   const X509& authority_certificate = *authority.certificates.front();
-  const std::string organization = get_subject_field(authority_certificate, NID_organizationName);
+  const std::string organization = get_organization(authority_certificate);
   SHOAL_ASSIGN(CertificateChain chain, create_chain(organization, common_name, &authority));
   chain.certificates.emplace_back(X509_dup(&authority_certificate));
   return chain;
@@ -131,6 +131,10 @@ Result<std::string> encode_chain(const CertificateChain& chain) {
   char* text = nullptr;
   const auto size = BIO_get_mem_data(output.get(), &text);
   return std::string(text, size);
+}
+
+std::string get_organization(const X509& certificate) {
+  return get_subject_field(certificate, NID_organizationName);
 }
 
 std::string get_common_name(const X509& certificate) {

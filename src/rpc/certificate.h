@@ -39,5 +39,6 @@ Result<CertificateChain> decode_chain(std::string_view pem, std::size_t certific
 Result<std::string> encode_chain(const CertificateChain& chain);
 
 std::string get_common_name(const X509& certificate);
+std::string get_organization(const X509& certificate);
 
 }  // namespace shoal

@@ -95,6 +95,10 @@ Status issue_credential_file(const std::filesystem::path& authority_path, Role r
   return write_whole_file(path, *pem, kSecretFileMode);
 }
 
+std::string TlsContext::get_authority_name() const {
+  return get_organization(*SSL_CTX_get0_certificate(context_.get()));
+}
+
 Result<TlsContext> TlsContext::load_file(const std::filesystem::path& credential_path) {
   SHOAL_ASSIGN(const std::string pem, read_whole_file(credential_path, kMaxPemFileSize));
   Result<TlsContext> context = parse_credential(pem);

@@ -39,6 +39,8 @@ class TlsContext {
   static Result<TlsContext> parse_credential(std::string_view credential_pem);
 
   [[nodiscard]] Role get_role() const { return role_; }
+  // The same for all credentials of one authority.
+  [[nodiscard]] std::string get_authority_name() const;
   [[nodiscard]] const TicketIssuer& get_ticket_issuer() const { return *ticket_issuer_; }
   [[nodiscard]] ssl_ctx_st* get_native_handle() const { return context_.get(); }
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kTimeout = 2s;
 constexpr Duration kMinInterval = 20ms;
+// Well above liveness_timeout, for which a server that changed its address conflicts with its former self.
+constexpr Duration kConflictTimeout = 15s;
 
 }  // namespace
 
@@ -39,6 +41,7 @@ Task<> ConfigLink::send_heartbeats() {
       is_heartbeat_requested_ = false;
       const Status status = co_await send_heartbeat();
       if (status || failure_count > 2 * addresses_.size()) log_status_change(status);
+      track_conflict(status);
       if (status) break;
     }
     if (!is_heartbeat_requested_) co_await heartbeat_requested_.wait_for(interval_);
@@ -62,6 +65,13 @@ Task<Status> ConfigLink::send_heartbeat() {
         leader == addresses_.end() ? (address_index_ + 1) % addresses_.size() : leader - addresses_.begin();
   }
   co_return status;
+}
+
+void ConfigLink::track_conflict(const Status& status) {
+  if (status.code() != ErrorCode::kExists) return conflict_start_time_.reset();
+  if (!conflict_start_time_) conflict_start_time_ = loop_.now();
+  if (loop_.now() - *conflict_start_time_ >= kConflictTimeout && callbacks_.on_conflict)
+    callbacks_.on_conflict({ErrorCode::kConflict, status.error().message});
 }
 
 void ConfigLink::log_status_change(const Status& status) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "proto/config.pb.h"
@@ -13,6 +14,8 @@ namespace shoal {
 struct ConfigLinkCallbacks {
   std::function<pb::Heartbeat()> make_heartbeat;
   std::function<void(const pb::ServerUpdate&)> on_update;
+  // The store has long attributed this server's name or disk to another server. Must not destroy the link.
+  std::function<void(const Error&)> on_conflict;
 };
 
 class ConfigLink {
@@ -27,6 +30,7 @@ class ConfigLink {
  private:
   Task<> send_heartbeats();
   Task<Status> send_heartbeat();
+  void track_conflict(const Status& status);
   void log_status_change(const Status& status);
 
   Transport& transport_;
@@ -36,6 +40,7 @@ class ConfigLink {
   ConfigLinkCallbacks callbacks_;
   std::size_t address_index_;
   ErrorCode logged_code_ = ErrorCode::kOk;
+  std::optional<MonotonicTime> conflict_start_time_;
   bool is_heartbeat_requested_ = false;
   Notifier heartbeat_requested_;
   TaskScope tasks_;

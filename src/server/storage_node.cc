@@ -21,7 +21,8 @@ StorageNode::StorageNode(Transport& transport, std::unique_ptr<StorageEngine> en
       engine_(std::move(engine)),
       replica_(transport, *engine_, make_replica_options()),
       set_host_(transport, layout, *engine_, replica_),
-      node_service_(transport, replica_, {[this] { return get_status(); }, callbacks_.on_update}) {
+      node_service_(transport, replica_,
+                    {.get_status = [this] { return get_status(); }, .on_update = callbacks_.on_update}) {
   replica_.start(set_host_);
   set_host_.start_service();
   tasks_.spawn(start_heartbeats());
@@ -69,7 +70,8 @@ Task<> StorageNode::prepare_to_stop() {
 Task<> StorageNode::start_heartbeats() {
   co_await replica_.get_member_id();
   config_link_.emplace(transport_, options_.config_addresses, options_.heartbeat_interval,
-                       ConfigLinkCallbacks{[this] { return make_heartbeat(); }, callbacks_.on_update});
+                       ConfigLinkCallbacks{[this] { return make_heartbeat(); }, callbacks_.on_update,
+                                           options_.on_fatal_error});
 }
 
 pb::Heartbeat StorageNode::make_heartbeat() const {

@@ -1,6 +1,7 @@
 #include "server/storage_server.h"
 
 #include "node/data_erasure.h"
+#include "node/directory_owner.h"
 #include "node/server_identity.h"
 #include "routing/layout_merge.h"
 #include "routing/layout_service.h"
@@ -91,7 +92,9 @@ class RunningStorageServer final : public StorageServer {
   }
 
   void start_erasing() {
-    if (tasks_.empty() && !is_stopping_) tasks_.spawn(become_spare());
+    if (!tasks_.empty() || is_stopping_) return;
+    // A diverged replica may hold changes that no other one has.
+    if (node_->get_status().replica().role() != pb::ReplicaStatus::DIVERGED) tasks_.spawn(become_spare());
   }
 
   Task<> become_spare() {
@@ -126,12 +129,18 @@ class RunningStorageServer final : public StorageServer {
 
 }  // namespace
 
+pb::DirectoryOwner make_directory_owner(const StorageServerOptions& options) {
+  return make_directory_owner(pb::DirectoryOwner::STORAGE_SERVER, options.name, options);
+}
+
 Result<std::unique_ptr<StorageServer>> StorageServer::open(EventLoop& loop, Disk& disk,
                                                            IndexFactory& index_factory, Transport& transport,
                                                            StorageServerOptions options) {
   SHOAL_TRY(validate_server_identity(make_server_record(options)));
   if (options.config_addresses.empty())
     return Error{ErrorCode::kInvalidArgument, "config_addresses is empty"};
+  SHOAL_ASSIGN(const DirectoryIdentity identity, read_directory_identity(disk));
+  SHOAL_TRY(claim_directory(disk, identity, make_directory_owner(options)));
   SHOAL_ASSIGN(pb::LocalState state, LocalStateFile::load(loop, disk));
   auto server = std::make_unique<RunningStorageServer>(disk, index_factory, transport, std::move(options),
                                                        std::move(state));

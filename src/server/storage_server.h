@@ -25,16 +25,21 @@ struct StorageServerOptions {
   std::string failure_domain;  // Empty: the server is a failure domain of its own.
   std::vector<Address> config_addresses;
   Duration heartbeat_interval = 1s;
+  std::string authority;  // Names the issuer of the credential.
   StorageOptions storage;
   ReplicaOptions replica;  // The server sets on_status_change.
   // Called after a storage failure, possibly inside a read that then returns no data. It must end the
   // process before any further message is sent, and must not destroy the server.
+  // Also called, with kConflict, if another running server has this one's name or disk.
   std::function<void(const Error&)> on_fatal_error;
 };
+
+pb::DirectoryOwner make_directory_owner(const StorageServerOptions& options);
 
 class StorageServer {
  public:
   // Opens the data directory, blocking on its I/O, and starts serving. The arguments outlive the server.
+  // Fails with kConflict, and changes nothing, if the directory belongs to another node.
   static Result<std::unique_ptr<StorageServer>> open(EventLoop& loop, Disk& disk, IndexFactory& index_factory,
                                                      Transport& transport, StorageServerOptions options);
   virtual ~StorageServer() = default;

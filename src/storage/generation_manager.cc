@@ -1,5 +1,7 @@
 #include "storage/generation_manager.h"
 
+#include "storage/space_monitor.h"
+
 namespace shoal::storage {
 
 class GenerationManager::Installer final : public CheckpointInstaller {
@@ -10,7 +12,9 @@ class GenerationManager::Installer final : public CheckpointInstaller {
   Task<Status> write_batch(Bytes content) override {
     if (!builder_) co_return make_unusable_error();
     EngineContext& context = manager_.context_;
-    if (context.space.writable_bytes < 0) {
+    manager_.has_received_checkpoint_ = true;
+    // The copy of a full replica may reach into the reserve, as the original does.
+    if (!can_retain_log(context)) {
       co_return make_error(ErrorCode::kNoSpace, "no space for a rebuild: free_bytes={}",
                            context.space.free_bytes);
     }
@@ -117,8 +121,8 @@ Task<Status> GenerationManager::commit_generation(std::shared_ptr<GenerationBuil
 }
 
 bool GenerationManager::can_remove(GenerationId generation_id) const {
-  if (generation_id == superblock_.content.damaged_generation() && !context_.space.is_out_of_space)
-    return false;
+  const bool needs_space = has_received_checkpoint_ && context_.space.is_out_of_space;
+  if (generation_id == superblock_.content.damaged_generation() && !needs_space) return false;
   const auto users = file_users_.find(generation_id);
   return users == file_users_.end() || (users->second.first.expired() && users->second.second.expired());
 }

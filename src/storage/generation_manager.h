@@ -38,6 +38,7 @@ class GenerationManager {
   OpenedSuperblock superblock_;
   std::map<GenerationId, FileUsers> file_users_;
   std::shared_ptr<Generation> current_;
+  bool has_received_checkpoint_ = false;  // A peer has the state that a damaged generation held.
   TaskScope saves_;
 };
 

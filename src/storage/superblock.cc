@@ -42,12 +42,17 @@ std::optional<pb::Superblock> read_copy(File& file, std::size_t copy_index) {
   return content;
 }
 
+Status check_no_segments(Disk& disk) {
+  const Result<std::vector<std::string>> segment_names = disk.list_directory(kSegmentDirectory);
+  if (segment_names.code() == ErrorCode::kNotFound) return {};
+  SHOAL_TRY(segment_names);
+  if (segment_names->empty()) return {};
+  return make_error(ErrorCode::kCorruption, "the file '{}' is missing, but the directory '{}' is not empty",
+                    kPath, kSegmentDirectory);
+}
+
 Result<OpenedSuperblock> create_superblock(Disk& disk) {
-  SHOAL_ASSIGN(const std::vector<std::string> segment_names, disk.list_directory(kSegmentDirectory));
-  if (!segment_names.empty()) {
-    return make_error(ErrorCode::kCorruption, "the file '{}' is missing, but the directory '{}' is not empty",
-                      kPath, kSegmentDirectory);
-  }
+  SHOAL_TRY(check_no_segments(disk));
   OpenedSuperblock superblock;
   superblock.content.set_format_version(kFormatVersion);
 
@@ -57,25 +62,46 @@ Result<OpenedSuperblock> create_superblock(Disk& disk) {
   return superblock;
 }
 
-Result<OpenedSuperblock> load_superblock(std::shared_ptr<File> file) {
-  const std::array copies{read_copy(*file, 0), read_copy(*file, 1)};
+struct SuperblockCopy {
+  std::size_t index = 0;
+  pb::Superblock content;
+};
+
+Result<SuperblockCopy> read_newest_copy(File& file) {
+  const std::array copies{read_copy(file, 0), read_copy(file, 1)};
   const std::size_t newest =
       !copies[0] || (copies[1] && copies[1]->sequence() > copies[0]->sequence()) ? 1 : 0;
-  std::optional<pb::Superblock> content = copies[newest];
+  const std::optional<pb::Superblock>& content = copies[newest];
   if (!content) return make_error(ErrorCode::kCorruption, "both copies in the file '{}' are damaged", kPath);
   if (content->format_version() == 0 || content->format_version() > kFormatVersion) {
     return make_error(ErrorCode::kUnsupported, "data directory has format_version={}, expected 1 to {}",
                       content->format_version(), kFormatVersion);
   }
+  return SuperblockCopy{newest, *content};
+}
+
+Result<OpenedSuperblock> load_superblock(std::shared_ptr<File> file) {
+  SHOAL_ASSIGN(SuperblockCopy newest, read_newest_copy(*file));
   SHOAL_TRY(file->sync());
-  const bool is_upgraded = content->format_version() != kFormatVersion;
-  content->set_format_version(kFormatVersion);
-  SHOAL_TRY(write_copy(*file, 1 - newest, *content));
-  if (is_upgraded) SHOAL_TRY(write_copy(*file, newest, *content));
-  return OpenedSuperblock{std::move(file), *content};
+  const bool is_upgraded = newest.content.format_version() != kFormatVersion;
+  newest.content.set_format_version(kFormatVersion);
+  SHOAL_TRY(write_copy(*file, 1 - newest.index, newest.content));
+  if (is_upgraded) SHOAL_TRY(write_copy(*file, newest.index, newest.content));
+  return OpenedSuperblock{std::move(file), std::move(newest.content)};
 }
 
 }  // namespace
+
+Result<pb::Superblock> read_superblock(Disk& disk) {
+  const Result<std::shared_ptr<File>> file = disk.open_file(kPath, {});
+  if (file.code() == ErrorCode::kNotFound) {
+    SHOAL_TRY(check_no_segments(disk));
+    return pb::Superblock();
+  }
+  SHOAL_TRY(file);
+  SHOAL_ASSIGN(SuperblockCopy newest, read_newest_copy(**file));
+  return std::move(newest.content);
+}
 
 Result<OpenedSuperblock> open_superblock(Disk& disk) {
   SHOAL_TRY(disk.create_directory(kSegmentDirectory));

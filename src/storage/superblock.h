@@ -14,7 +14,10 @@ struct OpenedSuperblock {
   pb::Superblock content;
 };
 
-// Creates the file  if the directory is new. Both copies are valid and durable afterwards.
+// Changes nothing. Returns an empty record if the directory has no superblock.
+Result<pb::Superblock> read_superblock(Disk& disk);
+
+// Creates the file if the directory is new. Both copies are valid and durable afterwards.
 Result<OpenedSuperblock> open_superblock(Disk& disk);
 
 // Requires a greater sequence than that of the previous save.

@@ -3,4 +3,4 @@ add_executable(compatibility_test format_test.cc)
 target_compile_definitions(compatibility_test PRIVATE SHOAL_FIXTURE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
 target_link_libraries(compatibility_test PRIVATE shoal_cluster_fixture shoal_warnings GTest::gmock_main)
 gtest_discover_tests(compatibility_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-                     PROPERTIES PROCESSORS 2)
+                     PROPERTIES PROCESSORS 2 RESOURCE_LOCK fixture_addresses)

@@ -1,10 +1,10 @@
-// A fixture holds cluster/, whose nodes listen on the loopback address that it records, and expected/.
-#include <algorithm>
+// Opens the clusters that earlier releases have stored.
 #include <fstream>
 #include <set>
 
 #include "client/file_status.h"
 #include "cluster/test_client.h"
+#include "compatibility/fixtures.h"
 #include "support/result_matchers.h"
 
 namespace shoal {
@@ -15,19 +15,10 @@ using std::filesystem::path;
 using testing::ElementsAre;
 using testing::Pair;
 
-std::vector<path> list_fixtures() {
-  std::vector<path> fixtures(directory_iterator(SHOAL_FIXTURE_DIRECTORY), {});
-  std::ranges::sort(fixtures);
-  return fixtures;
-}
-
 class StoredFormatTest : public testing::TestWithParam<path> {
  protected:
   void SetUp() override {
-    const std::string command =
-        fmt::format("tar --extract --preserve-permissions --file '{}' --directory '{}'", GetParam().string(),
-                    cluster_.get_path().parent_path().string());
-    ASSERT_EQ(std::system(command.c_str()), 0) << command;
+    ASSERT_NO_FATAL_FAILURE(extract_fixture(GetParam(), cluster_));
     ASSERT_THAT(cluster_.start(), Succeeds());
     ASSERT_TRUE(cluster_.wait_until_healthy());
     client_.emplace(cluster_);

@@ -22,6 +22,7 @@ class GroupToleranceTest : public testing::Test {
     probed.member.set_id(members_.size() + 1);
     probed.member.set_name(name);
     probed.node = pb::NodeStatus();
+    probed.node->set_name(name);
     probed.node->mutable_replica()->set_member_id(probed.member.id());
     probed.node->mutable_replica()->set_role(role);
     members_.push_back(probed);
@@ -45,6 +46,11 @@ class GroupToleranceTest : public testing::Test {
   StopReservations reservations_{simulation_.add_machine("b:1").start_process().get_loop()};
   std::vector<ProbedMember> members_;
 };
+
+TEST_F(GroupToleranceTest, MemberThatAnswersUnderAnotherNameIsUnavailable) {
+  members_[2].node->set_name("renamed");
+  EXPECT_THAT(get_refusal({"a", "renamed"}), HasSubstr("c answers as renamed"));
+}
 
 TEST_F(GroupToleranceTest, ThreeMembersTolerateOneStopAndFiveTolerateTwo) {
   EXPECT_EQ(get_refusal({"a"}), "");

@@ -119,7 +119,7 @@ class PlanningTest : public testing::Test {
     return names;
   }
   [[nodiscard]] bool must_erase(const std::string& name) const {
-    return make_server_assignment(configuration_, heartbeats_.at(name)).must_erase();
+    return make_server_assignment(monitor_, heartbeats_.at(name)).must_erase();
   }
 
   simulator::Simulation simulation_{1};
@@ -201,6 +201,114 @@ TEST_F(PlanningTest, DeadMemberIsReplacedAfterTheDelayAndErasedAfterConvergence)
   EXPECT_TRUE(must_erase("c1"));
   EXPECT_FALSE(must_erase("b1"));
   EXPECT_EQ(configuration_.get_layout().find_set(1)->servers_size(), 3);
+}
+
+TEST_F(PlanningTest, ReplacedMemberKeepsItsDataIfItHasDivergedOrItsSetHasNoLeader) {
+  start_server("spare", "d");
+  create_one_set();
+  ASSERT_TRUE(remove_server("c1"));
+  converge_set(1);
+  heartbeats_["c1"].mutable_replica()->set_role(pb::ReplicaStatus::DIVERGED);
+  EXPECT_FALSE(must_erase("c1"));
+  heartbeats_["c1"].mutable_replica()->set_role(pb::ReplicaStatus::FOLLOWER);
+  EXPECT_TRUE(must_erase("c1"));
+  kill_server("a1");
+  run_controller(kLivenessTimeout);
+  EXPECT_FALSE(must_erase("c1"));
+}
+
+TEST_F(PlanningTest, StoreThatWentBackInTimeDoesNotEraseALaterMember) {
+  start_server("spare", "d");
+  create_one_set();
+  ASSERT_TRUE(remove_server("c1"));
+  converge_set(1);
+  const Configuration old_configuration = configuration_;
+  start_server("later", "e");
+  ASSERT_TRUE(add_servers());
+  ASSERT_TRUE(remove_server("b1"));
+  converge_set(1);
+  configuration_ = old_configuration;
+  run_controller();
+  EXPECT_FALSE(must_erase("later"));
+}
+
+TEST_F(PlanningTest, DiskOfAnotherServerIsRefusedAndShownInTheStatus) {
+  start_server("spare", "d");
+  create_one_set();
+  for (const std::string name : {"b1", "spare"}) {
+    pb::Heartbeat heartbeat = heartbeats_[name];
+    heartbeat.mutable_server()->set_name("renamed");
+    heartbeat.mutable_server()->set_address("renamed:1");
+    EXPECT_EQ(monitor_.record_heartbeat(heartbeat, 0).code(), ErrorCode::kExists);
+    EXPECT_THAT(build_cluster_status(monitor_, {}).warnings(),
+                ElementsAre(HasSubstr("belongs to storage server " + name + ", not to renamed")));
+  }
+  run_controller(kLivenessTimeout);
+  EXPECT_EQ(configuration_.find_server("renamed"), nullptr);
+  EXPECT_THAT(build_cluster_status(monitor_, {}).warnings(), ElementsAre());
+}
+
+TEST_F(PlanningTest, SecondRecordOfARenamedMemberIsRemoved) {
+  create_one_set();
+  pb::ConfigurationChange change = configuration_.begin_change();
+  (*change.add_servers() = heartbeats_["b1"].server()).set_name("renamed");
+  ASSERT_TRUE(configuration_.apply_change(change));
+  run_controller();
+  EXPECT_EQ(configuration_.find_server("renamed"), nullptr);
+  EXPECT_NE(configuration_.find_server("b1"), nullptr);
+}
+
+TEST_F(PlanningTest, SpareThatIsTooSmallIsRefusedByTheControllerAndByCommands) {
+  start_server("small", "d", 100 * kGiB);
+  create_one_set();
+  // The payloads alone would fit.
+  heartbeats_["a1"].set_stored_bytes(60 * kGiB);
+  heartbeats_["a1"].mutable_replica()->set_disk_available_bytes(kCapacityBytes - 95 * kGiB);
+  run_controller();
+  const auto names_the_spare = HasSubstr("spare small is too small for set 1");
+  EXPECT_THAT(remove_server("c1").error().message, names_the_spare);
+  EXPECT_THAT(execute([](auto& request) {
+                request.mutable_replace_server()->set_server_name("c1");
+                request.mutable_replace_server()->set_spare_name("small");
+              })
+                  .error()
+                  .message,
+              names_the_spare);
+  kill_server("c1");
+  run_controller(2 * kReplacementDelay);
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "c1"));
+  EXPECT_THAT(build_cluster_status(monitor_, {}).warnings(), ElementsAre(names_the_spare));
+
+  start_server("medium", "d", 110 * kGiB);
+  ASSERT_TRUE(add_servers());
+  run_controller();
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "medium"));
+}
+
+TEST_F(PlanningTest, SpareOfEqualCapacityFitsAFullSetUnlessOtherFilesFillItsDisk) {
+  start_server("spare", "d");
+  create_one_set();
+  heartbeats_["a1"].set_stored_bytes(kCapacityBytes - 2 * kGiB);
+  heartbeats_["a1"].mutable_replica()->set_disk_available_bytes(0);
+  heartbeats_["spare"].mutable_replica()->set_disk_available_bytes(kCapacityBytes / 2);
+  run_controller();
+  EXPECT_THAT(remove_server("c1").error().message, HasSubstr("too small"));
+  heartbeats_["spare"].mutable_replica()->set_disk_available_bytes(kCapacityBytes);
+  run_controller();
+  EXPECT_TRUE(remove_server("c1"));
+}
+
+TEST_F(PlanningTest, LearnerThatItsSetHasOutgrownIsReplaced) {
+  start_server("small", "d", kGiB);
+  create_one_set();
+  ASSERT_TRUE(remove_server("c1"));
+  *heartbeats_["a1"].mutable_replica()->add_members()->mutable_member() =
+      make_member(heartbeats_["small"].server());
+  heartbeats_["a1"].set_stored_bytes(2 * kGiB);
+  start_server("large", "d");
+  ASSERT_TRUE(add_servers());
+  run_controller();
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "large"));
 }
 
 TEST_F(PlanningTest, EmptyDiskRejoinsItsSetAtOnce) {
