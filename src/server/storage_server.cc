@@ -68,6 +68,7 @@ class RunningStorageServer final : public StorageServer {
     state_.set_volume_id(update.volume_id());
     layout_.set_volume_id(update.volume_id());
     if (update.has_usage()) layout_service_.set_usage(*state_.mutable_usage() = update.usage());
+    layout_.set_space(update.usage().available_bytes(), update.usage().total_bytes());
     merge_received_layout(transport_, layout_, update.layout_delta());
     if (layout_.get_version() < update.layout_delta().version()) node_->request_heartbeat();
     for (const pb::HighWaterMark& mark : update.high_water_marks()) node_->add_high_water_mark(mark);
