@@ -181,6 +181,14 @@ bool is_being_fenced(SetState& state, InodeId inode_id) {
   return inode && get_fenced_chunks(inode->attributes().stripes()).contains(0);
 }
 
+bool has_truncation_backlog(SetState& state, const pb::SetAttributes& request) {
+  if (!request.has_size()) return false;
+  const Result<pb::Inode> inode = get_inode(state, request.inode_id());
+  if (!inode) return false;
+  const auto& truncations = inode->attributes().stripes().truncations();
+  return truncations.size() >= kMaxPendingTruncationCount && request.size() > truncations.rbegin()->size();
+}
+
 void finish_truncation(SetState& state, const pb::FinishTruncation& request) {
   Result<pb::Inode> inode = get_inode(state, request.inode_id());
   if (!inode) return;

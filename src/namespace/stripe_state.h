@@ -32,4 +32,10 @@ bool is_being_fenced(SetState& state, InodeId inode_id);
 // Forgets the truncations and the fence that every chunk has applied.
 void finish_truncation(SetState& state, const pb::FinishTruncation& request);
 
+// Truncations to increasing sizes stay in the inode until every chunk has applied them, which a failed set
+// delays.
+constexpr int kMaxPendingTruncationCount = 4096;
+// True if `request` would exceed kMaxPendingTruncationCount, and so must wait.
+bool has_truncation_backlog(SetState& state, const pb::SetAttributes& request);
+
 }  // namespace shoal

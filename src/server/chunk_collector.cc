@@ -43,7 +43,8 @@ void ChunkCollector::record_chunk_changes(const pb::SetRequest& request) {
 Task<Result<pb::StripeState>> ChunkCollector::fetch_stripes(InodeId inode_id) {
   pb::SetRequest request;
   request.set_get_permissions(inode_id);
-  const SetReply reply = co_await context_.router.call_slot(get_slot(inode_id), std::move(request));
+  const SetReply reply =
+      co_await call_while_reachable(context_.router, get_slot(inode_id), std::move(request));
   SHOAL_CO_TRY(reply.get_status());
   co_return reply.response.outcome().attributes().stripes();
 }

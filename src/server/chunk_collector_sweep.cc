@@ -1,7 +1,6 @@
 // The part of ChunkCollector that finds and removes the chunks of removed inodes.
 #include <absl/container/flat_hash_set.h>
 
-#include "routing/reachability.h"
 #include "server/chunk_collector.h"
 
 namespace shoal {
@@ -72,9 +71,7 @@ Task<std::vector<InodeId>> ChunkCollector::remove_chunks_of_missing_inodes(Slots
 }
 
 Task<bool> ChunkCollector::remove_chunks_if_inode_is_missing(InodeId inode_id, SlotSet slots) {
-  const Slot inode_slot = get_slot(inode_id);
-  Status status = co_await run_while_reachable(context_.router, SlotSet(Interval{inode_slot, inode_slot + 1}),
-                                               fetch_stripes(inode_id));
+  Status status = to_status(co_await fetch_stripes(inode_id));
   if (status) co_return true;
   if (status.code() == ErrorCode::kNotFound) {
     pb::TrimChunks trim;

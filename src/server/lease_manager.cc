@@ -350,6 +350,15 @@ Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lea
 }
 
 Task<Status> LeaseManager::remove_marks(std::vector<std::string> keys) {
+  std::vector<Task<Status>> batches;
+  for (std::size_t index = 0; index < keys.size(); index += kRemovalBatchSize)
+    batches.push_back(
+        remove_mark_batch(std::span(keys).subspan(index, std::min(kRemovalBatchSize, keys.size() - index))));
+  for (const Status& status : co_await await_all(context_.loop, std::move(batches))) SHOAL_CO_TRY(status);
+  co_return {};
+}
+
+Task<Status> LeaseManager::remove_mark_batch(std::span<std::string> keys) {
   pb::SetCommand command;
   RevocationList revocations;
   std::vector<Task<Status>> tasks;
@@ -390,8 +399,6 @@ Task<> LeaseManager::remove_unused_marks() {
           std::max<Duration>(kMarkIdleTimeout, kTermsPerLifetime * (mark.term_ms() * 1ms));
       if (now - holders.last_used >= (is_write_mark(mark) ? kWriteMarkIdleTimeout : read_idle_timeout)) {
         unused_keys.push_back(std::move(key));
-        if (unused_keys.size() == kRemovalBatchSize)
-          tasks_.spawn(remove_marks(std::exchange(unused_keys, {})));
       } else if (!is_write_mark(mark)) {
         std::erase_if(holders.by_session,
                       [&](const auto& holder) { return holder.second.lifetime_end <= now; });

@@ -79,6 +79,7 @@ class LeaseManager {
   Task<std::shared_ptr<Revocation>> revoke_read_leases(std::string key);
   void detect_pause();
   Task<Status> revoke_write_lease(std::string key, std::uint64_t lease_id, bool holds_budget);
+  Task<Status> remove_mark_batch(std::span<std::string> keys);
   Task<> remove_unused_marks();
 
   LeaderContext& context_;

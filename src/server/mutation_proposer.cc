@@ -6,6 +6,7 @@
 #include "namespace/file_data.h"
 #include "namespace/leases.h"
 #include "namespace/retry_records.h"
+#include "namespace/stripe_state.h"
 #include "routing/chunk_content.h"
 #include "server/placement_check.h"
 #include "server/read_operations.h"
@@ -120,6 +121,7 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command, RecordQu
   SHOAL_CO_TRY(co_await gate_.admit(request, false, &lock_ticket));
   SHOAL_CO_TRY(check_directory_layouts(context_.state, request, layout_refusal));
   SHOAL_CO_TRY(check_inode_placement(context_, request));
+  if (has_truncation_backlog(context_.state, request.set_attributes())) co_return ErrorCode::kUnavailable;
   // The state machine refuses a fenced writer, which must not recall its successor's lease.
   if (!check_write_lease(context_.state, request)) co_return {};
   for (std::string& key : find_lease_conflicts(context_.state, request)) {

@@ -1,5 +1,6 @@
 // All members of set 3 are down, and the work of sets 1 and 2 goes on.
 #include "layout/protocol_limits.h"
+#include "namespace/stripe_state.h"
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
@@ -144,7 +145,42 @@ void run_chunk_collection_during_outage(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"mkdir-during-outage", run_mkdir_during_outage},
+// The list of truncations in the inode is bounded, and the call that would exceed it finishes after the
+// outage.
+void run_truncations_during_outage(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation), kNoWorkers);
+  Client& client = test_bed.get_client();
+  const Location location{create_unrecorded_directory_on_set(test_bed, 1), "file"};
+  const InodeId inode_id = expect_value(simulation.run_task(client.create(location, {})), "create").inode_id;
+  ChunkIndex chunk_index = 1;
+  while (test_bed.find_owner(get_chunk_slot(inode_id, chunk_index)) != kFailedSetId) ++chunk_index;
+  {
+    const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
+    expect_value(simulation.run_task(file->write(chunk_index * kChunkSize, Bytes(std::string("x")))),
+                 "write");
+    expect_value(simulation.run_task(file->sync()), "sync");
+  }
+  fail_set(test_bed, kFailedSetId);
+  const auto truncate_file = [&](std::size_t size) -> Task<Status> {
+    co_return to_status(co_await client.set_attributes(inode_id, {.size = size}));
+  };
+  run_in_bulk(test_bed, kMaxPendingTruncationCount + 1, truncate_file, 1);
+  std::optional<Status> status;
+  const auto exceed_limit = [&]() -> Task<> {
+    status = co_await truncate_file(kMaxPendingTruncationCount + 1);
+  };
+  TaskScope tasks;
+  tasks.spawn(exceed_limit());
+  simulation.run_for(5s);
+  expect_true(!status, "a truncation exceeded the limit of {}", kMaxPendingTruncationCount);
+  test_bed.get_cluster().start_all_nodes();
+  simulation.run_until([&] { return status.has_value(); }, 1min);
+  expect_value(status.value_or(ErrorCode::kTimeout), "the delayed truncation");
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"truncations-during-outage", run_truncations_during_outage},
+                                   {"mkdir-during-outage", run_mkdir_during_outage},
                                    {"transactions-towards-failed-set", run_transactions_towards_failed_set},
                                    {"decisions-during-outage", run_decisions_during_outage},
                                    {"chunk-collection-during-outage", run_chunk_collection_during_outage}};
