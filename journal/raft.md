@@ -20,7 +20,7 @@ the same tests.
 ## Rejoin as an election rule
 
 "All members have compared logs" needs no protocol of its own: it is an election in which every voter must grant. The
-grace rule is a third way to count the same votes (`ballot.h`). Two points came from reasoning, and no test has hit them:
+grace rule was a third way to count the same votes, and was wrong ([rejoin.md](rejoin.md)). Two points came from reasoning, and no test has hit them:
 
 - Votes are not simultaneous. A member can vote, be rolled back and rejoin while another vote is still in flight. So
   such elections repeat the round, and count only the same processes. With the second round removed, 1,200 seeds of
