@@ -1,6 +1,7 @@
 // What the parts of one storage engine share. It belongs to the event loop's thread.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -16,6 +17,15 @@ constexpr Duration kNoSpaceRetryDelay = 100ms;
 struct DiskCapacity {
   std::uint64_t total_bytes = 0;
   std::uint64_t segment_bytes = 0;  // The part that segments take or can take.
+  // The part that an unfinished or replaced generation takes. It is available, since one of the two will go.
+  std::uint64_t other_generation_bytes = 0;
+
+  // Sets segment_bytes, and attributes the difference to the other generations.
+  void divide_between_generations(std::uint64_t new_segment_bytes) {
+    const std::uint64_t sum = segment_bytes + other_generation_bytes;
+    segment_bytes = std::min(new_segment_bytes, total_bytes);
+    other_generation_bytes = sum - std::min(sum, segment_bytes);
+  }
 };
 
 struct EngineContext {

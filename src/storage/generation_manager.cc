@@ -117,6 +117,8 @@ Task<Status> GenerationManager::commit_generation(std::shared_ptr<GenerationBuil
   switch_generation(superblock_.content, loaded.files.segments->get_generation_id());
   SHOAL_CO_TRY(co_await save_superblock());
   current_ = std::make_shared<Generation>(context_, salt, std::move(loaded));
+  context_.capacity.divide_between_generations(
+      context_.capacity.segment_bytes + current_->get_state().get_catalog().get_totals().allocated_bytes);
   co_return {};
 }
 

@@ -67,9 +67,11 @@ Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
 
 StorageSpace compute_space(const EngineContext& context, const UsageTotals& usage) {
   const std::uint64_t capacity_bytes = context.capacity.segment_bytes;
-  StorageSpace space{.total_bytes = context.capacity.total_bytes,
-                     .available_bytes = capacity_bytes - std::min(capacity_bytes, usage.charged_bytes),
-                     .free_bytes = capacity_bytes - std::min(capacity_bytes, usage.allocated_bytes)};
+  const std::uint64_t final_capacity_bytes = capacity_bytes + context.capacity.other_generation_bytes;
+  StorageSpace space{
+      .total_bytes = context.capacity.total_bytes,
+      .available_bytes = final_capacity_bytes - std::min(final_capacity_bytes, usage.charged_bytes),
+      .free_bytes = capacity_bytes - std::min(capacity_bytes, usage.allocated_bytes)};
   space.usable_bytes = static_cast<std::int64_t>(space.available_bytes - get_min_available_bytes(context));
   space.writable_bytes = static_cast<std::int64_t>(space.free_bytes - get_min_free_bytes(context));
   space.is_out_of_space =

@@ -222,14 +222,21 @@ class Engine final : public StorageEngine {
     context_.space = get_space();
   }
 
+  [[nodiscard]] bool has_other_generation() const {
+    return !generations_.get_superblock().obsolete_generations().empty();
+  }
+
   Task<> refresh_capacity() {
+    const bool had_other_generation = has_other_generation();
     // Not on the background queue, where a write may be waiting for the ballast to be released.
     const Result<DiskCapacity> capacity =
         co_await context_.run_on_disk(DiskQueue::kRead, [&disk = context_.disk, options = context_.options,
                                                          allocated_bytes = get_statistics().segment_bytes] {
           return measure_capacity(disk, options, allocated_bytes);
         });
-    if (capacity) {
+    if (capacity && (had_other_generation || has_other_generation())) {
+      context_.capacity.divide_between_generations(capacity->segment_bytes);
+    } else if (capacity) {
       context_.capacity = *capacity;
     } else {
       context_.loop.get_logger().warn("cannot measure the disk space: {}", capacity.error().to_string());
