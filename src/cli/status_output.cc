@@ -7,6 +7,7 @@
 #include <map>
 
 #include "cli/member_problems.h"
+#include "config/cluster_clock.h"
 
 namespace shoal {
 namespace {
@@ -55,6 +56,7 @@ Json to_json(const pb::ServerStatus& server) {
           {"alive", server.is_alive()},
           {"diverged", server.role() == pb::ReplicaStatus::DIVERGED},
           {"near_full", is_near_full(server)},
+          {"clock_offset_ms", server.clock_offset_ms()},
           {"layout_version", server.layout_version()},
           {"stored_bytes", server.stored_bytes()},
           {"available_bytes", server.available_bytes()},
@@ -136,6 +138,17 @@ std::vector<std::string> list_server_names(const pb::ClusterStatus& status,
   return names;
 }
 
+std::vector<std::string> describe_wrong_clocks(const pb::ClusterStatus& status) {
+  std::vector<std::string> descriptions;
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (!has_wrong_clock(server)) continue;
+    descriptions.push_back(fmt::format("{} at {} ({} {})", server.server().name(), server.server().address(),
+                                       format_rounded_duration(std::abs(server.clock_offset_ms()) * 1ms),
+                                       server.clock_offset_ms() > 0 ? "ahead" : "behind"));
+  }
+  return descriptions;
+}
+
 bool is_down(const pb::ServerStatus& server) {
   return !server.is_alive() && server.state() != pb::ServerStatus::REMOVED;
 }
@@ -209,6 +222,8 @@ void print_status_summary(const pb::ClusterStatus& status) {
     rows.push_back({"Warning:", status.warnings(index)});
   if (status.warnings_size() > kMaxSummaryWarningCount)
     rows.push_back({"Warning:", fmt::format("--json lists all {} warnings", status.warnings_size())});
+  if (const std::vector<std::string> clocks = describe_wrong_clocks(status); !clocks.empty())
+    rows.push_back({"Wrong clock:", format_short_list(clocks)});
   if (!shared_domain_set_ids.empty()) {
     rows.push_back({"Warning:", "sets with two members in one failure domain: " +
                                     format_short_list(shared_domain_set_ids)});

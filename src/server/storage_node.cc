@@ -84,6 +84,7 @@ pb::Heartbeat StorageNode::make_heartbeat() const {
   heartbeat.set_volume_id(callbacks_.get_volume_id());
   heartbeat.set_layout_version(layout_.get_version());
   heartbeat.set_stored_bytes(engine_->get_statistics().blob_bytes);
+  heartbeat.set_wall_time(transport_.get_loop().get_wall_time_ns());
   return heartbeat;
 }
 

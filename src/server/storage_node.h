@@ -31,6 +31,7 @@ class StorageNode {
   void follow_set(const pb::SetRecord& set, bool may_found);
   void add_high_water_mark(const pb::HighWaterMark& mark) { replica_.add_high_water_mark(mark); }
   void suggest_handover(std::uint64_t successor_id) { replica_.suggest_handover(successor_id); }
+  void set_reference_time(std::uint64_t wall_time_ns) { replica_.set_reference_time(wall_time_ns); }
   void revoke() { replica_.revoke(); }
   void request_heartbeat();
   Task<> prepare_to_stop();

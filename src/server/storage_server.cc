@@ -73,6 +73,7 @@ class RunningStorageServer final : public StorageServer {
     if (layout_.get_version() < update.layout_delta().version()) node_->request_heartbeat();
     for (const pb::HighWaterMark& mark : update.high_water_marks()) node_->add_high_water_mark(mark);
     if (update.successor_id() != 0) node_->suggest_handover(update.successor_id());
+    if (update.cluster_time() != 0) node_->set_reference_time(update.cluster_time());
     // The store's version also advances with changes that do not concern this server.
     bool must_save = std::exchange(saved_layout_version_, layout_.get_version()) != layout_.get_version();
     if (must_save) loop_.get_logger().info("received the layout: version={}", layout_.get_version());

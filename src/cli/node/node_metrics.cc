@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "config/cluster_clock.h"
+
 namespace shoal {
 namespace {
 
@@ -77,6 +79,9 @@ void add_cluster_metrics(const pb::ClusterStatus& status, MetricSnapshot& snapsh
   snapshot.add_gauge(
       "shoal_cluster_diverged_servers", "Storage servers that keep a diverged replica",
       std::ranges::count(status.servers(), pb::ReplicaStatus::DIVERGED, &pb::ServerStatus::role));
+  snapshot.add_gauge("shoal_cluster_wrong_clock_servers",
+                     "Storage servers whose clock is 1 s or more from the median",
+                     std::ranges::count_if(status.servers(), has_wrong_clock));
   snapshot.add_gauge("shoal_cluster_config_version", "Version of the configuration", status.config_version());
   snapshot.add_gauge("shoal_cluster_capacity_bytes", "Space for files, counting one replica",
                      status.usage().total_bytes());
