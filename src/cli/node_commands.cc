@@ -9,8 +9,10 @@
 #include "cli/node/node_metrics.h"
 #include "cli/node/node_settings.h"
 #include "cli/node/pid_file.h"
+#include "common/escape.h"
 #include "config/config_server.h"
 #include "metrics/metrics_endpoint.h"
+#include "node/startup_check.h"
 #include "rpc/tcp_transport.h"
 #include "runtime/host_memory.h"
 #include "runtime/local_disk.h"
@@ -38,13 +40,15 @@ auto wait_for_release(ErrorCode busy_code, auto acquire) {
 }
 
 // Returning to the event loop could send a reply that was built from the failed read.
-[[noreturn]] void exit_on_storage_failure(const Error& error) {
-  spdlog::critical("stopping after a storage failure: {}", error.to_string());
-  std::_Exit(kFailureExitCode);
+[[noreturn]] void exit_on_fatal_error(const Error& error) {
+  const bool is_conflict = error.code == ErrorCode::kConflict;
+  spdlog::critical("stopping after {}: {}", is_conflict ? "an identity conflict" : "a storage failure",
+                   error.to_string());
+  std::_Exit(is_conflict ? kUsageExitCode : kFailureExitCode);
 }
 
 template <typename Server, typename Options>
-Status run_node(const NodeSettings& settings, Options options) {
+Status run_node(const CLI::App& command, const NodeSettings& settings, Options options) {
   spdlog::set_level(spdlog::level::from_str(settings.log_level));
   SHOAL_ASSIGN(TlsContext tls_context, load_credential(settings.credential, Role::kServer));
   if (!settings.pid_file.empty()) SHOAL_TRY(lock_pid_file(settings.pid_file));
@@ -62,13 +66,24 @@ Status run_node(const NodeSettings& settings, Options options) {
   } else {
     spdlog::error("no restart will have proof that the disk is current: {}", host_memory.error().to_string());
   }
+  options.authority = tls_context.get_authority_name();
   TcpTransport transport(loop, std::move(tls_context),
                          {.admission_budget_bytes = std::min(settings.memory / 2, kMaxAdmissionBudget)});
   SHOAL_TRY(wait_for_release(ErrorCode::kUnavailable, [&] { return transport.listen(settings.listen); }));
 
   options.address = settings.advertise;
   options.config_addresses = settings.config_servers;
-  options.on_fatal_error = exit_on_storage_failure;
+  const Status verified =
+      loop.run_until_complete(verify_data_directory(transport, *disk, make_directory_owner(options)));
+  if (verified.code() == ErrorCode::kConflict) {
+    // systemd does not restart a unit after this exit code.
+    fail_command(command,
+                 make_error(verified.code(), "{}: {}", escape_name(settings.data_directory.native()),
+                            verified.error().message),
+                 kUsageExitCode);
+  }
+  SHOAL_TRY(verified);
+  options.on_fatal_error = exit_on_fatal_error;
   options.replica.sample_loop_usage = [&loop] { return sample_loop_usage(loop); };
   SHOAL_ASSIGN(const auto server, Server::open(loop, *disk, *index_factory, transport, std::move(options)));
   const auto collect_metrics = [&server, &transport](MetricSnapshot& snapshot) {
@@ -84,18 +99,19 @@ Status run_node(const NodeSettings& settings, Options options) {
   return {};
 }
 
-Status run_storage_server(const NodeSettings& given_settings) {
+Status run_storage_server(const CLI::App& command, const NodeSettings& given_settings) {
   SHOAL_ASSIGN(const NodeSettings settings, complete_node_settings(NodeKind::kStorageServer, given_settings));
-  return run_node<StorageServer>(settings,
+  return run_node<StorageServer>(command, settings,
                                  StorageServerOptions{.name = settings.name,
                                                       .failure_domain = settings.failure_domain,
                                                       .storage = {.capacity_bytes = settings.capacity}});
 }
 
-Status run_config_server(const NodeSettings& given_settings) {
+Status run_config_server(const CLI::App& command, const NodeSettings& given_settings) {
   SHOAL_ASSIGN(const NodeSettings settings, complete_node_settings(NodeKind::kConfigServer, given_settings));
   return run_node<ConfigServer>(
-      settings, ConfigServerOptions{.controller = {.replacement_delay = settings.replacement_delay}});
+      command, settings,
+      ConfigServerOptions{.controller = {.replacement_delay = settings.replacement_delay}});
 }
 
 }  // namespace
@@ -107,18 +123,18 @@ void add_server_command(CLI::App& parent) {
       {"shoal server --config /etc/shoal/server.toml",
        "shoal server --listen host1:7100 --config-servers cfg1:7000,cfg2:7000,cfg3:7000 \\",
        "    --data-directory /srv/disk1/shoal --credential /etc/shoal/server.pem --failure-domain rack1"},
-      [settings] { return run_storage_server(*settings); });
+      [&parent, settings] { return run_storage_server(*parent.get_subcommand("server"), *settings); });
   add_node_options(command, NodeKind::kStorageServer, *settings);
 }
 
 void add_config_server_command(CLI::App& parent) {
   const auto settings = std::make_shared<NodeSettings>();
-  CLI::App& command =
-      add_command(parent, "config-server", "Run one configuration server in the foreground",
-                  {"shoal config-server --config /etc/shoal/config-server.toml",
-                   "shoal config-server --listen cfg1:7000 --config-servers cfg1:7000,cfg2:7000,cfg3:7000 \\",
-                   "    --data-directory /var/lib/shoal/config --credential /etc/shoal/server.pem"},
-                  [settings] { return run_config_server(*settings); });
+  CLI::App& command = add_command(
+      parent, "config-server", "Run one configuration server in the foreground",
+      {"shoal config-server --config /etc/shoal/config-server.toml",
+       "shoal config-server --listen cfg1:7000 --config-servers cfg1:7000,cfg2:7000,cfg3:7000 \\",
+       "    --data-directory /var/lib/shoal/config --credential /etc/shoal/server.pem"},
+      [&parent, settings] { return run_config_server(*parent.get_subcommand("config-server"), *settings); });
   add_node_options(command, NodeKind::kConfigServer, *settings);
 }
 

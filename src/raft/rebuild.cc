@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kBatchTimeout = 5s;
 constexpr Duration kMaxSourceSilence = 10s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr int kWaitTimePerAttemptTime = 10;
 
 Task<> write_batch(CheckpointInstaller& installer, Bytes content, Promise<Status> written) {
   written.set_value(co_await installer.write_batch(std::move(content)));
@@ -55,13 +56,15 @@ Task<> Rebuild::run_attempt(pb::RaftMember source, LogIndex min_index) {
   node_.notify_status_change();
   if (const Status status = co_await transfer(source, min_index); status) {
     failure_count_ = 0;
+    discard_deadline_.reset();
     logger.info("raft: rebuilt: applied_index={} bytes={}", node_.applier.get_applied_index(),
                 received_bytes_);
     notify_leader();
   } else {
     ++failure_count_;
     logger.warn("raft: the rebuild failed and will be repeated: {}", status.error().to_string());
-    if (status.code() == ErrorCode::kNoSpace) co_await discard_state(min_index);
+    if (status.code() == ErrorCode::kNoSpace && co_await wait_for_other_copies())
+      co_await discard_state(min_index);
   }
 }
 
@@ -120,6 +123,7 @@ Task<Result<Packet>> Rebuild::fetch_batch(const pb::RaftMember& source, wire::Ch
 Task<Status> Rebuild::install(CheckpointInstaller& installer, AppliedPosition position) {
   // The term must be durable before a state from that term is.
   co_await node_.metadata.wait_until_saved();
+  if (!node_.is_running()) co_return Error{ErrorCode::kUnavailable, "the replica is out of service"};
   // A log that holds the checkpoint's entry may hold later ones that this replica has acknowledged.
   if (node_.applier.get_commit_index() >= position.index ||
       node_.engine.get_term(position.index) == position.term) {
@@ -136,12 +140,36 @@ void Rebuild::begin_installation() {
   is_installing_ = true;
 }
 
+// Returns true once a new order shows that a majority without this replica is available and has applied what
+// this replica would discard. Without such a majority the group commits nothing until this replica is
+// rebuilt, so after max_discard_delay the leader's complete copy suffices. Returns false if the orders end,
+// or if another attempt is due, since the disk may have gained space.
+Task<bool> Rebuild::wait_for_other_copies() {
+  const MonotonicTime retry_time =
+      node_.loop.now() +
+      std::max(kBatchTimeout, (node_.loop.now() - attempt_start_time_) * kWaitTimePerAttemptTime);
+  while (node_.applier.get_applied_index() != 0 && node_.loop.now() < retry_time &&
+         co_await order_received_.wait_for(kBatchTimeout)) {
+    if (order_.sources_size() >= get_majority(node_.memberships.get_latest().desired_members_size()))
+      co_return true;
+    if (!discard_deadline_) {
+      discard_deadline_ = node_.loop.now() + node_.options.max_discard_delay;
+      node_.loop.get_logger().warn(
+          "raft: keeping the old state for up to {} s, until more members are available: source_count={}",
+          node_.options.max_discard_delay / 1s, order_.sources_size());
+    }
+    if (node_.loop.now() >= *discard_deadline_) co_return true;
+  }
+  co_return false;
+}
+
 // Makes room on a disk that cannot hold two states. A majority without this replica holds entry `min_index`,
 // and so every committed entry that is discarded. The replica goes on voting as if it had its log: another
 // member may be lost, and the remaining one cannot lead without this vote.
 Task<> Rebuild::discard_state(LogIndex min_index) {
   const auto installer = co_await node_.engine.create_installer();
-  if (!installer || node_.applier.get_applied_index() == 0 || node_.engine.get_last_index() >= min_index)
+  if (!installer || !node_.is_running() || node_.applier.get_applied_index() == 0 ||
+      node_.engine.get_last_index() >= min_index)
     co_return;
   node_.loop.get_logger().warn("raft: discarding the state to make room for a rebuild: last_index={}",
                                node_.engine.get_last_index());

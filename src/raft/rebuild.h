@@ -4,6 +4,8 @@
 // cursor after a lost connection, and starts again if either process restarts.
 #pragma once
 
+#include <optional>
+
 #include "raft/messenger.h"
 #include "runtime/async.h"
 
@@ -31,6 +33,7 @@ class Rebuild {
   Task<Result<Packet>> fetch_batch(const pb::RaftMember& source, wire::CheckpointRequest request);
   Task<Status> install(CheckpointInstaller& installer, AppliedPosition position);
   void begin_installation();
+  Task<bool> wait_for_other_copies();
   Task<> discard_state(LogIndex min_index);
   Task<Status> replace_state(CheckpointInstaller& installer, AppliedPosition position);
 
@@ -38,6 +41,7 @@ class Rebuild {
   wire::RebuildOrder order_;  // The latest order.
   Notifier order_received_;
   MonotonicTime attempt_start_time_;
+  std::optional<MonotonicTime> discard_deadline_;
   bool is_installing_ = false;
   int failure_count_ = 0;
   std::uint64_t received_bytes_ = 0;

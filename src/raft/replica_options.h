@@ -35,6 +35,9 @@ struct ReplicaOptions {
   std::uint64_t max_pending_bytes = 384 * kMiB;
   std::uint64_t rebuild_bytes_per_second = 400 * kMiB;
   std::uint64_t rebuild_batch_bytes = 4 * kMiB;
+  // A rebuild that must discard the old state waits this long for a majority of other members to be
+  // available. It should exceed the time of a reboot.
+  Duration max_discard_delay = 10min;
 
   // The leader replaces a member by itself when an empty disk answers at the member's address.
   bool replace_empty_disks = false;

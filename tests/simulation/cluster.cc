@@ -62,6 +62,7 @@ ClusterOptions ClusterOptions::generate(simulator::Random& random) {
   options.storage.reclaim_interval = random.choose_value({200ms, 1000ms});
   options.storage.scrub_interval = random.choose_value({10s, 3600s});
   options.controller.replacement_delay = random.choose_value({6s, 20s});
+  options.replica.max_discard_delay = options.controller.replacement_delay;
   options.controller.leveling_delay = random.choose_value({500ms, 30000ms});
   options.controller.high_water_mark_interval = random.choose_value({1s, 10s});
   return options;
@@ -190,6 +191,10 @@ Status Cluster::open_server(Node& node) {
 }
 
 void Cluster::handle_fatal_error(Node& node, const Error& error) {
+  if (error.code == ErrorCode::kConflict && node.is_misconfigured) {
+    node.refusal = error.message;
+    return node.machine.exit_process();
+  }
   const bool is_expected = node.is_damaged || (node.may_fail_writes && error.code != ErrorCode::kCorruption);
   expect_true(is_expected, "{} failed without a disk fault: {}", node.name, error.to_string());
   node.machine.get_process().get_loop().get_logger().warn("exits: {}", error.to_string());

@@ -51,6 +51,9 @@ struct Node {
   // Without either of these, a fatal error of the server fails the scenario.
   bool is_damaged = false;
   bool may_fail_writes = false;
+  // It may be refused for its name or data directory, and is then not started again.
+  bool is_misconfigured = false;
+  std::string refusal;
   // Valid while the machine runs.
   StorageServer* storage_server = nullptr;
   ConfigServer* config_server = nullptr;
@@ -72,6 +75,7 @@ class Cluster {
   Node* find_leader(SetId set_id);
   Node* find_node(const Address& address);
 
+  Node& add_node(std::string name, bool is_config_server);  // Does not start it.
   // Has no effect on a running or destroyed node. A node that reports a fatal error is started again, and
   // one whose damaged disk cannot be opened gets an empty disk.
   void start_node(Node& node);
@@ -105,7 +109,6 @@ class Cluster {
   void expect_clean_fsck();
 
  private:
-  Node& add_node(std::string name, bool is_config_server);
   pb::AddServers start_new_servers(std::size_t set_count, std::size_t spare_count);
   Status open_server(Node& node);
   void handle_fatal_error(Node& node, const Error& error);

@@ -124,6 +124,23 @@ TEST_F(DiscardTest, DiskTooSmallForTwoStatesDiscardsTheOldOne) {
   EXPECT_FALSE(was_out_of_space);
 }
 
+TEST_F(DiscardTest, StateIsKeptUntilTwoOtherMembersAreAvailable) {
+  start_with_full_disk();
+  network.isolate(second_follower->get_address());
+  EXPECT_FALSE(group.wait_until([this] { return has_discarded_state(); }, 9min));
+  network.heal();
+  wait_for_discard();
+  EXPECT_TRUE(group.wait_until([this] { return group.is_healthy(); }, 2min));
+}
+
+TEST_F(DiscardTest, GroupHealsFromItsLeaderIfTheThirdMemberStaysDown) {
+  start_with_full_disk();
+  second_follower->machine.lose_power();
+  ASSERT_TRUE(group.wait_until([this] { return has_discarded_state(); }, 12min));
+  simulation.run_for(1min);
+  expect_commit_without_second_follower();
+}
+
 TEST_F(DiscardTest, MemberStillVotesAfterTheDiscard) {
   start_with_full_disk();
   wait_for_discard();
