@@ -3,6 +3,7 @@
 
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "fuse/watchdog.h"
 
 namespace shoal {
 namespace {
@@ -65,6 +66,8 @@ int run_application(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   try {
+    if (argument_count == 1 && arguments[0] == shoal::Watchdog::kProcessName)
+      return shoal::Watchdog::run_process();
     return shoal::run_application(argument_count, arguments);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "shoal: %s\n", error.what());

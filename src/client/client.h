@@ -43,6 +43,8 @@ class OpenFile {
   Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length) {
     return allocate_range(offset, length, {.keeps_size = true, .zeroes_range = true});
   }
+  // True while the session holds the write lease.
+  [[nodiscard]] virtual bool is_only_writer() const = 0;
   // Returns once the finished writes are durable. Call it before destroying a handle that was written.
   virtual Task<Status> sync() = 0;
 };

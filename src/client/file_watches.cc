@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kRenewalCheckPeriod = kShortWatchTerm / 5;
 constexpr Duration kListingAge = 2s;
 constexpr std::size_t kCreationCapacity = 1024;
-constexpr std::uint32_t kMaxPrefetchedSize = 32 * kKiB;
 
 }  // namespace
 
@@ -68,7 +67,7 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
   const bool is_long = watch->is_long;
   pb::SetRequest request;
   request.mutable_read_chunk()->set_inode_id(watch->inode_id);
-  request.mutable_read_chunk()->set_length(reads_content ? kMaxPrefetchedSize : 0);
+  request.mutable_read_chunk()->set_length(reads_content ? WatchOptions::kMaxContentSize : 0);
   const std::uint64_t write_lease_id = session_.get_write_lease_id(watch->inode_id);
   request.set_write_lease_id(write_lease_id);
   request.set_session_id(session_.id);
@@ -84,7 +83,8 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
   watch->is_long |= attributes.has_unlisted_watchers() && !watch->is_optional;
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
   if (!cache) co_return {};
-  if (reads_content && attributes.size() <= kMaxPrefetchedSize && !attributes.has_writable_pages()) {
+  if (reads_content && attributes.size() <= WatchOptions::kMaxContentSize &&
+      !attributes.has_writable_pages()) {
     cache->add_content(session_.import_attributes(attributes).version,
                        assemble_chunk_content(reply, {0, static_cast<std::uint32_t>(attributes.size())}));
   }

@@ -18,6 +18,8 @@ class FileCache;
 class Session;
 
 struct WatchOptions {
+  static constexpr std::uint32_t kMaxContentSize = 32 * kKiB;
+
   bool is_optional = false;    // The server refuses the watch if the file has many.
   bool reads_content = false;  // A small file's content is fetched with the same request.
 };

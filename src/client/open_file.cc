@@ -58,6 +58,8 @@ class FileHandle final : public OpenFile {
                                    [=, this] { return get_writer().allocate_range(offset, length, mode); });
   }
 
+  [[nodiscard]] bool is_only_writer() const override { return writer_->get_lease_id() != 0; }
+
   Task<Status> sync() override {
     co_await writer_->flush();
     co_return check_for_lost_writes();

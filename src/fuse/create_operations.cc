@@ -65,7 +65,9 @@ Task<Status> FileSystem::create_file(Request& request, NodeLocation location, st
   creation.open_flags = flags;
   SHOAL_CO_ASSIGN(const Attributes attributes, co_await commit_until_decided(creation));
   const fuse_entry_param entry = make_entry(add_new_node(location, attributes), attributes);
-  const fuse_file_info info = add_file_handle(attributes, flags);
+  files_.record_creation(attributes.inode_id);
+  SHOAL_CO_ASSIGN(const fuse_file_info info,
+                  co_await add_file_handle(request, entry.ino, attributes, flags & ~O_TRUNC));
   if (!request.send_reply(fuse_reply_create, &entry, &info)) files_.remove_handle(info.fh);
   co_return {};
 }
@@ -111,7 +113,8 @@ Task<Result<bool>> FileSystem::open_created_file(Request& request, NodeId node_i
   if (is_creator) creations_.remove(node_id);
   SHOAL_CO_ASSIGN(const Attributes attributes, creation->result.value_or(ErrorCode::kStaleHandle));
   nodes_.bind_created_file(node_id, attributes.inode_id);
-  if (is_creator) reply_open(request, attributes, flags);
+  files_.record_creation(attributes.inode_id);
+  if (is_creator) SHOAL_CO_TRY(co_await reply_open(request, node_id, attributes, flags & ~O_TRUNC));
   co_return is_creator;
 }
 

@@ -1,23 +1,19 @@
 #include <fcntl.h>
 
-#include "client/lock_conversion.h"
+#include "client/file_status.h"
 #include "fuse/file_system.h"
+#include "fuse/system_call.h"
 
 namespace shoal {
 namespace {
 
-// The kernel's __FMODE_EXEC: the file is opened by execve.
-constexpr int kOpenForExecution = 040;
-
 // The reply has 32 bits for the number of copied bytes. This is the limit of read and write too.
 constexpr std::uint64_t kMaxCopyLength = 0x7ffff000;
+// The submitter of an asynchronous write may never go to sleep.
+constexpr Duration kAppendDetectionTimeout = 20ms;
 
-bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
-
-int get_access_mask(int flags) {
-  if ((flags & kOpenForExecution) != 0) return X_OK;
-  return ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | (is_writable(flags) ? W_OK : 0);
-}
+// For a READ or WRITE. The kernel names a lock owner only if it bypasses the page cache.
+bool is_direct_io(const fuse_file_info& info) { return info.lock_owner != 0; }
 
 Task<Status> check_locks(const OpenInode& inode) {
   co_return inode.locks ? co_await inode.locks->check_locks() : Status();
@@ -31,50 +27,25 @@ Task<Result<Bytes>> read_content(const OpenDescription& handle, std::uint64_t of
 
 }  // namespace
 
-Task<Result<Attributes>> FileSystem::prepare_open(const Caller& caller, Attributes attributes, int flags) {
-  SHOAL_CO_TRY(check_access(caller, attributes, get_access_mask(flags)));
-  if ((flags & O_TRUNC) == 0) co_return attributes;
-  const posix::ChangedInode inode{attributes.inode_id, is_writable(flags), attributes.uid, attributes};
-  const AttributeChanges truncation{.size = 0};
-  co_return co_await change_attributes(caller, inode, truncation);
+Task<Status> FileSystem::validate_cache(Request& request, NodeId node_id, std::uint64_t handle_id) {
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  request.enable_abandonment();
+  SHOAL_CO_TRY(co_await check_locks(*handle->inode));
+  co_return co_await get_attributes(request, node_id);
 }
 
-// The kernel computes the offset of an append from a size that may be outdated, so it must not cache one.
-fuse_file_info FileSystem::add_file_handle(const Attributes& permissions, int flags) {
-  fuse_file_info info = {};
-  info.fh = files_.add_handle(permissions, is_writable(flags));
-  info.direct_io = !options_.uses_page_cache || (flags & O_APPEND) != 0;
-  return info;
-}
-
-void FileSystem::reply_open(Request& request, const Attributes& permissions, int flags) {
-  create_conflicts_.record_success(request.get_thread_id());
-  const fuse_file_info info = add_file_handle(permissions, flags);
-  if (!request.send_reply(fuse_reply_open, &info)) files_.remove_handle(info.fh);
-}
-
-// If another mount has replaced or removed the file since the lookup, the open takes effect at the lookup:
-// servers keep an unlinked inode for a grace period, which the handle renews.
-Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) {
-  SHOAL_CO_ASSIGN(const bool is_opened, co_await open_created_file(request, node_id, flags));
-  if (is_opened) co_return {};
-  // The kernel has just read the permissions, and checked them.
-  const PermissionBits checked = nodes_.find_state(node_id)->sent_permissions;
-  Attributes permissions{
-      .inode_id = nodes_.get_inode_id(node_id), .mode = checked.mode, .uid = checked.uid, .gid = checked.gid};
-  if (options_.squashes_root) {
-    SHOAL_CO_ASSIGN(permissions, map_missing_inode(co_await get_permissions(node_id)));
-  }
-  SHOAL_CO_ASSIGN(const Attributes attributes,
-                  co_await prepare_open(request.get_caller(), permissions, flags));
-  reply_open(request, attributes, flags);
-  co_return {};
-}
-
-Task<Status> FileSystem::read_file(Request& request, std::uint64_t handle_id, std::uint64_t offset,
+Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::uint64_t offset,
                                    std::size_t length) {
   request.enable_abandonment();
-  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
+  CachedFile& cache = *handle->inode->cache;
+  if (!is_direct_io(info)) {
+    co_return map_missing_inode(
+        co_await cache.fill_pages(request, *handle->file, handle->node_id, offset, length));
+  }
+  // Such a kernel does not write back modified pages before a direct read.
+  const PageRanges pages(get_pages(offset, length));
+  if (!can_map_direct_io_ && cache.allows_writable_mapping()) co_await cache.remove_pages(pages);
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   co_return {};
@@ -87,20 +58,50 @@ Task<Status> FileSystem::clear_privilege_bits(const Caller& caller, const OpenIn
   co_return {};
 }
 
+Task<bool> FileSystem::detect_append(const OpenDescription& handle, const KernelWrite& write) {
+  CachedFile& cache = *handle.inode->cache;
+  if (cache.is_unknown_offset(write.offset)) co_return true;
+  if (!cache.may_be_end_of_file(write.offset) ||
+      (handle.file->is_only_writer() && !handle.was_last_write_append))
+    co_return false;
+  const std::optional<SystemCall> call =
+      co_await find_system_call(loop_, write.thread_id, kAppendDetectionTimeout);
+  co_return call && call->is_appending_write();
+}
+
+Task<Status> FileSystem::write_content(const Caller& caller, OpenDescription& handle, KernelWrite write) {
+  SHOAL_CO_TRY(co_await check_locks(*handle.inode));
+  SHOAL_CO_TRY(co_await clear_privilege_bits(caller, *handle.inode));
+  co_return co_await handle.inode->cache->write_content(*handle.file, std::move(write));
+}
+
+Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, std::uint64_t offset,
+                                    Bytes content) {
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  SHOAL_CO_TRY(map_missing_inode(co_await handle->inode->cache->write_back(*handle->file, offset, content)));
+  request.send_reply(fuse_reply_write, content.size());
+  co_return {};
+}
+
 Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::uint64_t offset,
                                     Bytes content) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   const std::size_t length = content.size();
-  // The writeback of a shared mapping has no caller and no open flags.
-  const int flags = info.writepage ? 0 : info.flags;
-  SHOAL_CO_TRY(co_await check_locks(*handle->inode));
-  if (!info.writepage) SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *handle->inode));
-  if ((flags & O_APPEND) != 0) {
-    SHOAL_CO_TRY(map_missing_inode(co_await handle->file->append(std::move(content))));
-  } else {
-    SHOAL_CO_TRY(map_missing_inode(co_await handle->file->write(offset, std::move(content))));
-  }
-  if ((flags & O_DSYNC) != 0) SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
+  KernelWrite write{.node_id = handle->node_id,
+                    .thread_id = request.get_thread_id(),
+                    .offset = offset,
+                    .content = std::move(content),
+                    .is_append = (info.flags & O_APPEND) != 0,
+                    .is_in_page_cache = !is_direct_io(info)};
+  if (!write.is_append) write.is_append = co_await detect_append(*handle, write);
+  const bool is_append = handle->was_last_write_append = write.is_append;
+  Task<Status> unordered = write_content(request.get_caller(), *handle, std::move(write));
+  Task<Status> ordered =
+      is_append ? handle->inode->appends.run_append(std::move(unordered)) : std::move(unordered);
+  const Status status = map_missing_inode(co_await ordered);
+  if (!status) handle->failed_writer_id = request.get_thread_id();
+  SHOAL_CO_TRY(status);
+  if ((info.flags & O_DSYNC) != 0) SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
   request.send_reply(fuse_reply_write, length);
   co_return {};
 }
@@ -112,13 +113,11 @@ Task<Result<std::size_t>> FileSystem::copy_chunk(const Caller& caller, FilePosit
   const auto length = std::min<std::uint64_t>(max_length, kChunkSize - destination.offset % kChunkSize);
   SHOAL_CO_ASSIGN(const Bytes content, co_await read_content(*input, source.offset, length));
   if (content.empty()) co_return 0;
-  SHOAL_CO_TRY(co_await check_locks(*output->inode));
-  SHOAL_CO_TRY(co_await clear_privilege_bits(caller, *output->inode));
-  SHOAL_CO_TRY(co_await output->file->write(destination.offset, content));
+  const KernelWrite write{.node_id = output->node_id, .offset = destination.offset, .content = content};
+  SHOAL_CO_TRY(co_await write_content(caller, *output, write));
   co_return content.size();
 }
 
-// Without this operation, the kernel copies from its page cache, which may be outdated.
 Task<Status> FileSystem::copy_range(Request& request, FilePosition source, FilePosition destination,
                                     std::uint64_t length) {
   length = std::min(length, kMaxCopyLength);
@@ -139,13 +138,13 @@ Task<Status> FileSystem::copy_range(Request& request, FilePosition source, FileP
   co_return {};
 }
 
-// Space cannot be reserved, so only hole punching is supported.
 Task<Status> FileSystem::allocate_range(Request& request, std::uint64_t handle_id, int mode,
                                         std::uint64_t offset, std::uint64_t length) {
-  if (mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) co_return ErrorCode::kUnsupported;
+  SHOAL_CO_ASSIGN(const AllocationMode allocation_mode, parse_allocation_mode(mode));
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *handle->inode));
-  co_return map_missing_inode(co_await handle->file->punch_hole(offset, length));
+  co_return map_missing_inode(
+      co_await handle->inode->cache->allocate_range(*handle->file, offset, length, allocation_mode));
 }
 
 Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, std::uint64_t offset,
@@ -162,46 +161,6 @@ Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
   co_return co_await check_locks(*handle->inode);
-}
-
-// Sent by every close, which releases the process's fcntl locks on the file, whichever handle set them.
-Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
-  const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
-  handle->lock_owners.erase(std::pair(info.lock_owner, false));
-  const Status synced = handle->is_writable ? map_missing_inode(co_await handle->file->sync()) : Status();
-  if (handle->inode->locks) {
-    SHOAL_CO_TRY(
-        co_await handle->inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));
-    // If this is the last close, it returns before release_file has unlocked.
-    const auto lock_owners = handle->lock_owners;
-    for (const auto& [owner_id, is_flock] : lock_owners)
-      co_await handle->inode->locks->announce_release(make_whole_file_lock(owner_id, is_flock));
-  }
-  co_return synced;
-}
-
-// Sent in the background, once the last descriptor and mapping of the handle are gone.
-Task<Status> FileSystem::release_file(Request& request, fuse_file_info info) {
-  // The kernel ignores the result, and limits the number of background requests.
-  request.send_reply(fuse_reply_err, 0);
-  co_await close_file_handle(info.fh);
-  co_return {};
-}
-
-// A shared mapping may have been written back after the last close.
-Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
-  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  if (handle->is_writable) {
-    if (const Status status = co_await handle->file->sync(); !status) {
-      loop_.get_logger().error("writes to closed inode {} were not saved: {}",
-                               handle->inode->permissions.inode_id, status.error().to_string());
-    }
-  }
-  // These are the locks of flock and F_OFD_SETLK. A failure means that they have expired, or will.
-  for (const auto& [owner_id, is_flock] : handle->lock_owners) {
-    static_cast<void>(co_await handle->inode->locks->unlock(make_whole_file_lock(owner_id, is_flock)));
-  }
-  files_.remove_handle(handle_id);
 }
 
 }  // namespace shoal

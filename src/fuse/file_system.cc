@@ -29,14 +29,15 @@ Caller make_caller(const fuse_ctx& context, const RequestFlags& flags, bool squa
 
 }  // namespace
 
-FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, FileSystemOptions options)
+FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
+                       FileSystemOptions options)
     : loop_(loop),
       client_(client),
       kernel_(kernel),
       options_(options),
       permissions_(loop, kernel, nodes_),
       mover_(loop, client, kernel, nodes_),
-      files_(client),
+      files_({loop, kernel, watchdog}, client),
       creations_(loop),
       create_conflicts_(loop),
       truncations_(loop),

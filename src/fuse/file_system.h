@@ -1,7 +1,7 @@
 // The operations of a mount, one coroutine for each kind of kernel request, on one event loop.
 //
-// The kernel caches no name, attribute or file content on behalf of a later call: every timeout is 0 and
-// files use direct I/O. All caching is done by the Client, under leases. The kernel checks permissions.
+// The kernel caches no name or attribute on behalf of a later call: every timeout is 0, and the Client caches
+// them under leases. cached_file.h keeps the kernel's page cache coherent. The kernel checks permissions.
 // An operation that has sent no reply of its own is answered with the errno of its Status, or with success.
 // The definitions are in the *_operations.cc files.
 #pragma once
@@ -31,9 +31,9 @@ namespace shoal {
 
 struct FileSystemOptions {
   bool squashes_root = false;
-  // Reads go through the page cache, which the kernel validates with a GETATTR before each one. It gains
-  // shared mmap on kernels before 6.6; turn it on only for that. It is off because it adds a request to
-  // each uncached read, and a race in the kernel can return outdated bytes (journal/mount.md).
+  // Files that are opened with O_RDWR use the page cache too, as they must before Linux 6.6. It is off
+  // because the kernel then splits unaligned writes, and every read needs a page lease. Turn it on only to
+  // test what those kernels do (journal/page-cache.md).
   bool uses_page_cache = false;
 };
 
@@ -44,7 +44,10 @@ struct FilePosition {
 
 class FileSystem {
  public:
-  FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, FileSystemOptions options);
+  FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
+             FileSystemOptions options);
+
+  void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
 
   // Runs `operation` up to its first suspension. The reply is sent when it finishes.
   template <typename... Parameters, typename... Arguments>
@@ -67,9 +70,9 @@ class FileSystem {
   Task<Status> rename_entry(Request& request, NodeLocation source, NodeLocation destination, unsigned flags);
 
   // Inodes.
-  Task<Status> get_attributes(Request& request, NodeId node_id, bool is_cache_validation);
+  Task<Status> get_attributes(Request& request, NodeId node_id);
   Task<Status> set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
-                              bool is_open_for_writing);
+                              std::optional<std::uint64_t> handle_id);
   Task<Status> read_symlink(Request& request, NodeId node_id);
   Task<Status> get_usage(Request& request);
 
@@ -77,8 +80,12 @@ class FileSystem {
   Task<Status> create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags);
   Task<Status> create_regular_node(Request& request, NodeLocation location, std::uint32_t mode);
   Task<Status> open_file(Request& request, NodeId node_id, int flags);
-  Task<Status> read_file(Request& request, std::uint64_t handle_id, std::uint64_t offset, std::size_t length);
+  // A GETATTR that precedes a read from the page cache.
+  Task<Status> validate_cache(Request& request, NodeId node_id, std::uint64_t handle_id);
+  Task<Status> read_file(Request& request, fuse_file_info info, std::uint64_t offset, std::size_t length);
   Task<Status> write_file(Request& request, fuse_file_info info, std::uint64_t offset, Bytes content);
+  // A WRITE of the pages that a shared mapping has modified.
+  Task<Status> write_back(Request& request, std::uint64_t handle_id, std::uint64_t offset, Bytes content);
   Task<Status> copy_range(Request& request, FilePosition source, FilePosition destination,
                           std::uint64_t length);
   Task<Status> allocate_range(Request& request, std::uint64_t handle_id, int mode, std::uint64_t offset,
@@ -153,8 +160,6 @@ class FileSystem {
   void reply_entry(Request& request, NodeId node_id, const Attributes& attributes);
   static fuse_entry_param make_entry(NodeId node_id, const Attributes& attributes);
 
-  // Checks the open flags against the permissions and applies O_TRUNC.
-  Task<Result<Attributes>> prepare_open(const Caller& caller, Attributes attributes, int flags);
   Task<Result<FileCreation>> prepare_creation(Request& request, NodeLocation location, std::uint32_t mode);
   Task<Result<Attributes>> commit_creation(const FileCreation& creation);
   // Succeeds if the creation should be repeated. On kStaleHandle the kernel resolves the path again.
@@ -164,8 +169,14 @@ class FileSystem {
   Task<> retract_creation(NodeId node_id, NodeLocation location);
   // Finishes the creation of `node_id`, if it has one. Returns true if it has answered the request.
   Task<Result<bool>> open_created_file(Request& request, NodeId node_id, int flags);
-  fuse_file_info add_file_handle(const Attributes& permissions, int flags);
-  void reply_open(Request& request, const Attributes& permissions, int flags);
+  [[nodiscard]] bool uses_direct_io(const CachedFile& cache, int flags) const;
+  // Also applies O_TRUNC.
+  Task<Result<fuse_file_info>> add_file_handle(Request& request, NodeId node_id, Attributes permissions,
+                                               int flags);
+  Task<Status> reply_open(Request& request, NodeId node_id, Attributes permissions, int flags);
+  // The kernel does not pass RWF_APPEND on, and takes the offset from a size that may be outdated.
+  Task<bool> detect_append(const OpenDescription& handle, const KernelWrite& write);
+  Task<Status> write_content(const Caller& caller, OpenDescription& handle, KernelWrite write);
   Task<Status> clear_privilege_bits(const Caller& caller, const OpenInode& inode);
   // Stops at the end of the destination's chunk. Returns the number of copied bytes.
   Task<Result<std::size_t>> copy_chunk(const Caller& caller, FilePosition source, FilePosition destination,
@@ -188,6 +199,7 @@ class FileSystem {
   bool has_refused_create_ = false;  // Until then, only mknod(2) sends MKNOD.
   std::uint64_t last_directory_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
+  bool can_map_direct_io_ = false;
   bool is_closing_ = false;
   Notifier operation_finished_;
   TaskScope tasks_;

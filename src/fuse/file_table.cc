@@ -1,21 +1,58 @@
 #include "fuse/file_table.h"
 
-namespace shoal {
+#include <fcntl.h>
 
-std::uint64_t FileTable::add_handle(const Attributes& permissions, bool is_writable) {
-  std::shared_ptr<OpenInode>& inode = inodes_[permissions.inode_id];
-  if (!inode) inode = std::make_shared<OpenInode>();
+namespace shoal {
+namespace {
+
+constexpr std::size_t kRepliedSizeCapacity = 4096;
+
+}  // namespace
+
+FileTable::FileTable(const KernelAccess& kernel, Client& client)
+    : kernel_(kernel), client_(client), replied_sizes_(kRepliedSizeCapacity) {
+  client.get_watches().enable_creation_watches();
+}
+
+std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permissions, int flags) {
+  const InodeId inode_id = permissions.inode_id;
+  std::shared_ptr<OpenInode>& inode = inodes_[inode_id];
+  if (!inode) {
+    inode = std::make_shared<OpenInode>(kernel_.loop);
+    inode->cache = std::make_shared<CachedFile>(kernel_, client_, inode_id, replied_sizes_[inode_id]);
+  }
   inode->permissions = permissions;
+  inode->cache->add_handle(node_id, flags);
   ++inode->handle_count;
-  handles_[++last_handle_id_] = std::make_shared<OpenDescription>(OpenDescription{
-      .inode = inode, .file = client_.open_file(permissions.inode_id), .is_writable = is_writable});
+  handles_[++last_handle_id_] =
+      std::make_shared<OpenDescription>(OpenDescription{.inode = inode,
+                                                        .file = client_.open_file(inode_id),
+                                                        .node_id = node_id,
+                                                        .open_flags = flags,
+                                                        .is_writable = (flags & O_ACCMODE) != O_RDONLY});
   return last_handle_id_;
 }
 
 void FileTable::remove_handle(std::uint64_t handle_id) {
-  OpenInode& inode = *get_handle(handle_id)->inode;
-  if (--inode.handle_count == 0) inodes_.erase(inode.permissions.inode_id);
+  const OpenDescription& handle = *get_handle(handle_id);
+  handle.inode->cache->remove_handle(handle.node_id, handle.open_flags);
+  if (--handle.inode->handle_count == 0) inodes_.erase(handle.inode->permissions.inode_id);
   handles_.erase(handle_id);
+}
+
+std::shared_ptr<CachedFile> FileTable::find_cache(InodeId inode_id) const {
+  const auto inode = inodes_.find(inode_id);
+  return inode == inodes_.end() ? nullptr : inode->second->cache;
+}
+
+Task<Attributes> FileTable::prepare_reply(pid_t thread_id, Attributes attributes) {
+  if (!S_ISREG(attributes.mode)) co_return attributes;
+  if (const std::shared_ptr<CachedFile> cache = find_cache(attributes.inode_id))
+    attributes = co_await cache->prepare_reply(thread_id, attributes);
+  const RepliedSizes* sizes = replied_sizes_.find(attributes.inode_id);
+  const RepliedSizes new_sizes{attributes.size, sizes != nullptr ? sizes->latest : attributes.size};
+  replied_sizes_[attributes.inode_id] = new_sizes;
+  co_return attributes;
 }
 
 FileLocks& FileTable::get_locks(std::uint64_t handle_id) {

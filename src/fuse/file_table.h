@@ -9,14 +9,21 @@
 
 #include "client/client.h"
 #include "client/file_locks.h"
+#include "common/generation_cache.h"
+#include "fuse/append_queue.h"
+#include "fuse/cached_file.h"
 
 namespace shoal {
 
 // What the handles of one inode share.
 struct OpenInode {
+  explicit OpenInode(EventLoop& loop) : appends(loop) {}
+
   // The mode, uid and gid that this mount saw last. They decide whether a write clears setuid and setgid.
   Attributes permissions;
   std::unique_ptr<FileLocks> locks;  // Null until the first lock request.
+  std::shared_ptr<CachedFile> cache;
+  AppendQueue appends;
   std::size_t handle_count = 0;
 };
 
@@ -24,27 +31,39 @@ struct OpenInode {
 struct OpenDescription {
   std::shared_ptr<OpenInode> inode;
   std::unique_ptr<OpenFile> file;
+  NodeId node_id = 0;
+  int open_flags = 0;
   bool is_writable = false;
+  bool was_last_write_append = false;
+  std::optional<pid_t> failed_writer_id;  // The thread of the last write, if that has failed.
   // Who has locked through this handle and not closed it, as (owner id, is flock).
   absl::flat_hash_set<std::pair<std::uint64_t, bool>> lock_owners;
 };
 
 class FileTable {
  public:
-  explicit FileTable(Client& client) : client_(client) {}
+  FileTable(const KernelAccess& kernel, Client& client);
 
-  std::uint64_t add_handle(const Attributes& permissions, bool is_writable);
+  std::uint64_t add_handle(NodeId node_id, const Attributes& permissions, int flags);
   // The result is shared, because a killed caller's read may outlive its handle.
   std::shared_ptr<OpenDescription> get_handle(std::uint64_t handle_id) { return handles_.at(handle_id); }
   void remove_handle(std::uint64_t handle_id);
   FileLocks& get_locks(std::uint64_t handle_id);
+
+  // Returns null unless the inode is open.
+  [[nodiscard]] std::shared_ptr<CachedFile> find_cache(InodeId inode_id) const;
+  // Every reply with a regular file's attributes sends the result, without suspending again.
+  Task<Attributes> prepare_reply(pid_t thread_id, Attributes attributes);
+  void record_creation(InodeId inode_id) { replied_sizes_[inode_id] = {0, 0}; }
 
   // Has no effect unless the inode is open.
   void update_permissions(const Attributes& permissions);
   [[nodiscard]] std::vector<std::uint64_t> list_handle_ids() const;
 
  private:
+  KernelAccess kernel_;
   Client& client_;
+  GenerationCache<InodeId, RepliedSizes> replied_sizes_;
   std::uint64_t last_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<OpenDescription>> handles_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> inodes_;

@@ -1,5 +1,6 @@
 #include "client/file_status.h"
 #include "fuse/file_system.h"
+#include "fuse/system_call.h"
 
 namespace shoal {
 namespace {
@@ -42,7 +43,7 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
 
 // Sent for stat and before every permission check, and nothing tells the two apart.
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
-Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool is_cache_validation) {
+Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   if ((node_id & kAliasBit) != 0) co_return ErrorCode::kStaleHandle;
   const bool is_own = is_own_request(request);
   std::optional<Attributes> known = is_own ? nodes_.find_attributes(node_id) : std::nullopt;
@@ -64,11 +65,7 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool i
     if (!is_installed) co_return ErrorCode::kStaleHandle;
   }
   files_.update_permissions(*attributes);
-  // The kernel drops cached pages when the modification time changes, but a writer can restore that time.
-  // No application sees this reply.
-  if (is_cache_validation && options_.uses_page_cache)
-    attributes->modification_time = attributes->change_time;
-  reply_attributes(request, *attributes);
+  reply_attributes(request, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
   co_return {};
 }
 
@@ -88,10 +85,18 @@ Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, pos
 }
 
 Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
-                                        bool is_open_for_writing) {
-  if (is_empty(changes)) co_return co_await get_attributes(request, node_id, /*is_cache_validation=*/false);
+                                        std::optional<std::uint64_t> handle_id) {
+  // After a failed asynchronous or O_DIRECT write, the kernel truncates the file to its own size, which would
+  // remove other mounts' appends. It ignores the result.
+  if (handle_id && changes.size &&
+      std::exchange(files_.get_handle(*handle_id)->failed_writer_id, std::nullopt) ==
+          request.get_thread_id()) {
+    const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 1s);
+    if (call && call->is_write()) co_return ErrorCode::kInterrupted;
+  }
+  if (is_empty(changes)) co_return co_await get_attributes(request, node_id);
   if (changes.size) truncations_.record_request(node_id, request.get_thread_id());
-  const Status status = co_await apply_attribute_changes(request, node_id, changes, is_open_for_writing);
+  const Status status = co_await apply_attribute_changes(request, node_id, changes, handle_id.has_value());
   if (changes.size) truncations_.record_reply(node_id);
   co_return status;
 }
@@ -99,8 +104,18 @@ Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, Attrib
 Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_id, AttributeChanges changes,
                                                  bool is_open_for_writing) {
   posix::ChangedInode inode = make_changed_inode(request, node_id, is_open_for_writing);
-  SHOAL_CO_ASSIGN(const Attributes attributes,
-                  co_await change_attributes(request.get_caller(), std::move(inode), std::move(changes)));
+  const pid_t thread_id = request.get_thread_id();
+  const std::shared_ptr<CachedFile> cache = files_.find_cache(nodes_.get_inode_id(node_id));
+  Task<Result<Attributes>> change = change_attributes(request.get_caller(), std::move(inode), changes);
+  Attributes attributes;
+  if (cache && changes.size) {
+    SHOAL_CO_ASSIGN(attributes, co_await cache->truncate_file(thread_id, std::move(change), *changes.size,
+                                                              /*is_open=*/false));
+  } else {
+    SHOAL_CO_ASSIGN(attributes, co_await change);
+    attributes = co_await files_.prepare_reply(thread_id, attributes);
+    if (cache) cache->record_unconditional_reply(attributes.size);
+  }
   permissions_.record_applied_permissions(node_id, attributes, request.get_thread_id());
   reply_attributes(request, attributes);
   co_return {};

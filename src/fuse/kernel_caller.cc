@@ -99,12 +99,40 @@ void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
   write_notification(device_.get(), FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
 }
 
-Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::uint64_t offset, std::uint64_t length) {
-  const fuse_notify_inval_inode_out body{node_id, static_cast<off_t>(offset), static_cast<off_t>(length)};
-  const std::function<int()> notify = [device = device_.get(), body] {
-    return write_notification(device, FUSE_NOTIFY_INVAL_INODE, body);
+Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges) {
+  const std::function<int()> notify = [device = device_.get(), node_id, ranges = std::move(ranges)] {
+    for (const ByteRange& range : ranges) {
+      const fuse_notify_inval_inode_out body{node_id, static_cast<off_t>(range.offset),
+                                             static_cast<off_t>(range.length)};
+      write_notification(device, FUSE_NOTIFY_INVAL_INODE, body);
+    }
+    return 0;
   };
   co_await call(notify);
+}
+
+Task<std::string> KernelCaller::retrieve_content(std::uint64_t node_id, ByteRange range) {
+  const fuse_notify_retrieve_out body{.notify_unique = ++last_retrieval_id_,
+                                      .nodeid = node_id,
+                                      .offset = range.offset,
+                                      .size = static_cast<std::uint32_t>(range.length)};
+  if (is_detached_ || write_notification(device_.get(), FUSE_NOTIFY_RETRIEVE, body) != 0) co_return {};
+  co_return co_await retrievals_.try_emplace(body.notify_unique, loop_).first->second.get_future();
+}
+
+// The answer to a retrieval joins the same queue.
+Task<> KernelCaller::wait_for_queued_requests() { co_await retrieve_content(FUSE_ROOT_ID, {}); }
+
+void KernelCaller::handle_retrieved_content(std::string_view request) {
+  const auto* header = reinterpret_cast<const fuse_in_header*>(request.data());
+  if (const auto retrieval = retrievals_.extract(header->unique))
+    retrieval.mapped().set_value(
+        std::string(request.substr(sizeof(fuse_in_header) + sizeof(fuse_notify_retrieve_in))));
+}
+
+void KernelCaller::cancel_retrievals() {
+  is_detached_ = true;
+  for (const auto& [id, retrieval] : std::exchange(retrievals_, {})) retrieval.set_value({});
 }
 
 // The kernel raises the size, then waits for the last page's lock, and then fails to copy the stored byte.

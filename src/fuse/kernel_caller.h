@@ -10,16 +10,25 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/future.h"
 #include "runtime/worker_pool.h"
 
 namespace shoal {
 
 class KernelCaller {
  public:
+  struct ByteRange {
+    std::uint64_t offset = 0;
+    std::uint64_t length = 0;
+  };
+
   explicit KernelCaller(AsioEventLoop& loop);
 
   // Call it first. `descriptor` is a FUSE device of the mount.
@@ -37,16 +46,28 @@ class KernelCaller {
 
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
   void invalidate_attributes(std::uint64_t node_id) const;
-  // Also unmaps, writes back and removes the pages in a range. A `length` of 0 extends it to the last page.
-  Task<> invalidate_pages(std::uint64_t node_id, std::uint64_t offset, std::uint64_t length);
+  // Also unmaps, writes back and removes the pages in `ranges`.
+  Task<> invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges);
   // Raises the size that the kernel has for a file, and changes no page.
   Task<> raise_size(std::uint64_t node_id, std::uint64_t size);
+
+  // Returns the content of the valid pages at the start of `range`, without locking them.
+  Task<std::string> retrieve_content(std::uint64_t node_id, ByteRange range);
+  // Returns once the mount has read the requests that the kernel has queued.
+  Task<> wait_for_queued_requests();
+  // Takes a FUSE_NOTIFY_REPLY.
+  void handle_retrieved_content(std::string_view request);
+  // Call it when the mount stops reading requests.
+  void cancel_retrievals();
 
  private:
   AsioEventLoop& loop_;
   FileDescriptor device_;
   std::filesystem::path mount_point_;
   std::size_t running_count_ = 0;
+  bool is_detached_ = false;
+  std::uint64_t last_retrieval_id_ = 0;
+  std::map<std::uint64_t, Promise<std::string>> retrievals_;
   WorkerPool threads_;
 };
 

@@ -19,7 +19,9 @@ constexpr std::uint64_t kExtraInitFlags =
     FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 | kAllowMmapWithDirectIo;
 constexpr int kSecondFlagsShift = 32;
 constexpr int kMaxRequestsPerIteration = 64;
-constexpr unsigned kMaxBackgroundRequests = 256;
+// Read-ahead can wait for a recall, whose writeback must not be queued behind it.
+constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
+constexpr unsigned kCongestionThreshold = 192;
 
 std::uint64_t get_kernel_flags(const fuse_buf& init_request) {
   const auto* header = static_cast<const fuse_in_header*>(init_request.mem);
@@ -68,12 +70,14 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
   const int descriptor = fuse_session_fd(session_);
   SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
   SHOAL_CO_TRY(kernel_.attach_device(descriptor, mount_point));
+  SHOAL_CO_TRY(watchdog_.start_process(kernel_.get_device()));
   reply_writer_.emplace(loop_, descriptor);
   watch_ = loop_.watch_descriptor(descriptor, [this] { read_requests(); });
   co_return co_await initialized_.get_future();
 }
 
 void KernelSession::stop_reading() {
+  kernel_.cancel_retrievals();
   watch_.reset();
   initialized_.set_value(make_error(ErrorCode::kIo, "the FUSE connection ended before it was initialized"));
   ended_.set_value(true);
@@ -82,14 +86,13 @@ void KernelSession::stop_reading() {
 void KernelSession::configure_connection(fuse_conn_info& connection) {
   connection.max_write = kChunkSize;
   connection.max_background = kMaxBackgroundRequests;
+  connection.congestion_threshold = kCongestionThreshold;
   // A symbolic link's target never changes, and inode ids are not reused.
   connection.want |= connection.capable & FUSE_CAP_CACHE_SYMLINKS;
   // A default ACL replaces the umask, so the kernel must not apply that.
   connection.want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   extra_init_flags_ = get_kernel_flags(buffer_) & kExtraInitFlags;
-  if ((extra_init_flags_ & kAllowMmapWithDirectIo) == 0) {
-    loop_.get_logger().info("on this kernel, shared mappings need the mount option page_cache");
-  }
+  if ((extra_init_flags_ & kAllowMmapWithDirectIo) != 0) file_system_->allow_mapping_with_direct_io();
   initialized_.set_value({});
 }
 
@@ -102,6 +105,10 @@ void KernelSession::read_requests() {
       return;
     }
     const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
+    if (header->opcode == FUSE_NOTIFY_REPLY) {
+      kernel_.handle_retrieved_content({static_cast<const char*>(buffer_.mem), header->len});
+      continue;
+    }
     if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
     reply_writer_->record_request(*header);
     request_flags_ = extract_request_flags(buffer_);

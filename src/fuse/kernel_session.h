@@ -20,8 +20,8 @@ namespace shoal {
 
 class KernelSession {
  public:
-  KernelSession(AsioEventLoop& loop, KernelCaller& kernel)
-      : loop_(loop), kernel_(kernel), initialized_(loop), ended_(loop) {}
+  KernelSession(AsioEventLoop& loop, KernelCaller& kernel, Watchdog& watchdog)
+      : loop_(loop), kernel_(kernel), watchdog_(watchdog), initialized_(loop), ended_(loop) {}
   KernelSession(const KernelSession&) = delete;
   KernelSession& operator=(const KernelSession&) = delete;
   // Unmounts, if the file system is still mounted.
@@ -48,6 +48,7 @@ class KernelSession {
 
   AsioEventLoop& loop_;
   KernelCaller& kernel_;
+  Watchdog& watchdog_;
   FileSystem* file_system_ = nullptr;
   RequestTimer* timer_ = nullptr;
   fuse_session* session_ = nullptr;

@@ -25,6 +25,8 @@ Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id,
   const Status status = co_await acquire_handle_lock(*handle->file, locks, lock, is_interrupted);
   // Not before the wait, during which another thread may close the descriptor.
   handle->lock_owners.emplace(lock.owner_id(), lock.is_flock());
+  // The position after an append comes from the size that the kernel has.
+  if (status && handle->inode->cache) static_cast<void>(co_await handle->inode->cache->renew_watch());
   // The kernel turns EINTR into a restart of the call, which is right only after a signal.
   if (is_blocking && is_closing_) request.send_reply(fuse_reply_err, ENOTCONN);
   co_return status;

@@ -46,7 +46,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   files_.update_permissions(attributes);
   create_conflicts_.record_found_name(thread.thread_id, location);
   lookup_history_.record_lookup(thread, location, node_id, loop_.now());
-  reply_entry(request, node_id, attributes);
+  reply_entry(request, node_id, co_await files_.prepare_reply(thread.thread_id, attributes));
   co_return {};
 }
 
@@ -65,7 +65,7 @@ Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation l
   if (!attributes || nodes_.find_state(node_id) == nullptr) co_return ErrorCode::kNotFound;
   nodes_.count_lookup(node_id);
   permissions_.record_permissions(node_id, *attributes);
-  reply_entry(request, node_id, *attributes);
+  reply_entry(request, node_id, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
   co_return {};
 }
 

@@ -86,9 +86,10 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, const MountOption
   };
   SHOAL_CO_ASSIGN(const auto metrics, MetricsEndpoint::open(loop, options.metrics_address, collect_metrics));
   KernelCaller kernel(loop);
-  KernelSession session(loop, kernel);
+  Watchdog watchdog;
+  KernelSession session(loop, kernel, watchdog);
   if (metrics) session.set_request_timer(timer);
-  FileSystem file_system(loop, client, kernel,
+  FileSystem file_system(loop, client, kernel, watchdog,
                          {.squashes_root = squashes_root, .uses_page_cache = options.uses_page_cache});
   loop.set_termination_handler([&session] { session.stop_reading(); });
   const Status status =

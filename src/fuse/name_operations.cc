@@ -39,7 +39,7 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
                   co_await posix::create_link(client_, request.get_caller(), source, name));
   nodes_.count_lookup(node_id);
   permissions_.record_applied_permissions(node_id, attributes, request.get_thread_id());
-  reply_entry(request, node_id, attributes);
+  reply_entry(request, node_id, co_await files_.prepare_reply(request.get_thread_id(), attributes));
   co_return {};
 }
 

@@ -70,15 +70,15 @@ void add_name_operations(fuse_lowlevel_ops& table) {
 }
 
 void add_inode_operations(fuse_lowlevel_ops& table) {
-  // The kernel passes a handle when it validates its cache before a read, and never for stat or fstat.
   table.getattr = [](fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
-    dispatch(request, &FileSystem::get_attributes, node_id, info != nullptr);
+    if (info != nullptr) return dispatch(request, &FileSystem::validate_cache, node_id, info->fh);
+    dispatch(request, &FileSystem::get_attributes, node_id);
   };
   // The kernel passes a handle only for ftruncate, after it has checked that the descriptor is writable.
   table.setattr = [](fuse_req_t request, fuse_ino_t node_id, struct stat* values, int field_mask,
                      fuse_file_info* info) {
     dispatch(request, &FileSystem::set_attributes, node_id, to_attribute_changes(*values, field_mask),
-             info != nullptr);
+             info != nullptr ? std::optional(info->fh) : std::nullopt);
   };
   table.readlink = [](fuse_req_t request, fuse_ino_t node_id) {
     dispatch(request, &FileSystem::read_symlink, node_id);
@@ -97,12 +97,12 @@ void add_file_operations(fuse_lowlevel_ops& table) {
     dispatch(request, &FileSystem::open_file, node_id, info->flags);
   };
   table.read = [](fuse_req_t request, fuse_ino_t /*node_id*/, std::size_t length, off_t offset,
-                  fuse_file_info* info) {
-    dispatch(request, &FileSystem::read_file, info->fh, offset, length);
-  };
+                  fuse_file_info* info) { dispatch(request, &FileSystem::read_file, *info, offset, length); };
   table.write = [](fuse_req_t request, fuse_ino_t /*node_id*/, const char* content, std::size_t length,
                    off_t offset, fuse_file_info* info) {
-    dispatch(request, &FileSystem::write_file, *info, offset, copy_to_buffer({content, length}));
+    const Bytes buffer = copy_to_buffer({content, length});
+    if (info->writepage) return dispatch(request, &FileSystem::write_back, info->fh, offset, buffer);
+    dispatch(request, &FileSystem::write_file, *info, offset, buffer);
   };
   table.copy_file_range = [](fuse_req_t request, fuse_ino_t /*source_node_id*/, off_t source_offset,
                              fuse_file_info* source, fuse_ino_t /*destination_node_id*/,

@@ -26,7 +26,7 @@ void Request::enable_abandonment() {
     auto* request = static_cast<Request*>(context);
     request->interrupt_timer_.start(0ms, [request] { request->abandon_if_killed(); });
   };
-  fuse_req_interrupt_func(handle_, handle_interrupt, this);
+  if (handle_ != nullptr) fuse_req_interrupt_func(handle_, handle_interrupt, this);
 }
 
 void Request::abandon_if_killed() {

@@ -1,0 +1,222 @@
+#include "fuse/cached_file.h"
+
+#include <fcntl.h>
+
+namespace shoal {
+namespace {
+
+// A caller has applied its reply after this long. Until then it could take kUnknownFileSize for the size.
+constexpr Duration kWatchdogDelay = 700ms;
+constexpr Duration kRaiseRepeatDelay = 50ms;
+// A write's offset is computed at most this long before its request arrives.
+constexpr Duration kMaxOffsetAge = 5s;
+
+bool is_read_write(int flags) { return (flags & O_ACCMODE) == O_RDWR; }
+bool is_append(int flags) { return (flags & O_APPEND) != 0; }
+bool is_append_only(int flags) { return is_append(flags) && (flags & O_ACCMODE) == O_WRONLY; }
+
+}  // namespace
+
+CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode_id, RepliedSizes sizes)
+    : kernel_(kernel),
+      client_(client),
+      inode_id_(inode_id),
+      lease_(client.get_page_lease(inode_id)),
+      kernel_file_(kernel),
+      size_(sizes.latest),
+      is_kernel_size_smaller_(sizes.previous < sizes.latest),
+      is_kernel_size_greater_(sizes.previous > sizes.latest),
+      changed_(kernel.loop),
+      raise_timer_(kernel.loop) {}
+
+void CachedFile::add_handle(NodeId node_id, int flags) {
+  ++handle_count_;
+  read_write_handle_count_ += is_read_write(flags) ? 1 : 0;
+  append_handle_count_ += is_append(flags) ? 1 : 0;
+  append_only_handle_count_ += is_append_only(flags) ? 1 : 0;
+  kernel_file_.add_handle(node_id);
+  lease_->set_cache(weak_from_this());
+  delay_watchdog();
+}
+
+void CachedFile::remove_handle(NodeId node_id, int flags) {
+  append_handle_count_ -= is_append(flags) ? 1 : 0;
+  append_only_handle_count_ -= is_append_only(flags) ? 1 : 0;
+  kernel_file_.remove_handle(node_id);
+  delay_watchdog();
+  if (is_read_write(flags) && --read_write_handle_count_ == 0) lease_->request_end();
+  if (--handle_count_ == 0) client_.get_watches().stop_watch(inode_id_);
+}
+
+Task<Status> CachedFile::renew_watch(bool reads_content) {
+  if (handle_count_ == 0) return make_ready_task(Status(ErrorCode::kStaleHandle));
+  return client_.get_watches().start_watch(
+      inode_id_, weak_from_this(),
+      {.is_optional = append_only_handle_count_ == handle_count_, .reads_content = reads_content});
+}
+
+Task<Status> CachedFile::prepare_open(int flags) {
+  SHOAL_CO_TRY(
+      co_await renew_watch((flags & O_ACCMODE) == O_RDONLY && size_ <= WatchOptions::kMaxContentSize));
+  const PageRanges all_pages(get_pages(0));
+  if (is_read_write(flags) && !lease_->is_writable()) co_await kernel_file_.remove_pages(all_pages);
+  if (delay_watchdog() || finished_synchronization_count_ != requested_synchronization_count_)
+    co_await synchronize();
+  co_return {};
+}
+
+bool CachedFile::may_be_end_of_file(std::uint64_t offset) const {
+  return offset == size_ || kernel_.loop.now() < size_correction_time_ + kMaxOffsetAge;
+}
+
+// The position after an append comes from the kernel's size, so that size is better outdated than unknown.
+bool CachedFile::delay_watchdog() {
+  return kernel_file_.delay_watchdog(append_handle_count_ != 0 ? MonotonicTime::max()
+                                                               : kernel_.loop.now() + kWatchdogDelay);
+}
+
+void CachedFile::record_attributes(const Attributes& attributes) {
+  if (attributes.version > attributes_.version || attributes.has_open_writes ||
+      attributes.has_writable_pages) {
+    has_outdated_pages_ = true;
+    has_unleased_change_ |= !attributes.has_writable_pages;
+    if (small_content_ && (small_content_->first < attributes.version || attributes.has_writable_pages))
+      small_content_.reset();
+  }
+  if (attributes.version >= attributes_.version) attributes_ = attributes;
+  may_have_shrunk_ |= attributes.version == attributes_.version && attributes.size < size_;
+}
+
+void CachedFile::add_content(std::uint64_t version, Bytes content) {
+  if (attributes_.version == 0 && last_activity_sequence_ == 0)
+    small_content_.emplace(version, std::move(content));
+}
+
+void CachedFile::record_written_end(std::uint64_t end) {
+  size_ = std::max(size_, end);
+  written_end_ = std::max(written_end_, end);
+}
+
+Task<> CachedFile::apply_attributes(Attributes attributes) {
+  record_attributes(attributes);
+  return synchronize();
+}
+
+Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attributes) {
+  if (finished_synchronization_count_ != requested_synchronization_count_ &&
+      KernelCaller::is_own_thread(thread_id)) {
+    kernel_file_.count_own_lookup();
+  } else {
+    co_await apply_attributes(attributes);
+  }
+  if (attributes.version < attributes_.version) attributes = attributes_;
+  attributes.size = size_;
+  co_return attributes;
+}
+
+void CachedFile::record_unconditional_reply(std::uint64_t size) {
+  unconditional_reply_time_ = kernel_.loop.now();
+  if (size < size_) repeat_raise_later();
+}
+
+void CachedFile::repeat_raise_later() {
+  raise_timer_.start(kRaiseRepeatDelay, [this] {
+    is_kernel_size_smaller_ = true;
+    request_synchronization();
+  });
+}
+
+void CachedFile::request_synchronization() {
+  ++requested_synchronization_count_;
+  if (synchronizer_.empty()) synchronizer_.spawn(run_synchronizations());
+}
+
+Task<> CachedFile::synchronize() {
+  request_synchronization();
+  const std::uint64_t count = requested_synchronization_count_;
+  while (finished_synchronization_count_ < count) co_await changed_.wait();
+}
+
+Task<> CachedFile::run_synchronizations() {
+  while (finished_synchronization_count_ != requested_synchronization_count_) {
+    const std::uint64_t count = requested_synchronization_count_;
+    co_await synchronize_once();
+    finished_synchronization_count_ = count;
+    changed_.notify_all();
+  }
+}
+
+// Attributes can lack this mount's latest writes, so only new ones prove that another mount has truncated.
+Task<> CachedFile::confirm_smaller_size() {
+  const std::uint64_t truncation_count = truncation_count_;
+  written_end_ = 0;
+  const Result<Attributes> attributes = co_await client_.get_attributes(inode_id_);
+  if (!attributes) co_return;
+  const std::uint64_t size = std::max(attributes->size, written_end_);
+  if (size < size_ && truncation_count == truncation_count_) {
+    size_ = size;
+    is_kernel_size_greater_ = true;
+  }
+  record_attributes(*attributes);
+}
+
+Task<> CachedFile::lower_kernel_size() {
+  if (std::exchange(may_have_shrunk_, false)) co_await confirm_smaller_size();
+  if (delay_watchdog()) {
+    is_kernel_size_greater_ = true;
+    const bool is_raised = co_await kernel_file_.take_watchdog_raise();
+    was_size_unknown_ |= is_raised;
+  }
+  if (!is_kernel_size_greater_) co_return;
+  size_correction_time_ = kernel_.loop.now();
+  if (!has_activity(Activity::Type::kTruncation, PageRanges(get_pages(0))))
+    co_await kernel_file_.lower_size(size_);
+  is_kernel_size_greater_ = false;
+  changed_.notify_all();
+}
+
+Task<> CachedFile::synchronize_once() {
+  co_await lower_kernel_size();
+  while (attributes_.size > size_ && kernel_file_.is_lowering_size()) {
+    co_await sleep_for(kernel_.loop, kPollInterval);
+    co_await lower_kernel_size();
+  }
+  const std::uint64_t size = attributes_.size;
+  const std::uint64_t truncation_count = truncation_count_;
+  if (std::exchange(has_outdated_pages_, false) && has_filled_) {
+    // Once the last writable lease has ended, other sessions change the file without one.
+    const bool is_leased = lease_->is_writable() || !std::exchange(has_unleased_change_, false);
+    const PageRanges unleased_pages =
+        PageRanges(get_pages(0)) - (is_leased ? lease_->get_held_pages() : PageRanges());
+    co_await kernel_file_.remove_pages(unleased_pages);
+  }
+  if (size > size_ && truncation_count == truncation_count_) {
+    size_ = size;
+    is_kernel_size_smaller_ = true;
+    may_have_shrunk_ |= attributes_.size < size;
+  }
+  if (std::exchange(is_kernel_size_smaller_, false) && size_ != 0) {
+    size_correction_time_ = kernel_.loop.now();
+    if (size_correction_time_ < unconditional_reply_time_ + kRaiseRepeatDelay) repeat_raise_later();
+    co_await kernel_file_.raise_size(size_);
+  }
+}
+
+Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<Attributes>> truncation,
+                                                   std::uint64_t size, bool is_open) {
+  const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
+  const ActivityGuard blocked_writeback =
+      is_open ? nullptr : start_activity(Activity::Type::kTruncation, get_pages(0));
+  if (is_open) co_await remove_changed_pages(get_pages(size));
+  SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
+  ++truncation_count_;
+  size_ = attributes.size;
+  record_attributes(attributes);
+  co_await apply_attributes(attributes_);
+  attributes.size = size_;
+  truncation_reply_ = {thread_id, kernel_.loop.now()};
+  record_unconditional_reply(is_open ? 0 : size_);
+  co_return attributes;
+}
+
+}  // namespace shoal

@@ -1,0 +1,160 @@
+// Keeps the kernel's pages and size of one open file coherent (journal/page-cache.md).
+//
+// Invariants:
+// - A reply has newer attributes, and a change is acknowledged, only after the older pages are removed.
+// - Every reply has size_. It rises only after the padded last page is removed.
+// - While a handle allows a shared writable mapping, the kernel has only pages of the session's writable
+// lease.
+// - The kernel has no page that a change by this mount is modifying, unless that page shows the change.
+// The definitions are in cached_file.cc (attributes and size) and cached_file_io.cc (content).
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "client/client.h"
+#include "client/page_lease.h"
+#include "fuse/kernel_file.h"
+#include "fuse/request.h"
+
+namespace shoal {
+
+// The sizes in the last two replies for a file. The kernel has one of them.
+struct RepliedSizes {
+  std::uint64_t latest = 0;
+  std::uint64_t previous = kUnknownFileSize;
+};
+
+struct KernelWrite {
+  NodeId node_id = 0;
+  pid_t thread_id = 0;
+  std::uint64_t offset = 0;  // For an append, the size that the kernel had.
+  Bytes content;
+  bool is_append = false;
+  bool is_in_page_cache = false;  // The kernel has copied the content to its pages.
+};
+
+class CachedFile final : public FileCache, public std::enable_shared_from_this<CachedFile> {
+ public:
+  CachedFile(const KernelAccess& kernel, Client& client, InodeId inode_id, RepliedSizes sizes);
+
+  // `flags` are those of open.
+  void add_handle(NodeId node_id, int flags);
+  void remove_handle(NodeId node_id, int flags);
+  // Call it after add_handle, before the reply to OPEN.
+  Task<Status> prepare_open(int flags);
+  // Sends no request if the watch is valid. If the server refuses it, this still updates the size.
+  Task<Status> renew_watch(bool reads_content = false);
+
+  [[nodiscard]] bool allows_writable_mapping() const { return read_write_handle_count_ != 0; }
+  // False until an open has removed the pages that the kernel kept while the file was closed.
+  [[nodiscard]] bool has_validated_pages() const { return has_filled_ && kernel_file_.get_node_count() == 1; }
+  // False if the kernel cannot have taken `offset` for the end of the file.
+  [[nodiscard]] bool may_be_end_of_file(std::uint64_t offset) const;
+  // True for an offset that the kernel has derived from kUnknownFileSize.
+  [[nodiscard]] bool is_unknown_offset(std::uint64_t offset) {
+    return offset >= kUnknownFileSize && (was_size_unknown_ || delay_watchdog());
+  }
+
+  Task<> apply_attributes(Attributes attributes) override;
+  void add_content(std::uint64_t version, Bytes content) override;
+  void extend_watch(MonotonicTime expiry_time) override { kernel_file_.set_expiry_time(expiry_time); }
+  Task<> remove_pages(PageRanges pages) override;
+  // Returns the attributes to send to `thread_id`, without suspending again.
+  Task<Attributes> prepare_reply(pid_t thread_id, Attributes attributes);
+  // For SETATTR and O_TRUNC, whose size the kernel applies even if it has been raised meanwhile.
+  void record_unconditional_reply(std::uint64_t size);
+
+  // Answers a READ into the page cache.
+  Task<Status> fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
+                          std::size_t length);
+  Task<Status> write_back(OpenFile& file, std::uint64_t offset, Bytes content);
+  Task<Status> write_content(OpenFile& file, KernelWrite write);
+  Task<Status> allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
+                              AllocationMode mode);
+  // Runs `truncation`. During a SETATTR, unlike an OPEN, the kernel holds back the file's writeback.
+  Task<Result<Attributes>> truncate_file(pid_t thread_id, Task<Result<Attributes>> truncation,
+                                         std::uint64_t size, bool is_open);
+
+ private:
+  static constexpr Duration kPollInterval = 200us;
+
+  // An operation in progress. Destroying the guard ends it.
+  struct Activity {
+    enum class Type : std::uint8_t { kFill, kChange, kCachedWrite, kWriteback, kTruncation };
+    std::uint64_t sequence;
+    Type type;
+    PageRange pages;
+  };
+  using ActivityGuard = std::shared_ptr<void>;
+
+  // The kernel applies a reply in the thread that made the request.
+  struct Reply {
+    pid_t thread_id = 0;
+    MonotonicTime time;
+  };
+
+  [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
+  void repeat_raise_later();
+  bool delay_watchdog();
+  // Waits for one whole run of synchronize_once.
+  Task<> synchronize();
+  void request_synchronization();
+  Task<> run_synchronizations();
+  Task<> synchronize_once();
+  Task<> confirm_smaller_size();
+  Task<> lower_kernel_size();
+  void record_attributes(const Attributes& attributes);
+  void record_written_end(std::uint64_t end);
+
+  ActivityGuard start_activity(Activity::Type type, PageRange pages);
+  [[nodiscard]] bool has_activity(Activity::Type type, const PageRanges& pages,
+                                  std::uint64_t max_sequence = UINT64_MAX) const;
+  // Also waits for the writeback that the kernel has begun, and no longer associates with a page.
+  Task<> wait_for_writeback(PageRanges pages);
+  Task<> remove_changed_pages(PageRange pages);
+  Task<> remove_written_pages(const KernelWrite& write);
+  // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
+  Task<Status> try_fill_pages(Request& request, OpenFile& file, NodePages& node, PageRange pages,
+                              bool needs_lease);
+
+  KernelAccess kernel_;
+  Client& client_;
+  InodeId inode_id_;
+  std::shared_ptr<PageLease> lease_;
+  KernelFile kernel_file_;
+  std::size_t handle_count_ = 0;
+  std::size_t read_write_handle_count_ = 0;
+  std::size_t append_handle_count_ = 0;
+  std::size_t append_only_handle_count_ = 0;
+
+  Attributes attributes_;  // The newest.
+  std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content_;
+  std::uint64_t size_;
+  std::uint64_t written_end_ = 0;  // Of this mount's writes since confirm_smaller_size sent its request.
+  std::uint64_t truncation_count_ = 0;
+  MonotonicTime size_correction_time_;
+  MonotonicTime unconditional_reply_time_;
+  bool has_filled_ = false;
+  bool was_size_unknown_ = false;
+
+  // The work of the next synchronization.
+  bool has_outdated_pages_ = false;
+  bool has_unleased_change_ = false;
+  bool may_have_shrunk_ = false;
+  bool is_kernel_size_smaller_;
+  bool is_kernel_size_greater_;
+  std::uint64_t requested_synchronization_count_ = 0;
+  std::uint64_t finished_synchronization_count_ = 0;
+
+  std::list<Activity> activities_;
+  std::uint64_t last_activity_sequence_ = 0;
+  std::vector<std::pair<PageRange, Reply>> recent_fills_;
+  Reply truncation_reply_;
+  Notifier changed_;
+  Timer raise_timer_;
+  TaskScope background_tasks_;
+  TaskScope synchronizer_;
+};
+
+}  // namespace shoal

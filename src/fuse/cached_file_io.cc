@@ -1,0 +1,221 @@
+#include <unistd.h>
+
+#include "fuse/cached_file.h"
+#include "fuse/thread_status.h"
+
+namespace shoal {
+namespace {
+
+// A caller that stays runnable for this long after a reply is taken to have applied it.
+constexpr Duration kResumeTimeout = 50ms;
+constexpr std::size_t kRecentFillCount = 64;
+
+// Returns the kernel's pages that hold a range. They can be larger than those of a lease.
+PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length = kMaxFileSize) {
+  static const auto page_size = static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
+  const std::uint64_t begin = offset / page_size * page_size;
+  return get_pages(begin, (offset - begin + length + page_size - 1) / page_size * page_size);
+}
+
+}  // namespace
+
+CachedFile::ActivityGuard CachedFile::start_activity(Activity::Type type, PageRange pages) {
+  if (type != Activity::Type::kFill) small_content_.reset();
+  const auto activity = activities_.insert(activities_.end(), {++last_activity_sequence_, type, pages});
+  return {this, [this, activity](void* /*pointer*/) {
+            activities_.erase(activity);
+            changed_.notify_all();
+          }};
+}
+
+bool CachedFile::has_activity(Activity::Type type, const PageRanges& pages,
+                              std::uint64_t max_sequence) const {
+  return std::ranges::any_of(activities_, [&](const Activity& activity) {
+    return activity.type == type && activity.sequence <= max_sequence && intersects(pages, activity.pages);
+  });
+}
+
+bool CachedFile::may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const {
+  return reply.thread_id != requesting_thread_id && kernel_.loop.now() < reply.time + kResumeTimeout &&
+         is_runnable(reply.thread_id);
+}
+
+Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
+                                    std::size_t length) {
+  const std::shared_ptr<NodePages> node = kernel_file_.get_pages(node_id);
+  const PageRange pages(offset, offset + length);
+  has_filled_ = true;
+  for (bool needs_lease = false;;) {
+    node->record_missing_pages(pages);
+    SHOAL_CO_TRY(co_await renew_watch());
+    const Status status = co_await try_fill_pages(request, file, *node, pages, needs_lease);
+    if (status) co_return {};
+    node->record_missing_pages(pages);
+    needs_lease = status.code() == ErrorCode::kWouldBlock;
+    if (needs_lease) continue;
+    if (status.code() != ErrorCode::kStaleDataEpoch) co_return status;
+    SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_.get_attributes(inode_id_));
+    record_attributes(attributes);
+    request_synchronization();
+    const std::uint64_t count = requested_synchronization_count_;
+    while (finished_synchronization_count_ < count &&
+           (is_kernel_size_greater_ || !kernel_file_.is_lowering_size()))
+      co_await changed_.wait();
+    if (finished_synchronization_count_ < count) co_await sleep_for(kernel_.loop, kPollInterval);
+    while (may_be_unapplied(truncation_reply_, request.get_thread_id()))
+      co_await sleep_for(kernel_.loop, kPollInterval);
+  }
+}
+
+Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePages& node, PageRange pages,
+                                        bool needs_lease) {
+  const PageRanges ranges(pages);
+  PageLease::Pin pin;
+  while (!pin || has_activity(Activity::Type::kChange, ranges) ||
+         (allows_writable_mapping() && !lease_->is_writable())) {
+    pin.reset();
+    while (has_activity(Activity::Type::kChange, ranges)) co_await changed_.wait();
+    if (!needs_lease && !allows_writable_mapping()) pin = lease_->try_start_unleased_access();
+    if (pin) break;
+    const auto purpose =
+        allows_writable_mapping() ? PageLease::Purpose::kWritableFill : PageLease::Purpose::kCleanFill;
+    SHOAL_CO_ASSIGN(pin, co_await lease_->pin_pages(pages, purpose));
+  }
+  // Two nodes are as two mounts: only one of them may have a writable page.
+  ActivityGuard change;
+  if (kernel_file_.get_node_count() > 1 && allows_writable_mapping()) {
+    change = start_activity(Activity::Type::kChange, pages);
+    co_await remove_changed_pages(pages);
+  }
+  const ActivityGuard fill = start_activity(Activity::Type::kFill, pages);
+  node.add_pages(pages);
+  Task<Result<Bytes>> read =
+      small_content_ && pages.lower() < small_content_->second.size() && !allows_writable_mapping()
+          ? make_ready_task(Result<Bytes>(small_content_->second.slice(pages.lower(), length(pages))))
+          : file.read_pages(pages.lower(), length(pages));
+  SHOAL_CO_ASSIGN(Bytes content, co_await read);
+  // The kernel pads a short reply with zeros, and returns them as data if its size is too great.
+  const bool is_short = content.size() < length(pages);
+  if (is_short && pages.lower() + content.size() < size_) co_return ErrorCode::kStaleDataEpoch;
+  if (pages.upper() > size_) {
+    if (is_kernel_size_greater_ || delay_watchdog() ||
+        may_be_unapplied(truncation_reply_, request.get_thread_id()))
+      co_return ErrorCode::kStaleDataEpoch;
+    if (kernel_file_.is_lowering_size()) content = content.slice(0, size_ - std::min(size_, pages.lower()));
+  }
+  request.send_reply(fuse_reply_buf, content.data(), content.size());
+  if (recent_fills_.size() == kRecentFillCount) recent_fills_.erase(recent_fills_.begin());
+  if (allows_writable_mapping())
+    recent_fills_.emplace_back(pages, Reply{request.get_thread_id(), kernel_.loop.now()});
+  co_return {};
+}
+
+// Before Linux 6.16 the kernel writes back a copy, and an invalidation does not wait for that.
+Task<> CachedFile::wait_for_writeback(PageRanges pages) {
+  const PageRanges all_pages(get_pages(0));
+  do {
+    const std::uint64_t sequence = last_activity_sequence_;
+    while (has_activity(Activity::Type::kWriteback, all_pages, sequence) ||
+           has_activity(Activity::Type::kTruncation, all_pages, sequence)) {
+      co_await changed_.wait();
+    }
+    while (may_be_unapplied(truncation_reply_, 0)) co_await sleep_for(kernel_.loop, kPollInterval);
+    co_await kernel_.caller.wait_for_queued_requests();
+  } while (has_activity(Activity::Type::kWriteback, pages));
+}
+
+Task<> CachedFile::remove_pages(PageRanges pages) {
+  co_await kernel_file_.remove_pages(pages);
+  if (lease_->is_writable()) co_await wait_for_writeback(pages);
+}
+
+Task<> CachedFile::remove_changed_pages(PageRange pages) { return remove_pages(PageRanges(pages)); }
+
+Task<Status> CachedFile::write_back(OpenFile& file, std::uint64_t offset, Bytes content) {
+  const PageRange pages = get_pages(offset, content.size());
+  const ActivityGuard writeback = start_activity(Activity::Type::kWriteback, pages);
+  // A write through the page cache makes whole pages valid without a READ.
+  const PageRanges unleased_pages = PageRanges(pages) - lease_->get_held_pages();
+  if (!unleased_pages.empty() && !has_activity(Activity::Type::kCachedWrite, unleased_pages)) {
+    co_return make_error(ErrorCode::kIo, "stores to inode {} at offset {} are lost: the page lease has ended",
+                         inode_id_, offset);
+  }
+  if (offset >= size_) co_return {};
+  co_return co_await file.write(offset, content.slice(0, size_ - offset));
+}
+
+// The kernel may have removed a written page and filled it again before the WRITE arrived. It keeps the last
+// page locked if that is partly written and not valid, so that one is removed only if it is valid and
+// outdated.
+Task<> CachedFile::remove_written_pages(const KernelWrite& write) {
+  const std::uint64_t end = write.offset + write.content.size();
+  const PageRange pages = get_kernel_pages(write.offset, write.content.size());
+  PageRange last_page = get_kernel_pages(end - 1, 1);
+  if (write.offset <= last_page.lower() && end == last_page.upper()) last_page = {end, end};
+  const PageRanges last_pages(last_page);
+  const std::shared_ptr<NodePages> node = kernel_file_.get_pages(write.node_id);
+  const PageRange first_pages(pages.lower(), last_page.lower());
+  node->add_pages(first_pages);
+  if (!is_empty(first_pages)) co_await remove_changed_pages(first_pages);
+  const auto is_being_filled = [&](const auto& fill) {
+    return intersects(fill.first, last_page) && may_be_unapplied(fill.second, write.thread_id);
+  };
+  const std::uint64_t last_offset = std::max(write.offset, last_page.lower());
+  const std::string_view expected = write.content.view().substr(last_offset - write.offset);
+  while (!node->find_cached_pages(last_pages).empty()) {
+    const bool may_become_valid = has_activity(Activity::Type::kFill, last_pages) ||
+                                  std::ranges::any_of(recent_fills_, is_being_filled);
+    const std::string cached =
+        co_await kernel_.caller.retrieve_content(write.node_id, {last_page.lower(), end - last_page.lower()});
+    if (!cached.empty() && (has_activity(Activity::Type::kFill, last_pages) ||
+                            cached.size() != end - last_page.lower() || !cached.ends_with(expected)))
+      co_await remove_changed_pages(last_page);
+    if (!cached.empty() || !may_become_valid) break;
+    co_await sleep_for(kernel_.loop, kPollInterval);
+  }
+  co_await kernel_file_.remove_pages(last_pages, write.node_id);
+}
+
+Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
+  const std::size_t length = write.content.size();
+  const PageRange written_pages = get_kernel_pages(write.offset, length);
+  const PageRange pages = write.is_append ? get_kernel_pages(std::min(write.offset, size_)) : written_pages;
+  const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
+  ActivityGuard cached_write;
+  if (write.is_in_page_cache && write.offset + length <= kMaxFileSize) {
+    cached_write = start_activity(Activity::Type::kCachedWrite, written_pages);
+    co_await remove_written_pages(write);
+    const PageRanges other_pages = PageRanges(pages) - written_pages;
+    if (write.is_append) co_await remove_pages(other_pages);
+  } else if (has_filled_) {
+    co_await remove_changed_pages(pages);
+  }
+  std::uint64_t offset = write.offset;
+  if (write.is_append) {
+    SHOAL_CO_ASSIGN(offset, co_await file.append(std::move(write.content)));
+  } else {
+    SHOAL_CO_TRY(co_await file.write(offset, std::move(write.content)));
+  }
+  record_written_end(offset + length);
+  if (offset == write.offset) co_return {};
+  // The kernel has put the content in the wrong page, whose lock it may hold until the reply.
+  if (cached_write) background_tasks_.spawn(remove_changed_pages(written_pages));
+  is_kernel_size_smaller_ |= offset > write.offset;
+  co_await synchronize();
+  // After the reply, the kernel raises its size to the end of its own range.
+  is_kernel_size_greater_ |= offset < write.offset;
+  size_correction_time_ = kernel_.loop.now();
+  co_return {};
+}
+
+Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
+                                        AllocationMode mode) {
+  const PageRange pages = get_kernel_pages(offset, length);
+  const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
+  if (mode.zeroes_range) co_await remove_changed_pages(pages);
+  SHOAL_CO_TRY(co_await file.allocate_range(offset, length, mode));
+  if (!mode.keeps_size) record_written_end(offset + length);
+  co_return {};
+}
+
+}  // namespace shoal

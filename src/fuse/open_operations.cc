@@ -1,0 +1,114 @@
+// Opening and closing regular files.
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
+#include "client/lock_conversion.h"
+#include "fuse/file_system.h"
+
+namespace shoal {
+namespace {
+
+// The kernel's __FMODE_EXEC: the file is opened by execve.
+constexpr int kOpenForExecution = 040;
+
+bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+
+int get_access_mask(int flags) {
+  if ((flags & kOpenForExecution) != 0) return X_OK;
+  return ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | (is_writable(flags) ? W_OK : 0);
+}
+
+}  // namespace
+
+// Through the page cache, the kernel splits a write at its first partial page, and stores an append at an
+// offset that may be outdated. A reader beside a handle that allows a writable mapping would need a page
+// lease.
+bool FileSystem::uses_direct_io(const CachedFile& cache, int flags) const {
+  if ((flags & O_ACCMODE) == O_WRONLY || (is_writable(flags) && (flags & O_APPEND) != 0)) return true;
+  return cache.allows_writable_mapping() && can_map_direct_io_ && !options_.uses_page_cache;
+}
+
+Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeId node_id,
+                                                         Attributes permissions, int flags) {
+  fuse_file_info info = {};
+  info.fh = files_.add_handle(node_id, permissions, flags);
+  absl::Cleanup remove_handle = [&] { files_.remove_handle(info.fh); };
+  const std::shared_ptr<CachedFile> cache = files_.find_cache(permissions.inode_id);
+  SHOAL_CO_TRY(map_missing_inode(co_await cache->prepare_open(flags)));
+  if ((flags & O_TRUNC) != 0) {
+    const posix::ChangedInode inode{permissions.inode_id, is_writable(flags), permissions.uid, permissions};
+    Task<Result<Attributes>> truncation = change_attributes(request.get_caller(), inode, {.size = 0});
+    SHOAL_CO_TRY(
+        co_await cache->truncate_file(request.get_thread_id(), std::move(truncation), 0, /*is_open=*/true));
+  }
+  std::move(remove_handle).Cancel();
+  info.direct_io = uses_direct_io(*cache, flags);
+  info.keep_cache = cache->has_validated_pages();
+  co_return info;
+}
+
+Task<Status> FileSystem::reply_open(Request& request, NodeId node_id, Attributes permissions, int flags) {
+  create_conflicts_.record_success(request.get_thread_id());
+  SHOAL_CO_ASSIGN(const fuse_file_info info,
+                  co_await add_file_handle(request, node_id, std::move(permissions), flags));
+  if (!request.send_reply(fuse_reply_open, &info)) files_.remove_handle(info.fh);
+  co_return {};
+}
+
+// If another mount has replaced or removed the file since the lookup, the open takes effect at the lookup:
+// servers keep an unlinked inode for a grace period, which the handle renews.
+Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) {
+  SHOAL_CO_ASSIGN(const bool is_opened, co_await open_created_file(request, node_id, flags));
+  if (is_opened) co_return {};
+  // The kernel has just read the permissions, and checked them.
+  const PermissionBits checked = nodes_.find_state(node_id)->sent_permissions;
+  Attributes permissions{
+      .inode_id = nodes_.get_inode_id(node_id), .mode = checked.mode, .uid = checked.uid, .gid = checked.gid};
+  if (options_.squashes_root) {
+    SHOAL_CO_ASSIGN(permissions, map_missing_inode(co_await get_permissions(node_id)));
+  }
+  SHOAL_CO_TRY(check_access(request.get_caller(), permissions, get_access_mask(flags)));
+  co_return co_await reply_open(request, node_id, permissions, flags);
+}
+
+// Sent by every close, which releases the process's fcntl locks on the file, whichever handle set them.
+Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
+  handle->lock_owners.erase(std::pair(info.lock_owner, false));
+  const Status synced = handle->is_writable ? map_missing_inode(co_await handle->file->sync()) : Status();
+  if (handle->inode->locks) {
+    SHOAL_CO_TRY(
+        co_await handle->inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));
+    // If this is the last close, it returns before release_file has unlocked.
+    const auto lock_owners = handle->lock_owners;
+    for (const auto& [owner_id, is_flock] : lock_owners)
+      co_await handle->inode->locks->announce_release(make_whole_file_lock(owner_id, is_flock));
+  }
+  co_return synced;
+}
+
+// Sent in the background, once the last descriptor and mapping of the handle are gone.
+Task<Status> FileSystem::release_file(Request& request, fuse_file_info info) {
+  // The kernel ignores the result, and limits the number of background requests.
+  request.send_reply(fuse_reply_err, 0);
+  co_await close_file_handle(info.fh);
+  co_return {};
+}
+
+// A shared mapping may have been written back after the last close.
+Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  if (handle->is_writable) {
+    if (const Status status = co_await handle->file->sync(); !status) {
+      loop_.get_logger().error("writes to closed inode {} were not saved: {}",
+                               handle->inode->permissions.inode_id, status.error().to_string());
+    }
+  }
+  // These are the locks of flock and F_OFD_SETLK. A failure means that they have expired, or will.
+  for (const auto& [owner_id, is_flock] : handle->lock_owners) {
+    static_cast<void>(co_await handle->inode->locks->unlock(make_whole_file_lock(owner_id, is_flock)));
+  }
+  files_.remove_handle(handle_id);
+}
+
+}  // namespace shoal

@@ -1,0 +1,44 @@
+#include "fuse/system_call.h"
+
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <fstream>
+
+#include "runtime/async.h"
+
+namespace shoal {
+
+bool SystemCall::is_appending_write() const {
+  return !is_io_uring_worker && number == SYS_pwritev2 && (arguments.back() & RWF_APPEND) != 0;
+}
+
+bool SystemCall::is_write() const {
+  constexpr std::array<long, 10> kNumbers{SYS_write,     SYS_writev,        SYS_pwrite64, SYS_pwritev,
+                                          SYS_pwritev2,  SYS_splice,        SYS_sendfile, SYS_copy_file_range,
+                                          SYS_io_submit, SYS_io_uring_enter};
+  return is_io_uring_worker || std::ranges::find(kNumbers, number) != kNumbers.end();
+}
+
+std::optional<SystemCall> parse_system_call(std::istream& text) {
+  // The call's number in decimal, then its arguments and the stack pointer in hexadecimal.
+  SystemCall call;
+  std::uint64_t stack_pointer = 0;
+  text >> call.number >> std::hex;
+  for (std::uint64_t& argument : call.arguments) text >> argument;
+  if (!(text >> stack_pointer)) return std::nullopt;
+  call.is_io_uring_worker = stack_pointer == 0;
+  return call;
+}
+
+Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout) {
+  const MonotonicTime deadline = loop.now() + timeout;
+  for (Duration delay = 10us;; delay *= 2) {
+    std::ifstream file(fmt::format("/proc/{0}/task/{0}/syscall", thread_id));
+    const bool is_running = file.peek() == 'r';
+    if (!is_running || loop.now() >= deadline) co_return parse_system_call(file);
+    co_await sleep_for(loop, delay);
+  }
+}
+
+}  // namespace shoal

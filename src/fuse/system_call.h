@@ -1,0 +1,32 @@
+// The system call in which a request's caller is blocked, read from /proc.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <iosfwd>
+#include <optional>
+
+#include "runtime/event_loop.h"
+#include "runtime/task.h"
+
+namespace shoal {
+
+struct SystemCall {
+  long number = 0;
+  std::array<std::uint64_t, 6> arguments{};
+  // Such a thread shows the last call of the thread that started it.
+  bool is_io_uring_worker = false;
+
+  // True for pwritev2 with RWF_APPEND.
+  [[nodiscard]] bool is_appending_write() const;
+  // True for the calls that write, or submit writes.
+  [[nodiscard]] bool is_write() const;
+};
+
+// `text` is the content of /proc/ID/syscall.
+std::optional<SystemCall> parse_system_call(std::istream& text);
+// Returns no value without permission to trace the thread, or if it has not gone to sleep within `timeout`.
+Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout);
+
+}  // namespace shoal

@@ -1,0 +1,59 @@
+// A child process that acts for the mount's process when that cannot.
+//
+// The kernel answers sendfile, splice, copy_file_range and page faults from its own pages and size. When a
+// file's watch expires, because the mount is cut off or stopped, the watchdog removes the pages and raises
+// the size to kUnknownFileSize. Those calls then send a request, and wait for the mount. When the mount's
+// process ends, the watchdog fails the remaining requests, for which threads of a KernelCaller may be
+// waiting. Otherwise that process could never exit, and every call on the mount would hang.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "layout/placement.h"
+#include "runtime/file_descriptor.h"
+
+namespace shoal {
+
+constexpr std::uint64_t kUnknownFileSize = 2 * kMaxFileSize;
+
+// One open node, in memory that both processes share.
+struct WatchdogEntry {
+  enum class SizeState : std::uint8_t { kUnchanged, kRaising, kRaised };
+
+  std::atomic<std::uint64_t> node_id;  // 0 if the entry is unused.
+  std::atomic<MonotonicTime> expiry_time;
+  // The size is not raised before this time. The watchdog reads it after it has set kRaising, and the mount
+  // reads size_state after it has set this.
+  std::atomic<MonotonicTime> earliest_raise_time;
+  std::atomic<SizeState> size_state;
+};
+
+class Watchdog {
+ public:
+  // The executable runs run_process if this is its argv[0].
+  static constexpr std::string_view kProcessName = "fuse-watchdog";
+  static int run_process();
+
+  Watchdog() = default;
+  Watchdog(const Watchdog&) = delete;
+  Watchdog& operator=(const Watchdog&) = delete;
+  // Destroy it before the KernelCaller, and after every entry.
+  ~Watchdog();
+
+  Status start_process(int device);
+  // If millions of files are open, the watchdog does not see the entry.
+  std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);
+
+  struct SharedMemory;
+
+ private:
+  SharedMemory* memory_ = nullptr;
+  std::vector<WatchdogEntry*> free_entries_;
+  FileDescriptor pipe_;  // Its closing tells the watchdog that the mount has ended.
+};
+
+}  // namespace shoal
