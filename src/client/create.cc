@@ -42,8 +42,8 @@ Task<Status> create_in_other_slot(Transaction& transaction, Slot slot, pb::Entry
                                   const NewFile& file, pb::Attributes& attributes) {
   transaction.set_decision_slot(get_entry_slot(name));
   pb::Step step;
-  pb::Step::CreateDirectory& create = *step.mutable_create_directory();
-  create.set_home_slot(slot);
+  pb::Step::CreateInode& create = *step.mutable_create_inode();
+  create.set_slot(slot);
   create.set_parent_id(name.directory_id());
   *create.mutable_inode() = make_new_inode(file);
   const Status status =

@@ -59,8 +59,8 @@ const pb::EntryName* find_entry_name(const pb::Step& step) {
 Slot get_step_slot(const pb::Step& step) {
   if (const pb::EntryName* name = find_entry_name(step)) return get_entry_slot(*name);
   switch (step.action_case()) {
-    case pb::Step::kCreateDirectory:
-      return step.create_directory().home_slot() % kSlotCount;
+    case pb::Step::kCreateInode:
+      return step.create_inode().slot() % kSlotCount;
     case pb::Step::kRemoveDirectory:
       return get_slot(step.remove_directory());
     case pb::Step::kAddLink:

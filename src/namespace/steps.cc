@@ -175,7 +175,7 @@ Status check_step(SetState& state, const pb::Step& step, StepContext& context) {
       return check_insert_entry(state, step.insert_entry(), context);
     case pb::Step::kRemoveEntry:
       return check_remove_entry(state, step.remove_entry(), context);
-    case pb::Step::kCreateDirectory:
+    case pb::Step::kCreateInode:
       return {};
     case pb::Step::kRemoveDirectory:
       SHOAL_TRY(check_directory_step(state, step.remove_directory(), context));
@@ -202,11 +202,10 @@ void apply_step(SetState& state, const pb::Step& step, StepContext& context, Tim
       return insert_entry(state, step.insert_entry(), context, timestamp);
     case pb::Step::kRemoveEntry:
       return remove_entry(state, step.remove_entry(), timestamp);
-    case pb::Step::kCreateDirectory: {
-      const pb::Step::CreateDirectory& create = step.create_directory();
+    case pb::Step::kCreateInode: {
+      const pb::Step::CreateInode& create = step.create_inode();
       if (!S_ISDIR(create.inode().mode())) return;
-      pb::Inode inode =
-          make_inode(state, create.directory_id(), create.parent_id(), create.inode(), timestamp);
+      pb::Inode inode = make_inode(state, create.inode_id(), create.parent_id(), create.inode(), timestamp);
       return store_new_inode(state, inode, 0);
     }
     case pb::Step::kRemoveDirectory:
@@ -223,16 +222,16 @@ void apply_step(SetState& state, const pb::Step& step, StepContext& context, Tim
   }
 }
 
-void prepare_inode(SetState& state, pb::Step::CreateDirectory& step, StepContext& context) {
-  step.set_directory_id(state.allocate_inode_id(step.home_slot() % kSlotCount));
-  pb::Inode inode = make_inode(state, step.directory_id(), step.parent_id(), step.inode(), state.get_clock());
+void prepare_inode(SetState& state, pb::Step::CreateInode& step, StepContext& context) {
+  step.set_inode_id(state.allocate_inode_id(step.slot() % kSlotCount));
+  pb::Inode inode = make_inode(state, step.inode_id(), step.parent_id(), step.inode(), state.get_clock());
   if (!is_directory(inode)) store_new_inode(state, inode, context.payload_size);
   *context.outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
 }
 
 void abort_step(SetState& state, const pb::Step& step) {
-  if (!step.has_create_directory()) return;
-  const InodeId inode_id = step.create_directory().directory_id();
+  if (!step.has_create_inode()) return;
+  const InodeId inode_id = step.create_inode().inode_id();
   Result<pb::Inode> inode = get_inode(state, inode_id);
   if (!inode) return;
   remove_file(state, *std::move(inode));

@@ -30,7 +30,7 @@ void apply_step(SetState& state, const pb::Step& step, StepContext& context, Tim
 
 // Assigns the inode id of a prepared step. A file is stored at once, since only this log entry has its
 // content. Nobody can find it before the commit, and abort_step removes it.
-void prepare_inode(SetState& state, pb::Step::CreateDirectory& step, StepContext& context);
+void prepare_inode(SetState& state, pb::Step::CreateInode& step, StepContext& context);
 void abort_step(SetState& state, const pb::Step& step);
 
 // Updates the change time of the inode that is being renamed, or tells the client to.

@@ -9,8 +9,8 @@ namespace {
 
 InodeId get_step_inode_id(const pb::Step& step) {
   switch (step.action_case()) {
-    case pb::Step::kCreateDirectory:
-      return step.create_directory().directory_id();
+    case pb::Step::kCreateInode:
+      return step.create_inode().inode_id();
     case pb::Step::kRemoveDirectory:
       return step.remove_directory();
     case pb::Step::kAddLink:

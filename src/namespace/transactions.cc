@@ -73,8 +73,8 @@ Status prepare_step(SetState& state, const pb::Prepare& request, std::uint32_t p
   *intent.mutable_transaction() = request.transaction();
   *intent.mutable_step() = request.step();
   intent.set_prepared_at(state.get_clock());
-  if (request.step().has_create_directory())
-    prepare_inode(state, *intent.mutable_step()->mutable_create_directory(), context);
+  if (request.step().has_create_inode())
+    prepare_inode(state, *intent.mutable_step()->mutable_create_inode(), context);
   state.transactions.add_intent(slot, request.step_index(), std::move(intent));
   return {};
 }

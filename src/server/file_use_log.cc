@@ -21,7 +21,7 @@ constexpr std::size_t kMaxUseCount = 262144;
 bool creates_openable_file(const pb::SetRequest& request) {
   return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
     const pb::NewInode& inode =
-        step->has_create_entry() ? step->create_entry().inode() : step->create_directory().inode();
+        step->has_create_entry() ? step->create_entry().inode() : step->create_inode().inode();
     return S_ISREG(inode.mode()) && !inode.is_left_closed();
   });
 }

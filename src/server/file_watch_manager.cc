@@ -18,7 +18,7 @@ constexpr std::size_t kMaxOptionalWatchCount = 4;
 
 bool creates_file(const pb::SetRequest& request) {
   return std::ranges::any_of(request.execute().steps(), [](const pb::Step& step) {
-    return S_ISREG(step.create_entry().inode().mode()) || S_ISREG(step.create_directory().inode().mode());
+    return S_ISREG(step.create_entry().inode().mode()) || S_ISREG(step.create_inode().inode().mode());
   });
 }
 

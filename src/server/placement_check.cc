@@ -16,7 +16,7 @@ constexpr double kMaxAvailableFractionRatio = 2;
 
 Status check_inode_placement(const LeaderContext& context, const pb::SetRequest& request) {
   const auto creates_inode = [](const pb::Step* step) {
-    return step->has_create_entry() || step->has_create_directory();
+    return step->has_create_entry() || step->has_create_inode();
   };
   if (!request.has_placement_alternative() || std::ranges::none_of(get_steps(request), creates_inode))
     return {};

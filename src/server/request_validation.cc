@@ -61,7 +61,7 @@ void squash_owner(auto& message) {
 
 void squash_step(pb::Step& step) {
   if (step.has_create_entry()) squash_owner(*step.mutable_create_entry()->mutable_inode());
-  if (step.has_create_directory()) squash_owner(*step.mutable_create_directory()->mutable_inode());
+  if (step.has_create_inode()) squash_owner(*step.mutable_create_inode()->mutable_inode());
 }
 
 Status squash_root(Request& request) {
@@ -106,9 +106,9 @@ Status validate_step(const pb::Step& step, bool is_prepared, std::size_t payload
     SHOAL_TRY(require(!is_prepared, "CreateEntry cannot be prepared"));
     return validate_new_inode(step.create_entry().inode(), payload_size);
   }
-  if (step.has_create_directory()) {
-    SHOAL_TRY(require(is_prepared, "CreateDirectory must be prepared"));
-    return validate_new_inode(step.create_directory().inode(), payload_size);
+  if (step.has_create_inode()) {
+    SHOAL_TRY(require(is_prepared, "CreateInode must be prepared"));
+    return validate_new_inode(step.create_inode().inode(), payload_size);
   }
   return require(step.action_case() != pb::Step::ACTION_NOT_SET, "a step has no action");
 }
@@ -281,7 +281,7 @@ Status validate_payloads(const Request& request, std::span<const Bytes> payloads
         [](const pb::Record& record) { return record.has_value() && is_blob_key(record.key()); });
     return require(blob_count == std::ssize(payloads), "an import needs one payload for each blob");
   }
-  const bool takes_payload = request.has_execute() || request.prepare().step().has_create_directory() ||
+  const bool takes_payload = request.has_execute() || request.prepare().step().has_create_inode() ||
                              request.has_write_inode() || request.has_write_chunk() || request.has_append();
   return require(payloads.empty() || (takes_payload && payloads.size() == 1 && !payloads.front().empty() &&
                                       payloads.front().size() <= kChunkSize),

@@ -20,7 +20,7 @@ constexpr std::int64_t kReserveBytesPerAdvanceByte = 8;
 bool consumes_space(const pb::SetRequest& request) {
   if (request.has_append() || request.set_extended_attribute().has_value()) return true;
   return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
-    return step->has_create_entry() || step->has_create_directory() || step->has_add_link();
+    return step->has_create_entry() || step->has_create_inode() || step->has_add_link();
   });
 }
 

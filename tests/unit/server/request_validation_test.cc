@@ -60,7 +60,7 @@ TEST(RequestValidation, RootSquashClientGivesNothingToRoot) {
   };
   for (const char* text :
        {"execute { steps { create_entry { name { directory_id: 1 name: 'a' } inode { mode: 0104755 } } } }",
-        "prepare { transaction { sequence: 1 } step { create_directory { inode { mode: 040755 } } } }"}) {
+        "prepare { transaction { sequence: 1 } step { create_inode { inode { mode: 040755 } } } }"}) {
     const pb::Attributes attributes = call(text).response.outcome().attributes();
     EXPECT_EQ(attributes.uid(), 65534) << text;
     EXPECT_EQ(attributes.gid(), 65534) << text;
