@@ -50,11 +50,15 @@ void Messenger::reply(ReplyPath path, Packet packet) {
 Task<Result<Packet>> Messenger::call_address(pb::RaftMember recipient, Channel channel, Packet packet,
                                              Duration timeout) {
   if (!node_.is_running()) co_return ErrorCode::kUnavailable;
+  const MonotonicTime send_time = node_.loop.now();
   SHOAL_CO_ASSIGN(Message reply, co_await node_.transport.call(
                                      node_.memberships.resolve_address(recipient), channel, Service::kRaft,
                                      encode(recipient.id(), std::move(packet)), timeout));
   if (!node_.is_running()) co_return ErrorCode::kUnavailable;
   SHOAL_CO_ASSIGN(wire::Envelope envelope, decode_body<wire::Envelope>(reply.body));
+  if (envelope.wall_time() != 0 && is_from(envelope, recipient.id()))
+    node_.wall_clocks.add_sample(
+        {recipient.id(), Duration(envelope.wall_time()), send_time, node_.loop.now()});
   co_return Packet{std::move(envelope), std::move(reply.payloads)};
 }
 
@@ -81,13 +85,8 @@ void Messenger::start_call(const pb::RaftMember& recipient, Channel channel, Pac
 Task<> Messenger::dispatch_reply(pb::RaftMember recipient, Channel channel, Packet packet) {
   const MemberId recipient_id = recipient.id();
   const Term request_term = node_.get_term();
-  const MonotonicTime send_time = node_.loop.now();
   const Result<Packet> reply =
       co_await call_address(std::move(recipient), channel, std::move(packet), kDispatchedCallTimeout);
-  if (reply && reply->envelope.wall_time() != 0 && is_from(reply->envelope, recipient_id)) {
-    node_.wall_clocks.add_sample(
-        {recipient_id, Duration(reply->envelope.wall_time()), send_time, node_.loop.now()});
-  }
   if (reply && request_term == node_.get_term()) node_.handle_reply(recipient_id, reply->envelope);
 }
 
