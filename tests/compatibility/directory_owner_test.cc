@@ -97,8 +97,8 @@ TEST_P(DirectoryOwnerTest, RunningClusterRecognizesCopies) {
     fs::copy(get_data_path(name), copies.get_path() / name, fs::copy_options::recursive);
   ASSERT_THAT(cluster_.start(), Succeeds());
   ASSERT_TRUE(cluster_.wait_until_healthy());
-  cluster_.kill_nodes({"server-6", "config-2"});
-  EXPECT_THAT(run_refused_node(cluster_, {"server", "--name", "server-1", "--listen", settings.servers[5]},
+  cluster_.kill_nodes({"server-3", "config-2"});
+  EXPECT_THAT(run_refused_node(cluster_, {"server", "--name", "server-1", "--listen", settings.servers[2]},
                                copies.get_path() / "server-1"),
               HasSubstr("storage server server-1 is already running at " + settings.servers[0]));
   EXPECT_THAT(run_refused_node(cluster_, {"config-server", "--listen", settings.config_servers[1]},
