@@ -33,8 +33,8 @@ struct stat to_stat(const Attributes& attributes) {
   status.st_rdev = attributes.device;
   status.st_size = static_cast<off_t>(attributes.size);
   status.st_blksize = S_ISDIR(attributes.mode) ? kDirectoryBlockSize : kChunkSize;
-  status.st_blocks = static_cast<blkcnt_t>(
-      (attributes.size - attributes.unreserved_size + kStatBlockSize - 1) / kStatBlockSize);
+  status.st_blocks =
+      static_cast<blkcnt_t>((attributes.size - attributes.hole_size + kStatBlockSize - 1) / kStatBlockSize);
   status.st_atim = to_timespec(attributes.access_time);
   status.st_mtim = to_timespec(attributes.modification_time);
   status.st_ctim = to_timespec(attributes.change_time);

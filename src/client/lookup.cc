@@ -45,7 +45,10 @@ Task<Result<Attributes>> Client::lookup(Location location) {
 Task<Result<Resolved>> Client::resolve(Location location) { return look_up(std::move(location), false); }
 
 Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_times) {
-  for (InodeId missing_inode_id = 0;;) {
+  // Under a stream of renames onto the name, each file is replaced before its attributes can be read.
+  constexpr int kMaxAttemptCount = 4;
+  InodeId missing_inode_id = 0;
+  for (int attempt_count = 1;; ++attempt_count) {
     SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(*session_, location));
     if (outcome.has_attributes()) co_return Resolved{session_->import_attributes(outcome.attributes()), true};
     const InodeId inode_id = outcome.entry().inode_id();
@@ -55,7 +58,8 @@ Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_t
     const bool is_complete = needs_directory_times || !S_ISDIR(outcome.entry().file_type());
     const Result<Attributes> attributes =
         co_await (is_complete ? get_attributes(inode_id) : get_permissions(inode_id));
-    if (attributes && attributes->link_count != 0) co_return Resolved{*attributes, is_complete};
+    if (attributes && (attributes->link_count != 0 || attempt_count >= kMaxAttemptCount))
+      co_return Resolved{*attributes, is_complete};
     if (!attributes && attributes.code() != ErrorCode::kNotFound) co_return attributes.error();
     // The name was removed or replaced between the two requests.
     missing_inode_id = inode_id;

@@ -34,23 +34,15 @@ Session::Session(Transport& transport, RouterOptions options)
 }
 
 Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
-  if (free_lanes_.empty()) free_lanes_.push_back(lane_count_++);
-  const std::uint32_t lane = free_lanes_.back();
-  free_lanes_.pop_back();
   request.set_holds_file_locks(locked_inodes.contains(find_written_inode(request)));
   if (const auto lease = page_leases.find(find_written_inode(request)); lease != page_leases.end())
     request.set_page_lease_id(lease->second.lock()->get_id());
   watches.add_interest(request);
   const MonotonicTime send_time = get_loop().now();
-  pb::RetryId& retry_id = *request.mutable_retry_id();
-  retry_id.set_session_id(id);
-  retry_id.set_lane(lane);
-  retry_id.set_sequence(allocate_sequence());
-  retry_id.set_started_at(router.get_clock());
+  const std::uint32_t lane = retry_lanes_.acquire_lane(request, router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
   watches.record_creation(reply.response.outcome(), send_time);
-  // A request that timed out may still be on its way, and needs its lane's record to take effect only once.
-  if (reply.get_code() != ErrorCode::kTimeout) free_lanes_.push_back(lane);
+  retry_lanes_.release_lane(lane, reply.get_code());
   co_return reply;
 }
 
@@ -91,7 +83,7 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
                     .gid = attributes.gid(),
                     .link_count = attributes.link_count(),
                     .size = attributes.size(),
-                    .unreserved_size = attributes.size() - get_stored_size(attributes),
+                    .hole_size = attributes.size() - get_stored_size(attributes),
                     .access_time = attributes.access_time(),
                     .modification_time = attributes.modification_time(),
                     .change_time = attributes.change_time(),

@@ -17,6 +17,7 @@
 #include "client/write_pacer.h"
 #include "common/generation_cache.h"
 #include "routing/replica_reader.h"
+#include "routing/retry_lanes.h"
 #include "routing/router.h"
 #include "routing/usage_fetcher.h"
 #include "runtime/async.h"
@@ -32,7 +33,7 @@ class Session {
   Session(Transport& transport, RouterOptions options);
 
   [[nodiscard]] EventLoop& get_loop() const { return router.get_loop(); }
-  std::uint64_t allocate_sequence() { return ++last_sequence_; }
+  std::uint64_t allocate_sequence() { return retry_lanes_.allocate_sequence(); }
 
   // Sends a mutation with a retry id, so that it takes effect once.
   Task<SetReply> call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
@@ -100,9 +101,7 @@ class Session {
   Task<> answer_handle_poll(pb::HandlePoll poll);
   Task<> send_renewals(std::multimap<Slot, InodeId> inode_ids);
 
-  std::uint64_t last_sequence_ = 0;
-  std::uint32_t lane_count_ = 0;
-  std::vector<std::uint32_t> free_lanes_;
+  RetryLanes retry_lanes_{id};
   GenerationCache<InodeId, DirectoryChange> wide_directories_;
   GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
   absl::btree_map<InodeId, std::size_t> handle_counts_;

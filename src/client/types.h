@@ -20,7 +20,7 @@ struct Attributes {
   std::uint32_t gid = 0;
   std::uint32_t link_count = 0;  // Always 1 for a directory.
   std::uint64_t size = 0;
-  std::uint64_t unreserved_size = 0;  // A lower bound on the bytes in holes.
+  std::uint64_t hole_size = 0;  // The size less the bytes in the blocks that hold data.
   std::int64_t access_time = 0;
   std::int64_t modification_time = 0;
   std::int64_t change_time = 0;

@@ -57,9 +57,11 @@ bool RequestGate::is_acquiring(const pb::SetRequest& request) const {
   return context_.state.get_slot_map().get_max_epoch(get_request_slots(request)) < request.slot_epoch();
 }
 
-// A kernel reads the attributes of every directory of a path. So an entry whose transaction cannot be
-// recovered blocks only its own name.
 bool RequestGate::may_bypass(const pb::SetRequest& request, const Blocker& blocker) const {
+  if (request.has_prepare() && blocker.transaction != nullptr)
+    return resolving_.contains(get_transaction_id(*blocker.transaction));
+  // A kernel reads the attributes of every directory of a path. So an entry whose transaction cannot be
+  // recovered blocks only its own name.
   if (!request.has_get_attributes() || blocker.transaction == nullptr) return false;
   const auto recovery = recovering_.find(get_transaction_id(*blocker.transaction));
   return recovery != recovering_.end() && context_.loop.now() - recovery->second >= kStalledRecoveryAge &&
@@ -132,6 +134,8 @@ Task<Status> RequestGate::wait_for_turn(const pb::SetRequest& request, Monotonic
 
 bool RequestGate::takes_lock(const pb::SetRequest& request, const std::string& queue_key) {
   if (!request.has_prepare() || !queue_key.ends_with('X')) return false;
+  // The resolution ahead of it can change the result of the check.
+  if (find_blocker(context_.state, request)) return true;
   pb::Outcome unused_outcome;
   StepContext step_context{.outcome = unused_outcome};
   return static_cast<bool>(check_step(context_.state, request.prepare().step(), step_context));
@@ -160,6 +164,20 @@ Result<Duration> RequestGate::handle_blocker(const pb::SetRequest& request, cons
     delay = std::min(delay, start_time + yield_delay - now);
   }
   return delay;
+}
+
+Task<Status> RequestGate::propose_resolutions(const pb::SetRequest& request) {
+  pb::SetCommand command;
+  *command.mutable_request() = request;
+  if (waiter_count_ == 0)
+    co_return to_status((co_await context_.propose(command, {}, Urgency::kDeferred)).outcome());
+  const auto& resolutions = request.resolve().resolutions();
+  for (const pb::Resolution& resolution : resolutions) resolving_.insert(get_transaction_id(resolution));
+  // The waiters resume from the event loop, and so after the proposal has started.
+  context_.command_applied.notify_all();
+  const pb::SetResponse response = co_await context_.propose(command);
+  for (const pb::Resolution& resolution : resolutions) resolving_.erase(get_transaction_id(resolution));
+  co_return to_status(response.outcome());
 }
 
 void RequestGate::start_recovery(const pb::Transaction& transaction) {

@@ -18,14 +18,16 @@ class RequestGate {
  public:
   explicit RequestGate(LeaderContext& context);
 
-  // On success nothing blocks `request` until the caller next suspends. With `is_read`, the state is then
-  // also current. Fails with kConflict if the request's transaction must give way to an older one, and with
-  // kUnavailable after a wait of a few seconds, so that abandoned requests do not accumulate.
-  // A proposer keeps `ticket` until the request has been applied.
+  // On success nothing blocks `request` until the caller next suspends, except for a Prepare an intent whose
+  // resolution has been proposed. With `is_read`, the state is then also current. Fails with kConflict if the
+  // request's transaction must give way to an older one, and with kUnavailable after a wait of a few seconds,
+  // so that abandoned requests do not accumulate. A proposer keeps `ticket` until the request has been
+  // applied.
   Task<Status> admit(const pb::SetRequest& request, bool is_read, RecordQueues::Ticket* ticket = nullptr);
   RecordQueues::Ticket make_ticket() { return RecordQueues::Ticket(queues_); }
 
-  [[nodiscard]] bool has_waiters() const { return waiter_count_ != 0; }
+  // Proposes a Resolve request. A waiting Prepare follows it into the log, and so shares its sync.
+  Task<Status> propose_resolutions(const pb::SetRequest& request);
 
  private:
   // Puts `ticket` into the queue of the lock that `request` must wait for, if any.
@@ -51,6 +53,7 @@ class RequestGate {
   GenerationCache<std::pair<std::uint64_t, std::uint64_t>, std::optional<MonotonicTime>> blocking_since_{
       4096};
   absl::btree_map<TransactionId, MonotonicTime> recovering_;  // With the start of the recovery.
+  absl::btree_set<TransactionId> resolving_;
   TaskScope tasks_;
 };
 

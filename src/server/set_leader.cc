@@ -232,10 +232,7 @@ Task<Status> SetLeader::handle_resolve(pb::SetRequest& request) {
   });
   resolutions.erase(resolved.begin(), resolved.end());
   if (resolutions.empty()) co_return {};
-  pb::SetCommand command;
-  *command.mutable_request() = request;
-  const Urgency urgency = gate_.has_waiters() ? Urgency::kImmediate : Urgency::kDeferred;
-  co_return to_status((co_await context_.propose(command, {}, urgency)).outcome());
+  co_return co_await gate_.propose_resolutions(request);
 }
 
 Task<> SetLeader::handle_touch(pb::SetRequest& request, SetReply& reply) {

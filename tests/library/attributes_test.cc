@@ -116,6 +116,23 @@ TEST_F(LibraryAttributesTest, PunchesAndFindsHoles) {
   EXPECT_EQ(read_file("file", 7), std::string("c\0\0tent", 7));
 }
 
+TEST_F(LibraryAttributesTest, AllocatesAndZeroesRanges) {
+  shoal_file* file = nullptr;
+  ASSERT_EQ(shoal_open(client_, "file", O_RDWR | O_CREAT, 0666, &file), 0);
+  EXPECT_EQ(shoal_pwrite(file, "content", 7, 0), 7);
+  EXPECT_EQ(shoal_fallocate(file, 0, 0, 3), 0);
+  EXPECT_EQ(shoal_fallocate(file, FALLOC_FL_KEEP_SIZE, 0, 100), 0);
+  EXPECT_EQ(shoal_fallocate(file, FALLOC_FL_PUNCH_HOLE, 0, 1), -EOPNOTSUPP);
+  EXPECT_EQ(shoal_fallocate(file, FALLOC_FL_COLLAPSE_RANGE, 0, 1), -EOPNOTSUPP);
+  EXPECT_EQ(shoal_fallocate(file, 0, 100, 0), -EINVAL);
+  EXPECT_EQ(read_file("file", 100), "content");
+  EXPECT_EQ(shoal_fallocate(file, 0, 0, 8), 0);
+  EXPECT_EQ(read_file("file", 100), std::string("content\0", 8));
+  EXPECT_EQ(shoal_fallocate(file, FALLOC_FL_ZERO_RANGE, 5, 4), 0);
+  EXPECT_EQ(read_file("file", 100), std::string("conte\0\0\0\0", 9));
+  EXPECT_EQ(shoal_close(file), 0);
+}
+
 TEST_F(LibraryAttributesTest, ReportsTheVolumeSpace) {
   struct statvfs status = {};
   ASSERT_TRUE(cluster_.wait_for_status([&](const nlohmann::json& cluster_status) {

@@ -1,6 +1,7 @@
 // Many clients that change one record, and the batches in which a leader serves them.
 #include <functional>
 
+#include "layout/stripes.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -138,6 +139,28 @@ void run_shared_log(Simulation& simulation) {
   clients.test_bed.verify_convergence();
 }
 
+// Appends, writes and holes would cancel one another if they did not take turns.
+void run_mixed_writers(Simulation& simulation) {
+  ContendingClients clients(simulation);
+  Client& observer = clients.test_bed.get_client();
+  const InodeId inode_id = clients.test_bed.create_unrecorded_file();
+  expect_value(simulation.run_task(observer.set_attributes(inode_id, {.size = 4 * kChunkSize})), "truncate");
+  const auto change_file = [&](Client& client, std::size_t index) -> Task<Status> {
+    const std::uint64_t offset = kChunkSize + index * kFileBlockSize;
+    SHOAL_CO_TRY(co_await write_and_sync(client, inode_id, offset, "written"));
+    const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
+    SHOAL_CO_TRY(co_await file->append(Bytes("a")));
+    co_return co_await file->punch_hole(offset, kFileBlockSize);
+  };
+  clients.run_without_faults(change_file, 9);
+  const Attributes attributes = expect_value(simulation.run_task(observer.get_attributes(inode_id)), "stat");
+  expect_true(attributes.size == 4 * kChunkSize + kOperationCount &&
+                  attributes.size - attributes.hole_size == kFileBlockSize,
+              "only the appends must remain: size={} hole_size={}", attributes.size, attributes.hole_size);
+  clients.run_with_faults(change_file);
+  clients.test_bed.verify_convergence();
+}
+
 // fsck and the check of the freed space find a link that was dropped twice or never.
 void run_renames_onto_one_name(Simulation& simulation) {
   ContendingClients clients(simulation);
@@ -241,6 +264,7 @@ void run_aborted_link_drop(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{{"shared-log", run_shared_log},
+                                   {"mixed-writers", run_mixed_writers},
                                    {"renames-onto-one-name", run_renames_onto_one_name},
                                    {"links-to-one-file", run_links_to_one_file},
                                    {"creations-of-one-name", run_creations_of_one_name},
