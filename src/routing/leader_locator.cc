@@ -72,7 +72,7 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   transport_.start_call(address, channel, Service::kSet, std::move(request), std::min(timeout, max_duration),
                         attempt.reply);
   Result<Message> reply = co_await attempt.reply.get_future();
-  state.is_leader_slow = false;
+  if (!reply || &state.attempts.front() == &attempt) state.is_leader_slow = false;
 
   // Another server has accepted this process's credential, so a rejection is a fault of this one. It is no
   // result of the request either, which an earlier attempt may have committed.

@@ -62,7 +62,7 @@ class LeaderLocator {
     bool may_follow_hint = true;  // Two servers may name each other; only a search breaks that cycle.
     bool is_searching = false;
     bool is_watched = false;
-    bool is_leader_slow = false;            // It has answered a probe, and no attempt has ended since.
+    bool is_leader_slow = false;            // It has answered a probe during the oldest attempt.
     int successor_call_count = 0;           // In flight from wait_for_succession.
     std::set<Address> successor_addresses;  // Those for which wait_for_succession runs.
     MonotonicTime last_reply;               // To an attempt, or the start of the first one in flight.

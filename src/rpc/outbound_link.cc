@@ -73,7 +73,6 @@ void OutboundLink::send_frame(const Frame& frame) {
     connect_timer_.start(next_connect_time_ - context_.loop.now(), [this] { resolve_and_connect(); });
   }
   connection_->send_frame(frame);
-  liveness_.check_count = liveness_.next_probe_check_count = 0;
 }
 
 void OutboundLink::resolve_and_connect() {
@@ -113,6 +112,7 @@ void OutboundLink::handle_frame(Frame frame) {
   switch (frame.kind) {
     case FrameKind::kResponse:
       if (is_bulk_) calls_.record_progress();
+      if (!frame.message.payloads.empty()) liveness_.check_count = 0;  // The link is streaming, not waiting.
       return complete_call(frame.call_id, std::move(frame.message));
     case FrameKind::kNoResponse:
       return complete_call(frame.call_id, make_error(ErrorCode::kUnavailable,
@@ -179,15 +179,14 @@ void OutboundLink::check_liveness() {
   ++liveness_.check_count;
   if (std::exchange(liveness_.has_received, false)) {
     liveness_.unanswered_probe_count = 0;
-    // Shows the server that a slow reply, which holds its budget, is still being read.
-    if (connection_->is_receiving_message()) send_frame({.kind = FrameKind::kKeepalive});
-  } else if (liveness_.unanswered_probe_count == 0 &&
-             liveness_.check_count < liveness_.next_probe_check_count) {
-    // The last probe was answered, and the next is not due.
-  } else if (liveness_.unanswered_probe_count++ < options.silence_timeout / options.keepalive_interval) {
-    connection_->send_frame({.kind = FrameKind::kKeepalive});
     liveness_.next_probe_check_count =
         liveness_.check_count + std::min(liveness_.check_count, kMaxChecksPerProbe);
+    // Shows the server that a slow reply, which holds its budget, is still being read.
+    if (connection_->is_receiving_message()) send_frame({.kind = FrameKind::kKeepalive});
+  } else if (!liveness_.is_answer_owed && liveness_.check_count < liveness_.next_probe_check_count) {
+    // The peer has answered since the last send, and the next probe is not due.
+  } else if (liveness_.unanswered_probe_count++ < options.silence_timeout / options.keepalive_interval) {
+    connection_->send_frame({.kind = FrameKind::kKeepalive});
   } else {
     return connection_->fail(make_error(ErrorCode::kUnavailable, "no answer to keepalive probes for {} ms",
                                         options.silence_timeout / 1ms));

@@ -68,8 +68,8 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
     bool has_received = false;    // Since the last check.
     bool is_answer_owed = false;  // Bytes were sent after the last ones were received.
     int unanswered_probe_count = 0;
-    int check_count = 0;  // Since the last frame that was not a probe.
-    int next_probe_check_count = 0;
+    int check_count = 0;
+    int next_probe_check_count = 0;  // Applies unless an answer is owed.
   } liveness_;
   Timer liveness_timer_;
 };

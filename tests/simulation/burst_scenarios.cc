@@ -1,0 +1,179 @@
+// Many clients transfer more file content at once than a server's admission budget.
+#include <algorithm>
+
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+constexpr std::size_t kFileSize = 64 * kKiB;
+constexpr std::size_t kBudget = 2 * kFileSize;
+
+ClusterOptions generate_options(Simulation& simulation) {
+  ClusterOptions options = generate_cluster_options(simulation, 1);
+  options.spare_count = 0;
+  options.storage.memory_bytes = 2 * kBudget;
+  return options;
+}
+
+// Clients that each write one file.
+class WriteBurst {
+ public:
+  // With `shared_inode_id`, all of them write that file.
+  WriteBurst(TestBed& test_bed, std::size_t client_count, InodeId shared_inode_id = 0) : test_bed_(test_bed) {
+    for (std::size_t index = 0; index < client_count; ++index) {
+      writers_.push_back({test_bed.connect_client(fmt::format("writer{}", index)),
+                          shared_inode_id != 0 ? shared_inode_id : test_bed.create_unrecorded_file(),
+                          Bytes(fmt::format("{:.<{}}", index, kFileSize))});
+      // The client learns the leader, as it would by creating the file.
+      expect_value(
+          test_bed.get_simulation().run_task(writers_.back().connection.client.get_attributes(kRootInodeId)),
+          "getattr");
+    }
+  }
+
+  void start_writes() {
+    for (const Writer& writer : writers_) writer.connection.machine.get_process().spawn(write_file(writer));
+  }
+
+  [[nodiscard]] std::size_t get_finished_count() const { return finished_count_; }
+
+  void wait_for_writes(std::size_t count, Duration timeout) {
+    expect_true(test_bed_.get_simulation().run_until([&] { return finished_count_ >= count; }, timeout),
+                "expected {} finished writes within {} ms", count, timeout / 1ms);
+  }
+
+  // Each client reads another's file, all at once.
+  void verify_content() {
+    finished_count_ = 0;
+    for (std::size_t index = 0; index < writers_.size(); ++index) {
+      const ClientConnection& reader = writers_[(index + 1) % writers_.size()].connection;
+      reader.machine.get_process().spawn(check_file(reader.client, writers_[index]));
+    }
+    expect_true(
+        test_bed_.get_simulation().run_until([&] { return finished_count_ == writers_.size(); }, 1min),
+        "a read did not return");
+  }
+
+ private:
+  struct Writer {
+    ClientConnection connection;
+    InodeId inode_id;
+    Bytes content;
+  };
+
+  Task<> write_file(const Writer& writer) {
+    const std::unique_ptr<OpenFile> file = writer.connection.client.open_file(writer.inode_id);
+    Status status = co_await file->write(0, writer.content);
+    if (status) status = co_await file->sync();
+    expect_value(status, "writing a file");
+    ++finished_count_;
+  }
+
+  Task<> check_file(Client& client, const Writer& writer) {
+    const std::unique_ptr<OpenFile> file = client.open_file(writer.inode_id);
+    const Result<Bytes> content = co_await file->read(0, kFileSize);
+    expect_true(content && *content == writer.content, "wrong content: inode_id={}", writer.inode_id);
+    ++finished_count_;
+  }
+
+  TestBed& test_bed_;
+  std::vector<Writer> writers_;
+  std::size_t finished_count_ = 0;
+};
+
+// The queue then lasts several attempt timeouts.
+void set_high_latency(Simulation& simulation) {
+  simulation.get_network().get_conditions() = {.min_latency = 20ms, .max_latency = 20ms};
+}
+
+void run_write_burst(Simulation& simulation) {
+  constexpr std::size_t kClientCount = 200;
+  TestBed test_bed(simulation, generate_options(simulation), kNoWorkers);
+  WriteBurst burst(test_bed, kClientCount);
+  const Address leader = test_bed.get_cluster().find_leader(1)->get_address();
+  std::size_t write_count = 0;
+  std::size_t reply_count = 0;
+  std::size_t leader_probe_count = 0;
+  {
+    const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+      if (packet.request.has_ping() && packet.packet.get_destination() == leader) ++leader_probe_count;
+      if (packet.request.has_write_inode()) ++(packet.packet.is_to_server() ? write_count : reply_count);
+      expect_true((write_count - reply_count) * kFileSize <= kBudget, "{} writes are in flight",
+                  write_count - reply_count);
+      return Duration::zero();
+    });
+    set_high_latency(simulation);
+    burst.start_writes();
+    burst.wait_for_writes(kClientCount, 1min);
+  }
+  expect_true(write_count == kClientCount, "{} clients sent {} writes", kClientCount, write_count);
+  expect_true(leader_probe_count <= 2 * kClientCount, "the leader received {} probes", leader_probe_count);
+  burst.verify_content();
+  simulation.get_network().get_conditions() = {};
+  test_bed.verify_convergence();
+}
+
+// A paused leader keeps its connections, and the queued calls have no timeout.
+void run_write_burst_with_paused_leader(Simulation& simulation) {
+  constexpr std::size_t kClientCount = 200;
+  TestBed test_bed(simulation, generate_options(simulation), kNoWorkers);
+  WriteBurst burst(test_bed, kClientCount);
+  set_high_latency(simulation);
+  burst.start_writes();
+  burst.wait_for_writes(kClientCount / 2, 1min);
+  simulator::SimulatedEventLoop& loop =
+      test_bed.get_cluster().find_leader(1)->machine.get_process().get_loop();
+  loop.pause();
+  simulation.get_network().get_conditions() = {};
+  burst.wait_for_writes(burst.get_finished_count() + 10, 1500ms);
+  burst.wait_for_writes(kClientCount, 10s);
+  loop.resume();
+  burst.verify_content();
+  test_bed.verify_convergence();
+}
+
+Task<Status> write_repeatedly(OpenFile& file, int write_count) {
+  const Bytes content(std::string(kFileSize, 'h'));
+  for (int index = 0; index < write_count; ++index) SHOAL_CO_TRY(co_await file.write(0, content));
+  co_return {};
+}
+
+// The writes that hold the budget wait for a lease. Its holder needs budget to save its writes, or is cut
+// off.
+template <bool kIsCutOff>
+void run_write_burst_on_leased_file(Simulation& simulation) {
+  constexpr std::size_t kClientCount = 20;
+  TestBed test_bed(simulation, generate_options(simulation), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  WriteBurst burst(test_bed, kClientCount, inode_id);
+  {
+    const std::unique_ptr<OpenFile> other_file =
+        test_bed.get_client().open_file(test_bed.create_unrecorded_file());
+    const std::unique_ptr<OpenFile> file = test_bed.connect_client("holder").client.open_file(inode_id);
+    expect_value(simulation.run_task(write_repeatedly(*file, 3)), "buffering a write");
+    if (kIsCutOff) simulation.get_network().isolate("holder");
+    burst.start_writes();
+    simulation.run_for(100ms);
+    const Duration start_time = simulation.now();
+    expect_value(simulation.run_task(write_repeatedly(*other_file, 1)), "writing another file");
+    expect_true(simulation.now() - start_time < 2s, "the write to another file took {} ms",
+                (simulation.now() - start_time) / 1ms);
+    burst.wait_for_writes(kClientCount, kIsCutOff ? 30s : 2s);
+    simulation.get_network().heal();
+    const Status status = simulation.run_task(file->sync());
+    expect_true(static_cast<bool>(status) != kIsCutOff, "the holder's sync had an unexpected result");
+  }
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"write-burst", run_write_burst},
+                                   {"write-burst-with-paused-leader", run_write_burst_with_paused_leader},
+                                   {"write-burst-on-leased-file", run_write_burst_on_leased_file<false>},
+                                   {"write-burst-with-cut-off-holder", run_write_burst_on_leased_file<true>}};
+
+}  // namespace
+}  // namespace shoal::simulation
