@@ -14,12 +14,13 @@ class GenerationCheckpoint final : public Checkpoint {
         generation_(std::move(generation)),
         position_(generation_->get_state().get_position()),
         snapshot_(generation_->get_state().create_snapshot()),
-        pin_(generation_->get_state().get_pins().acquire_revocable_pin()) {}
+        pin_(generation_->get_state().get_pins().acquire_revocable_pin(context.loop.now())) {}
 
   [[nodiscard]] const AppliedPosition& get_position() const override { return position_; }
 
   Task<Result<CheckpointBatch>> read_batch(std::string cursor, std::uint64_t max_bytes) override {
-    const ReadPin pin = *pin_;
+    const ReadPin pin = pin_->pin;
+    pin_->used_at = context_.loop.now();
     if (!pin)
       co_return make_error(ErrorCode::kUnavailable, "checkpoint was released to free disk space: index={}",
                            position_.index);
@@ -49,7 +50,7 @@ class GenerationCheckpoint final : public Checkpoint {
   std::shared_ptr<Generation> generation_;
   AppliedPosition position_;
   std::shared_ptr<IndexReader> snapshot_;
-  RevocablePin pin_;
+  std::shared_ptr<RevocablePin> pin_;
 };
 
 // Advances `cursor`, and returns the cost of the batch in bytes.

@@ -5,27 +5,33 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/event_loop.h"
+
 namespace shoal::storage {
 
 // Keeps readable every location that was current when the pin was acquired, or later.
 using ReadPin = std::shared_ptr<const void>;
-// A pin that is held for long. It becomes null when it is revoked.
-using RevocablePin = std::shared_ptr<ReadPin>;
+// A pin that is held for long.
+struct RevocablePin {
+  ReadPin pin;  // Null once it is revoked.
+  MonotonicTime used_at;
+};
 
 class ReadPins {
  public:
   [[nodiscard]] ReadPin acquire_pin() const { return epoch_; }
 
-  RevocablePin acquire_revocable_pin() {
+  std::shared_ptr<RevocablePin> acquire_revocable_pin(MonotonicTime now) {
     std::erase_if(revocable_pins_, [](const auto& pin) { return pin.expired(); });
-    auto pin = std::make_shared<ReadPin>(epoch_);
+    auto pin = std::make_shared<RevocablePin>(RevocablePin{epoch_, now});
     revocable_pins_.push_back(pin);
     return pin;
   }
 
-  void revoke_pins() {
-    for (const auto& weak_pin : std::exchange(revocable_pins_, {})) {
-      if (const RevocablePin pin = weak_pin.lock()) pin->reset();
+  void revoke_pins_unused_since(MonotonicTime time) {
+    for (const auto& weak_pin : revocable_pins_) {
+      if (const auto revocable = weak_pin.lock(); revocable && revocable->used_at < time)
+        revocable->pin.reset();
     }
   }
 
@@ -41,7 +47,7 @@ class ReadPins {
   };
 
   std::shared_ptr<Epoch> epoch_ = std::make_shared<Epoch>();
-  std::vector<std::weak_ptr<ReadPin>> revocable_pins_;
+  std::vector<std::weak_ptr<RevocablePin>> revocable_pins_;
 };
 
 }  // namespace shoal::storage

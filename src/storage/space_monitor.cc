@@ -75,8 +75,9 @@ StorageSpace compute_space(const EngineContext& context, const UsageTotals& usag
   space.usable_bytes = static_cast<std::int64_t>(space.available_bytes - get_min_available_bytes(context));
   space.writable_bytes = static_cast<std::int64_t>(space.free_bytes - get_min_free_bytes(context));
   space.is_out_of_space =
-      space.writable_bytes < 0 ||
-      std::cmp_less(space.usable_bytes, std::min(kMaxLeftoverBytes, get_reserve_bytes(context) / 4));
+
+      std::cmp_less(std::min(space.usable_bytes, space.writable_bytes),
+                    std::min(kMaxLeftoverBytes, get_reserve_bytes(context) / 4));
   return space;
 }
 

@@ -22,6 +22,7 @@ constexpr Duration kMaxFreePause = 50ms;
 constexpr std::uint64_t kFreeBytesPerPacedByte = 8;
 // Copies free space only in the next pass, for which writers may be waiting.
 constexpr std::uint64_t kMaxUrgentCopyBytes = 64 * kMiB;
+constexpr int kStalledCheckpointIntervalCount = 5;
 
 std::uint64_t sum_new_garbage(std::span<const CleaningCandidate> candidates) {
   std::uint64_t byte_count = 0;
@@ -67,7 +68,7 @@ Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
   const std::weak_ptr<const void> epoch = state_.get_pins().end_epoch();
   if (is_enforced(SafetyRule::kFlushIndexBeforeSegmentDeletion) && !co_await state_.get_index().flush())
     co_return false;
-  co_await wait_for_readers(epoch, pass_garbage_bytes_);
+  co_await wait_for_readers(epoch);
 
   // Moved blobs take space twice until the next pass.
   update_space();
@@ -106,12 +107,14 @@ void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
   usage.has_dead_bulk = false;
 }
 
-Task<> SpaceReclaimer::wait_for_readers(std::weak_ptr<const void> epoch, std::uint64_t garbage_bytes) {
+Task<> SpaceReclaimer::wait_for_readers(std::weak_ptr<const void> epoch) {
   Backoff backoff(context_.loop, 1ms, context_.options.reclaim_interval);
   while (!epoch.expired()) {
-    // A stalled checkpoint must not keep a full disk full.
-    if (context_.space.is_out_of_space && garbage_bytes > context_.space.free_bytes)
-      state_.get_pins().revoke_pins();
+    // A stalled checkpoint must not keep a full disk full. One in use stays, or a rebuild might never finish.
+    if (context_.space.is_out_of_space && context_.space.usable_bytes > context_.space.writable_bytes) {
+      state_.get_pins().revoke_pins_unused_since(context_.loop.now() - kStalledCheckpointIntervalCount *
+                                                                           context_.options.reclaim_interval);
+    }
     co_await backoff.wait();
   }
 }

@@ -28,7 +28,7 @@ class SpaceReclaimer {
   // Returns true if it cleaned a segment and met no failure.
   Task<bool> run_pass(CleaningMode mode);
   void update_space();
-  Task<> wait_for_readers(std::weak_ptr<const void> epoch, std::uint64_t garbage_bytes);
+  Task<> wait_for_readers(std::weak_ptr<const void> epoch);
   void handle_failure(SegmentId segment_id, const Error& error);
   Future<Status> run_on_segment(SegmentId segment_id, std::function<Status(File&)> work);
   // True if the pass has used its copy budget, or a load has started that would have deferred it.
