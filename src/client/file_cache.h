@@ -11,11 +11,12 @@ class FileCache {
  public:
   virtual ~FileCache() = default;
 
-  // Returns once the cache holds nothing older than `attributes`. They may be older than earlier ones.
-  virtual Task<> apply_attributes(Attributes attributes) = 0;
+  // Starts to remove whatever is older than `attributes`, which may be older than earlier ones.
+  virtual void add_attributes(const Attributes& attributes) = 0;
+  virtual Task<> wait_until_applied() = 0;
   // Offers the whole content of a small file, as of `version`.
   virtual void add_content(std::uint64_t version, Bytes content) = 0;
-  // Until `expiry_time`, no other session's change returns before apply_attributes has.
+  // Until `expiry_time`, no other session's change returns before the cache has applied it.
   virtual void extend_watch(MonotonicTime expiry_time) = 0;
   // Writes back the modified pages in `pages`, and returns once the cache has none of `pages`.
   virtual Task<> remove_pages(PageRanges pages) = 0;

@@ -41,7 +41,7 @@ Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache>
   if (renewal_task_.empty()) renewal_task_.spawn(renew_periodically());
   if (std::optional<Creation>* recorded = creations_.find(inode_id)) {
     if (const std::optional<Creation> creation = std::exchange(*recorded, std::nullopt))
-      co_await apply_grant(watch, creation->attributes, creation->send_time, /*is_long=*/false);
+      apply_grant(watch, creation->attributes, creation->send_time, /*is_long=*/false);
   }
   if (now < watch->expiry_time) co_return {};
   co_return co_await request_watch(watch, options.reads_content);
@@ -93,15 +93,16 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
     std::optional<Attributes> imported;
     if (write_lease_id == 0 || send_time >= watch->expiry_time)
       imported = session_.import_attributes(attributes);
-    co_await apply_grant(watch, imported, send_time, is_long);
+    apply_grant(watch, imported, send_time, is_long);
   } else {
-    co_await cache->apply_attributes(session_.import_attributes(attributes));
+    cache->add_attributes(session_.import_attributes(attributes));
   }
   co_return {};
 }
 
-Task<> FileWatches::apply_grant(std::shared_ptr<Watch> watch, std::optional<Attributes> attributes,
-                                MonotonicTime send_time, bool is_long) {
+void FileWatches::apply_grant(const std::shared_ptr<Watch>& watch,
+                              const std::optional<Attributes>& attributes, MonotonicTime send_time,
+                              bool is_long) {
   // Long watches are due at multiples of their period, so that they share requests.
   constexpr Duration kLongPeriod = kLongWatchTerm / 2;
   watch->renewal_time = send_time + (is_long ? kLongPeriod - send_time.time_since_epoch() % kLongPeriod
@@ -109,9 +110,9 @@ Task<> FileWatches::apply_grant(std::shared_ptr<Watch> watch, std::optional<Attr
   watch->expiry_time = std::max(watch->expiry_time, send_time + (is_long ? kLongWatchTerm : kShortWatchTerm));
   watch->is_renewing = false;
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
-  if (!cache) co_return;
+  if (!cache) return;
   cache->extend_watch(watch->expiry_time);
-  if (attributes) co_await cache->apply_attributes(*attributes);
+  if (attributes) cache->add_attributes(*attributes);
 }
 
 Task<> FileWatches::renew_watch(std::shared_ptr<Watch> watch) {
@@ -140,9 +141,11 @@ Task<> FileWatches::renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batc
   }
   // The replies omit the inodes that are locked or have a write lease.
   for (const auto& [slot, watch] : batch) {
-    tasks_.spawn(granted.contains(watch->inode_id)
-                     ? apply_grant(watch, granted[watch->inode_id], send_time, /*is_long=*/true)
-                     : renew_watch(watch));
+    if (granted.contains(watch->inode_id)) {
+      apply_grant(watch, granted[watch->inode_id], send_time, /*is_long=*/true);
+    } else {
+      tasks_.spawn(renew_watch(watch));
+    }
   }
 }
 
@@ -175,7 +178,8 @@ Task<> FileWatches::apply_change(pb::Recall change) {
   if (const std::shared_ptr<FileCache> cache =
           watch == watches_.end() ? nullptr : watch->second->cache.lock()) {
     change.mutable_acknowledgement()->clear_ended_grant_id();
-    co_await cache->apply_attributes(session_.import_attributes(change.changed_attributes()));
+    cache->add_attributes(session_.import_attributes(change.changed_attributes()));
+    co_await cache->wait_until_applied();
   } else {
     creations_[change.inode_id()].reset();
   }

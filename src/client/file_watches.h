@@ -58,8 +58,8 @@ class FileWatches {
   };
 
   Task<Status> request_watch(std::shared_ptr<Watch> watch, bool reads_content);
-  static Task<> apply_grant(std::shared_ptr<Watch> watch, std::optional<Attributes> attributes,
-                            MonotonicTime send_time, bool is_long);
+  static void apply_grant(const std::shared_ptr<Watch>& watch, const std::optional<Attributes>& attributes,
+                          MonotonicTime send_time, bool is_long);
   Task<> set_listed(std::shared_ptr<Watch> watch, bool is_listed);
   Task<> renew_watch(std::shared_ptr<Watch> watch);
   Task<> renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batch);

@@ -60,8 +60,8 @@ Task<Status> CachedFile::prepare_open(int flags) {
       co_await renew_watch((flags & O_ACCMODE) == O_RDONLY && size_ <= WatchOptions::kMaxContentSize));
   const PageRanges all_pages(get_pages(0));
   if (is_read_write(flags) && !lease_->is_writable()) co_await kernel_file_.remove_pages(all_pages);
-  if (delay_watchdog() || finished_synchronization_count_ != requested_synchronization_count_)
-    co_await synchronize();
+  request_synchronization();
+  co_await wait_until_applied();
   co_return {};
 }
 
@@ -97,9 +97,9 @@ void CachedFile::record_written_end(std::uint64_t end) {
   written_end_ = std::max(written_end_, end);
 }
 
-Task<> CachedFile::apply_attributes(Attributes attributes) {
+void CachedFile::add_attributes(const Attributes& attributes) {
   record_attributes(attributes);
-  return synchronize();
+  request_synchronization();
 }
 
 Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attributes) {
@@ -107,7 +107,8 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
       KernelCaller::is_own_thread(thread_id)) {
     kernel_file_.count_own_lookup();
   } else {
-    co_await apply_attributes(attributes);
+    add_attributes(attributes);
+    co_await wait_until_applied();
   }
   if (attributes.version < attributes_.version) attributes = attributes_;
   attributes.size = size_;
@@ -131,8 +132,7 @@ void CachedFile::request_synchronization() {
   if (synchronizer_.empty()) synchronizer_.spawn(run_synchronizations());
 }
 
-Task<> CachedFile::synchronize() {
-  request_synchronization();
+Task<> CachedFile::wait_until_applied() {
   const std::uint64_t count = requested_synchronization_count_;
   while (finished_synchronization_count_ < count) co_await changed_.wait();
 }
@@ -147,7 +147,7 @@ Task<> CachedFile::run_synchronizations() {
 }
 
 // Attributes can lack this mount's latest writes, so only new ones prove that another mount has truncated.
-Task<> CachedFile::confirm_smaller_size() {
+Task<> CachedFile::fetch_size() {
   const std::uint64_t truncation_count = truncation_count_;
   written_end_ = 0;
   const Result<Attributes> attributes = co_await client_.get_attributes(inode_id_);
@@ -161,11 +161,14 @@ Task<> CachedFile::confirm_smaller_size() {
 }
 
 Task<> CachedFile::lower_kernel_size() {
-  if (std::exchange(may_have_shrunk_, false)) co_await confirm_smaller_size();
+  if (std::exchange(may_have_shrunk_, false)) co_await fetch_size();
   if (delay_watchdog()) {
     is_kernel_size_greater_ = true;
     const bool is_raised = co_await kernel_file_.take_watchdog_raise();
     was_size_unknown_ |= is_raised;
+    co_await fetch_size();
+    // The watchdog has removed the last page, and the calls that wait must not see the former size.
+    if (is_raised) size_ = std::max(size_, attributes_.size);
   }
   if (!is_kernel_size_greater_) co_return;
   size_correction_time_ = kernel_.loop.now();
@@ -212,7 +215,8 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   ++truncation_count_;
   size_ = attributes.size;
   record_attributes(attributes);
-  co_await apply_attributes(attributes_);
+  add_attributes(attributes_);
+  co_await wait_until_applied();
   attributes.size = size_;
   truncation_reply_ = {thread_id, kernel_.loop.now()};
   record_unconditional_reply(is_open ? 0 : size_);

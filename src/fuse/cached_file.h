@@ -43,10 +43,12 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   void remove_handle(NodeId node_id, int flags);
   // Call it after add_handle, before the reply to OPEN.
   Task<Status> prepare_open(int flags);
-  // Sends no request if the watch is valid. If the server refuses it, this still updates the size.
+  // Sends no request if the watch is valid. If the server refuses it, this still adds the attributes.
   Task<Status> renew_watch(bool reads_content = false);
 
   [[nodiscard]] bool allows_writable_mapping() const { return read_write_handle_count_ != 0; }
+  // True for the only handle of a large file. The page cache would double the CPU time of reading it once.
+  [[nodiscard]] bool is_stream() const { return handle_count_ == 1 && size_ > kMaxUnsharedCachedSize; }
   // False until an open has removed the pages that the kernel kept while the file was closed.
   [[nodiscard]] bool has_validated_pages() const { return has_filled_ && kernel_file_.get_node_count() == 1; }
   // False if the kernel cannot have taken `offset` for the end of the file.
@@ -56,7 +58,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
     return offset >= kUnknownFileSize && (was_size_unknown_ || delay_watchdog());
   }
 
-  Task<> apply_attributes(Attributes attributes) override;
+  void add_attributes(const Attributes& attributes) override;
+  Task<> wait_until_applied() override;
   void add_content(std::uint64_t version, Bytes content) override;
   void extend_watch(MonotonicTime expiry_time) override { kernel_file_.set_expiry_time(expiry_time); }
   Task<> remove_pages(PageRanges pages) override;
@@ -77,6 +80,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
                                          std::uint64_t size, bool is_open);
 
  private:
+  static constexpr std::uint64_t kMaxUnsharedCachedSize = 64 * kMiB;
   static constexpr Duration kPollInterval = 200us;
 
   // An operation in progress. Destroying the guard ends it.
@@ -97,12 +101,10 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
   void repeat_raise_later();
   bool delay_watchdog();
-  // Waits for one whole run of synchronize_once.
-  Task<> synchronize();
   void request_synchronization();
   Task<> run_synchronizations();
   Task<> synchronize_once();
-  Task<> confirm_smaller_size();
+  Task<> fetch_size();
   Task<> lower_kernel_size();
   void record_attributes(const Attributes& attributes);
   void record_written_end(std::uint64_t end);
@@ -131,7 +133,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Attributes attributes_;  // The newest.
   std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content_;
   std::uint64_t size_;
-  std::uint64_t written_end_ = 0;  // Of this mount's writes since confirm_smaller_size sent its request.
+  std::uint64_t written_end_ = 0;  // Of this mount's writes since fetch_size sent its request.
   std::uint64_t truncation_count_ = 0;
   MonotonicTime size_correction_time_;
   MonotonicTime unconditional_reply_time_;

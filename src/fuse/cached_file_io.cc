@@ -55,8 +55,7 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId nod
     if (needs_lease) continue;
     if (status.code() != ErrorCode::kStaleDataEpoch) co_return status;
     SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_.get_attributes(inode_id_));
-    record_attributes(attributes);
-    request_synchronization();
+    add_attributes(attributes);
     const std::uint64_t count = requested_synchronization_count_;
     while (finished_synchronization_count_ < count &&
            (is_kernel_size_greater_ || !kernel_file_.is_lowering_size()))
@@ -201,7 +200,8 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
   // The kernel has put the content in the wrong page, whose lock it may hold until the reply.
   if (cached_write) background_tasks_.spawn(remove_changed_pages(written_pages));
   is_kernel_size_smaller_ |= offset > write.offset;
-  co_await synchronize();
+  request_synchronization();
+  co_await wait_until_applied();
   // After the reply, the kernel raises its size to the end of its own range.
   is_kernel_size_greater_ |= offset < write.offset;
   size_correction_time_ = kernel_.loop.now();

@@ -26,7 +26,10 @@ Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id,
   // Not before the wait, during which another thread may close the descriptor.
   handle->lock_owners.emplace(lock.owner_id(), lock.is_flock());
   // The position after an append comes from the size that the kernel has.
-  if (status && handle->inode->cache) static_cast<void>(co_await handle->inode->cache->renew_watch());
+  if (status && handle->inode->cache) {
+    static_cast<void>(co_await handle->inode->cache->renew_watch());
+    co_await handle->inode->cache->wait_until_applied();
+  }
   // The kernel turns EINTR into a restart of the call, which is right only after a signal.
   if (is_blocking && is_closing_) request.send_reply(fuse_reply_err, ENOTCONN);
   co_return status;

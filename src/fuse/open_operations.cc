@@ -25,7 +25,8 @@ int get_access_mask(int flags) {
 // lease.
 bool FileSystem::uses_direct_io(const CachedFile& cache, int flags) const {
   if ((flags & O_ACCMODE) == O_WRONLY || (is_writable(flags) && (flags & O_APPEND) != 0)) return true;
-  return cache.allows_writable_mapping() && can_map_direct_io_ && !options_.uses_page_cache;
+  return (cache.allows_writable_mapping() || cache.is_stream()) && can_map_direct_io_ &&
+         !options_.uses_page_cache;
 }
 
 Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeId node_id,

@@ -136,7 +136,7 @@ TEST_F(OperationsTest, ErrorsHaveTheirErrno) {
   EXPECT_EQ(rename_onto_file(RENAME_NOREPLACE), EEXIST);
   EXPECT_EQ(rename_onto_file(RENAME_EXCHANGE), EINVAL);
   EXPECT_EQ(try_open(first_, O_TMPFILE | O_RDWR), EOPNOTSUPP);
-  EXPECT_EQ(get_errno(::fallocate(file.get(), 0, 0, 1)), EOPNOTSUPP);
+  EXPECT_EQ(get_errno(::fallocate(file.get(), FALLOC_FL_COLLAPSE_RANGE, 0, 4096)), EOPNOTSUPP);
   EXPECT_EQ(get_errno(::fgetxattr(file.get(), "system.nfs4_acl", nullptr, 0)), EOPNOTSUPP);
 }
 

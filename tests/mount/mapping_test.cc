@@ -1,0 +1,136 @@
+// Shared mappings of one file, on one mount and on two.
+#include <sys/file.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "mount/page_cache_test.h"
+
+namespace shoal::mount_test {
+namespace {
+
+std::atomic_ref<std::uint64_t> get_counter(const Mapping& mapping, std::size_t offset) {
+  return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(mapping.get_data() + offset));
+}
+
+TEST_P(PageCacheTest, AMappingShowsAnotherMountsWritesAndAppends) {
+  for (const int flags : {MAP_SHARED, MAP_PRIVATE}) {
+    write_file(second_ / "file", "old");
+    const FileDescriptor writer = open_file(second_ / "file", O_WRONLY);
+    const Mapping mapping(open_file(first_ / "file", O_RDONLY), 2 * kPageSize, PROT_READ, flags);
+    EXPECT_EQ(mapping.load_bytes(0, 3), "old");
+    write_at(writer, 0, "NEW+");
+    EXPECT_EQ(mapping.load_bytes(0, 4), "NEW+");
+    write_at(writer, kPageSize, "appended");
+    EXPECT_EQ(mapping.load_bytes(kPageSize, 8), "appended");
+  }
+}
+
+TEST_P(PageCacheTest, AStoreIsVisibleEverywhereWithoutMsync) {
+  constexpr std::size_t kSize = 3 << 20;
+  write_file(first_ / "file", std::string(kSize, '-'));
+  const FileDescriptor reader = open_file(add_mount() / "file", O_RDONLY);
+  const Mapping read_only(reader, kSize, PROT_READ);
+  EXPECT_EQ(read_only.load_bytes(0, 1), "-");
+  const Mapping first(open_file(first_ / "file", O_RDWR), kSize);
+  const Mapping second(open_file(second_ / "file", O_RDWR), kSize);
+  for (const off_t offset : {0, 2 << 20}) {
+    first.store_bytes(offset, "a");
+    EXPECT_EQ(read_only.load_bytes(offset, 2), "a-");
+    second.store_bytes(offset + 1, "b");
+    EXPECT_EQ(read_at(reader, offset, 3), "ab-");
+    first.store_bytes(offset + 2, "c");
+    write_at(open_file(second_ / "file", O_WRONLY), offset + 3, "d");
+    EXPECT_EQ(first.load_bytes(offset, 5), "abcd-");
+    EXPECT_EQ(read_with_sendfile(reader, offset, 5), "abcd-");
+  }
+}
+
+TEST_P(PageCacheTest, MountsThatFillDisjointRangesKeepEveryByte) {
+  constexpr std::size_t kThreadCount = 4;
+  constexpr std::size_t kRangeSize = 1000;
+  const std::string content = generate_content(1200 * kRangeSize, 1);
+  write_file(get_file_path(0), std::string(content.size(), '\0'));
+  run_threads(kThreadCount, [&](std::size_t index) {
+    const Mapping mapping(open_file(get_file_path(index), O_RDWR), content.size());
+    for (std::size_t offset = index * kRangeSize; offset < content.size();
+         offset += kThreadCount * kRangeSize) {
+      mapping.store_bytes(offset, std::string_view(content).substr(offset, kRangeSize));
+      std::this_thread::sleep_for(200us);
+    }
+    EXPECT_EQ(mapping.sync_pages(), 0);
+  });
+  EXPECT_TRUE(read_file(add_mount() / "file") == content);
+}
+
+TEST_P(PageCacheTest, AtomicIncrementsOnTwoMountsAreAllKept) {
+  constexpr std::size_t kIncrementCount = 1000;
+  constexpr std::size_t kSize = 100 * kPageSize;
+  write_file(get_file_path(0), std::string(kSize, '\0'));
+  run_threads(4, [&](std::size_t index) {
+    const Mapping mapping(open_file(get_file_path(index), O_RDWR), kSize);
+    for (std::size_t count = 0; count < kIncrementCount; ++count) {
+      ++get_counter(mapping, (count + index) % 2 * (kSize - kPageSize));
+      if (count % 50 == index) EXPECT_EQ(mapping.sync_pages(), 0);
+      std::this_thread::sleep_for(100us);
+    }
+    EXPECT_EQ(mapping.sync_pages(), 0);
+  });
+  const Mapping mapping(open_file(get_file_path(0), O_RDWR), kSize);
+  for (const std::size_t offset : {std::size_t{0}, kSize - kPageSize})
+    EXPECT_EQ(get_counter(mapping, offset).load(), 2 * kIncrementCount);
+}
+
+TEST_P(PageCacheTest, WritesAndStoresToOnePageAreAllKept) {
+  constexpr std::size_t kWriteCount = 300;
+  write_file(get_file_path(0), std::string(kPageSize, '\0'));
+  const Mapping mapping(open_file(get_file_path(0), O_RDWR), kPageSize);
+  std::uint64_t store_count = 0;
+  std::jthread storing_thread([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++store_count) ++get_counter(mapping, 0);
+  });
+  run_threads(4, [&](std::size_t index) {
+    const FileDescriptor file = open_file(get_file_path(index), index < 2 ? O_WRONLY : O_RDWR);
+    for (std::size_t count = 0; count < kWriteCount; ++count)
+      write_at(file, static_cast<off_t>(8 + 4 * count + index), "x");
+    EXPECT_EQ(::fsync(file.get()), 0);
+  });
+  storing_thread = {};
+  EXPECT_EQ(mapping.sync_pages(), 0);
+  EXPECT_EQ(read_file(get_file_path(1)).substr(8, 4 * kWriteCount), std::string(4 * kWriteCount, 'x'));
+  EXPECT_EQ(get_counter(mapping, 0).load(), store_count);
+}
+
+TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {
+  write_file(first_ / "file", "----");
+  const Mapping mapping(open_file(first_ / "file", O_RDWR), kPageSize);
+  mapping.store_bytes(0, "a");
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+  write_at(open_file(second_ / "file", O_WRONLY), 1, "b");
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
+  EXPECT_EQ(mapping.sync_pages(), EIO);
+  EXPECT_EQ(read_file(second_ / "file"), "-b--");
+  EXPECT_EQ(mapping.load_bytes(0, 4), "-b--");
+}
+
+// The kill meets threads of the mount that wait in the kernel for its own replies.
+TEST_P(PageCacheTest, AMountThatIsKilledDuringRecallsEnds) {
+  write_file(get_file_path(0), std::string(kPageSize, '\0'));
+  ChildProcess storing_process([&]() -> int {
+    std::ignore = std::signal(SIGBUS, SIG_DFL);
+    const Mapping mapping(open_file(first_ / "file", O_RDWR), kPageSize);
+    while (true) ++get_counter(mapping, 0);
+  });
+  const ChildProcess writing_process([&] {
+    const FileDescriptor file = open_file(first_ / "file", O_WRONLY);
+    while (::pwrite(file.get(), "x", 1, 8) == 1) continue;
+    return 0;
+  });
+  std::this_thread::sleep_for(500ms);
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGKILL), 0);
+  wait_for_process_end(get_mount_process(first_));
+  EXPECT_EQ(storing_process.wait_for_exit(), -SIGBUS);
+}
+
+}  // namespace
+}  // namespace shoal::mount_test

@@ -1,0 +1,230 @@
+// Watches and page leases, with a model of a kernel's cache.
+#include "client/page_lease.h"
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+// A client with one open file, of which it caches the size and the first bytes of pages.
+class ModelCache final : public FileCache, public std::enable_shared_from_this<ModelCache> {
+ public:
+  static constexpr std::size_t kCachedLength = 8;
+
+  ModelCache(const ClientConnection& connection, InodeId inode_id)
+      : client_(connection.client),
+        loop_(connection.machine.get_process().get_loop()),
+        inode_id_(inode_id),
+        file_(client_.open_file(inode_id)),
+        lease_(client_.get_page_lease(inode_id)) {}
+
+  static ModelCache& create(const ClientConnection& connection, InodeId inode_id) {
+    const auto cache = std::make_shared<ModelCache>(connection, inode_id);
+    cache->lease_->set_cache(cache);
+    return *connection.machine.get_process().emplace<std::shared_ptr<ModelCache>>(cache);
+  }
+
+  OpenFile& get_file() { return *file_; }
+  PageLease& get_lease() { return *lease_; }
+  EventLoop& get_loop() { return loop_; }
+  [[nodiscard]] const Status& get_writeback_status() const { return writeback_status_; }
+  Task<Status> start_watch() { return client_.get_watches().start_watch(inode_id_, weak_from_this(), {}); }
+  void stop_watch() { client_.get_watches().stop_watch(inode_id_); }
+  void close_file() { file_.reset(); }
+  [[nodiscard]] std::optional<std::uint64_t> find_cached_size() const {
+    return loop_.now() < expiry_time_ ? std::optional(attributes_.size) : std::nullopt;
+  }
+
+  void add_attributes(const Attributes& attributes) override {
+    if (attributes.version >= attributes_.version) attributes_ = attributes;
+  }
+  Task<> wait_until_applied() override { co_return; }
+  void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
+  void extend_watch(MonotonicTime expiry_time) override { expiry_time_ = expiry_time; }
+
+  Task<> remove_pages(PageRanges pages) override {
+    std::map<std::uint64_t, std::string> removed;
+    std::erase_if(
+        pages_, [&](const auto& page) { return contains(pages, page.first) && removed.insert(page).second; });
+    for (const auto& page : removed) {
+      const Status status = co_await file_->write(page.first, Bytes(std::string(page.second)));
+      if (!status) writeback_status_ = status;
+    }
+  }
+
+  // As a store through a mapping: increments the first byte of the page at `offset`.
+  Task<Status> increment_byte(std::uint64_t offset) {
+    if (!pages_.contains(offset)) {
+      SHOAL_CO_ASSIGN(const PageLease::Pin pin,
+                      co_await lease_->pin_pages(get_pages(offset, 1), PageLease::Purpose::kWritableFill));
+      SHOAL_CO_ASSIGN(const Bytes content, co_await file_->read_pages(offset, kCachedLength));
+      pages_[offset] = content.view();
+    }
+    ++pages_[offset][0];
+    co_return {};
+  }
+
+ private:
+  Client& client_;
+  EventLoop& loop_;
+  InodeId inode_id_;
+  std::unique_ptr<OpenFile> file_;
+  std::shared_ptr<PageLease> lease_;
+  Attributes attributes_;
+  MonotonicTime expiry_time_;
+  std::map<std::uint64_t, std::string> pages_;
+  Status writeback_status_;
+};
+
+constexpr std::array<std::uint64_t, 2> kPageOffsets{0, 2 * kChunkSize};
+
+void write_content(TestBed& test_bed, OpenFile& file, std::uint64_t offset, std::string content) {
+  expect_value(test_bed.get_simulation().run_task(file.write(offset, Bytes(std::move(content)))), "write");
+}
+
+std::string read_content(TestBed& test_bed, InodeId inode_id, std::uint64_t offset, std::size_t length) {
+  const std::unique_ptr<OpenFile> file = test_bed.get_client().open_file(inode_id);
+  return std::string(
+      expect_value(test_bed.get_simulation().run_task(file->read(offset, length)), "read").view());
+}
+
+InodeId create_sparse_file(TestBed& test_bed) {
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  expect_value(test_bed.get_simulation().run_task(
+                   test_bed.get_client().set_attributes(inode_id, {.size = 3 * kChunkSize})),
+               "truncate");
+  return inode_id;
+}
+
+// By the seed: nothing, a crash of the file's leader, its planned stop, or a handoff of every slot.
+void move_file_authority(TestBed& test_bed, InodeId inode_id) {
+  Simulation& simulation = test_bed.get_simulation();
+  Cluster& cluster = test_bed.get_cluster();
+  const std::uint64_t choice = simulation.get_seed() % 4;
+  simulation.run_until([&] { return cluster.find_leader(1) != nullptr; }, 1min);
+  if (choice == 1) {
+    cluster.find_leader(1)->machine.crash();
+    cluster.start_all_nodes();
+  } else if (choice == 2) {
+    Node& leader = *cluster.find_leader(1);
+    Cluster::stop_node(leader, [] {});
+    expect_true(simulation.run_until([&] { return !leader.machine.is_running(); }, 1min),
+                "the leader did not stop");
+    cluster.start_all_nodes();
+  } else if (choice == 3) {
+    expect_value(simulation.run_task(cluster.add_servers(1, 0)), "adding a set");
+    expect_value(simulation.run_task(cluster.drain_set(1)), "draining a set");
+    while (test_bed.find_owner(get_slot(inode_id)) == 1) simulation.run_for(20ms);
+  }
+}
+
+// When a write returns, every watcher has the new size or knows that its watch has expired.
+void run_cut_off_watcher(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  std::vector<ModelCache*> caches(simulation.get_random().choose_value({2, kMaxListedWatcherCount + 2}));
+  for (std::size_t index = 0; index < caches.size(); ++index) {
+    caches[index] = &ModelCache::create(test_bed.connect_client(fmt::format("watcher{}", index)), inode_id);
+    expect_value(simulation.run_task(caches[index]->start_watch()), "watch");
+  }
+  simulation.run_for(simulation.get_random().choose_value<Duration>({0s, 5s}));
+  simulation.get_network().isolate(fmt::format("watcher{}", caches.size() - 1));
+  move_file_authority(test_bed, inode_id);
+  std::unique_ptr<OpenFile> file = test_bed.get_client().open_file(inode_id);
+  for (std::uint64_t size = 1; size <= 5; ++size) {
+    write_content(test_bed, *file, size - 1, "x");
+    for (const ModelCache* cache : caches)
+      expect_true(cache->find_cached_size().value_or(size) == size,
+                  "a watcher has an outdated size after write {}", size);
+    if (size == 3) simulation.get_network().heal();
+  }
+  for (ModelCache* cache : caches) {
+    cache->stop_watch();
+    cache->close_file();
+  }
+  expect_value(simulation.run_task(file->sync()), "sync");
+  file.reset();
+  test_bed.verify_convergence();
+}
+
+// Three clients store to the same bytes. A fourth writes beside them and appends, without a cache.
+void run_contended_pages(Simulation& simulation) {
+  constexpr char kRoundCount = 40;
+  constexpr int kMapperCount = 3;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = create_sparse_file(test_bed);
+  const auto run_rounds = [](ModelCache& cache, bool is_mapper) -> Task<Status> {
+    for (char round = 1; round <= kRoundCount; ++round) {
+      const Bytes content(std::string(1, round));
+      for (const std::uint64_t offset : kPageOffsets) {
+        Task<Status> change =
+            is_mapper ? cache.increment_byte(offset) : cache.get_file().write(offset + 1, content);
+        SHOAL_CO_TRY(co_await change);
+      }
+      co_await sleep_for(cache.get_loop(), generate_jitter(cache.get_loop(), round % 8 == 0 ? 2s : 10ms));
+      if (is_mapper) continue;
+      for (const std::uint64_t offset : kPageOffsets) {
+        SHOAL_CO_ASSIGN(const Bytes actual, co_await cache.get_file().read(offset + 1, 1));
+        if (actual.view() != content.view()) co_return Error{ErrorCode::kIo, "a writeback replaced a write"};
+      }
+      SHOAL_CO_TRY(co_await cache.get_file().append(content));
+    }
+    cache.get_lease().request_end();
+    while (cache.get_lease().get_id() != 0) co_await sleep_for(cache.get_loop(), 10ms);
+    SHOAL_CO_TRY(co_await cache.get_file().sync());
+    cache.close_file();
+    co_return cache.get_writeback_status();
+  };
+  std::vector<Status> results;
+  const auto record_result = [&results](Task<Status> task) -> Task<> { results.push_back(co_await task); };
+  for (int index = 0; index <= kMapperCount; ++index) {
+    const ClientConnection connection = test_bed.connect_client(fmt::format("mapper{}", index));
+    connection.machine.get_process().spawn(
+        record_result(run_rounds(ModelCache::create(connection, inode_id), index > 0)));
+  }
+  simulation.run_for(100ms);
+  move_file_authority(test_bed, inode_id);
+  expect_true(simulation.run_until([&] { return results.size() > kMapperCount; }, 4min),
+              "a client got no pages");
+  for (const Status& result : results) expect_value(result, "using contended pages");
+  for (const std::uint64_t offset : kPageOffsets) {
+    expect_true(
+        read_content(test_bed, inode_id, offset, 2) == std::string{kMapperCount * kRoundCount, kRoundCount},
+        "a store or write at offset {} was lost", offset);
+  }
+  expect_true(read_content(test_bed, inode_id, 3 * kChunkSize, kChunkSize).size() == kRoundCount,
+              "an append was lost or repeated");
+  test_bed.verify_convergence();
+}
+
+// The holder of a modified page is fenced, and its writeback is refused.
+void run_cut_off_mapper(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = create_sparse_file(test_bed);
+  const std::uint64_t offset = kPageOffsets[simulation.get_seed() / 4 % 2];
+  const ClientConnection holder = test_bed.connect_client("holder");
+  ModelCache& cache = ModelCache::create(holder, inode_id);
+  expect_value(simulation.run_task(cache.increment_byte(offset)), "store");
+  simulation.get_network().isolate("holder");
+  holder.machine.get_process().spawn(cache.remove_pages(PageRanges(get_pages(0))));
+  move_file_authority(test_bed, inode_id);
+  write_content(test_bed, *test_bed.get_client().open_file(inode_id), offset, "synced");
+  simulation.get_network().heal();
+  simulation.run_for(30s);
+  expect_true(read_content(test_bed, inode_id, offset, 6) == "synced",
+              "a fenced writeback replaced synced data");
+  expect_code(cache.get_writeback_status(), ErrorCode::kLockExpired, "writeback");
+  expect_value(simulation.run_task(cache.increment_byte(offset)), "store under a new lease");
+  expect_true(read_content(test_bed, inode_id, offset, 6) == "tynced", "a read missed a store");
+  cache.get_lease().request_end();
+  cache.close_file();
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"cut-off-watcher", run_cut_off_watcher},
+                                   {"contended-pages", run_contended_pages},
+                                   {"cut-off-mapper", run_cut_off_mapper}};
+
+}  // namespace
+}  // namespace shoal::simulation
