@@ -72,13 +72,13 @@ Task<Status> try_remove_directory(Transaction& transaction, const Location& loca
   const Status status = co_await transaction.prepare(std::move(remove));
   if (status.code() == ErrorCode::kNeedsTransaction) expectation.entry = get_examined_entry(transaction);
   SHOAL_CO_TRY(status);
-  std::vector<pb::Step> steps;
-  if (session.is_wide(directory_id)) {
-    SHOAL_CO_TRY(co_await prepare_remove_directory(transaction, directory_id));
-  } else {
-    steps.push_back(make_remove_directory(directory_id));
+  if (!session.is_wide(directory_id)) {
+    const Status removed = co_await transaction.commit({make_remove_directory(directory_id)});
+    // The name stays locked, or the next attempt could find another directory there.
+    if (removed.code() != ErrorCode::kDirectoryIsWide) co_return removed;
   }
-  co_return co_await transaction.commit(std::move(steps));
+  SHOAL_CO_TRY(co_await prepare_remove_directory(transaction, directory_id));
+  co_return co_await transaction.commit({});
 }
 
 Task<Status> remove_name(Session& session, Location location, CheckedInode checked_inode_id,

@@ -81,6 +81,7 @@ Task<pb::Outcome> Transaction::send_prepare(pb::Transaction identity, pb::Step s
 Task<Status> Transaction::prepare(pb::Step step, std::vector<Bytes> payloads) {
   if (participant_slots_.empty() && !session_.is_same_set(get_step_slot(step), identity_.decision_slot()))
     SHOAL_CO_TRY(co_await wait_until_reachable(session_.router, identity_.decision_slot()));
+  phase_ = Phase::kPreparing;
   outcome_ = co_await send_prepare(identity_, std::move(step), std::move(payloads));
   co_return to_status(outcome_);
 }

@@ -24,7 +24,7 @@ class Transaction {
   // Lets a set refuse a new inode with kSlotImbalance or kSetImbalance.
   void offer_placement_alternative() { has_placement_alternative_ = true; }
 
-  // Checks `step` and locks what it concerns.
+  // Checks `step` and locks what it concerns. It may follow a refused commit.
   Task<Status> prepare(pb::Step step, std::vector<Bytes> payloads = {});
   // Runs `steps`, which are on one set, and with them every prepared step.
   Task<Status> commit(std::vector<pb::Step> steps, std::vector<Bytes> payloads = {});
