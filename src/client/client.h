@@ -74,7 +74,7 @@ class Client {
   // Resolves a path from the root. Symbolic links are not followed.
   Task<Result<Attributes>> lookup_path(std::string path);
   Task<Result<Attributes>> get_attributes(InodeId inode_id);
-  // Of the result, only the id, mode, uid and gid are current.
+  // Of the result, only the id, mode, uid, gid, ACLs and parent id are current.
   Task<Result<Attributes>> get_permissions(InodeId inode_id);
   // One request per replica set. The result has the order of `inode_ids`, and no value for a missing inode.
   Task<Result<std::vector<std::optional<Attributes>>>> get_many_attributes(std::vector<InodeId> inode_ids);
@@ -97,6 +97,10 @@ class Client {
   // For a FileCache; see client/file_watches.h and client/page_lease.h.
   FileWatches& get_watches();
   std::shared_ptr<PageLease> get_page_lease(InodeId inode_id);
+
+  // For an open file. After a call with false, servers clear setuid and setgid with each of this session's
+  // writes.
+  void set_writer_privilege(InodeId inode_id, bool keeps_privilege_bits);
 
   // See client/file_locks.h. Sends no request.
   std::unique_ptr<FileLocks> open_locks(InodeId inode_id);

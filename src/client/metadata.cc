@@ -16,6 +16,9 @@ Task<Result<pb::Inode>> fetch_inode(Session& session, InodeId inode_id) {
 
 Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const AttributeChanges& changes) {
   co_await session.flush_writes(inode_id);
+  // The earlier writes must not clear a bit that this change sets.
+  if ((changes.permissions.value_or(0) & ~changes.kept_permissions & (S_ISUID | S_ISGID)) != 0)
+    session.unprivileged_writes.erase(inode_id);
   pb::SetRequest request;
   // A change of size recalls this session's write lease too, since its holder tracks the size.
   if (!changes.size) request.set_write_lease_id(session.get_write_lease_id(inode_id));
@@ -47,6 +50,14 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
   if (!changes.size) co_return co_await start();
   const std::shared_ptr<PageLease> lease = get_page_lease(inode_id);
   co_return co_await lease->run_access(get_pages(*changes.size), start, PageLease::Purpose::kTruncation);
+}
+
+void Client::set_writer_privilege(InodeId inode_id, bool keeps_privilege_bits) {
+  if (keeps_privilege_bits) {
+    session_->unprivileged_writes.erase(inode_id);
+  } else {
+    session_->unprivileged_writes.insert(inode_id);
+  }
 }
 
 Task<Result<std::string>> Client::read_symlink(InodeId inode_id) {

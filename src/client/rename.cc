@@ -119,6 +119,7 @@ class Rename {
       SHOAL_CO_TRY(co_await hold_ancestors(transaction, directory_id));
       pb::Step set_parent;
       set_parent.mutable_set_parent()->set_directory_id(directory_id);
+      set_parent.mutable_set_parent()->set_recalls_permissions(true);
       set_parent.mutable_set_parent()->set_parent_id(destination_.directory_id);
       SHOAL_CO_TRY(co_await transaction.prepare(std::move(set_parent)));
     }

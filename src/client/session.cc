@@ -34,6 +34,10 @@ Session::Session(Transport& transport, RouterOptions options)
 }
 
 Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+  // The data epoch fences the write of a later chunk, whose content is too large to send twice.
+  if (!request.has_write_chunk()) request.mutable_deadline();
+  request.set_clears_privilege_bits(!request.has_set_attributes() &&
+                                    unprivileged_writes.contains(find_written_inode(request)));
   request.set_holds_file_locks(locked_inodes.contains(find_written_inode(request)));
   if (const auto lease = page_leases.find(find_written_inode(request)); lease != page_leases.end())
     request.set_page_lease_id(lease->second.lock()->get_id());
@@ -97,6 +101,7 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
   if (attributes.directory().has_subdirectory_count())
     result.subdirectory_count = attributes.directory().subdirectory_count();
   if (attributes.directory().spread() != pb::SPREAD_WIDE) return result;
+  result.is_wide = true;
   if (const DirectoryChange change = wide_directories_[result.inode_id];
       change.timestamp > attributes.directory().modified_at()) {
     result.modification_time = change.file_time;
@@ -170,7 +175,9 @@ void Session::add_handle(InodeId inode_id) {
 }
 
 void Session::remove_handle(InodeId inode_id) {
-  if (--handle_counts_[inode_id] == 0) handle_counts_.erase(inode_id);
+  if (--handle_counts_[inode_id] != 0) return;
+  handle_counts_.erase(inode_id);
+  unprivileged_writes.erase(inode_id);
 }
 
 Task<> Session::renew_handles() {

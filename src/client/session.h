@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <vector>
@@ -77,6 +78,7 @@ class Session {
   PlacementRefusals placement_refusals{router};
   // The files on which the session has advisory locks. A set refuses writes to them once those have expired.
   absl::btree_set<InodeId> locked_inodes;
+  absl::flat_hash_set<InodeId> unprivileged_writes;  // See Client::set_writer_privilege.
   LeaseCache leases;
   ContentCache content;
   absl::flat_hash_map<InodeId, std::weak_ptr<BufferedWriter>> writers;

@@ -186,6 +186,7 @@ Task<> Rebalancer::run_operation(SetId set_id, Operation operation) {
 Task<bool> Rebalancer::initialize_set(SetId set_id) {
   pb::SetRequest request;
   pb::InitializeSet& initialize = *request.mutable_initialize_set();
+  initialize.set_counts_subdirectories(true);
   *initialize.mutable_options() = configuration_.get_volume().options();
   configuration_.get_layout().get_slot_map().visit(
       get_owned_slots(set_id), [&](Interval slots, const SlotOwner& owner) {

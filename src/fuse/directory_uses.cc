@@ -14,6 +14,7 @@ namespace shoal {
 namespace {
 
 using std::filesystem::path;
+using FileId = std::pair<dev_t, ino_t>;
 
 // The path of a mount point does not resolve while one of its directories is being moved.
 constexpr Duration kMountRetention = 2s;
@@ -31,7 +32,7 @@ struct ProcessUses {
 };
 
 // Sends no request to any file system. Returns a device of 0 on failure.
-std::pair<dev_t, ino_t> get_file_id(const path& file_path) {
+FileId get_file_id(const path& file_path) {
   struct statx status = {};
   if (::statx(AT_FDCWD, file_path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return {};
   return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
@@ -40,7 +41,8 @@ std::pair<dev_t, ino_t> get_file_id(const path& file_path) {
 ProcessUses scan_processes(const path& mount_point) {
   ProcessUses uses;
   const dev_t device = get_file_id(mount_point).first;
-  absl::flat_hash_set<ino_t> mount_namespaces;
+  // A process sees only the mounts of its namespace that are below its root.
+  absl::flat_hash_set<std::pair<FileId, FileId>> views;
   std::error_code error;
   for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
        process.increment(error)) {
@@ -48,7 +50,8 @@ ProcessUses scan_processes(const path& mount_point) {
     const auto [directory_device, inode_id] = get_file_id(process->path() / "cwd");
     if (directory_device == 0) continue;
     if (directory_device == device) uses.working_directories.push_back(inode_id);
-    if (!mount_namespaces.insert(get_file_id(process->path() / "ns/mnt").second).second) continue;
+    if (!views.emplace(get_file_id(process->path() / "ns/mnt"), get_file_id(process->path() / "root")).second)
+      continue;
     std::ifstream mounts(process->path() / "mountinfo");
     std::ranges::move(parse_mount_points(mounts, device), std::back_inserter(uses.mount_points));
   }

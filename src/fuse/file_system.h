@@ -153,6 +153,9 @@ class FileSystem {
 
   Task<Result<Resolved>> resolve_name(const Caller& caller, const NodeLocation& location);
   Task<Status> look_up_for_own_thread(Request& request, NodeLocation location);
+  // Returns a busy directory's last attributes if the request is a permission check, and they are good for
+  // one.
+  Task<std::optional<Attributes>> find_attributes_for_check(const Request& request, NodeId node_id);
   // As Client::get_attributes, after moving the dentry of a directory whose parent has changed.
   Task<Result<Attributes>> fetch_attributes(Request& request, NodeId node_id);
   // Counts a lookup of an inode that the caller has just created, and returns its node.
@@ -191,6 +194,7 @@ class FileSystem {
   LookupHistory lookup_history_;
   PermissionInstaller permissions_;
   DirectoryMover mover_;
+  GenerationCache<NodeId, MonotonicTime> directory_change_times_{1024};  // When a change was last seen.
   FileTable files_;
   FileCreations creations_;
   absl::flat_hash_map<NodeLocation, NodeId> retracted_creations_;

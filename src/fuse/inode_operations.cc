@@ -5,6 +5,9 @@
 namespace shoal {
 namespace {
 
+// For this long after a change, servers do not lease the times of a narrow directory.
+constexpr Duration kBusyPeriod = 1s;
+
 void reply_attributes(Request& request, const Attributes& attributes) {
   const struct stat status = to_stat(attributes);
   request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
@@ -22,10 +25,30 @@ Result<Attributes> FileSystem::map_missing_node(NodeId node_id, Result<Attribute
   return *attributes;
 }
 
+Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Request& request,
+                                                                      NodeId node_id) {
+  const MonotonicTime* change_time = directory_change_times_.find(node_id);
+  if (change_time == nullptr || loop_.now() - *change_time >= kBusyPeriod) co_return std::nullopt;
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 0s);
+  if (!call || !call->only_checks_permissions()) co_return std::nullopt;
+  const Result<Attributes> current = co_await get_permissions(node_id);
+  std::optional<Attributes> last = nodes_.find_attributes(node_id);
+  if (!current || !last || PermissionBits::extract(*current) != PermissionBits::extract(*last) ||
+      current->parent_id != nodes_.get_parent_inode_id(node_id)) {
+    co_return std::nullopt;
+  }
+  co_return last;
+}
+
 Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId node_id) {
+  const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
+  if (sufficient) co_return *sufficient;
   while (true) {
     SHOAL_CO_ASSIGN(const Attributes attributes,
                     map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id))));
+    const std::optional<Attributes> last = nodes_.find_attributes(node_id);
+    if (last && !attributes.is_wide && last->change_time != attributes.change_time)
+      directory_change_times_[node_id] = loop_.now();
     if (!S_ISDIR(attributes.mode) || attributes.link_count == 0 ||
         attributes.parent_id == nodes_.get_parent_inode_id(node_id)) {
       co_return attributes;
@@ -41,7 +64,7 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   }
 }
 
-// Sent for stat and before every permission check, and nothing tells the two apart.
+// Sent for stat and before every permission check, and the request does not tell which.
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
 Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   if ((node_id & kAliasBit) != 0) co_return ErrorCode::kStaleHandle;

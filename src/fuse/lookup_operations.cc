@@ -33,7 +33,13 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     co_return resolved.error();
   }
 
-  const Attributes& attributes = resolved->attributes;
+  Attributes attributes = resolved->attributes;
+  // A lease on a directory's permissions can be older than the times that the kernel already has.
+  if (const std::optional<Attributes> last = nodes_.find_attributes(revalidated_id);
+      !resolved->is_complete && last && last->inode_id == inode_id &&
+      PermissionBits::extract(*last) == PermissionBits::extract(attributes)) {
+    attributes = *last;
+  }
   NodeId node_id = inode_id | kAliasBit;
   if (!needs_alias && S_ISDIR(attributes.mode)) {
     node_id = co_await mover_.add_directory(location, attributes, thread.thread_id);

@@ -128,7 +128,9 @@ void NodeTable::set_location(NodeId node_id, const NodeLocation& location) {
     directory->second.location = location;
   }
   directories_by_location_[location] = node_id;
-  nodes_by_inode_[directory->second.attributes.inode_id] = node_id;
+  // A node with a private name (node_paths.h) does not replace the one that lookups find.
+  if (location.name.size() <= kMaxNameLength)
+    nodes_by_inode_[directory->second.attributes.inode_id] = node_id;
 }
 
 // The kernel marks the node as dead, even if another mount had just exchanged the directory of that name.

@@ -20,6 +20,15 @@ bool SystemCall::is_write() const {
   return is_io_uring_worker || std::ranges::find(kNumbers, number) != kNumbers.end();
 }
 
+bool SystemCall::only_checks_permissions() const {
+  constexpr auto kNumbers = std::to_array<long>({
+#ifdef SYS_open
+      SYS_open, SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename, SYS_renameat, SYS_link, SYS_symlink, SYS_access,
+#endif
+      SYS_openat, SYS_mkdirat, SYS_unlinkat, SYS_renameat2, SYS_linkat, SYS_symlinkat, SYS_faccessat});
+  return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
+}
+
 std::optional<SystemCall> parse_system_call(std::istream& text) {
   // The call's number in decimal, then its arguments and the stack pointer in hexadecimal.
   SystemCall call;

@@ -22,6 +22,8 @@ struct SystemCall {
   [[nodiscard]] bool is_appending_write() const;
   // True for the calls that write, or submit writes.
   [[nodiscard]] bool is_write() const;
+  // True for the frequent calls that resolve paths and return no attributes.
+  [[nodiscard]] bool only_checks_permissions() const;
 };
 
 // `text` is the content of /proc/ID/syscall.

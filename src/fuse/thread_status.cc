@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "common/units.h"
+#include "fuse/system_call.h"
 #include "runtime/whole_file.h"
 
 namespace shoal {
@@ -57,14 +58,10 @@ CreatingCall find_creating_call(pid_t thread_id) {
 }
 
 CreatingCall parse_creating_call(std::istream& text) {
-  // The call's number in decimal, then its arguments and the stack pointer in hexadecimal.
-  long number = 0;
-  std::array<std::uint64_t, 6> arguments{};
-  std::uint64_t stack_pointer = 0;
-  text >> number >> std::hex;
-  for (std::uint64_t& argument : arguments) text >> argument;
-  // A worker of io_uring has no stack pointer, and shows the last call of the thread that started it.
-  if (!(text >> stack_pointer) || stack_pointer == 0) return {};
+  const std::optional<SystemCall> call = parse_system_call(text);
+  if (!call || call->is_io_uring_worker) return {};
+  const long number = call->number;
+  const auto& arguments = call->arguments;
   std::uint64_t flags = number == SYS_openat ? arguments[2] : 0;
 #ifdef SYS_open
   // An architecture has all three of these calls or none.

@@ -86,9 +86,10 @@ pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
   return inode;
 }
 
-void create_root_directory(SetState& state) {
+void create_root_directory(SetState& state, bool counts_subdirectories) {
   pb::NewInode root;
   root.set_mode(S_IFDIR | 0755);
+  root.set_counts_subdirectories(counts_subdirectories);
   root.set_uid(state.get_identity().options().root_uid());
   root.set_gid(state.get_identity().options().root_gid());
   put_inode(state, make_inode(state, kRootInodeId, kRootInodeId, root, state.get_clock()));

@@ -23,7 +23,7 @@ void update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::
 // Returns an inode with one link. It is not saved.
 pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
                      const pb::NewInode& new_inode, Timestamp timestamp);
-void create_root_directory(SetState& state);
+void create_root_directory(SetState& state, bool counts_subdirectories);
 
 // These ignore a `timestamp` before that of the last change, as the resolution of a transaction may have.
 void update_change_time(const SetState& state, pb::Attributes& attributes, Timestamp timestamp);

@@ -91,9 +91,9 @@ absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
     if (step->has_add_link() || step->has_drop_link()) {
       access = {.inode_id = step->has_add_link() ? step->add_link() : step->drop_link(),
                 .changes_attributes = true};
-    } else if (step->has_remove_directory()) {
+    } else if (step->has_remove_directory() || step->set_parent().recalls_permissions()) {
       access = {
-          .inode_id = step->remove_directory(), .changes_attributes = true, .changes_permissions = true};
+          .inode_id = find_changed_directory(*step), .changes_attributes = true, .changes_permissions = true};
     } else if (step->has_remove_entry() || step->insert_entry().replace()) {
       std::string key = make_entry_key(*find_entry_name(*step));
       if (state.leases.find(key) != nullptr) keys.push_back(std::move(key));

@@ -69,7 +69,7 @@ void SetState::initialize(const pb::InitializeSet& request) {
   }
   counters_.set_last_id(kRootInodeId);
   save_identity();
-  if (owns(get_slot(kRootInodeId))) create_root_directory(*this);
+  if (owns(get_slot(kRootInodeId))) create_root_directory(*this, request.counts_subdirectories());
 }
 
 void SetState::start_command(const pb::SetCommand& command) { advance_clock(counters_, command); }

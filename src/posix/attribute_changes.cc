@@ -41,6 +41,7 @@ Task<Result<Attributes>> change_attributes(Client& client, const Caller& caller,
 }
 
 Task<Status> clear_privilege_bits(Client& client, const Caller& caller, Attributes& inode) {
+  client.set_writer_privilege(inode.inode_id, caller.may_keep_privilege_bits());
   const std::uint32_t cleared_bits = get_bits_cleared_by_write(caller, inode);
   if (cleared_bits == 0) co_return {};
   const AttributeChanges changes{.permissions = 0, .kept_permissions = ALLPERMS & ~cleared_bits};

@@ -33,6 +33,12 @@ bool is_independent(const pb::SetRequest& request) {
   return request.write_lease_id() != 0 || request.has_write_chunk() || request.has_import_batch();
 }
 
+// Such a refusal is no sign of overload.
+bool has_other_leaders_deadline(const pb::SetRequest& request, const pb::SetResponse& response) {
+  return request.has_deadline() && response.has_leader_time() &&
+         request.deadline().leader_id() != response.leader_time().leader_id();
+}
+
 }  // namespace
 
 SetReply make_reply(const Status& status) {
@@ -100,6 +106,9 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
     if (!address_request(request)) co_return make_reply(ErrorCode::kStaleLayout);
     if (has_only_bound_copies) request.set_leader_token(leader_tokens_[request.set_id()]);
     has_only_bound_copies = request.leader_token() != 0;
+    if (request.has_deadline())
+      leader_clocks_.convert_time(request.set_id(), start_time + options_.request_timeout,
+                                  *request.mutable_deadline());
 
     SetReply reply;
     ++statistics_.request_count;
@@ -110,6 +119,8 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
                                       remaining_time, reply.response, reply.payloads);
     observe_clock(reply.response.clock());
     leader_tokens_[request.set_id()] = reply.response.leader_token();
+    if (reply.response.has_leader_time())
+      leader_clocks_.record_reply(request.set_id(), reply.response.leader_time(), loop_.now());
     switch (delivery ? reply.get_code() : delivery.code()) {
       case ErrorCode::kTimeout:
         attempt_timeout = std::min(attempt_timeout * 2, kMaxAttemptTimeout);
@@ -124,6 +135,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
         ++statistics_.stale_layout_count;
         break;
       case ErrorCode::kUnavailable:
+        if (has_other_leaders_deadline(request, reply.response)) continue;
         break;
       case ErrorCode::kRetryExpired:
         // Within the retention period, the absence of a record proves that no attempt took effect.

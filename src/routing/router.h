@@ -13,6 +13,7 @@
 #include "layout/protocol_limits.h"
 #include "layout/volume_layout.h"
 #include "proto/set_service.pb.h"
+#include "routing/leader_clocks.h"
 #include "routing/leader_locator.h"
 #include "rpc/transport.h"
 #include "runtime/task.h"
@@ -53,7 +54,8 @@ class Router {
   // Every reply is merged into `layout`.
   Router(Transport& transport, VolumeLayout& layout, RouterOptions options);
 
-  // The reply's code is kTimeout if there was no final reply in time.
+  // The reply's code is kTimeout if there was no final reply in time. If the request has a deadline, the
+  // router sets it to that time.
   Task<SetReply> call_slot(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
   // The code is kNotFound if the set has been removed.
   Task<SetReply> call_set(SetId set_id, pb::SetRequest request, std::vector<Bytes> payloads = {});
@@ -119,6 +121,7 @@ class Router {
   Timestamp clock_ = 0;
   std::uint64_t session_id_ = 0;
   absl::flat_hash_map<SetId, std::uint64_t> leader_tokens_;  // Of each set's last reply.
+  LeaderClocks leader_clocks_;
   LeaderLocator locator_;
 };
 

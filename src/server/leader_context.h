@@ -7,6 +7,7 @@
 #include "routing/retry_lanes.h"
 #include "routing/router.h"
 #include "runtime/async.h"
+#include "server/request_deadlines.h"
 #include "server/set_state_machine.h"
 
 namespace shoal {
@@ -39,6 +40,7 @@ struct LeaderContext {
   VolumeLayout& layout;
   Router router;
   Notifier command_applied;
+  RequestDeadlines deadlines{loop};
   RetryLanes retry_lanes{loop.generate_random()};
 };
 

@@ -85,11 +85,16 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
       command.set_refusal_code(static_cast<std::uint32_t>(status.code()));
       payloads.clear();
     }
+    if (const Status timely = context_.deadlines.check_deadline(request); !timely)
+      co_return set_refusal(response, timely);
     const std::uint64_t leader_token = request.leader_token();
     request.clear_leader_token();  // The log does not need it.
     Future<Result<std::any>> result = context_.start_proposal(command, payloads, urgency);
     request.set_leader_token(leader_token);
-    LeaderContext::take_response(co_await result, response);
+    {
+      const RequestDeadlines::Proposal pending(context_.deadlines, request);
+      LeaderContext::take_response(co_await result, response);
+    }
     const ErrorCode code = get_error_code(response.outcome());
     if (code == ErrorCode::kFragmented) {
       join_chunk_queue(request, payloads, true, chunk_ticket);

@@ -74,6 +74,8 @@ Task<Status> RequestGate::admit(const pb::SetRequest& request, bool is_read, Rec
   if (ticket == nullptr) ticket = &own_ticket;
   std::optional<MonotonicTime> start_time;
   while (true) {
+    while (is_read && context_.deadlines.has_overdue_proposal())
+      co_await sleep_for(context_.loop, kYieldDelay);
     if (is_read && !context_.log.has_leader_lease()) {
       ticket->leave_queue();
       SHOAL_CO_TRY(co_await context_.log.confirm_leadership());

@@ -38,6 +38,7 @@ class SetLeader {
   void resume_lease_grants() { leases_.resume_grants(); }
 
   [[nodiscard]] std::uint64_t get_leader_token() const { return proposer_.get_leader_token(); }
+  [[nodiscard]] const RequestDeadlines& get_deadlines() const { return context_.deadlines; }
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return move_sender_.get_exported_bytes(); }
 
  private:

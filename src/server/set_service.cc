@@ -177,7 +177,7 @@ class ReplicaSetService final : public SetService {
     if (request.has_read_blobs()) return {};
     if (!leader_) return ErrorCode::kNotLeader;
     if (!machine_.get_state().is_initialized() && request.has_import_batch()) return ErrorCode::kUnavailable;
-    return {};
+    return leader_->get_deadlines().check_deadline(request);
   }
 
   void send_refusal(ReplyContext& context, const pb::SetRequest& request, const Status& status) {
@@ -208,6 +208,7 @@ class ReplicaSetService final : public SetService {
   void send_reply(ReplyContext& context, SetReply& reply) {
     pb::SetResponse& response = reply.response;
     if (leader_) response.set_leader_token(leader_->get_leader_token());
+    if (leader_) *response.mutable_leader_time() = leader_->get_deadlines().get_time();
     response.set_clock(machine_.get_state().get_clock());
     if (reply.get_code() == ErrorCode::kStaleLayout) {
       ++stale_layout_count_;

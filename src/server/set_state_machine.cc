@@ -9,6 +9,7 @@
 #include "namespace/inodes.h"
 #include "namespace/leases.h"
 #include "namespace/page_leases.h"
+#include "namespace/privilege_bits.h"
 #include "namespace/replacements.h"
 #include "namespace/retry_records.h"
 #include "namespace/silences.h"
@@ -40,6 +41,7 @@ void SetStateMachine::apply(const pb::SetCommand& command, std::span<const std::
     const std::uint32_t payload_size = payload_sizes.empty() ? 0 : payload_sizes.front();
     run_once(state_, request, outcome, [&] {
       const Status status = apply_mutation(command, payload_size, outcome);
+      if (status) clear_privilege_bits(state_, request, outcome);
       if (status && command.grants_write_lease()) grant_write_lease(state_, request.session_id(), outcome);
       return status;
     });

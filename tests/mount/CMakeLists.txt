@@ -1,5 +1,5 @@
 # Tests that make system calls on two mounts of a real cluster. They are skipped without /dev/fuse.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(mount_test ${sources})
-target_link_libraries(mount_test PRIVATE shoal_cluster_fixture shoal_warnings GTest::gmock_main)
+target_link_libraries(mount_test PRIVATE shoal_cluster_fixture shoal_posix shoal_warnings GTest::gmock_main)
 gtest_discover_tests(mount_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES PROCESSORS 2)

@@ -1,51 +1,38 @@
-// The mount applies the permission rules to each kind of request. tests/unit/client covers the rules.
+// The permission rules hold for each kind of request and of caller.
 #include <fmt/format.h>
+#include <linux/capability.h>
+#include <sched.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
 #include <sys/xattr.h>
 
-#include "mount/mount_test.h"
+#include <array>
+#include <thread>
+
+#include "mount/permissions_test.h"
 
 namespace shoal::mount_test {
 namespace {
 
-constexpr gid_t kSharedGroupId = 3000;
-const User kOwner{1001, 1001, {}};
-const User kMember{1002, 1002, {7, kSharedGroupId}};
-const User kOther{1003, 1003, {}};
+long set_capabilities(std::uint32_t capabilities) {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, 2> sets{{{capabilities, capabilities, 0}, {}}};
+  return ::syscall(SYS_capset, &header, sets.data());
+}
 
-class PermissionsTest : public MountTest {
- protected:
-  void SetUp() override {
-    MountTest::SetUp();
-    if (IsSkipped() || HasFatalFailure()) return;
-    if (::geteuid() != 0) GTEST_SKIP() << "changing the user id requires root";
-    directory_ = open_file(second_, O_PATH);
-  }
-
-  void TearDown() override {
-    directory_ = FileDescriptor();
-    MountTest::TearDown();
-  }
-
-  // Changes are made on the first mount, and tried on the second.
-  void create_inode(const std::string& name, mode_t mode) {
-    const path inode_path = first_ / name;
-    ASSERT_EQ(S_ISDIR(mode) ? ::mkdir(inode_path.c_str(), 0) : ::mknod(inode_path.c_str(), S_IFREG, 0), 0);
-    ASSERT_EQ(::chown(inode_path.c_str(), kOwner.uid, kSharedGroupId), 0);
-    ASSERT_EQ(::chmod(inode_path.c_str(), mode & ALLPERMS), 0);
-  }
-
-  // The test directory is the working directory, so the permissions of its ancestors do not matter.
-  int call_as(const User& user, const std::function<long()>& system_call) {
-    return call_as_user(user, [&] { return ::fchdir(directory_.get()) == 0 ? system_call() : -1; });
-  }
-
-  int open_as(const User& user, const char* name, int flags) {
-    return call_as(user, [&] { return ::open(name, flags, 0444); });
-  }
-
-  FileDescriptor directory_;
-};
+// Makes the calling user root of a new user namespace.
+bool enter_user_namespace() {
+  const std::array<std::pair<const char*, std::string>, 3> settings{
+      {{"/proc/self/setgroups", "deny"},
+       {"/proc/self/uid_map", fmt::format("0 {} 1", ::getuid())},
+       {"/proc/self/gid_map", fmt::format("0 {} 1", ::getgid())}}};
+  return ::prctl(PR_SET_DUMPABLE, 1) == 0 && ::unshare(CLONE_NEWUSER) == 0 &&
+         std::ranges::all_of(settings, [](const auto& setting) {
+           return ::write(::open(setting.first, O_WRONLY), setting.second.data(), setting.second.size()) > 0;
+         });
+}
 
 TEST_F(PermissionsTest, OpenUsesOwnerGroupAndOtherBits) {
   create_inode("file", 0640);
@@ -116,6 +103,100 @@ TEST_F(PermissionsTest, WriteClearsSetuid) {
   create_inode("program", 06777);
   ASSERT_EQ(call_as(kOther, [] { return ::write(::open("program", O_WRONLY), "a", 1); }), 0);
   EXPECT_EQ(get_status(first_ / "program").st_mode, S_IFREG | 0777);
+}
+
+TEST_F(PermissionsTest, WriteClearsTheSetuidBitThatAnotherMountSetAfterTheOpen) {
+  create_inode("program", 0777);
+  const FileDescriptor file = open_file(second_ / "program", O_WRONLY);
+  for (const off_t offset : {0, 3 << 20}) {
+    ASSERT_EQ(::chmod((first_ / "program").c_str(), 06777), 0);
+    ASSERT_EQ(call_as(kOther, [&] { return ::pwrite(file.get(), "a", 1, offset); }), 0);
+    EXPECT_EQ(get_status(first_ / "program").st_mode, S_IFREG | 0777) << offset;
+  }
+  ASSERT_EQ(::chmod((first_ / "program").c_str(), 06777), 0);
+  write_at(file, 0, "root");
+  EXPECT_EQ(get_status(first_ / "program").st_mode, S_IFREG | 06777);
+}
+
+TEST_F(PermissionsTest, SetuidThatFollowsBufferedWritesStays) {
+  create_inode("program", 0755);
+  const auto install_program = [] {
+    const int file = ::open("program", O_WRONLY);
+    for (int index = 0; index < 4; ++index) std::ignore = ::write(file, "a", 1);
+    return ::fchmod(file, 04755) == 0 ? ::close(file) : -1;
+  };
+  ASSERT_EQ(call_as(kOwner, install_program), 0);
+  EXPECT_EQ(get_status(first_ / "program").st_mode, S_IFREG | 04755);
+}
+
+TEST_F(PermissionsTest, ModeOfAFifoOrSocketApplies) {
+  create_inode("fifo", S_IFIFO | 0660);
+  create_inode("socket", S_IFSOCK | 0660);
+  EXPECT_EQ(open_as(kMember, "fifo", O_RDWR), 0);
+  EXPECT_EQ(open_as(kOther, "fifo", O_RDWR), EACCES);
+  const auto connect_socket = [] {
+    const sockaddr_un address{AF_UNIX, "socket"};
+    return ::connect(::socket(AF_UNIX, SOCK_STREAM, 0), reinterpret_cast<const sockaddr*>(&address),
+                     sizeof(address));
+  };
+  EXPECT_EQ(call_as(kMember, connect_socket), ECONNREFUSED);
+  EXPECT_EQ(call_as(kOther, connect_socket), EACCES);
+}
+
+TEST_F(PermissionsTest, CapabilitiesDecideAndNotTheUserId) {
+  create_inode("file", 0600);
+  const auto open_with = [](uid_t uid, std::uint32_t capabilities) {
+    if (::prctl(PR_SET_KEEPCAPS, 1) != 0 || ::setuid(uid) != 0 || set_capabilities(capabilities) != 0)
+      std::abort();
+    return ::open("file", O_RDWR);
+  };
+  EXPECT_EQ(call_as({}, [&] { return open_with(0, 0); }), EACCES);
+  EXPECT_EQ(call_as({}, [&] { return open_with(kOther.uid, 1U << CAP_DAC_OVERRIDE); }), 0);
+  create_inode("program", 04777);
+  ASSERT_EQ(call_as({}, [] { return set_capabilities(0) == 0 ? ::truncate("program", 1) : -1; }), 0);
+  EXPECT_EQ(get_status(first_ / "program").st_mode, S_IFREG | 0777);
+}
+
+TEST_F(PermissionsTest, RootOfAUserNamespaceOverridesOnlyTheModesOfMappedOwners) {
+  if (call_as(kOther, [] { return enter_user_namespace() ? 0 : -1; }) != 0)
+    GTEST_SKIP() << "the test requires unprivileged user namespaces";
+  create_inode("mapped", S_IFDIR | 0555);
+  create_inode("unmapped", S_IFDIR | 0555);
+  ASSERT_EQ(::chown((first_ / "mapped").c_str(), kOther.uid, kOther.gid), 0);
+  EXPECT_EQ(call_as(kOther, [] { return enter_user_namespace() ? ::creat("mapped/file", 0) : -1; }), 0);
+  EXPECT_EQ(call_as(kOther, [] { return enter_user_namespace() ? ::creat("unmapped/file", 0) : -1; }),
+            EACCES);
+}
+
+TEST_F(PermissionsTest, ProtectionSettingsOfTheHostApply) {
+  create_inode("sticky", S_IFDIR | 01777);
+  ASSERT_EQ(open_as(kMember, "sticky/file", O_CREAT), 0);
+  ASSERT_EQ(call_as(kMember, [] { return ::symlink("file", "sticky/link"); }), 0);
+  const auto get_expected_errno = [](const char* setting) {
+    return read_file(path("/proc/sys/fs") / setting) == "0\n" ? 0 : EACCES;
+  };
+  EXPECT_EQ(open_as(kOther, "sticky/link", O_RDONLY), get_expected_errno("protected_symlinks"));
+  EXPECT_EQ(open_as(kOther, "sticky/file", O_CREAT), get_expected_errno("protected_regular"));
+}
+
+TEST_F(PermissionsTest, MountInItsOwnPidNamespaceAppliesSupplementaryGroups) {
+  for (const char* name : {"shared", "shared/source", "shared/destination"})
+    create_inode(name, S_IFDIR | 0770);
+  const path mount_point = mount_directory_.get_path() / "isolated";
+  std::filesystem::create_directory(mount_point);
+  ChildProcess namespace_owner([&] {
+    if (::unshare(CLONE_NEWPID) != 0) std::abort();
+    return ChildProcess([&] { return run_mount(mount_point, {"--foreground", "--allow-other"}).exit_code; })
+        .wait_for_exit();
+  });
+  for (int poll_index = 0; poll_index < 6000 && !is_mounted(mount_point); ++poll_index)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  directory_ = open_file(mount_point, O_PATH);
+  EXPECT_EQ(open_as(kMember, "shared/file", O_CREAT), 0);
+  EXPECT_EQ(call_as(kMember, [] { return ::rename("shared/source", "shared/destination/moved"); }), 0);
+  EXPECT_EQ(open_as(kOther, "shared/file", O_RDONLY), EACCES);
+  directory_ = FileDescriptor();
+  unmount(mount_point);
 }
 
 }  // namespace

@@ -1,0 +1,37 @@
+// Converts a time on this process's clock to one on a leader's, from the times in that leader's replies.
+// See server/request_deadlines.h.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/units.h"
+#include "layout/placement.h"
+#include "proto/set_service.pb.h"
+
+namespace shoal {
+
+class LeaderClocks {
+ public:
+  void record_reply(SetId set_id, const pb::LeaderTime& time, MonotonicTime received_at) {
+    samples_[set_id] = {time.leader_id(), Duration(time.time_ns()), received_at};
+  }
+
+  // Sets `result` to a time that the leader's clock reaches no later than this process's reaches `time`.
+  void convert_time(SetId set_id, MonotonicTime time, pb::LeaderTime& result) {
+    const Sample& sample = samples_[set_id];
+    const Duration min_elapsed = (time - sample.received_at) / 100 * (100 - 2 * kMaxClockRateErrorPercent);
+    result.set_leader_id(sample.leader_id);
+    result.set_time_ns((sample.leader_time + min_elapsed).count());
+  }
+
+ private:
+  struct Sample {
+    std::uint64_t leader_id = 0;
+    Duration leader_time{};
+    MonotonicTime received_at;
+  };
+
+  absl::flat_hash_map<SetId, Sample> samples_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,194 @@
+// The first mount uses directories that the second renames.
+#include <sys/mount.h>
+
+#include <csignal>
+#include <thread>
+
+#include "mount/mount_test.h"
+
+namespace shoal::mount_test {
+namespace {
+
+using std::filesystem::create_directories;
+using std::filesystem::current_path;
+
+class DirectoryMoveTest : public MountTest {
+ protected:
+  void SetUp() override {
+    MountTest::SetUp();
+    if (IsSkipped() || HasFatalFailure()) return;
+    for (const char* name : {"queued", "running"}) {
+      create_directories(first_ / name);
+      write_file(first_ / name / "settings", name);
+    }
+    create_directories(first_ / "queued/job/output");
+  }
+
+  void TearDown() override {
+    current_path(initial_directory_);
+    MountTest::TearDown();
+  }
+
+  void rename_remotely(const path& source, const path& destination) {
+    ASSERT_EQ(get_errno(::rename((second_ / source).c_str(), (second_ / destination).c_str())), 0);
+  }
+
+  // Restarted servers have no watches, so the first mount gets no announcement.
+  void run_unannounced(const std::function<void()>& change) {
+    ::kill(get_mount_process(first_), SIGSTOP);
+    EXPECT_THAT(run_shoal({"cluster", "down", cluster_.get_path()}), Succeeds());
+    EXPECT_THAT(cluster_.start({}), Succeeds());
+    change();
+    ::kill(get_mount_process(first_), SIGCONT);
+  }
+
+  // Returns false if the process may not mount.
+  [[nodiscard]] bool bind_output() const {
+    const path source = mount_directory_.get_path() / "results";
+    create_directories(source);
+    write_file(source / "marker", "bound");
+    return ::mount(source.c_str(), (first_ / "queued/job/output").c_str(), nullptr, MS_BIND, nullptr) == 0;
+  }
+
+  static std::string read_at(const FileDescriptor& directory, const char* name) {
+    return read_content(FileDescriptor(::openat(directory.get(), name, O_RDONLY)));
+  }
+
+ private:
+  path initial_directory_ = current_path();
+};
+
+TEST_F(DirectoryMoveTest, WorkingDirectoryFollows) {
+  current_path(first_ / "queued/job");
+  rename_remotely("queued/job", "running/job");
+  EXPECT_EQ(current_path(), first_ / "running/job");
+  EXPECT_EQ(read_file("../settings"), "running");
+  rename_remotely("running/job", "running/job.done");
+  rename_remotely("running", "queued/nested");
+  EXPECT_EQ(current_path(), first_ / "queued/nested/job.done");
+  EXPECT_EQ(read_file("../../settings"), "queued");
+}
+
+TEST_F(DirectoryMoveTest, FormerAncestorCanBeMovedIntoTheWorkingDirectory) {
+  current_path(first_ / "queued/job");
+  rename_remotely("queued/job", "job");
+  EXPECT_EQ(get_errno(::rename((first_ / "queued").c_str(), "former")), 0);
+  EXPECT_EQ(read_file(second_ / "job/former/settings"), "queued");
+}
+
+TEST_F(DirectoryMoveTest, ParentIsRightAfterTheMountWasStopped) {
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  run_unannounced([&] {
+    create_directories(second_ / "new/parent");
+    write_file(second_ / "new/parent/settings", "new");
+    rename_remotely("queued/job", "new/parent/renamed");
+  });
+  EXPECT_EQ(read_at(job, "../settings"), "new");
+  EXPECT_EQ(get_errno(::unlinkat(job.get(), "../settings", 0)), 0);
+  EXPECT_EQ(read_file(second_ / "queued/settings"), "queued");
+  ASSERT_EQ(::fchdir(job.get()), 0);
+  EXPECT_EQ(current_path(), first_ / "new/parent/renamed");
+}
+
+TEST_F(DirectoryMoveTest, DescriptorsFollowWhenParentAndChildChangePlaces) {
+  const FileDescriptor queued = open_file(first_ / "queued", O_PATH);
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  rename_remotely("queued/job", "running/job");
+  rename_remotely("queued", "running/job/queued");
+  EXPECT_EQ(read_at(queued, "../../settings"), "running");
+  EXPECT_EQ(read_at(job, "queued/../../settings"), "running");
+}
+
+TEST_F(DirectoryMoveTest, DescriptorFollowsWithoutDisturbingALaterWorkingDirectory) {
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  rename_remotely("queued/job", "running/job");
+  current_path(first_ / "running/job");
+  EXPECT_EQ(read_at(job, "../settings"), "running");
+  EXPECT_EQ(current_path(), first_ / "running/job");
+  rename_remotely("running/job", "queued/job");
+  EXPECT_EQ(current_path(), first_ / "queued/job");
+  EXPECT_EQ(read_at(job, "../settings"), "queued");
+}
+
+TEST_F(DirectoryMoveTest, BindMountSurvivesWhileThreadsPollBothNames) {
+  if (!bind_output()) GTEST_SKIP() << "a bind mount requires root";
+  current_path(first_ / "queued/job");
+  std::vector<std::jthread> pollers;
+  for (const char* name : {"queued/job", "running/job"}) {
+    pollers.emplace_back([polled_path = first_ / name](const std::stop_token& stop) {
+      while (!stop.stop_requested()) std::ignore = ::access(polled_path.c_str(), F_OK);
+    });
+  }
+  path source = "queued";
+  path destination = "running";
+  for (int round = 0; round < 20; ++round) {
+    rename_remotely(source / "job", destination / "job");
+    ASSERT_EQ(current_path(), first_ / destination / "job") << round;
+    ASSERT_EQ(read_file("../settings"), destination) << round;
+    ASSERT_EQ(read_file("output/marker"), "bound") << round;
+    std::swap(source, destination);
+  }
+}
+
+TEST_F(DirectoryMoveTest, OldNameAboveABindMountIsMissingOnceTheRenameHasReturned) {
+  if (!bind_output()) GTEST_SKIP() << "a bind mount requires root";
+  rename_remotely("queued", "renamed");
+  EXPECT_EQ(try_open(first_ / "queued", O_PATH), ENOENT);
+  EXPECT_EQ(read_file(first_ / "renamed/job/output/marker"), "bound");
+}
+
+TEST_F(DirectoryMoveTest, BindMountSurvivesALookupOfTheOldNameAfterTheMountWasStopped) {
+  if (!bind_output()) GTEST_SKIP() << "a bind mount requires root";
+  run_unannounced([&] { rename_remotely("queued/job", "running/job"); });
+  EXPECT_THAT(try_open(first_ / "queued/job", O_PATH), testing::AnyOf(EINTR, ENOENT));
+  EXPECT_EQ(try_open(first_ / "queued/job", O_PATH), ENOENT);
+  EXPECT_EQ(read_file(first_ / "running/job/output/marker"), "bound");
+}
+
+TEST_F(DirectoryMoveTest, MoveSucceedsWhileOtherThreadsKeepRenaming) {
+  std::vector<std::jthread> renamers;
+  for (const char* name : {"a", "b", "c"}) {
+    write_file(first_ / name, "");
+    renamers.emplace_back([source = first_ / name,
+                           destination = first_ / "running" / name](const std::stop_token& stop) mutable {
+      while (!stop.stop_requested()) {
+        ASSERT_EQ(get_errno(::rename(source.c_str(), destination.c_str())), 0);
+        std::swap(source, destination);
+      }
+    });
+  }
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  for (int round = 0; round < 10; ++round) {
+    rename_remotely("queued/job", "running/job");
+    ASSERT_EQ(read_at(job, "../settings"), "running");
+    rename_remotely("running/job", "queued/job");
+    ASSERT_EQ(read_at(job, "../settings"), "queued");
+  }
+}
+
+TEST_F(DirectoryMoveTest, BothMountsMoveOneDirectoryBackAndForth) {
+  const auto move_repeatedly = [](const path& mount_point) {
+    path source = mount_point / "queued/job";
+    path destination = mount_point / "running/job";
+    for (int round = 0; round < 200; ++round) {
+      ASSERT_THAT(get_errno(::rename(source.c_str(), destination.c_str())), testing::AnyOf(0, ENOENT));
+      ASSERT_THAT(try_open(destination / "output", O_RDONLY), testing::AnyOf(0, ENOENT));
+      std::swap(source, destination);
+    }
+  };
+  const std::jthread other(move_repeatedly, second_);
+  move_repeatedly(first_);
+}
+
+TEST_F(DirectoryMoveTest, LinkCountsFollowTheSubdirectories) {
+  EXPECT_EQ(get_status(first_).st_nlink, 4);
+  EXPECT_EQ(get_status(first_ / "queued").st_nlink, 3);
+  rename_remotely("queued/job", "running/job");
+  EXPECT_EQ(get_status(first_ / "queued").st_nlink, 2);
+  EXPECT_EQ(get_status(first_ / "running").st_nlink, 3);
+  std::filesystem::remove_all(second_ / "running/job");
+  EXPECT_EQ(get_status(first_ / "running").st_nlink, 2);
+}
+
+}  // namespace
+}  // namespace shoal::mount_test
