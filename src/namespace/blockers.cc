@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "layout/protocol_limits.h"
 #include "namespace/entries.h"
 #include "namespace/inodes.h"
 #include "namespace/retry_records.h"
@@ -9,6 +10,25 @@
 
 namespace shoal {
 namespace {
+
+// Bounds the cost of one check.
+constexpr std::size_t kMaxLinkIntentCount = 256;
+
+// True if `step` commutes with every intent that holds `lock`.
+bool may_share_lock(SetState& state, const pb::Step& step, const Lock& lock) {
+  if (!is_link_step(step) || state.command_version == 0) return false;
+  std::vector<const pb::Step*> steps = state.transactions.list_holding_steps(lock.key);
+  steps.push_back(&step);
+  if (steps.size() > kMaxLinkIntentCount ||
+      !std::ranges::all_of(steps, [](const pb::Step* other) { return is_link_step(*other); })) {
+    return false;
+  }
+  const Result<pb::Inode> inode = get_inode(state, parse_inode_id(lock.key));
+  if (!inode) return false;
+  const std::uint32_t link_count = inode->attributes().link_count();
+  return link_count > std::ranges::count_if(steps, &pb::Step::has_drop_link) &&
+         link_count + steps.size() <= kMaxLinkCount;
+}
 
 bool is_frozen(SetState& state, const pb::Step& step) {
   const pb::EntryName* name = find_entry_name(step);
@@ -86,7 +106,8 @@ std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& reque
   for (const Lock& lock : get_locks(state, request)) {
     const pb::Transaction* holder = state.transactions.find_conflict(
         lock, requester != nullptr ? get_transaction_id(*requester) : TransactionId());
-    if (holder != nullptr) return Blocker{holder, lock};
+    if (holder != nullptr && !may_share_lock(state, request.prepare().step(), lock))
+      return Blocker{holder, lock};
   }
   return std::nullopt;
 }

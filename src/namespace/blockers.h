@@ -17,6 +17,9 @@ struct Blocker {
 // An exclusive lock on a directory's inode also conflicts with the intents on its narrow entries.
 LockList get_locks(const SetState& state, const pb::SetRequest& request);
 
+inline bool is_link_step(const pb::Step& step) { return step.has_add_link() || step.has_drop_link(); }
+
+// Prepared link steps do not block one another while no order of them can reach a limit of the link count.
 std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& request);
 
 // Returns the transaction that `request` is part of, or null.

@@ -95,6 +95,9 @@ Status check_link_step(SetState& state, InodeId inode_id, bool is_added, StepCon
   const std::uint32_t link_count = inode.attributes().link_count();
   if (link_count == 0) return ErrorCode::kNotFound;
   if (is_added && link_count >= kMaxLinkCount) return ErrorCode::kTooManyLinks;
+  if (state.command_version != 0 &&
+      state.transactions.find_conflict({make_inode_key(inode_id), true}) != nullptr)
+    inode.mutable_attributes()->clear_link_count();
   *context.outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
   return {};
 }

@@ -24,7 +24,8 @@ struct StepContext {
 // True if a step on an entry can change the entry's inode too, with no lock or recall.
 bool is_local_and_unlocked(const SetState& state, InodeId inode_id);
 
-// Changes nothing. Puts the entry or the attributes that it examined into the outcome.
+// Changes nothing. Puts the entry or the attributes that it examined into the outcome. Their link count is 0
+// while other intents may change it.
 Status check_step(SetState& state, const pb::Step& step, StepContext& context);
 void apply_step(SetState& state, const pb::Step& step, StepContext& context, Timestamp timestamp);
 

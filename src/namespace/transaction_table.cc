@@ -112,6 +112,14 @@ const pb::Transaction* TransactionTable::find_conflict(const Lock& lock, Transac
   return nullptr;
 }
 
+std::vector<const pb::Step*> TransactionTable::list_holding_steps(const std::string& key) const {
+  std::vector<const pb::Step*> steps;
+  if (const auto position = locks_.find(key); position != locks_.end()) {
+    for (const LockHolder& holder : position->second) steps.push_back(&holder.intent->step());
+  }
+  return steps;
+}
+
 const pb::Transaction* TransactionTable::find_entry_lock(InodeId directory_id, const SlotSet& slots,
                                                          Timestamp timestamp) const {
   for (const auto& [key, intent] : intents_) {
