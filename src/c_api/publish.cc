@@ -24,6 +24,7 @@ Task<Status> publish_file(EventLoop& loop, posix::Volume& volume, Publication pu
   NewFile file{.mode = S_IFREG | publication.permissions};
   if (is_small) {
     file.content = Bytes(std::string(publication.content));
+    file.is_left_closed = true;
     const Status created = to_status(co_await posix::create_inode(client, caller, destination, file));
     if (created.code() != ErrorCode::kExists || publication.rename_mode == RenameMode::kNoReplace) {
       co_return created;

@@ -13,6 +13,7 @@ pb::NewInode make_new_inode(const NewFile& file) {
   inode.set_uid(file.uid);
   inode.set_gid(file.gid);
   inode.set_device(file.device);
+  inode.set_is_left_closed(file.is_left_closed);
   if (!file.symlink_target.empty()) inode.set_symlink_target(file.symlink_target);
   if (!file.access_acl.empty()) inode.set_access_acl(file.access_acl);
   if (!file.default_acl.empty()) inode.set_default_acl(file.default_acl);

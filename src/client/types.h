@@ -48,7 +48,8 @@ struct NewFile {
   std::uint32_t gid = 0;
   std::uint64_t device = 0;
   std::string symlink_target;
-  Bytes content;  // Regular files only; at most kChunkSize. Saved atomically with the name.
+  Bytes content;                // Regular files only; at most kChunkSize. Saved atomically with the name.
+  bool is_left_closed = false;  // The caller opens the file only after a lookup, if at all.
   std::string access_acl;
   std::string default_acl;
 };
