@@ -16,7 +16,7 @@ foreach(directory ${unit_directories})
   add_executable(${module}_test ${sources})
   target_link_libraries(${module}_test PRIVATE shoal_${module} shoal_simulator shoal_warnings
                         GTest::gmock_main rapidcheck)
-  gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS unit)
 endforeach()
 
 # Every other suite has its own CMakeLists.txt.

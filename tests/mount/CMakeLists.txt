@@ -2,4 +2,4 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(mount_test ${sources})
 target_link_libraries(mount_test PRIVATE shoal_cluster_fixture shoal_posix shoal_warnings GTest::gmock_main)
-gtest_discover_tests(mount_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES PROCESSORS 2)
+gtest_discover_tests(mount_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES PROCESSORS 2 LABELS mount)
