@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kAcquisitionWait = 200ms;
 // Most blockers are already committed and about to be resolved, so even a younger transaction waits briefly.
 constexpr Duration kYieldDelay = 10ms;
+// The link steps of one inode can usually hold its lock together.
+constexpr TurnSharing kLinkStepSharing{.group = 1, .capacity = 64};
 constexpr Duration kAbandonmentCheckPeriod = 3s;
 // Longer than a failover of the set that has the decision.
 constexpr Duration kStalledRecoveryAge = 2s;
@@ -115,12 +117,14 @@ Task<Status> RequestGate::admit(const pb::SetRequest& request, bool is_read, Rec
 void RequestGate::choose_queue(const pb::SetRequest& request, const std::optional<Blocker>& blocker,
                                RecordQueues::Ticket& ticket) {
   if (blocker && !blocker->lock) return ticket.leave_queue();
-  if (blocker) return ticket.join_queue(make_queue_key(*blocker->lock), context_.get_priority(request));
+  const TurnSharing sharing = is_link_step(request.prepare().step()) ? kLinkStepSharing : TurnSharing();
+  if (blocker)
+    return ticket.join_queue(make_queue_key(*blocker->lock), context_.get_priority(request), sharing);
   if (queues_.empty() || ticket.find_key() != nullptr) return;
   // A lock that has just been released goes to its waiters first.
   for (const Lock& lock : get_locks(context_.state, request)) {
     if (std::string key = make_queue_key(lock); queues_.contains(key))
-      return ticket.join_queue(std::move(key), context_.get_priority(request));
+      return ticket.join_queue(std::move(key), context_.get_priority(request), sharing);
   }
 }
 
