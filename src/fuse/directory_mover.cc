@@ -31,9 +31,15 @@ DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& ke
 Task<> DirectoryMover::handle_announcement(InodeId directory_id, Location destination) {
   const NodeId node_id = nodes_.find_node(directory_id);
   if (node_id == 0) co_return;
-  name_hints_[directory_id] = std::move(destination.name);
+  name_hints_[directory_id] = destination.name;
   const DirectoryUses uses = co_await scanner_.scan_uses();
-  if (!uses.used_nodes.contains(node_id) && !moves_.contains(node_id)) co_return;
+  if (!uses.used_nodes.contains(node_id) && !moves_.contains(node_id)) {
+    // That spares the next lookup of the old name a scan.
+    const NodeLocation location = nodes_.get_location(node_id);
+    const bool is_outdated = Location{nodes_.get_inode_id(location.parent), location.name} != destination;
+    if (is_outdated && nodes_.find_directory(location) == node_id) nodes_.drop_entry(location);
+    co_return;
+  }
   co_await move_directory(node_id, kMoveTimeout);
   // A lookup of the old name that was in progress may have dropped the entry again.
   co_await restore_entry(node_id);
@@ -74,6 +80,10 @@ Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const A
   };
   if (!is_elsewhere()) co_return nodes_.add_directory(location, attributes);
   name_hints_[attributes.inode_id] = location.name;
+  if (nodes_.get_location(node_id).parent == location.parent) {
+    record_departure(node_id, location);
+    co_return nodes_.add_directory(location, attributes);
+  }
   const DirectoryUses uses = co_await scanner_.scan_uses();
   const bool is_needed = uses.used_nodes.contains(node_id) || moves_.contains(node_id) ||
                          std::ranges::count(running_plan_, node_id, &Plan::value_type::second) != 0;
@@ -88,10 +98,11 @@ Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const A
 
 NodeId DirectoryMover::find_revalidated_node(const NodeLocation& location) {
   if (const std::optional<NodeId> node_id = nodes_.find_directory(location)) return *node_id;
-  const Departure* departure = departures_.find(location);
-  const bool is_recent = departure != nullptr && (moves_.contains(departure->node_id) ||
-                                                  loop_.now() - departure->time < kRevalidationDelay);
-  return is_recent ? departure->node_id : 0;
+  const NodeId* node_id = former_occupants_.find(location);
+  const MonotonicTime* move_time = node_id == nullptr ? nullptr : move_times_.find(*node_id);
+  if (move_time == nullptr) return 0;
+  const bool is_moving = moves_.contains(*node_id) && nodes_.get_location(*node_id).parent == 0;
+  return is_moving || loop_.now() - *move_time < kRevalidationDelay ? *node_id : 0;
 }
 
 Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
@@ -100,8 +111,10 @@ Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
   const Result<Attributes> attributes = co_await client_.get_permissions(inode_id);
   if (attributes.code() == ErrorCode::kNotFound) co_return true;
   const DirectoryUses uses = co_await scanner_.scan_uses();
-  if (uses.used_nodes.contains(node_id)) tasks_.spawn(restore_entry(node_id));
-  if (!uses.nodes_with_mounts.contains(node_id)) co_return true;
+  if (!uses.nodes_with_mounts.contains(node_id)) {
+    if (uses.used_nodes.contains(node_id)) tasks_.spawn(restore_entry(node_id));
+    co_return true;
+  }
   // Then the caller's next attempt no longer finds the dentry at the old name.
   co_await move_directory(node_id, kMaxPause);
   co_await sleep_for(loop_, kRevalidationDelay);
@@ -125,7 +138,8 @@ NodeId DirectoryMover::answer_own_lookup(const NodeLocation& location) {
 void DirectoryMover::record_departure(NodeId node_id, const NodeLocation& destination) {
   const NodeLocation source = nodes_.get_location(node_id);
   if (source == destination) return;
-  departures_[source] = {node_id, loop_.now()};
+  former_occupants_[source] = node_id;
+  move_times_[node_id] = loop_.now();
   if (source.parent == destination.parent) return nodes_.set_location(node_id, destination);
   nodes_.clear_location(node_id);
 }
@@ -136,15 +150,18 @@ void DirectoryMover::pause_thread(pid_t thread_id) {
 
 Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
   if (moves_.empty() || paused_threads_.erase(thread_id) == 0) co_return;
-  const std::shared_ptr<Move> move = moves_.begin()->second;
-  co_await move->finished.wait_for(kMaxPause);
+  co_await wait_for_move(moves_.begin()->second, kMaxPause);
+}
+
+Task<bool> DirectoryMover::wait_for_move(std::shared_ptr<Move> move, Duration timeout) {
+  while (!move->has_succeeded && !move->has_called_kernel) co_await move->advanced.wait();
+  if (!move->has_succeeded) co_await move->advanced.wait_for(timeout);
+  co_return move->has_succeeded.value_or(false);
 }
 
 Task<bool> DirectoryMover::move_directory(NodeId node_id, Duration timeout) {
   if (!moves_.contains(node_id)) tasks_.spawn(run_move(node_id));
-  const std::shared_ptr<Move> move = moves_.at(node_id);
-  co_await move->finished.wait_for(timeout);
-  co_return move->has_succeeded;
+  return wait_for_move(moves_.at(node_id), timeout);
 }
 
 Task<> DirectoryMover::run_move(NodeId node_id) {
@@ -161,13 +178,13 @@ Task<> DirectoryMover::run_move(NodeId node_id) {
   }
   // A directory that was removed needs no move.
   move->has_succeeded = status || status.code() == ErrorCode::kNotFound;
-  if (!move->has_succeeded) {
+  if (move->has_succeeded == false) {
     loop_.get_logger().warn("cannot follow the rename of directory inode {}: {}",
                             nodes_.get_inode_id(node_id), status.error().to_string());
   }
   moves_.erase(node_id);
   if (moves_.empty()) paused_threads_.clear();
-  move->finished.notify_all();
+  move->advanced.notify_all();
 }
 
 std::string DirectoryMover::get_name_hint(InodeId directory_id) {
@@ -181,6 +198,8 @@ Task<Status> DirectoryMover::try_move(NodeId node_id) {
   const posix::NameHint get_hint = std::bind_front(&DirectoryMover::get_name_hint, this);
   SHOAL_CO_ASSIGN(const std::vector<posix::PathStep> steps,
                   co_await posix::find_directory_path(client_, nodes_.get_inode_id(node_id), get_hint));
+  Move& move = *moves_.at(node_id);
+  if (!std::exchange(move.has_called_kernel, true)) move.advanced.notify_all();
   while (is_applying_plan_) co_await plan_finished_.wait();
   is_applying_plan_ = true;
   Plan plan;
@@ -234,7 +253,10 @@ Task<Status> DirectoryMover::apply_plan(Plan plan) {
     co_return Error{error_number == EACCES ? error.code : ErrorCode::kStaleHandle, error.message};
   }
   if (!has_reached_plan_end_) co_return Error{ErrorCode::kIo, "another mount covers the new path"};
-  for (const auto& [location, node_id] : plan) nodes_.set_location(node_id, location);
+  for (const auto& [location, node_id] : plan) {
+    if (nodes_.get_location(node_id) != location) move_times_[node_id] = loop_.now();
+    nodes_.set_location(node_id, location);
+  }
   co_return {};
 }
 

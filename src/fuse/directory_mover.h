@@ -24,8 +24,8 @@ class DirectoryMover {
 
   DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, NodeTable& nodes);
 
-  // Moves the dentry to where the directory is now. Returns false if that has failed, or has not ended within
-  // `timeout`, which happens if the waiting caller holds a lock that the move needs.
+  // Moves the dentry to where the directory is now. Returns false if that has failed, or if the kernel's part
+  // has not ended within `timeout`, which happens if the waiting caller holds a lock that the move needs.
   Task<bool> move_directory(NodeId node_id, Duration timeout);
   // A move needs the kernel's rename mutex, and does not queue for it. So during a move, a thread that has
   // released that mutex pauses at its next GETATTR.
@@ -48,16 +48,13 @@ class DirectoryMover {
   using Plan = std::vector<std::pair<NodeLocation, NodeId>>;
 
   struct Move {
-    explicit Move(EventLoop& loop) : finished(loop) {}
-    Notifier finished;
-    bool has_succeeded = false;
+    explicit Move(EventLoop& loop) : advanced(loop) {}
+    Notifier advanced;
+    bool has_called_kernel = false;
+    std::optional<bool> has_succeeded;  // Absent while it runs.
   };
 
-  struct Departure {
-    NodeId node_id = 0;
-    MonotonicTime time;
-  };
-
+  static Task<bool> wait_for_move(std::shared_ptr<Move> move, Duration timeout);
   Task<> handle_announcement(InodeId directory_id, Location destination);
   Task<> check_used_directories();
   Task<> check_location(NodeId node_id);
@@ -80,7 +77,8 @@ class DirectoryMover {
   Plan running_plan_;
   bool has_reached_plan_end_ = false;
   absl::flat_hash_set<pid_t> paused_threads_;
-  GenerationCache<NodeLocation, Departure> departures_{64};
+  GenerationCache<NodeLocation, NodeId> former_occupants_{64};
+  GenerationCache<NodeId, MonotonicTime> move_times_{64};
   GenerationCache<InodeId, std::string> name_hints_{256};
   absl::flat_hash_set<NodeId> checked_nodes_;  // Those with a check_location in progress.
   bool is_applying_plan_ = false;

@@ -156,6 +156,8 @@ class FileSystem {
   // Returns a busy directory's last attributes if the request is a permission check, and they are good for
   // one.
   Task<std::optional<Attributes>> find_attributes_for_check(const Request& request, NodeId node_id);
+  // Fails if the caller has reached the node by ".." from a directory that another mount has removed.
+  Task<Status> check_walk_to_parent(const Request& request, NodeId node_id);
   // As Client::get_attributes, after moving the dentry of a directory whose parent has changed.
   Task<Result<Attributes>> fetch_attributes(Request& request, NodeId node_id);
   // Counts a lookup of an inode that the caller has just created, and returns its node.

@@ -40,7 +40,16 @@ Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Requ
   co_return last;
 }
 
+// That directory may have moved before its removal, and no server knows its last parent. If the request only
+// begins the caller's next path, the kernel's second attempt succeeds.
+Task<Status> FileSystem::check_walk_to_parent(const Request& request, NodeId node_id) {
+  if (!lookup_history_.has_left_removed_directory(request.get_thread(), node_id)) co_return {};
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 1s);
+  co_return call && call->is_fstat() ? Status() : ErrorCode::kStaleHandle;
+}
+
 Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId node_id) {
+  SHOAL_CO_TRY(co_await check_walk_to_parent(request, node_id));
   const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
   if (sufficient) co_return *sufficient;
   while (true) {
@@ -49,6 +58,8 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
     const std::optional<Attributes> last = nodes_.find_attributes(node_id);
     if (last && !attributes.is_wide && last->change_time != attributes.change_time)
       directory_change_times_[node_id] = loop_.now();
+    if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired)
+      lookup_history_.record_removed_directory(request.get_thread(), nodes_.get_location(node_id).parent);
     if (!S_ISDIR(attributes.mode) || attributes.link_count == 0 ||
         attributes.parent_id == nodes_.get_parent_inode_id(node_id)) {
       co_return attributes;

@@ -28,7 +28,8 @@ void LookupHistory::record_lookup(CallingThread thread, const NodeLocation& loca
 
 void LookupHistory::record_other_request(CallingThread thread) {
   if (ThreadState* state = threads_.find(thread.get_key()))
-    *state = {.remaining_check_count = std::max(state->remaining_check_count - 1, 0)};
+    *state = {.remaining_check_count = std::max(state->remaining_check_count - 1, 0),
+              .previous_unverified_parent = state->unverified_parent};
 }
 
 std::optional<NodeId> LookupHistory::take_found_node(CallingThread thread, const NodeLocation& location,
@@ -46,6 +47,11 @@ NodeId LookupHistory::find_rename_source(CallingThread thread, const NodeLocatio
   const ThreadState* state = threads_.find(thread.get_key());
   if (state == nullptr) return 0;
   return state->location_hash == hash_lookup(thread, location) ? state->rename_source : state->node_id;
+}
+
+bool LookupHistory::has_left_removed_directory(CallingThread thread, NodeId node_id) {
+  const ThreadState* state = threads_.find(thread.get_key());
+  return state != nullptr && state->previous_unverified_parent == node_id;
 }
 
 bool LookupHistory::is_renaming(CallingThread thread) {

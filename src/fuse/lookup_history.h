@@ -45,6 +45,13 @@ class LookupHistory {
   // True if the thread is probably between the lookups and the request of a rename, and so holds its locks.
   bool is_renaming(CallingThread thread);
 
+  // For the GETATTR of a directory that another mount has removed, and whose dentry is below `parent`.
+  void record_removed_directory(CallingThread thread, NodeId parent) {
+    threads_[thread.get_key()].unverified_parent = parent;
+  }
+  // True if the thread's previous request was such a GETATTR below `node_id`, as it is when it follows "..".
+  bool has_left_removed_directory(CallingThread thread, NodeId node_id);
+
  private:
   struct FoundNode {
     NodeId node_id = 0;
@@ -56,6 +63,8 @@ class LookupHistory {
     NodeId node_id = 0;
     NodeId rename_source = 0;
     int remaining_check_count = 0;
+    NodeId unverified_parent = 0;
+    NodeId previous_unverified_parent = 0;
   };
 
   static std::size_t hash_lookup(CallingThread thread, const NodeLocation& location);

@@ -137,6 +137,7 @@ void NodeTable::set_location(NodeId node_id, const NodeLocation& location) {
 void NodeTable::retire_directory(NodeId node_id) {
   const auto directory = directories_.find(node_id);
   if (directory == directories_.end()) return;
+  nodes_.at(node_id).is_retired = true;
   erase_if_equal(directories_by_location_, directory->second.location, node_id);
   erase_if_equal(nodes_by_inode_, directory->second.attributes.inode_id, node_id);
 }

@@ -55,6 +55,7 @@ struct NodeState {
   std::uint64_t lookup_count = 0;
   PermissionBits sent_permissions;        // Those of the latest reply. The mode is 0 before the first.
   bool has_installed_permissions = true;  // Otherwise the kernel may have older ones.
+  bool is_retired = false;
 };
 
 class NodeTable {

@@ -1,5 +1,6 @@
 #include "fuse/system_call.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -27,6 +28,13 @@ bool SystemCall::only_checks_permissions() const {
 #endif
       SYS_openat, SYS_mkdirat, SYS_unlinkat, SYS_renameat2, SYS_linkat, SYS_symlinkat, SYS_faccessat});
   return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
+}
+
+bool SystemCall::is_fstat() const {
+  const std::uint64_t flags = number == SYS_statx ? arguments[2] : arguments[3];
+  const bool has_empty_path =
+      (number == SYS_statx || number == SYS_newfstatat) && (flags & AT_EMPTY_PATH) != 0;
+  return !is_io_uring_worker && (number == SYS_fstat || has_empty_path);
 }
 
 std::optional<SystemCall> parse_system_call(std::istream& text) {

@@ -24,6 +24,7 @@ struct SystemCall {
   [[nodiscard]] bool is_write() const;
   // True for the frequent calls that resolve paths and return no attributes.
   [[nodiscard]] bool only_checks_permissions() const;
+  [[nodiscard]] bool is_fstat() const;
 };
 
 // `text` is the content of /proc/ID/syscall.

@@ -90,6 +90,24 @@ TEST_F(DirectoryMoveTest, ParentIsRightAfterTheMountWasStopped) {
   EXPECT_EQ(current_path(), first_ / "new/parent/renamed");
 }
 
+TEST_F(DirectoryMoveTest, DirectoryThatWasMovedAndRemovedDoesNotLeadToItsOldParent) {
+  const FileDescriptor queued = open_file(first_ / "queued", O_PATH);
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  rename_remotely("queued/job", "running/job");
+  std::filesystem::remove_all(second_ / "running/job");
+  EXPECT_EQ(get_errno(::unlinkat(job.get(), "../settings", 0)), ESTALE);
+  EXPECT_EQ(get_status(job).st_nlink, 0);
+  EXPECT_EQ(get_status(queued).st_nlink, 2);
+  EXPECT_EQ(get_status(job).st_nlink, 0);
+  EXPECT_EQ(read_at(queued, "settings"), "queued");
+}
+
+TEST_F(DirectoryMoveTest, DirectoryThatThisMountRemovedKeepsItsParent) {
+  current_path(first_ / "queued/job");
+  std::filesystem::remove_all(first_ / "queued/job");
+  EXPECT_EQ(read_file("../settings"), "queued");
+}
+
 TEST_F(DirectoryMoveTest, DescriptorsFollowWhenParentAndChildChangePlaces) {
   const FileDescriptor queued = open_file(first_ / "queued", O_PATH);
   const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
