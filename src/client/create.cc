@@ -53,8 +53,9 @@ Task<Status> create_in_other_slot(Transaction& transaction, Slot slot, pb::Entry
   if (status.code() == ErrorCode::kUnavailable) co_return ErrorCode::kNeedsTransaction;
   SHOAL_CO_TRY(status);
   attributes = transaction.get_outcome().attributes();
-  SHOAL_CO_TRY(co_await transaction.commit(
-      {make_insert_entry(std::move(name), attributes.inode_id(), file.mode & S_IFMT)}));
+  pb::Step insert = make_insert_entry(std::move(name), attributes.inode_id(), file.mode & S_IFMT);
+  insert.mutable_insert_entry()->set_names_new_inode(true);
+  SHOAL_CO_TRY(co_await transaction.commit({std::move(insert)}));
   if (!S_ISDIR(file.mode)) co_return {};
   const pb::Decision& decision = transaction.get_outcome().decision();
   const std::int64_t commit_time = get_file_time(decision);
@@ -85,7 +86,10 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
         placement.is_with_entry
             ? create_in_entry_slot(transaction, std::move(name), file, attributes)
             : create_in_other_slot(transaction, placement.slot, std::move(name), file, attributes);
+    attributes.Clear();
     const Status status = co_await creation;
+    // The inode was accepted, so an error concerns its entry.
+    if (attributes.inode_id() != 0) co_return status;
     co_return placer.record_result(placement, status.code()) ? ErrorCode::kNeedsTransaction : status;
   };
   SHOAL_CO_TRY(co_await Transaction::run(*session_, plan));

@@ -80,7 +80,10 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
       if (!request.has_retry_id() || !is_final_refusal(status.code()))
         co_return set_refusal(response, status);
       proposal.reset();
-      if (is_space_refusal(status.code()) && try_refuse_unlogged(request, status.code(), response)) co_return;
+      // Only a request that reserves space passes the fence that stops its duplicates.
+      if (required_bytes > 0 && is_space_refusal(status.code()) &&
+          try_refuse_unlogged(request, status.code(), response))
+        co_return;
       lock_ticket.leave_queue();
       command.set_refusal_code(static_cast<std::uint32_t>(status.code()));
       payloads.clear();

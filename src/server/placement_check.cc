@@ -15,6 +15,11 @@ constexpr double kMaxAvailableFractionRatio = 2;
 }  // namespace
 
 Status check_inode_placement(const LeaderContext& context, const pb::SetRequest& request) {
+  if (!request.execute().steps().empty() && request.execute().steps(0).insert_entry().names_new_inode()) {
+    // The reserve is available_bytes - usable_bytes.
+    const StorageSpace space = context.log.get_space();
+    if (-space.usable_bytes > static_cast<std::int64_t>(space.available_bytes)) return ErrorCode::kNoSpace;
+  }
   const auto creates_inode = [](const pb::Step* step) {
     return step->has_create_entry() || step->has_create_inode();
   };

@@ -148,7 +148,31 @@ void run_filling_directory(Simulation& simulation, bool writes_later) {
   test_bed.get_cluster().expect_clean_fsck();
 }
 
+// The reserve is 1/16 of the disk. A full set takes new entries until half of it is used.
+void run_entries_on_full_set(Simulation& simulation) {
+  ClusterOptions options = generate_cluster_options(simulation, 2, kNeverWideningThreshold);
+  options.disk_capacity_bytes = kGiB;
+  TestBed test_bed(simulation, options, kNoWorkers);
+  Client& client = test_bed.get_client();
+  const InodeId full_id = create_unrecorded_directory_on_set(test_bed, 1);
+  const auto occupy_disks = [&](std::uint64_t percent) {
+    for (Node* node : test_bed.get_cluster().list_members(1))
+      node->machine.get_disk_conditions().foreign_percent = percent;
+    simulation.run_for(5s);
+  };
+  occupy_disks(95);
+  const Attributes file = expect_value(simulation.run_task(client.create({full_id, "first"}, {})), "create");
+  expect_true(get_inode_set(test_bed, file.inode_id) == 2, "a full set accepted inode {}", file.inode_id);
+  occupy_disks(98);
+  expect_code(simulation.run_task(client.create({full_id, "second"}, {})), ErrorCode::kNoSpace,
+              "creating an entry in the last half of the reserve");
+  expect_value(simulation.run_task(client.unlink({full_id, "first"})), "unlink");
+  occupy_disks(0);
+  test_bed.verify_convergence();
+}
+
 const DirectedScenarios kScenarios{
+    {"entries-on-full-set", run_entries_on_full_set},
     {"random-suffix-names", run_name_pattern<NamePattern::kRandomSuffix>},
     {"fixed-temporary-name", run_name_pattern<NamePattern::kFixedName>},
     {"fixed-directory-name", run_name_pattern<NamePattern::kFixedDirectoryName>},
