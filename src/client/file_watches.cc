@@ -10,11 +10,11 @@ namespace {
 
 constexpr Duration kRenewalCheckPeriod = kShortWatchTerm / 5;
 constexpr Duration kListingAge = 2s;
-constexpr std::size_t kCreationCapacity = 1024;
+constexpr std::size_t kUnusedGrantCapacity = 1024;
 
 }  // namespace
 
-FileWatches::FileWatches(Session& session) : session_(session), creations_(kCreationCapacity) {}
+FileWatches::FileWatches(Session& session) : session_(session), unused_grants_(kUnusedGrantCapacity) {}
 
 void FileWatches::add_interest(pb::SetRequest& mutation) const {
   if (!watches_creations_ || !mutation.has_execute()) return;
@@ -24,8 +24,8 @@ void FileWatches::add_interest(pb::SetRequest& mutation) const {
 
 void FileWatches::record_creation(const pb::Outcome& outcome, MonotonicTime send_time) {
   const InodeId inode_id = outcome.attributes().inode_id();
-  if (outcome.is_watched() && creations_.find(inode_id) == nullptr)
-    creations_[inode_id] = Creation{session_.import_attributes(outcome.attributes()), send_time};
+  if (outcome.is_watched() && unused_grants_.find(inode_id) == nullptr)
+    unused_grants_[inode_id] = Grant{session_.import_attributes(outcome.attributes()), send_time};
 }
 
 Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache> cache,
@@ -39,9 +39,10 @@ Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache>
   const std::shared_ptr<Watch> watch = watches_[inode_id];
   watch->is_optional &= options.is_optional;
   if (renewal_task_.empty()) renewal_task_.spawn(renew_periodically());
-  if (std::optional<Creation>* recorded = creations_.find(inode_id)) {
-    if (const std::optional<Creation> creation = std::exchange(*recorded, std::nullopt))
-      apply_grant(watch, creation->attributes, creation->send_time, /*is_long=*/false);
+  if (std::optional<Grant>* recorded = unused_grants_.find(inode_id)) {
+    const std::optional<Grant> grant = std::exchange(*recorded, std::nullopt);
+    if (grant && now < grant->send_time + kShortWatchTerm - 2 * kRenewalCheckPeriod)
+      apply_grant(watch, grant->attributes, grant->send_time, /*is_long=*/false);
   }
   if (now < watch->expiry_time) co_return {};
   co_return co_await request_watch(watch, options.reads_content);
@@ -51,6 +52,8 @@ void FileWatches::stop_watch(InodeId inode_id) {
   const auto watch = watches_.extract(inode_id);
   if (!watch) return;
   watch.mapped()->cache.reset();
+  if (!watch.mapped()->is_long && session_.get_loop().now() < watch.mapped()->expiry_time)
+    unused_grants_[inode_id] = Grant{.send_time = watch.mapped()->expiry_time - kShortWatchTerm};
   if (watch.mapped()->is_listed) session_.start_cleanup(set_listed(watch.mapped(), false));
 }
 
@@ -181,7 +184,7 @@ Task<> FileWatches::apply_change(pb::Recall change) {
     cache->add_attributes(session_.import_attributes(change.changed_attributes()));
     co_await cache->wait_until_applied();
   } else {
-    creations_[change.inode_id()].reset();
+    unused_grants_[change.inode_id()].reset();
   }
   pb::SetRequest request;
   request.set_session_id(session_.id);

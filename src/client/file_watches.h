@@ -52,8 +52,8 @@ class FileWatches {
     bool is_renewing = false;
   };
 
-  struct Creation {
-    Attributes attributes;
+  struct Grant {
+    std::optional<Attributes> attributes;
     MonotonicTime send_time;
   };
 
@@ -68,8 +68,9 @@ class FileWatches {
 
   Session& session_;
   bool watches_creations_ = false;
+  // The short watches of files that were just created or closed.
   // No value if another session has changed the file, and the server has been told that it is not watched.
-  GenerationCache<InodeId, std::optional<Creation>> creations_;
+  GenerationCache<InodeId, std::optional<Grant>> unused_grants_;
   std::map<InodeId, std::shared_ptr<Watch>> watches_;
   TaskScope tasks_;
   TaskScope renewal_task_;

@@ -22,7 +22,10 @@ std::shared_ptr<PageLease> PageLease::get_instance(Session& session, InodeId ino
   std::weak_ptr<PageLease>& registered = session.page_leases[inode_id];
   std::shared_ptr<PageLease> lease = registered.lock();
   if (!lease) registered = lease = std::make_shared<PageLease>(session, inode_id);
-  return lease;
+  ++lease->user_count_;
+  return {lease.get(), [lease](PageLease* /*pointer*/) {
+            if (--lease->user_count_ == 0) lease->request_end();
+          }};
 }
 
 PageLease::PageLease(Session& session, InodeId inode_id)

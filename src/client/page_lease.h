@@ -27,6 +27,7 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   // Keeps pages from being released while it exists. The PageLease outlives it.
   using Pin = std::shared_ptr<void>;
 
+  // The lease ends when the last result is destroyed.
   static std::shared_ptr<PageLease> get_instance(Session& session, InodeId inode_id);
   PageLease(Session& session, InodeId inode_id);
   PageLease(const PageLease&) = delete;
@@ -100,6 +101,7 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   bool is_starting_ = false;
   bool is_ending_ = false;
   bool is_lost_ = false;
+  std::size_t user_count_ = 0;
   std::size_t unleased_access_count_ = 0;
   std::size_t acquisition_count_ = 0;
   std::size_t cache_removal_count_ = 0;

@@ -36,6 +36,8 @@ struct KernelWrite {
 
 class CachedFile final : public FileCache, public std::enable_shared_from_this<CachedFile> {
  public:
+  using ActivityGuard = std::shared_ptr<void>;
+
   CachedFile(const KernelAccess& kernel, Client& client, InodeId inode_id, RepliedSizes sizes);
 
   // `flags` are those of open.
@@ -68,6 +70,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // For SETATTR and O_TRUNC, whose size the kernel applies even if it has been raised meanwhile.
   void record_unconditional_reply(std::uint64_t size);
 
+  // No page of the range is filled while the result exists.
+  ActivityGuard block_fills(std::uint64_t offset, std::uint64_t length);
   // Answers a READ into the page cache.
   Task<Status> fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
                           std::size_t length);
@@ -90,7 +94,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
     Type type;
     PageRange pages;
   };
-  using ActivityGuard = std::shared_ptr<void>;
 
   // The kernel applies a reply in the thread that made the request.
   struct Reply {

@@ -28,6 +28,10 @@ CachedFile::ActivityGuard CachedFile::start_activity(Activity::Type type, PageRa
           }};
 }
 
+CachedFile::ActivityGuard CachedFile::block_fills(std::uint64_t offset, std::uint64_t length) {
+  return start_activity(Activity::Type::kChange, get_kernel_pages(offset, length));
+}
+
 bool CachedFile::has_activity(Activity::Type type, const PageRanges& pages,
                               std::uint64_t max_sequence) const {
   return std::ranges::any_of(activities_, [&](const Activity& activity) {

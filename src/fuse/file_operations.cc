@@ -121,6 +121,9 @@ Task<Result<std::size_t>> FileSystem::copy_chunk(const Caller& caller, FilePosit
 Task<Status> FileSystem::copy_range(Request& request, FilePosition source, FilePosition destination,
                                     std::uint64_t length) {
   length = std::min(length, kMaxCopyLength);
+  // After the reply, the kernel discards the first and last page whole, even if a mapping has modified them.
+  const std::shared_ptr<CachedFile> cache = files_.get_handle(destination.handle_id)->inode->cache;
+  const CachedFile::ActivityGuard blocked_fills = cache->block_fills(destination.offset, length);
   std::uint64_t total_size = 0;
   while (total_size < length) {
     const Result<std::size_t> size = map_missing_inode(

@@ -74,8 +74,9 @@ Task<> shut_down(EventLoop& loop, FileSystem& file_system) {
   }
 }
 
-Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, const MountOptions& options,
-                          bool squashes_root, const std::function<void()>& report_ready) {
+Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
+                          const MountOptions& options, bool squashes_root,
+                          const std::function<void()>& report_ready) {
   if (const Status status = co_await client.connect(options.connect_timeout); !status) {
     co_return make_error(status.code(), "cannot reach the servers in {}: {}", options.config_path.string(),
                          status.error().to_string());
@@ -85,8 +86,6 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, const MountOption
     collect_mount_metrics(timer, client.get_router(), snapshot);
   };
   SHOAL_CO_ASSIGN(const auto metrics, MetricsEndpoint::open(loop, options.metrics_address, collect_metrics));
-  KernelCaller kernel(loop);
-  Watchdog watchdog;
   KernelSession session(loop, kernel, watchdog);
   if (metrics) session.set_request_timer(timer);
   FileSystem file_system(loop, client, kernel, watchdog,
@@ -114,9 +113,13 @@ Status serve_mount(MountOptions options, const std::function<void()>& report_rea
 
   AsioEventLoop loop(std::move(logger));
   loop.set_spin_options(make_daemon_spin_options(options.spin_duration));
+  // The client's recalls can use these two until it has disconnected.
+  KernelCaller kernel(loop);
+  Watchdog watchdog;
   TcpTransport transport(loop, tls_context);
   Client client(transport, {.seed_addresses = settings.servers, .request_timeout = settings.request_timeout});
-  SHOAL_TRY(loop.run_until_complete(serve_kernel(loop, client, options, squashes_root, report_ready)));
+  SHOAL_TRY(loop.run_until_complete(
+      serve_kernel(loop, client, kernel, watchdog, options, squashes_root, report_ready)));
   loop.run_until_complete(client.disconnect(kDisconnectTimeout));
   return {};
 }

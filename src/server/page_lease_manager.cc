@@ -12,6 +12,8 @@ constexpr Duration kRecallRepeatPeriod = 200ms;
 constexpr int kRecallRepeatCount = 5;
 // A live holder needs a few periods to find a new leader.
 constexpr int kMaxInheritedRenewalCount = kMaxMissedPageRenewalCount - 3;
+// Fencing can lose stores, so without a conflict it waits this long. Until then every access needs a lease.
+constexpr int kAbandonedRenewalCount = 300;
 // A holder that is forgotten gets a new timeout when its pages are needed.
 constexpr int kForgottenRenewalCount = 900;
 
@@ -55,7 +57,8 @@ bool PageLeaseManager::recall_conflicts(pb::ChangePageLease& request, RecalledVe
     const Holder& holder =
         holders_.try_emplace(lease.lease_id(), Holder{.missed_renewal_count = inherited_count}).first->second;
     if (holder.missed_renewal_count >= kMaxMissedPageRenewalCount) {
-      if (is_conflicting || needs_space) silent_ids.push_back(lease.lease_id());
+      if (is_conflicting || needs_space || holder.missed_renewal_count >= kAbandonedRenewalCount)
+        silent_ids.push_back(lease.lease_id());
       continue;
     }
     if (!is_conflicting) continue;

@@ -100,9 +100,15 @@ std::string read_asynchronously(AsyncInterface interface, const FileDescriptor& 
   return content.substr(0, std::max(size, 0L));
 }
 
+long try_write_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
+                              std::string content, int flags) {
+  return transfer_bytes(interface, {true, file.get(), offset, content, flags});
+}
+
 void write_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
                           std::string content, int flags) {
-  EXPECT_EQ(transfer_bytes(interface, {true, file.get(), offset, content, flags}), std::ssize(content));
+  const long size = std::ssize(content);
+  EXPECT_EQ(try_write_asynchronously(interface, file, offset, std::move(content), flags), size);
 }
 
 std::string read_at(const FileDescriptor& file, off_t offset, std::size_t length) {

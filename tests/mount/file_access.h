@@ -37,6 +37,9 @@ enum class AsyncInterface : std::uint8_t { kAio, kIoUring };
 // These submit one request and wait for it. `flags` are those of pwritev2.
 std::string read_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
                                 std::size_t length);
+// Returns the number of written bytes, or a negated errno.
+long try_write_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
+                              std::string content, int flags);
 void write_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
                           std::string content, int flags = 0);
 

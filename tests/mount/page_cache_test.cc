@@ -136,6 +136,30 @@ TEST_P(PageCacheTest, ConcurrentWritesWithAnAppendFlagOverwriteNothing) {
   for (const char letter : {'a', 'b'}) EXPECT_EQ(std::ranges::count(content, letter), 16 * kRecordCount);
 }
 
+// The kernel follows such a failure with a truncation to its own size, which could remove another mount's
+// append.
+TEST_P(PageCacheTest, AFailedAsynchronousWriteTruncatesNothing) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the mount needs permission to trace the caller";
+  write_file(first_ / "file", "content");
+  const timespec time = get_status(second_ / "file").st_ctim;
+  const FileDescriptor file = open_file(first_ / "file", O_WRONLY | O_DIRECT);
+  EXPECT_EQ(try_write_asynchronously(kAio, file, off_t{1} << 50, "x", 0), -EFBIG);
+  EXPECT_EQ(get_status(second_ / "file").st_ctim.tv_nsec, time.tv_nsec);
+  EXPECT_EQ(get_errno(::pwrite(file.get(), "x", 1, off_t{1} << 50)), EFBIG);
+  EXPECT_EQ(get_errno(::ftruncate(file.get(), 1)), 0);
+  EXPECT_EQ(read_file(second_ / "file"), "c");
+}
+
+TEST_P(PageCacheTest, AReadLeavesTheFileInThePageCache) {
+  write_file(second_ / "file", "content");
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  EXPECT_EQ(read_content(file), "content");
+  const Mapping mapping(open_file(first_ / "file", O_RDONLY), kPageSize, PROT_READ);
+  unsigned char is_resident = 0;
+  ASSERT_EQ(::mincore(mapping.get_data(), kPageSize, &is_resident), 0);
+  EXPECT_EQ(is_resident, 1);
+}
+
 // The server refuses the watches of so many appenders, and the lock makes up for that.
 TEST_P(PageCacheTest, ThePositionAfterAnAppendIsItsEnd) {
   std::vector<FileDescriptor> files;
