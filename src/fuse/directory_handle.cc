@@ -1,5 +1,6 @@
 #include "fuse/directory_handle.h"
 
+#include <absl/hash/hash.h>
 #include <dirent.h>
 #include <linux/fuse.h>
 
@@ -24,11 +25,16 @@ DirectoryHandle::DirectoryHandle(EventLoop& loop, InodeId inode_id, InodeId pare
 Task<Result<std::string>> DirectoryHandle::read_entries(std::uint64_t offset, std::size_t max_size) {
   while (is_reading_) co_await read_finished_.wait();
   is_reading_ = true;
+  if (offset == 0) {
+    checksums_.clear();
+    is_stale_ = false;
+  }
   if (!stream_ || offset == 0 || offset < pages_.front().first_offset) restart_listing();
-  const Status status = co_await fetch_entry(std::max(offset, kDotEntryCount));
+  const Status status = co_await fetch_entry(get_required_offset(offset, max_size));
   is_reading_ = false;
   read_finished_.notify_all();
   SHOAL_CO_TRY(status);
+  if (is_stale_) co_return ErrorCode::kStaleHandle;
   co_return copy_entries(offset, max_size);
 }
 
@@ -59,12 +65,35 @@ void DirectoryHandle::restart_listing() {
       {{".", inode_id_, S_IFDIR}, {"..", parent_id_, S_IFDIR}}};
   pages_ = {encode_page(entries, 0)};
   has_ended_ = false;
+  checksum_ = 0;
+}
+
+// A repeated listing is verified only up to a checksum, so it is fetched up to the one after the reply.
+std::uint64_t DirectoryHandle::get_required_offset(std::uint64_t offset, std::size_t max_size) const {
+  offset = std::max(offset, kDotEntryCount);
+  if (checksums_.empty()) return offset;
+  const auto next = checksums_.lower_bound(offset + max_size / FUSE_NAME_OFFSET);
+  return std::max(offset, (next == checksums_.end() ? std::prev(next) : next)->first - 1);
+}
+
+void DirectoryHandle::verify_entries(std::span<const DirectoryEntry> entries) {
+  std::uint64_t offset = get_end_offset();
+  auto expected = checksums_.upper_bound(offset);
+  is_stale_ |= entries.empty() && expected != checksums_.end();
+  for (const DirectoryEntry& entry : entries) {
+    checksum_ = absl::HashOf(checksum_, entry.name);
+    ++offset;
+    if (expected != checksums_.end() && expected->first == offset)
+      is_stale_ |= expected++->second != checksum_;
+  }
+  if (expected == checksums_.end()) checksums_.emplace(offset, checksum_);
 }
 
 Task<Status> DirectoryHandle::fetch_entry(std::uint64_t offset) {
   while (offset >= get_end_offset() && !has_ended_) {
     while (get_end_offset() - pages_.front().get_end_offset() >= kRetainedEntryCount) pages_.pop_front();
     SHOAL_CO_ASSIGN(const std::vector<DirectoryEntry> entries, co_await stream_->read_page());
+    verify_entries(entries);
     has_ended_ = entries.empty();
     if (!has_ended_) pages_.push_back(encode_page(entries, get_end_offset()));
   }

@@ -2,10 +2,12 @@
 // "." and "..". Reading at offset 0 starts a new listing, as rewinddir requires.
 // At least the most recent kRetainedEntryCount entries are kept, because the kernel reads again what did not
 // fit the caller's buffer, and for seekdir. Seeking further back starts a new listing and skips to the index.
+// That fails with kStaleHandle, until the next rewind, where the new listing differs from the first.
 #pragma once
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -39,6 +41,10 @@ class DirectoryHandle {
 
   static EncodedPage encode_page(std::span<const DirectoryEntry> entries, std::uint64_t first_offset);
   void restart_listing();
+  // Compares the entries that follow the retained ones with `checksums_`, or extends those.
+  void verify_entries(std::span<const DirectoryEntry> entries);
+  // Returns the offset of the last entry that a read must fetch.
+  [[nodiscard]] std::uint64_t get_required_offset(std::uint64_t offset, std::size_t max_size) const;
   // Fetches pages until the entry at `offset` is retained or the listing has ended.
   Task<Status> fetch_entry(std::uint64_t offset);
 
@@ -51,6 +57,10 @@ class DirectoryHandle {
   std::unique_ptr<DirectoryStream> stream_;
   std::deque<EncodedPage> pages_;  // Consecutive, and never empty once there is a stream.
   bool has_ended_ = false;
+  // By the end offset of each page since the last rewind: the checksum of all entries before it.
+  std::map<std::uint64_t, std::size_t> checksums_;
+  std::size_t checksum_ = 0;  // Of the present stream's entries.
+  bool is_stale_ = false;
   // The read of a killed caller may still run when another thread reads.
   bool is_reading_ = false;
   Notifier read_finished_;

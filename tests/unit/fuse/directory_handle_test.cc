@@ -13,7 +13,8 @@ using testing::ElementsAre;
 // Lists the names "0", "1" and so on.
 class CountingStream final : public DirectoryStream {
  public:
-  explicit CountingStream(std::uint64_t entry_count) : entry_count_(entry_count) {}
+  CountingStream(std::uint64_t entry_count, std::uint64_t first_index)
+      : entry_count_(entry_count), next_index_(first_index) {}
 
   Task<Result<std::vector<DirectoryEntry>>> read_page() override {
     std::vector<DirectoryEntry> page;
@@ -25,7 +26,7 @@ class CountingStream final : public DirectoryStream {
 
  private:
   std::uint64_t entry_count_;
-  std::uint64_t next_index_ = 0;
+  std::uint64_t next_index_;
 };
 
 class DirectoryHandleTest : public testing::Test {
@@ -48,9 +49,10 @@ class DirectoryHandleTest : public testing::Test {
 
   AsioEventLoop loop_;
   int listing_count_ = 0;
+  std::uint64_t first_index_ = 0;
   DirectoryHandle handle_{loop_, 2, 1, [this] {
                             ++listing_count_;
-                            return std::make_unique<CountingStream>(kEntryCount);
+                            return std::make_unique<CountingStream>(kEntryCount, first_index_);
                           }};
 };
 
@@ -72,6 +74,13 @@ TEST_F(DirectoryHandleTest, SeeksBeyondTheEndAndBeforeTheRetainedEntries) {
   EXPECT_EQ(listing_count_, 1);
   EXPECT_THAT(read_names(7, 1), ElementsAre("5"));
   EXPECT_EQ(listing_count_, 2);
+}
+
+TEST_F(DirectoryHandleTest, SeekBeforeTheRetainedEntriesFailsIfTheDirectoryHasChanged) {
+  read_names(kEntryCount, 1);
+  first_index_ = 1;
+  EXPECT_EQ(loop_.run_until_complete(handle_.read_entries(7, kEntrySize)).code(), ErrorCode::kStaleHandle);
+  EXPECT_THAT(read_names(0, 3), ElementsAre(".", "..", "1"));
 }
 
 }  // namespace
