@@ -95,8 +95,10 @@ Task<Result<StateBatch>> Generation::read_batch(std::shared_ptr<IndexReader> sna
 }
 
 std::uint64_t Generation::get_max_retained_bytes(LogRetention retention) const {
-  if (!can_retain_log(context_)) return 0;
-  const std::uint64_t disk_limit = context_.space.total_bytes / kDiskBytesPerRetainedByte;
+  // Two segments still cover a replica that lags only by the entries in flight.
+  const std::uint64_t disk_limit = can_retain_log(context_)
+                                       ? context_.space.total_bytes / kDiskBytesPerRetainedByte
+                                       : 2 * get_max_segment_bytes(context_);
   return retention.ignore_size_limit ? disk_limit
                                      : std::min(disk_limit, context_.options.max_retained_log_bytes);
 }

@@ -110,8 +110,11 @@ void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
 Task<> SpaceReclaimer::wait_for_readers(std::weak_ptr<const void> epoch) {
   Backoff backoff(context_.loop, 1ms, context_.options.reclaim_interval);
   while (!epoch.expired()) {
-    // A stalled checkpoint must not keep a full disk full. One in use stays, or a rebuild might never finish.
-    if (context_.space.is_out_of_space && context_.space.usable_bytes > context_.space.writable_bytes) {
+    // A stalled checkpoint must not keep a full disk full. One in use stays as long as the log after it.
+    if (!can_retain_log(context_)) {
+      state_.get_pins().revoke_pins_unused_since(MonotonicTime::max());
+    } else if (context_.space.is_out_of_space &&
+               context_.space.usable_bytes > context_.space.writable_bytes) {
       state_.get_pins().revoke_pins_unused_since(context_.loop.now() - kStalledCheckpointIntervalCount *
                                                                            context_.options.reclaim_interval);
     }

@@ -1,0 +1,279 @@
+// Full volumes: reuse of freed space, refusals, early removal of unlinked files, and the reported usage.
+#include "layout/protocol_limits.h"
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+constexpr std::uint64_t kCapacityBytes = 16 * kMiB;
+constexpr Duration kReuseDeadline = 10s;
+
+ClusterOptions generate_small_volume_options(Simulation& simulation, std::size_t set_count) {
+  ClusterOptions options = generate_cluster_options(simulation, set_count);
+  (simulation.get_random().generate_bool() ? options.disk_capacity_bytes : options.storage.capacity_bytes) =
+      kCapacityBytes;
+  return options;
+}
+
+// A small volume, and numbered files in one directory.
+class SmallVolume {
+ public:
+  SmallVolume(Simulation& simulation, std::size_t set_count)
+      : test_bed(simulation, generate_small_volume_options(simulation, set_count), kNoWorkers),
+        simulation_(simulation),
+        directory_id_(test_bed.create_unrecorded_directory()) {}
+
+  [[nodiscard]] Location get_location(std::size_t index) const {
+    return {directory_id_, fmt::to_string(index)};
+  }
+
+  Result<Attributes> create_file(std::size_t size) {
+    return simulation_.run_task(
+        test_bed.get_client().create(get_location(name_count++), {.content = Bytes(std::string(size, 'x'))}));
+  }
+
+  void remove_file(std::size_t index) {
+    expect_value(simulation_.run_task(test_bed.get_client().unlink(get_location(index))), "unlink");
+  }
+
+  // Returns the number of files that fit.
+  std::size_t fill_with_files(std::size_t size) {
+    for (std::size_t file_count = 0;; ++file_count) {
+      if (const Result<Attributes> result = create_file(size); !result) {
+        expect_code(result, ErrorCode::kNoSpace, "filling the volume");
+        return file_count;
+      }
+    }
+  }
+
+  // Returns the size of a new file that takes all space.
+  std::uint64_t fill_with_one_file() {
+    const auto file = test_bed.get_client().open_file(expect_value(create_file(0), "create").inode_id);
+    const Bytes content(std::string(kChunkSize / 4, 'x'));
+    for (std::uint64_t size = 0;; size += content.size()) {
+      Status status = simulation_.run_task(file->write(size, content));
+      if (status) status = simulation_.run_task(file->sync());
+      if (status) continue;
+      expect_code(status, ErrorCode::kNoSpace, "filling the volume");
+      return size;
+    }
+  }
+
+  void restart_leader() {
+    test_bed.get_cluster().find_leader(1)->machine.lose_power();
+    test_bed.get_cluster().start_all_nodes();
+    test_bed.get_cluster().wait_until_healthy();
+  }
+
+  pb::VolumeUsage fetch_usage() {
+    return expect_value(simulation_.run_task(test_bed.get_client().get_usage()), "get_usage");
+  }
+
+  TestBed test_bed;
+  std::size_t name_count = 0;
+
+ private:
+  Simulation& simulation_;
+  InodeId directory_id_;
+};
+
+void run_interleaved_removals(Simulation& simulation) {
+  SmallVolume volume(simulation, 1);
+  const std::size_t size = simulation.get_random().choose_value({4096, 10001, 70000});
+  const std::size_t stride = simulation.get_random().generate_between(2, 10);
+  const std::size_t file_count = volume.fill_with_files(size);
+  expect_true(file_count * size > kCapacityBytes * 3 / 4, "only {} files of {} bytes fit", file_count, size);
+  for (std::size_t index = 0; index < file_count; index += stride) volume.remove_file(index);
+  simulation.run_for(simulation.get_random().generate_duration(0s, kReuseDeadline));
+  for (std::size_t index = 0; index < file_count / stride * 9 / 10; ++index) {
+    const Duration start_time = simulation.now();
+    expect_value(volume.create_file(size),
+                 fmt::format("create {} after {} removals", index, file_count / stride));
+    expect_true(simulation.now() - start_time < kReuseDeadline, "a create waited for over 10 s");
+  }
+  for (std::size_t index = 1; index < file_count; index += stride) volume.remove_file(index);
+  volume.test_bed.verify_convergence();
+}
+
+void run_large_file_removal(Simulation& simulation) {
+  SmallVolume volume(simulation, simulation.get_random().generate_between(1, 2));
+  const std::uint64_t size = volume.fill_with_one_file();
+  const std::uint64_t usable_bytes = volume.fetch_usage().usable_bytes();
+  if (simulation.get_random().generate_bool()) {
+    volume.remove_file(0);
+  } else {
+    Client& client = volume.test_bed.get_client();
+    const InodeId inode_id =
+        expect_value(simulation.run_task(client.lookup(volume.get_location(0))), "lookup").inode_id;
+    expect_value(simulation.run_task(client.set_attributes(inode_id, {.size = 0})), "truncate");
+  }
+  simulation.run_for(kReuseDeadline);
+  const std::uint64_t freed_bytes = volume.fetch_usage().usable_bytes() - usable_bytes;
+  expect_true(freed_bytes + 2 * kMiB >= size, "{} of {} bytes are usable after 10 s", freed_bytes, size);
+  expect_true(volume.fill_with_one_file() > kCapacityBytes * 3 / 4, "the freed space cannot be written");
+  volume.remove_file(1);
+  simulation.run_for(kReuseDeadline);
+  volume.test_bed.verify_convergence();
+}
+
+// At the limited rate, the whole share of the new set takes over 25 s to move.
+void run_growth_of_full_volume(Simulation& simulation) {
+  constexpr std::size_t kSize = 16000;
+  SmallVolume volume(simulation, 1);
+  Cluster& cluster = volume.test_bed.get_cluster();
+  const std::size_t file_count = volume.fill_with_files(kSize);
+  pb::ConfigRequest request;
+  request.mutable_update_rebalance()->set_max_bytes_per_second(256 * kKiB);
+  expect_value(simulation.run_task(cluster.get_admin().call(request)), "limiting the rebalance");
+  simulation.run_for(2s);
+  expect_value(simulation.run_task(cluster.add_servers(1, 0)), "adding a set");
+  simulation.run_for(kReuseDeadline);
+  for (int count = 0; count < 30; ++count)
+    expect_value(volume.create_file(kSize), "a create 10 s after the growth");
+  cluster.wait_until_healthy();
+  simulation.run_for(kReuseDeadline);
+  const std::size_t added_count = volume.fill_with_files(kSize);
+  expect_true(added_count > file_count * 3 / 4, "a set for {} files added space for {}", file_count,
+              added_count);
+  for (std::size_t index = 0; index < file_count; ++index) volume.remove_file(index);
+  volume.test_bed.verify_convergence();
+}
+
+// The holder is cut off before its first renewal, and the leader that it spoke to may be gone.
+void run_cut_off_holder_on_full_volume(Simulation& simulation) {
+  constexpr std::size_t kSize = 200 * kKiB;
+  SmallVolume volume(simulation, 1);
+  const std::size_t file_count = volume.fill_with_files(kSize);
+  simulation.run_for(simulation.get_random().generate_duration(0s, 40s));
+  Client& holder = volume.test_bed.connect_client("holder").client;
+  std::unique_ptr<OpenFile> file = holder.open_file(
+      expect_value(simulation.run_task(holder.lookup(volume.get_location(0))), "lookup").inode_id);
+  if (simulation.get_random().generate_bool()) simulation.get_network().isolate("holder");
+  const Duration return_time = simulation.now() + kOrphanGracePeriod - 1s;
+  if (simulation.get_random().generate_bool()) volume.restart_leader();
+  for (std::size_t index = 0; index < file_count; ++index) volume.remove_file(index);
+  simulation.run_for(return_time - simulation.now());
+  simulation.get_network().heal();
+  const Bytes content = expect_value(simulation.run_task(file->read(0, kSize)), "reading an unlinked file");
+  expect_true(content.view() == std::string(kSize, 'x'), "an unlinked file has wrong content");
+  for (std::size_t index = 0; index < file_count / 2; ++index)
+    expect_value(volume.create_file(kSize), "a create that awaits space");
+  file = nullptr;
+  volume.test_bed.verify_convergence();
+}
+
+void run_duplicate_of_refused_create(Simulation& simulation) {
+  constexpr std::size_t kSize = 60 * kKiB;
+  SmallVolume volume(simulation, 1);
+  const std::size_t file_count = volume.fill_with_files(kSize);
+  simulation.run_for(5s);
+  volume.fill_with_files(kSize);
+  const std::size_t first_refused_index = volume.name_count;
+  std::vector<simulator::Packet> copies;
+  SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    if (packet.is_request(pb::SetRequest::kExecute)) copies.push_back(packet.packet);
+    return 0s;
+  });
+  const Node& leader = *volume.test_bed.get_cluster().find_leader(1);
+  const std::uint64_t last_index = leader.get_replica_status().last_index();
+  for (int count = 0; count < 50; ++count)
+    expect_code(volume.create_file(kSize), ErrorCode::kNoSpace, "create");
+  const std::uint64_t entry_count = leader.get_replica_status().last_index() - last_index;
+  expect_true(entry_count == 0, "50 refused creates logged {} entries", entry_count);
+
+  const std::vector<simulator::Packet> duplicates = copies;
+  for (std::size_t index = 0; index < file_count; ++index) volume.remove_file(index);
+  simulation.run_for(kReuseDeadline);
+  if (simulation.get_random().generate_bool()) {
+    // The leader keeps its connections, and may lead again in a new term.
+    for (const Node* node : volume.test_bed.get_cluster().list_members(1))
+      simulation.get_network().isolate(node->get_address());
+    simulation.run_for(3s);
+    simulation.get_network().heal();
+    simulation.run_for(3s);
+  }
+  for (const simulator::Packet& packet : duplicates) traffic.send_packet(packet);
+  simulation.run_for(3s);
+  for (std::size_t index = first_refused_index; index < volume.name_count; ++index) {
+    expect_code(simulation.run_task(volume.test_bed.get_client().lookup(volume.get_location(index))),
+                ErrorCode::kNotFound, "lookup of a refused name");
+  }
+  volume.test_bed.verify_convergence();
+}
+
+void run_retry_on_full_volume(Simulation& simulation) {
+  constexpr std::size_t kSize = 60 * kKiB;
+  SmallVolume volume(simulation, 1);
+  const ClientConnection creator = volume.test_bed.connect_client("creator");
+  expect_value(simulation.run_task(creator.client.get_attributes(kRootInodeId)), "getattr");
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_reply(pb::SetRequest::kExecute) && packet.packet.get_destination() == "creator";
+  });
+  const Operation& creation = volume.test_bed.start_operation(creator, {.type = OperationType::kCreate,
+                                                                        .location = {kRootInodeId, "first"},
+                                                                        .file_type = S_IFREG,
+                                                                        .content = std::string(kSize, 'x')});
+  gate.expect_packet();
+  const std::size_t file_count = volume.fill_with_files(kSize);
+  gate.open();
+  expect_true(volume.test_bed.wait_for_return(creation).code == ErrorCode::kOk,
+              "a retry lost its first outcome: {}", creation.describe());
+  for (std::size_t index = 0; index < file_count; ++index) volume.remove_file(index);
+  volume.test_bed.verify_convergence();
+}
+
+void run_usage_without_config_store(Simulation& simulation) {
+  constexpr std::size_t kFileCount = 30;
+  constexpr std::size_t kSize = 128 * kKiB;
+  SmallVolume volume(simulation, 3);
+  Cluster& cluster = volume.test_bed.get_cluster();
+  simulation.run_for(3s);
+  const pb::VolumeUsage initial = volume.fetch_usage();
+  const auto expect_files = [&](std::uint64_t file_count, std::uint64_t set_count) {
+    const Duration start_time = simulation.now();
+    const pb::VolumeUsage usage = volume.fetch_usage();
+    expect_true(simulation.now() - start_time < 10s, "get_usage took over 10 s");
+    expect_true(usage.inode_count() == initial.inode_count() + file_count &&
+                    usage.total_bytes() == set_count * kCapacityBytes,
+                "expected {} new files on {} sets: {}", file_count, set_count, usage.ShortDebugString());
+    return usage;
+  };
+  for (Node* node : cluster.list_config_nodes()) node->machine.lose_power();
+  for (std::size_t index = 0; index < kFileCount; ++index) expect_value(volume.create_file(kSize), "create");
+  simulation.run_for(20ms);
+  expect_true(expect_files(kFileCount, 3).usable_bytes() + kFileCount * kSize <= initial.usable_bytes(),
+              "usable_bytes is outdated");
+  for (Node* node : cluster.list_members(3)) node->machine.lose_power();
+  simulation.run_for(1s);
+  expect_files(kFileCount, 3);
+
+  cluster.start_all_nodes();
+  cluster.wait_until_healthy();
+  expect_value(simulation.run_task(cluster.add_servers(1, 0)), "adding a set");
+  volume.remove_file(0);
+  cluster.wait_until_healthy();
+  simulation.run_for(2 * kOrphanGracePeriod);
+  cluster.wait_until_healthy();
+  simulation.run_for(1s);
+  expect_files(kFileCount - 1, 4);
+
+  for (Node* node : cluster.list_members(1)) node->machine.lose_power();
+  simulation.run_for(1s);
+  expect_true(volume.fetch_usage().total_bytes() >= 3 * kCapacityBytes, "no other set surveys the volume");
+  cluster.start_all_nodes();
+  volume.test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"interleaved-removals", run_interleaved_removals},
+                                   {"growth-of-full-volume", run_growth_of_full_volume},
+                                   {"large-file-removal", run_large_file_removal},
+                                   {"cut-off-holder-on-full-volume", run_cut_off_holder_on_full_volume},
+                                   {"duplicate-of-refused-create", run_duplicate_of_refused_create},
+                                   {"retry-on-full-volume", run_retry_on_full_volume},
+                                   {"usage-without-config-store", run_usage_without_config_store}};
+
+}  // namespace
+}  // namespace shoal::simulation
