@@ -42,6 +42,7 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"RaiseClockBeforeListing", kRaiseClockBeforeListing},
           {"BreakTransactionDeadlock", kBreakTransactionDeadlock},
           {"CheckDirectoryLayout", kCheckDirectoryLayout},
+          {"CheckDirectoryOwner", kCheckDirectoryOwner},
           {"MoveIdCounter", kMoveIdCounter},
           {"LockAncestors", kLockAncestors},
           {"FenceChunkBeforeRead", kFenceChunkBeforeRead}};
