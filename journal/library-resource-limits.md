@@ -16,12 +16,14 @@ An allocation can fail anywhere, also in destructors, which post callbacks.
 | Option | Verdict |
 |---|---|
 | Propagate exceptions through `Task` and fail one call | Not built. Leases, buffered writes and retry state would be half updated, and the next call could give a wrong answer. Destructors would still terminate |
-| Replace `operator new`, or install a new-handler or terminate handler | They belong to the application |
+| Replace `operator new`, or install a terminate handler | They belong to the application |
+| Let the exception unwind to the nearest coroutine, and stop the thread there | Built first, and wrong. It passed a test of every third allocation. Later a copy of a message failed halfway, and its destructor crashed: generated Protocol Buffers code is not exception-safe |
 | Destroy the failed client | Its destructors allocate, and would run on inconsistent state |
 | **Stop the thread where it is, and fail that client** | Chosen. The servers already handle a client that stops |
 
-The linker's `--wrap` redirects only the library's own calls of `std::terminate`. A thread without a handler, as in a server or
-a mount, still aborts. The test fails every allocation from the Nth on, for every third N of a session that connects, writes and disconnects.
+A chained new-handler stops the thread before anything unwinds. The buffer pool and the address cache do unwind, because other
+threads need their locks. For the remaining exceptions, the linker's `--wrap` redirects only the library's own calls of `std::terminate`. A thread without a handler, as in a server or
+a mount, still aborts. The test fails every allocation from the Nth on, for every N of a session that connects, writes and disconnects.
 
 Not covered: a `noexcept` function inside another shared library, glibc's abort when it cannot allocate a thread's
 thread-local storage after `dlopen`, and the kernel's out-of-memory killer.

@@ -26,7 +26,9 @@ struct ClientFailure : std::exception {
 class LoopThread final : private FatalErrorHandler {
  public:
   // The loop logs nothing.
-  LoopThread() : thread_("libshoal", std::make_shared<spdlog::logger>("libshoal"), this) {}
+  LoopThread() : thread_("libshoal", std::make_shared<spdlog::logger>("libshoal"), this) {
+    contain_allocation_failures();
+  }
   // Requires that stop_loop has returned true.
   ~LoopThread() override { thread_.stop(); }
 

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <new>
 
+#include "common/thread.h"
+
 namespace shoal {
 namespace {
 
@@ -45,6 +47,7 @@ class BufferPool {
   void release_buffer(char* buffer) {
     char* const page = buffer - get_huge_page_offset(buffer);
     char* const sibling = buffer == page ? page + kPooledBufferSize : page;
+    const UnwindingScope scope;
     const std::scoped_lock lock(mutex_);
     if (free_buffers_.size() >= kMaxFreeBufferCount && free_buffers_.erase(sibling) != 0) {
       ::munmap(page, kHugePageSize);
@@ -66,6 +69,7 @@ std::shared_ptr<char[]> allocate_huge_pages(std::size_t size) {
 
 std::shared_ptr<char[]> allocate_buffer(std::size_t size) {
   if (!fits_pooled_buffer(size)) return std::make_shared_for_overwrite<char[]>(size);
+  const UnwindingScope scope;
   // Never destroyed, since buffers may be released during the exit of the process.
   static auto* const kPool = new BufferPool();
   return {kPool->acquire_buffer(), [](char* buffer) { kPool->release_buffer(buffer); }};

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <mutex>
 #include <new>
 #include <string>
 #include <system_error>
@@ -15,6 +16,15 @@ namespace {
 
 thread_local FatalErrorHandler* current_handler = nullptr;
 thread_local std::atomic<Thread::State>* current_state = nullptr;
+thread_local int unwinding_scope_count = 0;
+std::atomic<std::new_handler> previous_new_handler = nullptr;
+constexpr FatalError kOutOfMemory{ENOMEM, "out of memory"};
+
+void handle_allocation_failure() {
+  if (unwinding_scope_count == 0) contain_fatal_error(kOutOfMemory);
+  if (const std::new_handler handler = previous_new_handler) return handler();
+  throw std::bad_alloc();
+}
 
 void set_current_state(Thread::State state) {
   *current_state = state;
@@ -38,7 +48,7 @@ FatalError describe_current_exception() noexcept {
   try {
     throw;
   } catch (const std::bad_alloc&) {
-    return {ENOMEM, "out of memory"};
+    return kOutOfMemory;
   } catch (const std::system_error& error) {
     return {error.code().value() > 0 ? error.code().value() : EIO, error.what()};
   } catch (const std::exception& error) {
@@ -54,6 +64,16 @@ void contain_fatal_error(FatalError error) noexcept {
   set_current_state(Thread::State::kFailed);
   while (true) ::pause();
 }
+
+void contain_allocation_failures() {
+  static std::once_flag is_installed;
+  std::call_once(is_installed,
+                 [] { previous_new_handler = std::set_new_handler(handle_allocation_failure); });
+}
+
+UnwindingScope::UnwindingScope() { ++unwinding_scope_count; }
+
+UnwindingScope::~UnwindingScope() { --unwinding_scope_count; }
 
 Thread::Thread(const char* name, absl::AnyInvocable<void()> body, FatalErrorHandler* handler)
     : state_(std::make_unique<std::atomic<State>>(State::kRunning)),

@@ -30,6 +30,20 @@ FatalError describe_current_exception() noexcept;
 // Returns only if the calling thread has no handler.
 void contain_fatal_error(FatalError error) noexcept;
 
+// Makes a failed operator new a fatal error at once, since the generated Protocol Buffers code does not
+// survive unwinding. Threads without a handler keep the previous new-handler. Idempotent and thread-safe.
+void contain_allocation_failures();
+
+// While one exists, a failed allocation of this thread throws, so that a lock which other threads need is
+// released. The code in its scope must be exception-safe.
+class UnwindingScope {
+ public:
+  UnwindingScope();
+  UnwindingScope(const UnwindingScope&) = delete;
+  UnwindingScope& operator=(const UnwindingScope&) = delete;
+  ~UnwindingScope();
+};
+
 class Thread {
  public:
   enum class State : int { kRunning, kFinished, kFailed };  // NOLINT(performance-enum-size): a futex word.

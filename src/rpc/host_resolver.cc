@@ -1,10 +1,13 @@
 #include "rpc/host_resolver.h"
 
+#include "common/thread.h"
+
 namespace shoal {
 
 Result<HostResolver::SocketAddresses> HostResolver::resolve_host(const HostAndPort& address,
                                                                  spdlog::logger& logger) {
   Result<SocketAddresses> result = look_up_(address);
+  const UnwindingScope scope;
   const std::scoped_lock lock(mutex_);
   Entry& entry = entries_[format_address(address)];
   const bool was_failing = std::exchange(entry.is_failing, !result);
@@ -20,6 +23,7 @@ Result<HostResolver::SocketAddresses> HostResolver::resolve_host(const HostAndPo
 }
 
 HostResolver::SocketAddresses HostResolver::get_last_addresses(const HostAndPort& address) {
+  const UnwindingScope scope;
   const std::scoped_lock lock(mutex_);
   return entries_[format_address(address)].addresses;
 }

@@ -59,6 +59,7 @@ TlsSession::TlsSession(const TlsContext& context, TlsSide side, std::uint64_t re
 
 BIO_METHOD* TlsSession::create_bio_method() {
   BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "shoal");
+  if (method == nullptr) throw std::bad_alloc();
   BIO_meth_set_read_ex(method, [](BIO* bio, char* buffer, std::size_t capacity, std::size_t* size) {
     std::string_view* input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
     BIO_clear_retry_flags(bio);

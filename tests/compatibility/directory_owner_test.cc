@@ -6,6 +6,7 @@
 
 #include "cluster/local_cluster.h"
 #include "compatibility/fixtures.h"
+#include "rpc/credentials.h"
 #include "settings/admin_settings.h"
 
 namespace shoal {
@@ -28,9 +29,18 @@ std::map<fs::path, std::string> read_files(const fs::path& directory) {
 class DirectoryOwnerTest : public testing::TestWithParam<fs::path> {
  protected:
   void SetUp() override {
-    if (!GetParam().empty()) return extract_fixture(GetParam(), cluster_);
-    ASSERT_THAT(cluster_.start({"--servers", "6"}), Succeeds());
-    ASSERT_THAT(cluster_.stop(), Succeeds());
+    if (GetParam().empty()) {
+      if (!GetParam().empty()) return extract_fixture(GetParam(), cluster_);
+      ASSERT_THAT(cluster_.start({"--servers", "6"}), Succeeds());
+      ASSERT_THAT(cluster_.stop(), Succeeds());
+      return;
+    }
+    ASSERT_NO_FATAL_FAILURE(extract_fixture(GetParam(), cluster_));
+    // A fixture holds no credentials.
+    const fs::path directory = cluster_.get_path() / "credentials";
+    fs::create_directories(directory);
+    ASSERT_TRUE(create_authority_file(directory / "authority.pem"));
+    ASSERT_TRUE(issue_credential_file(directory / "authority.pem", Role::kServer, directory / "server.pem"));
   }
 
   static AdminSettings load_settings(const LocalCluster& cluster) {

@@ -22,6 +22,7 @@ void* operator new(std::size_t size, const std::nothrow_t&) noexcept {
 }
 void* operator new(std::size_t size) {
   if (void* memory = operator new(size, std::nothrow)) return memory;
+  if (const std::new_handler handler = std::get_new_handler()) handler();
   throw std::bad_alloc();
 }
 void operator delete(void* memory) noexcept { std::free(memory); }
@@ -110,7 +111,7 @@ TEST(MemoryLimitTest, CallsReturnEnomemWhereverMemoryRunsOut) {
   const std::string config_path = cluster.get_path() / "client.toml";
   const std::string content(128 * kKiB, 'a');
   int failed_client_count = 0;
-  for (int allocation_count = 0;; allocation_count += 3) {
+  for (int allocation_count = 0;; ++allocation_count) {
     const std::string path = std::to_string(allocation_count);
     shoal_client* client = nullptr;
     remaining_allocation_count = allocation_count;

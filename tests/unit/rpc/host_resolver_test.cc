@@ -17,7 +17,7 @@ class HostResolverTest : public TcpTransportTest {
     client_ =
         std::make_unique<TcpTransport>(loop_, authority_.issue_context(Role::kClient), kOptions, resolver_);
   }
-  ~HostResolverTest() override { client_.reset(); }
+  void TearDown() override { client_.reset(); }
 
   Result<HostResolver::SocketAddresses> look_up_host() {
     const std::shared_lock lock(lookup_mutex_);
