@@ -148,9 +148,9 @@ TEST_F(RejoinTest, UnreadableIndexIsRebuilt) {
 
 TEST_F(RejoinTest, FsckTakesADivergedMemberOutOfServiceUntilItsDataIsMovedAside) {
   ASSERT_NO_FATAL_FAILURE(start_with_files({"--servers", "3"}));
-  const std::string name = "server-1";
-  kill_node(name);
-  {
+  const std::vector<std::string> names{"server-1", "config-1"};
+  cluster.kill_nodes(names);
+  for (const std::string& name : names) {
     const auto factory = create_rocksdb_index_factory(get_data_path(name), 4 * kMiB);
     const std::shared_ptr<Index> index = *factory->open_index("index-1");
     ASSERT_TRUE(index->write(std::array{IndexWrite{"\x01stray", "value"}}) && index->flush());
@@ -158,17 +158,18 @@ TEST_F(RejoinTest, FsckTakesADivergedMemberOutOfServiceUntilItsDataIsMovedAside)
   ASSERT_THAT(cluster.start(), Succeeds());
   ASSERT_TRUE(cluster.wait_until_healthy());
   EXPECT_THAT(cluster.check_volume(), FailsWith(1, "fault_count="));
-  ASSERT_TRUE(wait_for_problem(name, "diverged"));
+  ASSERT_TRUE(wait_for_problem("server-1", "diverged"));
 
   ASSERT_THAT(cluster.stop(), Succeeds());
   ASSERT_THAT(cluster.start(), Succeeds());
-  ASSERT_TRUE(wait_for_problem(name, "diverged"));
-  EXPECT_THAT(cluster.run_admin({"status"}),
-              AllOf(Prints("degraded"), Prints("set 1, server-1: its state digest differs")));
+  ASSERT_TRUE(wait_for_problem("server-1", "diverged"));
+  EXPECT_THAT(cluster.run_admin({"status"}), AllOf(Prints("degraded"), Prints("the configuration store, "),
+                                                   Prints("set 1, server-1: its state digest differs")));
   expect_intact_files();
 
-  kill_node(name);
-  fs::rename(get_data_path(name), cluster.get_path() / "diverged");
+  cluster.kill_nodes(names);
+  for (const std::string& name : names)
+    fs::rename(get_data_path(name), cluster.get_node_path(name) / "diverged");
   ASSERT_THAT(cluster.start(), Succeeds());
   expect_intact_cluster();
 }
