@@ -10,6 +10,8 @@ constexpr Duration kWatchdogDelay = 700ms;
 constexpr Duration kRaiseRepeatDelay = 50ms;
 // A write's offset is computed at most this long before its request arrives.
 constexpr Duration kMaxOffsetAge = 5s;
+constexpr Duration kMinCachedFileAge = 1min;
+constexpr std::uint64_t kMaxUnsharedCachedSize = 64 * kMiB;
 
 bool is_read_write(int flags) { return (flags & O_ACCMODE) == O_RDWR; }
 bool is_append(int flags) { return (flags & O_APPEND) != 0; }
@@ -17,17 +19,19 @@ bool is_append_only(int flags) { return is_append(flags) && (flags & O_ACCMODE) 
 
 }  // namespace
 
-CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode_id, RepliedSizes sizes)
+CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode_id, ReplyHistory history)
     : kernel_(kernel),
       client_(client),
       inode_id_(inode_id),
       lease_(client.get_page_lease(inode_id)),
       kernel_file_(kernel),
-      size_(sizes.latest),
-      is_kernel_size_smaller_(sizes.previous < sizes.latest),
-      is_kernel_size_greater_(sizes.previous > sizes.latest),
+      size_(history.size),
+      is_kernel_size_smaller_(history.previous_size < history.size),
+      is_kernel_size_greater_(history.previous_size > history.size),
       changed_(kernel.loop),
-      raise_timer_(kernel.loop) {}
+      raise_timer_(kernel.loop) {
+  attributes_.modification_time = history.modification_time;
+}
 
 void CachedFile::add_handle(NodeId node_id, int flags) {
   ++handle_count_;
@@ -55,14 +59,23 @@ Task<Status> CachedFile::renew_watch(bool reads_content) {
       {.is_optional = append_only_handle_count_ == handle_count_, .reads_content = reads_content});
 }
 
-Task<Status> CachedFile::prepare_open(int flags) {
-  SHOAL_CO_TRY(
-      co_await renew_watch((flags & O_ACCMODE) == O_RDONLY && size_ <= WatchOptions::kMaxContentSize));
+Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {
+  SHOAL_CO_TRY(co_await renew_watch(uses_page_cache && !is_read_write(flags) &&
+                                    size_ <= WatchOptions::kMaxContentSize));
   const PageRanges all_pages(get_pages(0));
   if (is_read_write(flags) && !lease_->is_writable()) co_await kernel_file_.remove_pages(all_pages);
   request_synchronization();
   co_await wait_until_applied();
   co_return {};
+}
+
+// A read from the page cache is not atomic with a concurrent write, and needs a page lease if a mapping could
+// modify the pages. For the only reader of a large file, it doubles the CPU time.
+bool CachedFile::is_worth_caching() const {
+  const auto max_time =
+      static_cast<std::int64_t>(kernel_.loop.get_wall_time_ns()) - kMinCachedFileAge.count();
+  return attributes_.modification_time <= max_time && !allows_writable_mapping() &&
+         (handle_count_ > 1 || size_ <= kMaxUnsharedCachedSize);
 }
 
 bool CachedFile::may_be_end_of_file(std::uint64_t offset) const {

@@ -19,10 +19,11 @@
 
 namespace shoal {
 
-// The sizes in the last two replies for a file. The kernel has one of them.
-struct RepliedSizes {
-  std::uint64_t latest = 0;
-  std::uint64_t previous = kUnknownFileSize;
+// What the last two replies said of a file. The kernel has one of the sizes.
+struct ReplyHistory {
+  std::uint64_t size = 0;
+  std::uint64_t previous_size = kUnknownFileSize;
+  std::int64_t modification_time = 0;
 };
 
 struct KernelWrite {
@@ -38,19 +39,19 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
  public:
   using ActivityGuard = std::shared_ptr<void>;
 
-  CachedFile(const KernelAccess& kernel, Client& client, InodeId inode_id, RepliedSizes sizes);
+  CachedFile(const KernelAccess& kernel, Client& client, InodeId inode_id, ReplyHistory history);
 
   // `flags` are those of open.
   void add_handle(NodeId node_id, int flags);
   void remove_handle(NodeId node_id, int flags);
   // Call it after add_handle, before the reply to OPEN.
-  Task<Status> prepare_open(int flags);
+  Task<Status> prepare_open(int flags, bool uses_page_cache);
   // Sends no request if the watch is valid. If the server refuses it, this still adds the attributes.
   Task<Status> renew_watch(bool reads_content = false);
 
   [[nodiscard]] bool allows_writable_mapping() const { return read_write_handle_count_ != 0; }
-  // True for the only handle of a large file. The page cache would double the CPU time of reading it once.
-  [[nodiscard]] bool is_stream() const { return handle_count_ == 1 && size_ > kMaxUnsharedCachedSize; }
+  // False if a new reader should use direct I/O where the kernel can map such a handle.
+  [[nodiscard]] bool is_worth_caching() const;
   // False until an open has removed the pages that the kernel kept while the file was closed.
   [[nodiscard]] bool has_validated_pages() const { return has_filled_ && kernel_file_.get_node_count() == 1; }
   // False if the kernel cannot have taken `offset` for the end of the file.
@@ -84,7 +85,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
                                          std::uint64_t size, bool is_open);
 
  private:
-  static constexpr std::uint64_t kMaxUnsharedCachedSize = 64 * kMiB;
   static constexpr Duration kPollInterval = 200us;
 
   // An operation in progress. Destroying the guard ends it.

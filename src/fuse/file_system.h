@@ -31,9 +31,9 @@ namespace shoal {
 
 struct FileSystemOptions {
   bool squashes_root = false;
-  // Files that are opened with O_RDWR use the page cache too, as they must before Linux 6.6. It is off
-  // because the kernel then splits unaligned writes, and every read needs a page lease. Turn it on only to
-  // test what those kernels do (journal/page-cache.md).
+  // Every handle that can be mapped uses the page cache, as it must before Linux 6.6. It is off because reads
+  // and unaligned writes are then not atomic. Turn it on to reread new files from the cache
+  // (journal/page-cache.md).
   bool uses_page_cache = false;
 };
 

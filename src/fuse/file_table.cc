@@ -5,12 +5,12 @@
 namespace shoal {
 namespace {
 
-constexpr std::size_t kRepliedSizeCapacity = 4096;
+constexpr std::size_t kReplyHistoryCapacity = 4096;
 
 }  // namespace
 
 FileTable::FileTable(const KernelAccess& kernel, Client& client)
-    : kernel_(kernel), client_(client), replied_sizes_(kRepliedSizeCapacity) {
+    : kernel_(kernel), client_(client), reply_histories_(kReplyHistoryCapacity) {
   client.get_watches().enable_creation_watches();
 }
 
@@ -19,7 +19,7 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
   std::shared_ptr<OpenInode>& inode = inodes_[inode_id];
   if (!inode) {
     inode = std::make_shared<OpenInode>(kernel_.loop);
-    inode->cache = std::make_shared<CachedFile>(kernel_, client_, inode_id, replied_sizes_[inode_id]);
+    inode->cache = std::make_shared<CachedFile>(kernel_, client_, inode_id, reply_histories_[inode_id]);
   }
   inode->permissions = permissions;
   inode->cache->add_handle(node_id, flags);
@@ -49,9 +49,9 @@ Task<Attributes> FileTable::prepare_reply(pid_t thread_id, Attributes attributes
   if (!S_ISREG(attributes.mode)) co_return attributes;
   if (const std::shared_ptr<CachedFile> cache = find_cache(attributes.inode_id))
     attributes = co_await cache->prepare_reply(thread_id, attributes);
-  const RepliedSizes* sizes = replied_sizes_.find(attributes.inode_id);
-  const RepliedSizes new_sizes{attributes.size, sizes != nullptr ? sizes->latest : attributes.size};
-  replied_sizes_[attributes.inode_id] = new_sizes;
+  const ReplyHistory* history = reply_histories_.find(attributes.inode_id);
+  const std::uint64_t previous_size = history != nullptr ? history->size : attributes.size;
+  reply_histories_[attributes.inode_id] = {attributes.size, previous_size, attributes.modification_time};
   co_return attributes;
 }
 

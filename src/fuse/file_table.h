@@ -54,7 +54,7 @@ class FileTable {
   [[nodiscard]] std::shared_ptr<CachedFile> find_cache(InodeId inode_id) const;
   // Every reply with a regular file's attributes sends the result, without suspending again.
   Task<Attributes> prepare_reply(pid_t thread_id, Attributes attributes);
-  void record_creation(InodeId inode_id) { replied_sizes_[inode_id] = {0, 0}; }
+  void record_creation(InodeId inode_id) { reply_histories_[inode_id] = {0, 0}; }
 
   // Has no effect unless the inode is open.
   void update_permissions(const Attributes& permissions);
@@ -63,7 +63,7 @@ class FileTable {
  private:
   KernelAccess kernel_;
   Client& client_;
-  GenerationCache<InodeId, RepliedSizes> replied_sizes_;
+  GenerationCache<InodeId, ReplyHistory> reply_histories_;
   std::uint64_t last_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<OpenDescription>> handles_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> inodes_;

@@ -11,7 +11,7 @@ namespace shoal {
 namespace {
 
 // A short watch is renewed late when a host is busy. The leader that granted it can afford to keep it longer.
-constexpr Duration kShortWatchRetention = 1s;
+constexpr Duration kShortWatchRetention = 1500ms;
 constexpr Duration kPushRepeatPeriod = 100ms;
 // Bounds the notifications for each append to a log that many mounts write.
 constexpr std::size_t kMaxOptionalWatchCount = 4;

@@ -150,8 +150,9 @@ TEST_P(PageCacheTest, AFailedAsynchronousWriteTruncatesNothing) {
   EXPECT_EQ(read_file(second_ / "file"), "c");
 }
 
-TEST_P(PageCacheTest, AReadLeavesTheFileInThePageCache) {
+TEST_P(PageCacheTest, AReadLeavesAnOldFileInThePageCache) {
   write_file(second_ / "file", "content");
+  std::filesystem::last_write_time(second_ / "file", std::filesystem::last_write_time(second_ / "file") - 1h);
   const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
   EXPECT_EQ(read_content(file), "content");
   const Mapping mapping(open_file(first_ / "file", O_RDONLY), kPageSize, PROT_READ);

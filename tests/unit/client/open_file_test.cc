@@ -115,6 +115,20 @@ TEST_P(OpenFileTest, LateWriteToARemovedFileLeavesNoChunk) {
   test_bed_.verify_convergence();
 }
 
+TEST_P(OpenFileTest, TheFirstSyncOfEveryOpenHandleReportsLostWrites) {
+  Client& client = test_bed_.connect_client("writer").client;
+  std::unique_ptr<OpenFile> written = client.open_file(inode_id_);
+  const std::unique_ptr<OpenFile> unused = client.open_file(inode_id_);
+  for (const char* content : {"a", "b", "c"}) ASSERT_TRUE(run_task(written->append(Bytes(content))));
+  simulation_.get_network().isolate("writer");
+  ASSERT_TRUE(run_task(test_bed_.get_client().set_attributes(inode_id_, {.size = 0})));
+  simulation_.get_network().heal();
+  EXPECT_EQ(run_task(written->sync()).code(), ErrorCode::kIo);
+  written.reset();
+  EXPECT_EQ(run_task(unused->sync()).code(), ErrorCode::kIo);
+  EXPECT_TRUE(run_task(client.open_file(inode_id_)->sync()));
+}
+
 TEST_P(OpenFileTest, PauseOfAllServersLosesNoBufferedWrite) {
   const std::unique_ptr<OpenFile> file = test_bed_.connect_client("writer").client.open_file(inode_id_);
   for (const char* content : {"a", "b", "c"}) ASSERT_TRUE(run_task(file->append(Bytes(content))));
