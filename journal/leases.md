@@ -26,6 +26,21 @@ The promise checker then showed that a planned stop also delayed such changes by
 leader now recalls its read leases and removes their marks before it stops or hands slots off. After a crash the wait
 remains: ending it early needs the holders in the log.
 
+## One renewal for each set
+
+Kernel permission checks add a lease on each directory's times, with a short term: a dead holder delays a create for 1.2 terms. Renewing
+each record would have tripled the requests. A lease now lasts until it is recalled, and every grant renews all leases of its set.
+
+| Question | Choice | Rejected on paper |
+|---|---|---|
+| How to renew | Ask again for one lease | A renewal request of its own, which must find a set whose slots may have moved |
+| Term | Each record keeps its own, counted from the last renewal | One term for the session, which would make a young task directory wait 2.9 s after a failover |
+| A lost recall | Each grant carries the unacknowledged ones. Beyond 64, the session gets a new epoch | Refusing renewals during a recall, which stalls unrelated records |
+| Unused marks | A lease ends after 16 terms | Clients that report evictions |
+| A wide directory's times | Its home invalidates them without waiting. While it is busy, leases last 450 ms | A recall for each report: one dead mount would hold every time back |
+
+The `lost-recall` scenario allows 70 requests for 1,000 walks in 10 s over two sets, and fails if grants carry no recalls.
+
 ## Write leases
 
 Granting one with every create adds a release entry to each publish and gains nothing, since the only write is synced at

@@ -12,6 +12,8 @@ alternated. Only their ratios mean anything. Request counts do not depend on loa
 
 ## Who checks permissions
 
+This choice was wrong, and [permissions.md](permissions.md) reverses it.
+
 Requests for one operation by a user other than root, three directories deep, as kernel and server requests:
 
 | Option | `stat` | Missing name | Small read | Publish |
