@@ -21,10 +21,6 @@ void AdmissionClient::start_call(std::uint64_t call_id, Service service, Message
   // Raft has its own windows, and must never wait for the requests that wait for it.
   const std::size_t size = service == Service::kSet ? get_payload_size(request) : 0;
   if (size == 0) return owner_.send_request(call_id, service, std::move(request));
-  if (size != 0) {  // Prototype: the server applies backpressure through TCP.
-    owner_.suspend_timeout(call_id);
-    return owner_.send_request(call_id, service, std::move(request));
-  }
   if (unoffered_bytes_ + size <= kBaseWindowSize ||
       (unoffered_bytes_ + size <= window_size_ && loop_.now() < window_expiry_time_)) {
     unoffered_sizes_.emplace(call_id, size);

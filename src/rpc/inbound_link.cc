@@ -1,8 +1,5 @@
 #include "rpc/inbound_link.h"
 
-#include <deque>
-#include <set>
-
 namespace shoal {
 namespace {
 
@@ -13,13 +10,6 @@ constexpr std::size_t kPayloadOverhead = 64;
 // Requests that were admitted before reading paused may still have large replies. Those that would grow the
 // send queue beyond this multiple of max_queued_bytes fail instead.
 constexpr std::size_t kReplyQueueFactor = 2;
-
-// Prototype for one server in a process: 32 connections at a time may have a partly received or unanswered
-// message.
-constexpr std::size_t kMaxReaderCount = 32;
-std::set<ConnectionId> reader_ids;
-std::set<ConnectionId> waiting_ids;
-std::deque<std::weak_ptr<InboundLink>> waiting_links;
 
 }  // namespace
 
@@ -126,14 +116,6 @@ void InboundLink::handle_signal(const Frame& frame) {
 // The peer's probes may be queued behind its data, so any input is acknowledged once in each interval.
 void InboundLink::handle_bytes_received() {
   admission_.record_input(peer_.connection_id);
-  if (peer_.role != Role::kServer && connection_->is_receiving_message() &&
-      !reader_ids.contains(peer_.connection_id)) {
-    if (reader_ids.size() < kMaxReaderCount) {
-      reader_ids.insert(peer_.connection_id);
-    } else if (waiting_ids.insert(peer_.connection_id).second) {
-      waiting_links.push_back(weak_from_this());
-    }
-  }
   if (connection_->get_unsent_size() == 0 &&
       context_.loop.now() - last_send_time_ >= context_.options.keepalive_interval) {
     connection_->send_frame({.kind = FrameKind::kKeepalive});
@@ -153,13 +135,6 @@ void InboundLink::handle_failure(const Error& error) {
 
 void InboundLink::send_response(Frame frame, std::size_t request_cost) {
   unanswered_cost_ -= request_cost;
-  if (request_cost > 64 * kKiB) reader_ids.erase(peer_.connection_id);
-  for (; reader_ids.size() < kMaxReaderCount && !waiting_links.empty(); waiting_links.pop_front()) {
-    if (const auto link = waiting_links.front().lock()) {
-      reader_ids.insert(waiting_ids.extract(link->peer_.connection_id));
-      link->update_flow_control();
-    }
-  }
   if (connection_->get_unsent_size() >= kReplyQueueFactor * context_.options.max_queued_bytes ||
       !is_within_limits(frame.message)) {
     frame.kind = FrameKind::kNoResponse;
@@ -177,7 +152,6 @@ bool InboundLink::is_within_limits(const Message& message) {
 
 void InboundLink::update_flow_control() {
   const bool must_pause =
-      waiting_ids.contains(peer_.connection_id) ||
       unanswered_cost_ + connection_->get_unsent_size() >= context_.options.max_queued_bytes;
   if (std::exchange(is_paused_, must_pause) == must_pause) return;
   connection_->set_read_enabled(!must_pause);
