@@ -28,6 +28,7 @@ void AdmissionClient::start_call(std::uint64_t call_id, Service service, Message
     return owner_.send_request(call_id, service, std::move(request));
   }
   offered_bytes_ += size;
+  cancellable_call_ids_.insert(call_id);
   const std::size_t window_size =
       std::clamp(2 * (offered_bytes_ + unoffered_bytes_), kMinRequestedWindowSize, kMaxRequestedWindowSize);
   owner_.send_signal({SignalKind::kOffer, call_id, static_cast<std::uint32_t>(size),
@@ -40,14 +41,20 @@ void AdmissionClient::finish_call(std::uint64_t call_id) {
     unoffered_bytes_ -= size.mapped();
   } else if (const auto offer = offers_.extract(call_id)) {
     offered_bytes_ -= get_payload_size(offer.mapped().request);
-    owner_.send_signal({SignalKind::kCancel, call_id});
   }
+  cancellable_call_ids_.erase(call_id);
+}
+
+void AdmissionClient::cancel_call(std::uint64_t call_id) {
+  if (cancellable_call_ids_.contains(call_id)) owner_.send_signal({SignalKind::kCancel, call_id});
+  finish_call(call_id);
 }
 
 Status AdmissionClient::handle_signal(const AdmissionSignal& signal) {
   switch (signal.kind) {
     case SignalKind::kQueued:
-      owner_.suspend_timeout(signal.call_id);
+      cancellable_call_ids_.insert(signal.call_id);
+      if (!owner_.suspend_timeout(signal.call_id)) cancel_call(signal.call_id);
       return {};
     case SignalKind::kGrant:
       handle_grant(signal);
@@ -62,7 +69,7 @@ Status AdmissionClient::handle_signal(const AdmissionSignal& signal) {
 }
 
 void AdmissionClient::handle_grant(const AdmissionSignal& grant) {
-  if (!owner_.restart_timeout(grant.call_id)) return finish_call(grant.call_id);
+  if (!owner_.restart_timeout(grant.call_id)) return cancel_call(grant.call_id);
   auto node = offers_.extract(grant.call_id);
   if (!node) return;
   Offer& offer = node.mapped();

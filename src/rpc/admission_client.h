@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "rpc/admission_signal.h"
 
@@ -19,8 +20,8 @@ class AdmissionClientOwner {
 
   virtual void send_signal(const AdmissionSignal& signal) = 0;
   virtual void send_request(std::uint64_t call_id, Service service, Message request) = 0;
-  virtual void suspend_timeout(std::uint64_t call_id) = 0;
-  // Returns false if the call has ended, or its caller has abandoned it.
+  // Both return false if the call has ended, or its caller has abandoned it.
+  virtual bool suspend_timeout(std::uint64_t call_id) = 0;
   virtual bool restart_timeout(std::uint64_t call_id) = 0;
 };
 
@@ -32,8 +33,10 @@ class AdmissionClient {
   [[nodiscard]] Status check_can_call() const;
   // Call ids increase. `request` is within the message limits.
   void start_call(std::uint64_t call_id, Service service, Message request);
-  // The call has been answered, has timed out or was abandoned.
+  // The call has been answered.
   void finish_call(std::uint64_t call_id);
+  // The call has timed out or was abandoned. Releases what the server has queued or granted for it.
+  void cancel_call(std::uint64_t call_id);
   // Fails if a server may not send `signal`.
   Status handle_signal(const AdmissionSignal& signal);
   // The connection has failed.
@@ -52,6 +55,7 @@ class AdmissionClient {
   AdmissionClientOwner& owner_;
   absl::btree_map<std::uint64_t, Offer> offers_;
   std::size_t offered_bytes_ = 0;
+  absl::btree_set<std::uint64_t> cancellable_call_ids_;  // The unanswered calls that were offered or queued.
   // The payload sizes of the unanswered calls that were sent without an offer.
   absl::btree_map<std::uint64_t, std::size_t> unoffered_sizes_;
   std::size_t unoffered_bytes_ = 0;

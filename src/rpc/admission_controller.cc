@@ -17,7 +17,7 @@ constexpr std::uint64_t kWindowTickCount = kWindowTerm / kTickInterval + 2;
 // A connection without input for this long must answer a poll before it gets budget.
 constexpr std::uint64_t kPollTickCount = 1s / kTickInterval;
 constexpr std::uint64_t kStallTickCount = 2s / kTickInterval;
-// The caller of a large request that has been served for this long is told not to repeat it.
+// The grant of a large request in service is repeated at this interval, which restarts its caller's timeout.
 constexpr std::uint64_t kSlowRequestTickCount = 1s / kTickInterval;
 // If no reply is admitted for this long, the disk has stalled, and waiting readers should ask another server.
 constexpr std::uint64_t kReplyStallTickCount = 2 * kStallTickCount;
@@ -51,7 +51,10 @@ Status AdmissionController::handle_signal(ConnectionId connection_id, const Admi
   account.input_tick = tick_;
   const Transfer* transfer = find_transfer(account, signal.call_id);
   if (signal.kind == SignalKind::kCancel || signal.kind == SignalKind::kPollAnswer) {
-    if (transfer != nullptr && transfer->stage != Stage::kServing) remove_transfer(account, signal.call_id);
+    // A reply that has been sent occupies memory until it arrives, even if its call is cancelled.
+    if (transfer != nullptr && transfer->stage != Stage::kServing &&
+        (transfer->stage == Stage::kDelivering) == (signal.kind == SignalKind::kPollAnswer))
+      remove_transfer(account, signal.call_id);
     admit_transfers();
     return {};
   }
@@ -159,7 +162,8 @@ void AdmissionController::enqueue_transfer(Account& account, std::uint64_t call_
   admit_transfers();
   if (!flow.waiting_call_ids.contains(call_id)) return;
   ++statistics_.delayed_count;
-  suspend_timeout(account, call_id, account.transfers.at(call_id));
+  account.transfers.at(call_id).is_timeout_suspended = true;
+  owner_.send_signal(account.connection_id, {SignalKind::kQueued, call_id});
 }
 
 void AdmissionController::dequeue_transfer(Account& account, std::uint64_t call_id,
@@ -178,7 +182,11 @@ void AdmissionController::remove_transfer(Account& account, std::uint64_t call_i
     return set_window_usage(account, account.window_size, account.unoffered_bytes - transfer.size);
   if (transfer.stage == Stage::kWaiting) {
     dequeue_transfer(account, call_id, transfer);
-    if (transfer.is_admitted) transfer.is_admitted->set_value(false);
+    if (transfer.is_admitted) {
+      transfer.is_admitted->set_value(false);
+      // The timeout applies to the refusal.
+      if (!account.is_closed) owner_.send_signal(account.connection_id, {SignalKind::kGrant, call_id});
+    }
   } else {
     queue_.release_bytes(*transfer.transfer_class, transfer.size);
     if (transfer.stage != Stage::kServing) account.transit_bytes -= transfer.size;
@@ -216,11 +224,6 @@ void AdmissionController::update_queue(Account& account) {
       queue_.remove_flow(flow_id, flow.finish_time);
     }
   }
-}
-
-void AdmissionController::suspend_timeout(const Account& account, std::uint64_t call_id, Transfer& transfer) {
-  if (!std::exchange(transfer.is_timeout_suspended, true))
-    owner_.send_signal(account.connection_id, {SignalKind::kQueued, call_id});
 }
 
 std::size_t AdmissionController::get_grantable_bytes() const {
@@ -329,7 +332,8 @@ void AdmissionController::check_transfers(Account& account) {
   for (auto& [call_id, transfer] : account.transfers) {
     if (transfer.stage == Stage::kServing && !transfer.is_admitted && transfer.size > kBaseWindowSize &&
         tick_ - transfer.arrival_tick > kSlowRequestTickCount) {
-      suspend_timeout(account, call_id, transfer);
+      transfer.arrival_tick = tick_;
+      owner_.send_signal(account.connection_id, {SignalKind::kGrant, call_id});
     }
   }
 }

@@ -59,7 +59,7 @@ class AdmissionController : public std::enable_shared_from_this<AdmissionControl
     bool is_timeout_suspended = false;
     std::size_t size = 0;
     std::size_t requested_window_size = 0;
-    std::uint64_t arrival_tick = 0;
+    std::uint64_t arrival_tick = 0;            // Or that of the last repeated grant.
     std::optional<Promise<bool>> is_admitted;  // Of a reply.
   };
 
@@ -95,7 +95,6 @@ class AdmissionController : public std::enable_shared_from_this<AdmissionControl
   void set_stage(Account& account, Transfer& transfer, Stage stage);
   void set_window_usage(Account& account, std::size_t window_size, std::size_t unoffered_bytes);
   void update_queue(Account& account);
-  void suspend_timeout(const Account& account, std::uint64_t call_id, Transfer& transfer);
 
   // The part of the budget that windows do not take.
   [[nodiscard]] std::size_t get_grantable_bytes() const;

@@ -19,10 +19,10 @@ constexpr std::size_t kMaxOfferCount = 131072;
 // The numeric values are part of the wire format.
 enum class SignalKind : std::uint8_t {
   kOffer = 1,       // From the caller: the call has `size` bytes of payloads.
-  kCancel = 2,      // From the caller: the offered call will not be sent.
+  kCancel = 2,      // From the caller: the call has ended without a reply.
   kPollAnswer = 3,  // From the caller: everything before the kPoll with this call id has arrived.
   kQueued = 4,      // From the server: the call is waiting, and must not time out.
-  kGrant = 5,       // From the server: the offered call may be sent, or the reply is being read.
+  kGrant = 5,       // From the server: the offered call may be sent, or the call is being served.
   kPoll = 6,        // From the server.
 };
 

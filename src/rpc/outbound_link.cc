@@ -13,7 +13,7 @@ OutboundLink::OutboundLink(TransportContext& context, Address address)
     : context_(context),
       address_(std::move(address)),
       admission_(context.loop, *this),
-      calls_(context.loop, address_, [this](std::uint64_t call_id) { admission_.finish_call(call_id); }),
+      calls_(context.loop, address_, [this](std::uint64_t call_id) { admission_.cancel_call(call_id); }),
       connect_timer_(context.loop),
       liveness_timer_(context.loop) {}
 

@@ -36,7 +36,7 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
 
   void send_signal(const AdmissionSignal& signal) override;
   void send_request(std::uint64_t call_id, Service service, Message request) override;
-  void suspend_timeout(std::uint64_t call_id) override { calls_.suspend_timeout(call_id); }
+  bool suspend_timeout(std::uint64_t call_id) override { return calls_.suspend_timeout(call_id); }
   bool restart_timeout(std::uint64_t call_id) override { return calls_.restart_timeout(call_id); }
 
   void complete_call(std::uint64_t call_id, Result<Message> result);

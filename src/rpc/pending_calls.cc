@@ -26,9 +26,11 @@ void PendingCalls::complete_call(std::uint64_t call_id, Result<Message> result) 
   call.mapped().reply.set_value(std::move(result));
 }
 
-void PendingCalls::suspend_timeout(std::uint64_t call_id) {
+bool PendingCalls::suspend_timeout(std::uint64_t call_id) {
   const auto position = calls_.find(call_id);
-  if (position != calls_.end()) position->second.is_timeout_suspended = true;
+  if (position == calls_.end() || position->second.reply.has_value()) return false;
+  position->second.is_timeout_suspended = true;
+  return true;
 }
 
 bool PendingCalls::restart_timeout(std::uint64_t call_id) {

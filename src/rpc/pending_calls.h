@@ -24,7 +24,7 @@ class PendingCalls {
   // Restarts the timeouts of the calls that may be waiting behind other messages.
   void record_progress() { progress_time_ = loop_.now(); }
   // As in AdmissionClientOwner.
-  void suspend_timeout(std::uint64_t call_id);
+  bool suspend_timeout(std::uint64_t call_id);
   bool restart_timeout(std::uint64_t call_id);
   // Removes the calls that have timed out, and those that their callers have abandoned.
   void remove_expired_calls();

@@ -67,9 +67,11 @@ void SimulatedTransport::Caller::send_request(std::uint64_t call_id, Service ser
   transport_.send_packet({PacketType::kRequest, connection_, service, call_id, std::move(request)});
 }
 
-void SimulatedTransport::Caller::suspend_timeout(std::uint64_t call_id) {
+bool SimulatedTransport::Caller::suspend_timeout(std::uint64_t call_id) {
   const auto found = transport_.calls_.find(call_id);
-  if (found != transport_.calls_.end()) transport_.loop_.cancel_timer(found->second.timer_id);
+  if (found == transport_.calls_.end() || found->second.reply.has_value()) return false;
+  transport_.loop_.cancel_timer(found->second.timer_id);
+  return true;
 }
 
 bool SimulatedTransport::Caller::restart_timeout(std::uint64_t call_id) {
@@ -215,8 +217,14 @@ void SimulatedTransport::finish_call(std::uint64_t call_id, Result<Message> resu
   const auto node = calls_.extract(call_id);
   if (!node) return;
   loop_.cancel_timer(node.mapped().timer_id);
-  if (const auto found = callers_.find(node.mapped().connection_id); found != callers_.end())
-    found->second.get_admission().finish_call(call_id);
+  if (const auto found = callers_.find(node.mapped().connection_id); found != callers_.end()) {
+    AdmissionClient& admission = found->second.get_admission();
+    if (result.code() == ErrorCode::kTimeout) {
+      admission.cancel_call(call_id);
+    } else {
+      admission.finish_call(call_id);
+    }
+  }
   node.mapped().reply.set_value(std::move(result));
 }
 

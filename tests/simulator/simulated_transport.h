@@ -54,7 +54,7 @@ class SimulatedTransport final : public Transport, private AdmissionControllerOw
    private:
     void send_signal(const AdmissionSignal& signal) override;
     void send_request(std::uint64_t call_id, Service service, Message request) override;
-    void suspend_timeout(std::uint64_t call_id) override;
+    bool suspend_timeout(std::uint64_t call_id) override;
     bool restart_timeout(std::uint64_t call_id) override;
 
     SimulatedTransport& transport_;

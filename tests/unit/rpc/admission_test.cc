@@ -263,6 +263,14 @@ TEST_F(AdmissionTest, AbandonedCallIsNotSent) {
   EXPECT_EQ(request_count_, 0);
 }
 
+TEST_F(AdmissionTest, TimeoutOfAGrantedCallReleasesItsBudget) {
+  simulation_.get_network().set_filter([](const simulator::Packet&) { return std::nullopt; });
+  const Call& call = start_call(add_client(), make_request(kWrite));
+  simulation_.run_for(2 * kMinTimeoutAfterGrant);
+  EXPECT_EQ(call.code, ErrorCode::kTimeout);
+  expect_budget_released();
+}
+
 TEST_F(AdmissionTest, ReadsThatWaitBehindAStalledDiskAreRefused) {
   start_burst(20, kBlockedRead);
   simulation_.run_for(5s);
