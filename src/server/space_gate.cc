@@ -14,8 +14,16 @@ constexpr Duration kMaxWait = 2s;
 constexpr Duration kCheckPeriod = 10ms;
 // A checkpoint, or the log that a lagging member needs, can keep garbage for much longer.
 constexpr Duration kStallTimeout = 10s;
+// A compaction of the index, or a file system that frees blocks late, hides space for about this long.
+constexpr Duration kMinShortageDuration = 3s;
+// A shortage is over once this part of the reserve is usable.
+constexpr std::int64_t kReserveBytesPerRecoveredByte = 4;
 // This part of the reserve may be used in advance of the removal of unlinked files.
 constexpr std::int64_t kReserveBytesPerAdvanceByte = 8;
+
+std::int64_t get_reserve_bytes(const StorageSpace& space) {
+  return static_cast<std::int64_t>(space.available_bytes) - space.usable_bytes;
+}
 
 bool consumes_space(const pb::SetRequest& request) {
   if (request.has_append() || request.set_extended_attribute().has_value()) return true;
@@ -44,24 +52,27 @@ bool SpaceGate::try_reserve(std::int64_t byte_count, const StorageSpace& space, 
     return false;
   reserved_bytes_ += byte_count;
   stall_.reset();
+  if (space.usable_bytes - reserved_bytes_ > get_reserve_bytes(space) / kReserveBytesPerRecoveredByte)
+    shortage_start_time_.reset();
   return true;
 }
 
 Status SpaceGate::check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes) {
   const StorageSpace space = context_.log.get_space();
   const PendingSpace pending = closed_files_.estimate_pending_space();
-  const std::int64_t reserve_bytes = static_cast<std::int64_t>(space.available_bytes) - space.usable_bytes;
   if (try_reserve(byte_count, space,
-                  std::min(pending.unlinked_bytes, reserve_bytes / kReserveBytesPerAdvanceByte)))
+                  std::min(pending.unlinked_bytes, get_reserve_bytes(space) / kReserveBytesPerAdvanceByte)))
     return {};
   const std::int64_t missing_bytes = reserved_bytes_ + byte_count - space.usable_bytes;
+  const MonotonicTime now = context_.loop.now();
   if (missing_bytes > 0) {
     stall_.reset();
+    if (!shortage_start_time_) shortage_start_time_ = now;
     const bool is_expected =
+        now - *shortage_start_time_ < kMinShortageDuration ||
         pending.unlinked_bytes + pending.removed_bytes >= missing_bytes + earlier_waiter_bytes;
     return is_expected ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
   }
-  const MonotonicTime now = context_.loop.now();
   if (!stall_ || space.usable_bytes > stall_->usable_bytes) stall_ = {now, space.usable_bytes};
   return now - stall_->start_time < kStallTimeout ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
 }

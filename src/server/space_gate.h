@@ -40,6 +40,7 @@ class SpaceGate {
   std::int64_t reserved_bytes_ = 0;
   std::int64_t waiting_bytes_ = 0;
   std::optional<Stall> stall_;
+  std::optional<MonotonicTime> shortage_start_time_;  // Of the first mutation that did not fit.
 };
 
 }  // namespace shoal

@@ -6,6 +6,7 @@
 #include "cluster/test_client.h"
 #include "compatibility/fixtures.h"
 #include "support/result_matchers.h"
+#include "support/wait_until.h"
 
 namespace shoal {
 namespace {
@@ -88,6 +89,24 @@ TEST_P(StoredFormatTest, OpensWithEveryFileAndAcceptsWrites) {
     EXPECT_THAT(client_->verify_files(directory_name, new_files), IsOk());
   }
   EXPECT_THAT(cluster_.check_volume(), Prints("Clean"));
+}
+
+TEST_P(StoredFormatTest, CountsTheExistingFiles) {
+  std::set<ino_t> inode_numbers;
+  for (const path& expected_path :
+       std::filesystem::recursive_directory_iterator(cluster_.get_path().parent_path() / "expected")) {
+    struct stat expected = {};
+    ASSERT_EQ(::lstat(expected_path.c_str(), &expected), 0);
+    inode_numbers.insert(expected.st_ino);
+  }
+  const std::uint64_t expected_count = inode_numbers.size() + 1;  // With the root.
+  std::uint64_t inode_count = 0;
+  EXPECT_TRUE(wait_until(client_->get_loop(),
+                         [&] {
+                           inode_count = await_value(get_client().get_usage()).inode_count();
+                           return inode_count == expected_count;
+                         }))
+      << "inode_count=" << inode_count << " expected_count=" << expected_count;
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, StoredFormatTest, testing::ValuesIn(list_fixtures()));

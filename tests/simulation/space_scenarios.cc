@@ -38,6 +38,12 @@ class SmallVolume {
   void remove_file(std::size_t index) {
     expect_value(simulation_.run_task(test_bed.get_client().unlink(get_location(index))), "unlink");
   }
+  void truncate_file(std::size_t index) {
+    Client& client = test_bed.get_client();
+    const InodeId inode_id =
+        expect_value(simulation_.run_task(client.lookup(get_location(index))), "lookup").inode_id;
+    expect_value(simulation_.run_task(client.set_attributes(inode_id, {.size = 0})), "truncate");
+  }
 
   // Returns the number of files that fit.
   std::size_t fill_with_files(std::size_t size) {
@@ -105,10 +111,7 @@ void run_large_file_removal(Simulation& simulation) {
   if (simulation.get_random().generate_bool()) {
     volume.remove_file(0);
   } else {
-    Client& client = volume.test_bed.get_client();
-    const InodeId inode_id =
-        expect_value(simulation.run_task(client.lookup(volume.get_location(0))), "lookup").inode_id;
-    expect_value(simulation.run_task(client.set_attributes(inode_id, {.size = 0})), "truncate");
+    volume.truncate_file(0);
   }
   simulation.run_for(kReuseDeadline);
   const std::uint64_t freed_bytes = volume.fetch_usage().usable_bytes() - usable_bytes;
@@ -166,9 +169,9 @@ void run_cut_off_holder_on_full_volume(Simulation& simulation) {
 }
 
 void run_duplicate_of_refused_create(Simulation& simulation) {
-  constexpr std::size_t kSize = 60 * kKiB;
+  constexpr std::size_t kSize = 2000;  // Travels with its request, so a duplicate has the content too.
   SmallVolume volume(simulation, 1);
-  const std::size_t file_count = volume.fill_with_files(kSize);
+  const std::size_t file_count = volume.fill_with_files(60 * kKiB);
   simulation.run_for(5s);
   volume.fill_with_files(kSize);
   const std::size_t first_refused_index = volume.name_count;
@@ -185,8 +188,8 @@ void run_duplicate_of_refused_create(Simulation& simulation) {
   expect_true(entry_count == 0, "50 refused creates logged {} entries", entry_count);
 
   const std::vector<simulator::Packet> duplicates = copies;
-  for (std::size_t index = 0; index < file_count; ++index) volume.remove_file(index);
-  simulation.run_for(kReuseDeadline);
+  for (std::size_t index = 0; index < file_count / 4; ++index) volume.truncate_file(index);
+  simulation.run_for(500ms);
   if (simulation.get_random().generate_bool()) {
     // The leader keeps its connections, and may lead again in a new term.
     for (const Node* node : volume.test_bed.get_cluster().list_members(1))
