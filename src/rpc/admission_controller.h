@@ -40,7 +40,7 @@ class AdmissionController : public std::enable_shared_from_this<AdmissionControl
   Status handle_signal(ConnectionId connection_id, const AdmissionSignal& signal);
   // Call it before the request's handler.
   void start_request(const Peer& peer, std::size_t payload_size);
-  // As in Transport.
+  // As in Transport. Requires an open connection.
   void admit_reply(const Peer& peer, std::size_t size, Promise<bool> is_admitted);
   // Call it after the reply has been sent or dropped, even if the connection has closed.
   void finish_request(const Peer& peer, std::size_t reply_size);

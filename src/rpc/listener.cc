@@ -24,6 +24,11 @@ void Listener::push(ConnectionId connection_id, Service service, Message message
   if (position != links_.end()) position->second->push(service, std::move(message));
 }
 
+void Listener::admit_reply(const Peer& peer, std::size_t size, Promise<bool> is_admitted) {
+  if (!links_.contains(peer.connection_id)) return is_admitted.set_value(false);
+  admission_->admit_reply(peer, size, std::move(is_admitted));
+}
+
 void Listener::request_handshake(ConnectionId connection_id) {
   handshake_requests_.push_back(connection_id);
   admit_handshakes();

@@ -16,7 +16,8 @@ class Listener final : private InboundLinkOwner, private AdmissionControllerOwne
   Listener(TransportContext& context, FileDescriptor socket);
 
   void push(ConnectionId connection_id, Service service, Message message);
-  [[nodiscard]] AdmissionController& get_admission() const { return *admission_; }
+  void admit_reply(const Peer& peer, std::size_t size, Promise<bool> is_admitted);
+  [[nodiscard]] AdmissionStatistics get_admission_statistics() const { return admission_->get_statistics(); }
 
  private:
   void request_handshake(ConnectionId connection_id) override;

@@ -118,13 +118,13 @@ void TcpTransport::set_disconnect_handler(DisconnectHandler handler) {
 
 Future<bool> TcpTransport::admit_reply(const Peer& peer, std::size_t size) {
   const Promise<bool> is_admitted(get_loop());
-  state_->listener.value().get_admission().admit_reply(peer, size, is_admitted);
+  state_->listener.value().admit_reply(peer, size, is_admitted);
   return is_admitted.get_future();
 }
 
 AdmissionStatistics TcpTransport::get_admission_statistics() const {
   const std::optional<Listener>& listener = state_->listener;
-  return listener ? listener->get_admission().get_statistics() : AdmissionStatistics();
+  return listener ? listener->get_admission_statistics() : AdmissionStatistics();
 }
 
 EventLoop& TcpTransport::get_loop() { return state_->context.loop; }

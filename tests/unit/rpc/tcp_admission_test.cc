@@ -56,6 +56,19 @@ TEST_F(TcpTransportTest, ReplyHoldsBudgetUntilItHasArrived) {
   EXPECT_TRUE(wait_until(loop_, [this] { return server_->get_admission_statistics().admitted_bytes == 0; }));
 }
 
+TEST_F(TcpTransportTest, ReplyOnAClosedConnectionIsNotAdmitted) {
+  bool is_closed = false;
+  server_->set_handler(Service::kSet, record_messages());
+  server_->set_disconnect_handler([&is_closed](ConnectionId) { is_closed = true; });
+  start_call(Service::kSet);
+  ASSERT_TRUE(wait_until_received(1));
+  client_.reset();
+  ASSERT_TRUE(wait_until(loop_, [&is_closed] { return is_closed; }));
+  Future<bool> is_admitted = server_->admit_reply(received_[0].peer, kMiB);
+  ASSERT_TRUE(is_admitted.await_ready());
+  EXPECT_FALSE(is_admitted.await_resume());
+}
+
 TEST_F(TcpTransportTest, BulkCallOpensAConnectionOnlyIfTheDefaultOneIsBusy) {
   ASSERT_THAT(call_echo(), IsOk());
   server_->set_handler(Service::kSet, record_messages());
