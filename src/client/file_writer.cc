@@ -108,11 +108,11 @@ Task<Status> FileWriter::check_free_space(std::uint64_t length) {
   SHOAL_CO_ASSIGN(const pb::VolumeUsage usage,
                   co_await session_.router.fetch_layout(session_.router.get_request_timeout()));
   // A server that has not reached the configuration store since it started knows no usage.
-  if (usage.total_bytes() == 0 || length <= usage.available_bytes()) co_return {};
+  if (usage.total_bytes() == 0 || length <= usage.usable_bytes()) co_return {};
   SHOAL_CO_ASSIGN(const pb::Attributes attributes, co_await fetch_attributes(session_, inode_id_));
-  if (length <= usage.available_bytes() + get_stored_size(attributes)) co_return {};
+  if (length <= usage.usable_bytes() + get_stored_size(attributes)) co_return {};
   co_return make_error(ErrorCode::kNoSpace, "length {} exceeds the volume's {} available bytes", length,
-                       usage.available_bytes());
+                       usage.usable_bytes());
 }
 
 Task<Status> FileWriter::extend_file(std::uint64_t min_size) {

@@ -38,8 +38,7 @@ class SmallVolume {
   void remove_file(std::size_t index) {
     expect_value(simulation_.run_task(test_bed.get_client().unlink(get_location(index))), "unlink");
   }
-  void truncate_file(std::size_t index) {
-    Client& client = test_bed.get_client();
+  void truncate_file(Client& client, std::size_t index) {
     const InodeId inode_id =
         expect_value(simulation_.run_task(client.lookup(get_location(index))), "lookup").inode_id;
     expect_value(simulation_.run_task(client.set_attributes(inode_id, {.size = 0})), "truncate");
@@ -111,7 +110,7 @@ void run_large_file_removal(Simulation& simulation) {
   if (simulation.get_random().generate_bool()) {
     volume.remove_file(0);
   } else {
-    volume.truncate_file(0);
+    volume.truncate_file(volume.test_bed.get_client(), 0);
   }
   simulation.run_for(kReuseDeadline);
   const std::uint64_t freed_bytes = volume.fetch_usage().usable_bytes() - usable_bytes;
@@ -188,7 +187,9 @@ void run_duplicate_of_refused_create(Simulation& simulation) {
   expect_true(entry_count == 0, "50 refused creates logged {} entries", entry_count);
 
   const std::vector<simulator::Packet> duplicates = copies;
-  for (std::size_t index = 0; index < file_count / 4; ++index) volume.truncate_file(index);
+  // A later mutation of the same session would make the duplicates expire.
+  Client& other_client = volume.test_bed.connect_client("other").client;
+  for (std::size_t index = 0; index < file_count / 4; ++index) volume.truncate_file(other_client, index);
   simulation.run_for(500ms);
   if (simulation.get_random().generate_bool()) {
     // The leader keeps its connections, and may lead again in a new term.
