@@ -7,9 +7,10 @@
 namespace shoal {
 namespace {
 
-// The thread whose fault caused a fill needs this long to use the page. Without it, two mounts may both
-// starve.
+// Filled pages are kept for as long as a release takes, within these limits. Otherwise a recall could remove
+// them before the faulting thread has run, and two mounts could both starve.
 constexpr Duration kMinFillLifetime = 1ms;
+constexpr Duration kMaxFillLifetime = 50ms;
 constexpr Duration kDeadlockTimeout = 2s;
 
 bool is_fill(PageLease::Purpose purpose) {
@@ -185,8 +186,9 @@ void PageLease::handle_recall(const pb::PageRecall& recall) {
 Task<> PageLease::vacate_pages(PageRanges pages) {
   EventLoop& loop = session_.get_loop();
   while (has_pin(pages, /*only_fills=*/true)) co_await changed_.wait();
-  if (loop.now() < last_fill_time_ + kMinFillLifetime)
-    co_await sleep_for(loop, last_fill_time_ + kMinFillLifetime - loop.now());
+  const MonotonicTime removal_time =
+      last_fill_time_ + std::clamp(release_duration_, kMinFillLifetime, kMaxFillLifetime);
+  if (loop.now() < removal_time) co_await sleep_for(loop, removal_time - loop.now());
   if (const std::shared_ptr<FileCache> cache = cache_.lock()) {
     ++cache_removal_count_;
     co_await cache->remove_pages(pages);
@@ -205,7 +207,9 @@ Task<> PageLease::release_pages(PageRanges pages) {
   if (pages.empty()) co_return;
   recalled_pages_ += pages;
   co_await vacate_pages(pages);
+  const MonotonicTime send_time = session_.get_loop().now();
   static_cast<void>(co_await send_change(pb::ChangePageLease::RELEASE, pages));
+  release_duration_ = session_.get_loop().now() - send_time;
   vacated_pages_.remove(pages);
   recalled_pages_ -= pages;
   changed_.notify_all();

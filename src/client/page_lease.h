@@ -111,6 +111,7 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   MonotonicTime last_pin_time_;
   MonotonicTime last_fill_time_;
   MonotonicTime last_removal_time_;
+  Duration release_duration_{};  // Of the last request.
   Notifier changed_;
   TaskScope releases_;
 };
