@@ -105,10 +105,8 @@ Task<Status> FileWriter::allocate_range(std::uint64_t offset, std::uint64_t leng
 
 // Assumes that all of the file's data lies in the range, so that it refuses only what cannot fit.
 Task<Status> FileWriter::check_free_space(std::uint64_t length) {
-  SHOAL_CO_ASSIGN(const pb::VolumeUsage usage,
-                  co_await session_.router.fetch_layout(session_.router.get_request_timeout()));
-  // A server that has not reached the configuration store since it started knows no usage.
-  if (usage.total_bytes() == 0 || length <= usage.usable_bytes()) co_return {};
+  SHOAL_CO_ASSIGN(const pb::VolumeUsage usage, co_await session_.usage.fetch_usage());
+  if (length <= usage.usable_bytes()) co_return {};
   SHOAL_CO_ASSIGN(const pb::Attributes attributes, co_await fetch_attributes(session_, inode_id_));
   if (length <= usage.usable_bytes() + get_stored_size(attributes)) co_return {};
   co_return make_error(ErrorCode::kNoSpace, "length {} exceeds the volume's {} available bytes", length,
