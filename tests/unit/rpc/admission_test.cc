@@ -41,7 +41,7 @@ class AdmissionTest : public testing::Test {
           });
     }
   }
-  ~AdmissionTest() override { simulation_.end_all_processes(); }
+  void TearDown() override { simulation_.end_all_processes(); }
 
   Task<> serve_request(Peer peer, Message request, Responder responder) {
     ++request_count_;
