@@ -1,6 +1,7 @@
 #include "fuse/file_system.h"
 
 #include <cerrno>
+#include <random>
 
 #include "client/file_status.h"
 #include "fuse/thread_status.h"
@@ -97,7 +98,13 @@ NodeId FileSystem::add_new_node(const NodeLocation& location, const Attributes& 
 }
 
 fuse_entry_param FileSystem::make_entry(NodeId node_id, const Attributes& attributes) {
-  return {.ino = node_id, .attr = to_stat(attributes), .attr_timeout = 0, .entry_timeout = 0};
+  // Other mount processes give the same node ids to other inodes, so their file handles must not match.
+  static const std::uint32_t generation = std::random_device()();
+  return {.ino = node_id,
+          .generation = generation,
+          .attr = to_stat(attributes),
+          .attr_timeout = 0,
+          .entry_timeout = 0};
 }
 
 void FileSystem::reply_entry(Request& request, NodeId node_id, const Attributes& attributes) {

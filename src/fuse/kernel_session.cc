@@ -13,10 +13,13 @@ namespace {
 
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6: shared mappings of files that use direct I/O.
 constexpr std::uint64_t kAllowMmapWithDirectIo = std::uint64_t{1} << 36;
+// FUSE_NO_EXPORT_SUPPORT of Linux 6.9. A file handle holds a node id, which does not outlast the kernel's
+// inode.
+constexpr std::uint64_t kRefuseFileHandles = std::uint64_t{1} << 38;
 // FUSE_HANDLE_KILLPRIV_V2 leaves the clearing of setuid and setgid to the mount.
 // FUSE_SETXATTR_EXT tells whether setting an ACL clears setgid.
-constexpr std::uint64_t kExtraInitFlags =
-    FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 | kAllowMmapWithDirectIo;
+constexpr std::uint64_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
+                                          kAllowMmapWithDirectIo | kRefuseFileHandles;
 constexpr int kSecondFlagsShift = 32;
 constexpr int kMaxRequestsPerIteration = 64;
 // Read-ahead can wait for a recall, whose writeback must not be queued behind it.
