@@ -15,6 +15,33 @@ namespace shoal {
 namespace {
 
 constexpr std::uint32_t kPermissionBits = 07777;
+// All names and values of one inode.
+constexpr std::size_t kMaxTotalAttributeBytes = 2 * kMaxExtendedAttributeBytes;
+constexpr std::size_t kMaxTotalAttributeBytesOfFormat2 = 64 * kKiB;
+
+Status check_attribute_size(std::string_view description, std::size_t size, std::size_t max_size) {
+  if (size <= max_size) return {};
+  return make_error(ErrorCode::kNoSpace, "{} would have {} bytes; the limit is {}", description, size,
+                    max_size);
+}
+
+Status check_extended_attribute_sizes(const SetState& state, const pb::Inode& inode) {
+  std::size_t total_size = 0;
+  std::size_t list_size = 0;
+  std::size_t max_value_size = 0;
+  for (const pb::ExtendedAttribute& attribute : inode.extended_attributes()) {
+    total_size += attribute.name().size() + attribute.value().size();
+    list_size += attribute.name().size() + 1;
+    max_value_size = std::max(max_value_size, attribute.value().size());
+  }
+  // What disk format 2 accepted stays valid.
+  const Status status =
+      check_attribute_size("extended attributes", total_size, kMaxTotalAttributeBytesOfFormat2);
+  if (status || state.command_version == 0) return status;
+  SHOAL_TRY(check_attribute_size("an extended attribute", max_value_size, kMaxExtendedAttributeBytes));
+  SHOAL_TRY(check_attribute_size("the list of extended attributes", list_size, kMaxExtendedAttributeBytes));
+  return check_attribute_size("extended attributes", total_size, kMaxTotalAttributeBytes);
+}
 
 void set_times(const SetState& state, pb::Attributes& attributes, const pb::SetAttributes& request) {
   const Timestamp now = state.get_clock();
@@ -161,14 +188,7 @@ Status set_extended_attribute(SetState& state, const pb::SetExtendedAttribute& r
     added.set_name(request.name());
     added.set_value(request.value());
   }
-  std::size_t total_size = 0;
-  for (const pb::ExtendedAttribute& attribute : attributes) {
-    total_size += attribute.name().size() + attribute.value().size();
-  }
-  if (total_size > kMaxExtendedAttributeBytes) {
-    return make_error(ErrorCode::kNoSpace, "extended attributes would have {} bytes; the limit is {}",
-                      total_size, kMaxExtendedAttributeBytes);
-  }
+  SHOAL_TRY(check_extended_attribute_sizes(state, inode));
   update_change_time(state, *inode.mutable_attributes(), state.get_clock());
   put_inode(state, inode);
   return {};

@@ -96,6 +96,16 @@ TEST_F(OperationsTest, UserExtendedAttributesAreStored) {
   EXPECT_EQ(get_errno(::fgetxattr(reader.get(), "user.a", nullptr, 0)), ENODATA);
 }
 
+TEST_F(OperationsTest, ExtendedAttributeMayHaveTheLargestSizeThatLinuxAllows) {
+  const FileDescriptor file = open_file(first_ / "file", O_CREAT);
+  const std::string value = generate_content(65536, 1);
+  ASSERT_EQ(get_errno(::fsetxattr(file.get(), "user.a", value.data(), value.size(), 0)), 0);
+  EXPECT_EQ(get_errno(::fsetxattr(file.get(), "user.b", value.data(), value.size(), 0)), ENOSPC);
+  std::string stored(value.size(), '\0');
+  EXPECT_EQ(::getxattr((second_ / "file").c_str(), "user.a", stored.data(), stored.size()), value.size());
+  EXPECT_TRUE(stored == value);
+}
+
 TEST_F(OperationsTest, ListingHasTypesAndSupportsSeekdir) {
   std::map<std::string, int> expected = {{".", DT_DIR}, {"..", DT_DIR}, {"fifo", DT_FIFO}};
   ASSERT_EQ(::mkfifo((first_ / "fifo").c_str(), 0644), 0);
