@@ -13,6 +13,9 @@ void Leader::check_load() {
   const wire::Load& own_load = node_.load_meter.get_measured_load();
   const MemberId successor_id = placement_.select_successor(own_load, followers);
   if (successor_id == 0 || !is_serving_ || is_transferring_) return;
+  // A burst saturates any member. A handover would repeat the admitted writes and reorder the waiting ones.
+  const AdmissionStatistics admission = node_.transport.get_admission_statistics();
+  if (admission.waiting_bytes > admission.budget_bytes) return;
   const RemoteMember& successor = *quorum_.find(successor_id);
   node_.loop.get_logger().info(
       "raft: saturated, and {} is faster: busy_percent={} unit_work_ns={} successor_unit_work_ns={}",

@@ -138,10 +138,10 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
 }
 
 void Connection::handle_readable() {
-  if (!is_read_time_limited_ || context_.read_scheduler.may_read()) return read_socket();
+  if (!is_io_time_limited_ || context_.read_scheduler.may_run_operation()) return read_socket();
   is_read_postponed_ = true;
   watch_->set_read_enabled(false);
-  context_.read_scheduler.postpone_read([self = shared_from_this()] { self->run_postponed_read(); });
+  context_.read_scheduler.postpone_operation([self = shared_from_this()] { self->run_postponed_read(); });
 }
 
 void Connection::run_postponed_read() {
@@ -187,7 +187,12 @@ Status Connection::receive_plaintext(std::string_view plaintext) {
 
 void Connection::schedule_flush() {
   if (std::exchange(is_flush_scheduled_, true)) return;
-  context_.loop.defer([self = shared_from_this()] { self->flush(); });
+  context_.loop.defer([self = shared_from_this()] { self->flush_or_postpone(); });
+}
+
+void Connection::flush_or_postpone() {
+  if (is_closed() || !is_io_time_limited_ || context_.write_scheduler.may_run_operation()) return flush();
+  context_.write_scheduler.postpone_operation([self = shared_from_this()] { self->flush(); });
 }
 
 void Connection::flush() {

@@ -46,8 +46,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_frame(const Frame& frame);
   // Requires an established connection.
   void set_read_enabled(bool enabled);
-  // From now on, reads share the time that the context's ReadScheduler allows.
-  void limit_read_time() { is_read_time_limited_ = true; }
+  // From now on, reads and writes share the time that the context's IoSchedulers allow.
+  void limit_io_time() { is_io_time_limited_ = true; }
 
   // Discards unsent frames. The observer is not called again.
   void close();
@@ -81,6 +81,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Status receive_plaintext(std::string_view plaintext);
 
   void schedule_flush();
+  void flush_or_postpone();
   void flush();
   Status encrypt_batch(std::string& ciphertext);
   Status write_socket(std::string_view ciphertext);
@@ -91,7 +92,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_flush_scheduled_ = false;  // Deferred, or waiting until the socket is writable.
   bool has_received_frame_ = false;
   bool is_read_enabled_ = true;
-  bool is_read_time_limited_ = false;
+  bool is_io_time_limited_ = false;
   bool is_read_postponed_ = false;
   FileDescriptor socket_;
   std::unique_ptr<DescriptorWatch> watch_;

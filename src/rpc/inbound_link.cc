@@ -83,7 +83,7 @@ void InboundLink::handle_handshake_request() { owner_.request_handshake(peer_.co
 
 void InboundLink::handle_established(Role peer_role) {
   peer_.role = peer_role;
-  if (peer_role != Role::kServer) connection_->limit_read_time();
+  if (peer_role != Role::kServer) connection_->limit_io_time();
   is_handshake_running_ = false;
   owner_.finish_handshake();
 }

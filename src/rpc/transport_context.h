@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "rpc/read_scheduler.h"
+#include "rpc/io_scheduler.h"
 #include "rpc/tcp_transport.h"
 #include "runtime/worker_pool.h"
 
@@ -39,7 +39,8 @@ struct TransportContext {
   const std::unique_ptr<char[]> receive_buffer = std::make_unique_for_overwrite<char[]>(kIoBatchSize);
   std::string send_buffer;
 
-  ReadScheduler read_scheduler{loop};
+  IoScheduler read_scheduler{loop};
+  IoScheduler write_scheduler{loop};
 
   WorkerPool handshake_pool{loop, "tls-handshake", options.handshake_thread_count, 1s};
   WorkerPool resolver_pool{loop, "resolver", 4, 1s};

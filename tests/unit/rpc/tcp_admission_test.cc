@@ -1,7 +1,7 @@
 // Admission over real connections. admission_test.cc covers the decisions.
 #include <thread>
 
-#include "rpc/read_scheduler.h"
+#include "rpc/io_scheduler.h"
 #include "unit/rpc/tcp_transport_fixture.h"
 
 namespace shoal {
@@ -80,22 +80,22 @@ TEST_F(TcpTransportTest, BulkCallOpensAConnectionOnlyIfTheDefaultOneIsBusy) {
   EXPECT_NE(received_[2].peer.connection_id, received_[1].peer.connection_id);
 }
 
-TEST(ReadSchedulerTest, SlowReadsRunInOrderAndInSeparateIterations) {
-  constexpr int kReadCount = 3;
+TEST(IoSchedulerTest, SlowOperationsRunInOrderAndInSeparateIterations) {
+  constexpr int kOperationCount = 3;
   AsioEventLoop loop;
-  ReadScheduler scheduler(loop);
+  IoScheduler scheduler(loop);
   std::string events;
-  for (int index = 0; index < kReadCount; ++index) {
-    scheduler.postpone_read([&, index] {
+  for (int index = 0; index < kOperationCount; ++index) {
+    scheduler.postpone_operation([&, index] {
       std::this_thread::sleep_for(15ms);
       events += std::to_string(index);
       loop.defer([&events] { events += ';'; });
     });
   }
-  EXPECT_FALSE(scheduler.may_read());
-  ASSERT_TRUE(wait_until(loop, [&events] { return std::ssize(events) / 2 == kReadCount; }));
+  EXPECT_FALSE(scheduler.may_run_operation());
+  ASSERT_TRUE(wait_until(loop, [&events] { return std::ssize(events) / 2 == kOperationCount; }));
   EXPECT_EQ(events, "0;1;2;");
-  EXPECT_TRUE(scheduler.may_read());
+  EXPECT_TRUE(scheduler.may_run_operation());
 }
 
 }  // namespace
