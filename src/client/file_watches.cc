@@ -2,6 +2,8 @@
 
 #include "client/file_cache.h"
 #include "client/session.h"
+#include "layout/file_lock_rules.h"
+#include "layout/inode_version.h"
 #include "layout/protocol_limits.h"
 #include "routing/chunk_content.h"
 
@@ -10,13 +12,17 @@ namespace {
 
 constexpr Duration kRenewalCheckPeriod = kShortWatchTerm / 5;
 constexpr Duration kListingAge = 2s;
+constexpr std::size_t kCreatedIdCapacity = 256;
 constexpr std::size_t kUnusedGrantCapacity = 1024;
 
 }  // namespace
 
-FileWatches::FileWatches(Session& session) : session_(session), unused_grants_(kUnusedGrantCapacity) {}
+FileWatches::FileWatches(Session& session)
+    : session_(session), created_versions_(kCreatedIdCapacity), unused_grants_(kUnusedGrantCapacity) {}
 
-void FileWatches::add_interest(pb::SetRequest& mutation) const {
+void FileWatches::add_interest(pb::SetRequest& mutation) {
+  if (const Timestamp* version = created_versions_.find(find_written_inode(mutation)))
+    mutation.mutable_watch_interest()->set_created_version(*version);
   if (!watches_creations_ || !mutation.has_execute()) return;
   mutation.mutable_watch_interest();
   mutation.set_session_id(session_.id);
@@ -24,7 +30,9 @@ void FileWatches::add_interest(pb::SetRequest& mutation) const {
 
 void FileWatches::record_creation(const pb::Outcome& outcome, MonotonicTime send_time) {
   const InodeId inode_id = outcome.attributes().inode_id();
-  if (outcome.is_watched() && unused_grants_.find(inode_id) == nullptr)
+  if (!outcome.is_watched()) return;
+  created_versions_[inode_id] = get_inode_version(outcome.attributes());
+  if (watches_creations_ && unused_grants_.find(inode_id) == nullptr)
     unused_grants_[inode_id] = Grant{session_.import_attributes(outcome.attributes()), send_time};
 }
 
@@ -78,6 +86,12 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
   request.mutable_watch_interest()->set_is_optional(watch->is_optional);
   const MonotonicTime send_time = session_.get_loop().now();
   const SetReply reply = co_await session_.router.call_slot(get_slot(watch->inode_id), std::move(request));
+  // A new file's watchers must be listed at once.
+  if (reply.response.is_watch_refused() && reply.response.outcome().attributes().size() == 0 &&
+      !watch->is_long && !watch->cache.expired()) {
+    co_await set_listed(watch, true);
+    if (watch->is_long) co_return co_await request_watch(watch, reads_content);
+  }
   if (!reply.get_status() || reply.response.is_watch_refused()) {
     watch->start_time = watch->renewal_time = session_.get_loop().now() + kLongWatchTerm;
     SHOAL_CO_TRY(reply.get_status());

@@ -30,7 +30,7 @@ class FileWatches {
 
   // From now on, the creation of a regular file also starts a watch, for start_watch to adopt.
   void enable_creation_watches() { watches_creations_ = true; }
-  void add_interest(pb::SetRequest& mutation) const;
+  void add_interest(pb::SetRequest& mutation);
   void record_creation(const pb::Outcome& outcome, MonotonicTime send_time);
 
   // Sends no request if the file has a valid watch. Call stop_watch even if it fails.
@@ -68,6 +68,7 @@ class FileWatches {
 
   Session& session_;
   bool watches_creations_ = false;
+  GenerationCache<InodeId, Timestamp> created_versions_;
   // The short watches of files that were just created or closed.
   // No value if another session has changed the file, and the server has been told that it is not watched.
   GenerationCache<InodeId, std::optional<Grant>> unused_grants_;

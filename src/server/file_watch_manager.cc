@@ -3,6 +3,7 @@
 #include "common/safety_rule.h"
 #include "layout/file_cache_rules.h"
 #include "layout/file_lock_rules.h"
+#include "layout/inode_version.h"
 #include "namespace/inodes.h"
 #include "rpc/message_codec.h"
 #include "server/clock_error.h"
@@ -15,6 +16,7 @@ constexpr Duration kShortWatchRetention = 1500ms;
 constexpr Duration kPushRepeatPeriod = 100ms;
 // Bounds the notifications for each append to a log that many mounts write.
 constexpr std::size_t kMaxOptionalWatchCount = 4;
+constexpr Duration kMaxNewFileAge = 1s;
 
 bool creates_file(const pb::SetRequest& request) {
   return std::ranges::any_of(request.execute().steps(), [](const pb::Step& step) {
@@ -26,6 +28,12 @@ bool creates_file(const pb::SetRequest& request) {
 bool changes_content(const pb::SetRequest& request) {
   return request.change_page_lease().action() == pb::ChangePageLease::START_WRITABLE ||
          (find_written_inode(request) != 0 && !request.has_reserve_chunks() && request.write_lease_id() == 0);
+}
+
+// True for a file that was created moments ago and has not changed.
+bool is_new_file(const SetState& state, const pb::Attributes& attributes) {
+  return attributes.size() == 0 && attributes.access_time() == attributes.change_time() &&
+         state.get_clock() < get_inode_version(attributes) + kMaxNewFileAge.count();
 }
 
 }  // namespace
@@ -45,7 +53,7 @@ void FileWatchManager::handle_applied_command() {
     foreign_slots.add({std::exchange(begin, interval.end), interval.begin});
   foreign_slots.add({begin, kSlotCount});
   takeovers_.push_front({slots.intersect(foreign_slots), context_.loop.now()});
-  std::erase_if(created_ids_, [&](InodeId inode_id) { return !slots.contains(get_slot(inode_id)); });
+  std::erase_if(created_ids_, [&](const auto& created) { return !slots.contains(get_slot(created.first)); });
   owned_slots_ = slots;
 }
 
@@ -68,11 +76,30 @@ void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId
                                      pb::SetResponse& response) {
   for (const InodeId inode_id : request.get_many_attributes().inode_ids())
     add_watch(inode_id, request, connection_id);
-  if (request.has_read_chunk())
-    response.set_is_watch_refused(!add_watch(request.read_chunk().inode_id(), request, connection_id));
+  if (!request.has_read_chunk()) return;
+  const InodeId inode_id = request.read_chunk().inode_id();
+  const Result<pb::Inode> inode = get_inode(context_.state, inode_id);
+  const bool needs_listing = inode && is_new_file(context_.state, inode->attributes()) &&
+                             !request.watch_interest().is_long() &&
+                             !watches_.contains(std::pair(inode_id, request.session_id()));
+  response.set_is_watch_refused(needs_listing || !add_watch(inode_id, request, connection_id));
+}
+
+bool FileWatchManager::may_have_inherited_short_watches() const {
+  return !takeovers_.empty() &&
+         context_.loop.now() < takeovers_.front().time + add_clock_error(kShortWatchTerm);
 }
 
 void FileWatchManager::prepare_mutation(pb::SetRequest& request) {
+  // Only its creator can have a short watch on a new file, so a publish does not wait for a takeover.
+  if (request.has_watch_interest() && may_have_inherited_short_watches() &&
+      context_.state.check_ownership(request)) {
+    const Result<pb::Inode> inode = get_inode(context_.state, find_written_inode(request));
+    if (inode && is_new_file(context_.state, inode->attributes()) &&
+        get_inode_version(inode->attributes()) == request.watch_interest().created_version()) {
+      created_ids_.emplace(find_written_inode(request), request.retry_id().session_id());
+    }
+  }
   if (request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
       !find_granted_watches(find_written_inode(request), request.session_id(), 1).empty()) {
     request.clear_lease_interest();
@@ -86,11 +113,9 @@ bool FileWatchManager::finish_mutation(const pb::SetRequest& request, Connection
   if (creates_file(request)) {
     // Other sessions may have used the file since a repeated request created it.
     if (outcome.is_repeated()) return false;
-    if (request.has_watch_interest()) outcome.set_is_watched(add_watch(inode_id, request, connection_id));
-    if (!takeovers_.empty() &&
-        context_.loop.now() < takeovers_.front().time + add_clock_error(kShortWatchTerm)) {
-      created_ids_.insert(inode_id);
-    }
+    if (request.has_watch_interest()) add_watch(inode_id, request, connection_id);
+    outcome.set_is_watched(true);
+    if (may_have_inherited_short_watches()) created_ids_[inode_id] = 0;
   }
   return changes_content(request) && !find_watches(inode_id, request.retry_id().session_id()).empty();
 }
@@ -117,7 +142,11 @@ FileWatchManager::ExpiryTimes FileWatchManager::find_watches(InodeId inode_id, s
     if (watcher_id != session_id && expiry_time > context_.loop.now())
       watchers[watcher_id] = std::max(watchers[watcher_id], expiry_time);
   };
-  if (!created_ids_.contains(inode_id)) add_inherited_watch(0, kShortWatchTerm);
+  if (const auto created = created_ids_.find(inode_id); created == created_ids_.end()) {
+    add_inherited_watch(0, kShortWatchTerm);
+  } else if (created->second != 0) {
+    add_inherited_watch(created->second, kShortWatchTerm);
+  }
   if (const Result<pb::Inode> inode = get_inode(context_.state, inode_id)) {
     if (inode->attributes().has_unlisted_watchers()) add_inherited_watch(0, kLongWatchTerm);
     for (const pb::Watcher& watcher : inode->watchers())
@@ -188,8 +217,7 @@ Task<> FileWatchManager::remove_expired_watches() {
     absl::erase_if(watches_, [&](const auto& watch) { return watch.second.expiry_time <= now; });
     while (!takeovers_.empty() && takeovers_.back().time + add_clock_error(kLongWatchTerm) <= now)
       takeovers_.pop_back();
-    if (takeovers_.empty() || takeovers_.front().time + add_clock_error(kShortWatchTerm) <= now)
-      created_ids_.clear();
+    if (!may_have_inherited_short_watches()) created_ids_.clear();
   }
 }
 

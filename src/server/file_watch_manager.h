@@ -10,7 +10,6 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 #include "server/leader_context.h"
 
@@ -55,6 +54,7 @@ class FileWatchManager {
     Notifier acknowledged;
   };
 
+  [[nodiscard]] bool may_have_inherited_short_watches() const;
   bool add_watch(InodeId inode_id, const pb::SetRequest& request, ConnectionId connection_id);
   // Returns the valid watches that this leader has granted to other sessions.
   ExpiryTimes find_granted_watches(InodeId inode_id, std::uint64_t session_id,
@@ -69,7 +69,8 @@ class FileWatchManager {
   Transport& transport_;
   SlotSet owned_slots_;
   std::deque<Takeover> takeovers_;  // The recent ones, newest first.
-  std::set<InodeId> created_ids_;   // Files that are newer than a takeover whose short watches may be valid.
+  // New files, with the only session that can have a short watch from before a takeover, or 0.
+  std::map<InodeId, std::uint64_t> created_ids_;
   absl::btree_map<std::pair<InodeId, std::uint64_t /*session_id*/>, Watch> watches_;
   std::uint64_t last_grant_id_;
   std::map<std::uint64_t, Notification> notifications_;

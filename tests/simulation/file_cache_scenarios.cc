@@ -123,6 +123,10 @@ void move_file_authority(TestBed& test_bed, InodeId inode_id) {
 void run_cut_off_watcher(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
   const InodeId inode_id = test_bed.create_unrecorded_file();
+  // The watchers of an unchanged file are listed at once.
+  if (simulation.get_seed() / 4 % 2 == 0)
+    expect_value(simulation.run_task(test_bed.get_client().set_attributes(inode_id, {.size = 0})),
+                 "truncate");
   std::vector<ModelCache*> caches(simulation.get_random().choose_value({2, kMaxListedWatcherCount + 2}));
   for (std::size_t index = 0; index < caches.size(); ++index) {
     caches[index] = &ModelCache::create(test_bed.connect_client(fmt::format("watcher{}", index)), inode_id);
@@ -145,6 +149,30 @@ void run_cut_off_watcher(Simulation& simulation) {
   }
   expect_value(simulation.run_task(file->sync()), "sync");
   file.reset();
+  test_bed.verify_convergence();
+}
+
+// A leader that takes over between a create and its first write waits for no watch.
+void run_handover_during_publish(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  Cluster& cluster = test_bed.get_cluster();
+  const std::array inode_ids{create_sparse_file(test_bed), test_bed.create_unrecorded_file()};
+  Node& leader = *cluster.find_leader(1);
+  Cluster::stop_node(leader, [] {});
+  simulation.run_until([&] { return cluster.find_leader(1) != nullptr && cluster.find_leader(1) != &leader; },
+                       1min);
+  std::array<Duration, 2> return_times{};
+  const auto write_file = [&](std::size_t index) -> Task<> {
+    const std::unique_ptr<OpenFile> file = test_bed.get_client().open_file(inode_ids[index]);
+    const Status status = co_await file->write(0, Bytes("x"));
+    if (status) return_times[index] = simulation.now();
+  };
+  TaskScope writes;
+  for (const std::size_t index : {0, 1}) writes.spawn(write_file(index));
+  simulation.run_until([&] { return writes.empty() && !leader.machine.is_running(); }, 1min);
+  expect_true(return_times[1] != 0s && return_times[1] + kShortWatchTerm / 4 < return_times[0],
+              "the write to a new file waited as long as that to an old one");
+  cluster.start_all_nodes();
   test_bed.verify_convergence();
 }
 
@@ -223,6 +251,7 @@ void run_cut_off_mapper(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{{"cut-off-watcher", run_cut_off_watcher},
+                                   {"handover-during-publish", run_handover_during_publish},
                                    {"contended-pages", run_contended_pages},
                                    {"cut-off-mapper", run_cut_off_mapper}};
 
