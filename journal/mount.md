@@ -29,6 +29,8 @@ Refusing the LOOKUP of a FIFO instead was rejected on paper: it would break `sta
 
 ## File content
 
+This was the design until 0.2.1. [page-cache.md](page-cache.md) has its successor.
+
 | Option | Result |
 |---|---|
 | `WRITEBACK_CACHE` | Not built: the kernel then ignores the server's size and mtime |

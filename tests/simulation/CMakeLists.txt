@@ -39,6 +39,7 @@ add_rule_test(CheckDirectoryOwner swapped-directories "started on the data direc
 add_rule_test(CheckDirectoryVersion listing-with-rename "${unexplained} list")
 add_rule_test(CheckLinkDrop aborted-link-drop "the replaced file is still linked")
 add_rule_test(CheckMemberEpoch rollback-on-former-host "${unexplained} list|divergence: ")
+add_rule_test(CheckPageLease cut-off-mapper "a fenced writeback replaced synced data")
 add_rule_test(CheckRetryRecord random "a publish operation failed: (No such file|File exists)")
 add_rule_test(CheckStagedAppend stalled-staged-append "${unexplained} read")
 add_rule_test(ConfirmTermBeforeRejoin deposed-leader-and-rollback "inode id .* was issued twice|divergence: ")
@@ -66,3 +67,4 @@ add_rule_test(StopServingAtHandoff random "${unexplained}|a publish operation fa
 add_rule_test(VerifyCheckedInode chown-race "made root's file setuid")
 add_rule_test(VerifyCheckedInode sticky-bit-race "removed root's file")
 add_rule_test(WaitOutPreviousLeases cut-off-reader "${unexplained} (resolve|lookup|getattr|read)")
+add_rule_test(WaitOutPreviousWatches cut-off-watcher "a watcher has an outdated size")
