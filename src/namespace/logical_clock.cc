@@ -21,8 +21,9 @@ Timestamp compute_offset(pb::SetCounters& counters, Timestamp clock, Timestamp w
   const Timestamp aligned_offset = (lead + kOffsetUnitNs - 1 - kMaxLeadNs) / kOffsetUnitNs * kOffsetUnitNs;
   if (aligned_offset <= lead) return aligned_offset;
   const Timestamp alignment_time = counters.alignment_time();
-  if (std::max(wall_time, alignment_time) - std::min(wall_time, alignment_time) < kMinAlignmentIntervalNs)
-    return is_ahead ? lead : offset;
+  const Timestamp interval = std::max(wall_time, alignment_time) - std::min(wall_time, alignment_time);
+  // Beyond kMaxWallTimeNs, a skip could pass the greatest clock that a request may carry.
+  if (interval < kMinAlignmentIntervalNs || clock >= kMaxWallTimeNs) return is_ahead ? lead : offset;
   counters.set_alignment_time(wall_time);
   return aligned_offset;
 }

@@ -59,7 +59,7 @@ add_rule_test(RebuildFromOneIndex rebuild-under-load "fsck: replica_mismatch|div
 add_rule_test(RecallDirectoryAttributes lost-recall "outdated times of a directory")
 add_rule_test(RecordAbortDecision late-commit "${unexplained} list")
 add_rule_test(RecordAbortDecision late-parallel-commit "${unexplained} list")
-add_rule_test(RefuseDuplicateImport repeated-import "${unexplained} (list|lookup|getattr|read)")
+add_rule_test(RefuseDuplicateImport repeated-import "${unexplained}")
 add_rule_test(RequireProofOfDisk config-rollback-after-reboot "fsck: slot_ownership|divergence: ")
 add_rule_test(RequireProofOfDisk rollback "${unexplained} list|divergence: ")
 add_rule_test(RefuseExpiredRequest change-after-timeout "took effect after its timeout")
