@@ -22,7 +22,7 @@ Status execute_replacement(SetState& state, pb::Execute request, const pb::LinkD
   }
   pb::Step::InsertEntry& insertion = *request.mutable_steps()->rbegin()->mutable_insert_entry();
   insertion.set_replaced_inode_id(drop.inode_id());
-  const Status status = execute_steps(state, request, 0, outcome);
+  Status status = execute_steps(state, request, 0, outcome);
   if (status.code() == ErrorCode::kNeedsTransaction &&
       find_prepared_link(state, find_entry(state, insertion.name())) != drop.inode_id()) {
     return ErrorCode::kStalePlan;

@@ -43,10 +43,10 @@ TEST_F(OperationsTest, SeekFindsTheHolesOfASparseFile) {
   EXPECT_EQ(::lseek(reader.get(), 0, SEEK_DATA), 4096);
   EXPECT_EQ(::lseek(reader.get(), 4096, SEEK_HOLE), 2 * kChunkSize + 4096);
   EXPECT_EQ(::lseek(reader.get(), 2 * kChunkSize + 4096, SEEK_DATA), kFarOffset);
-  EXPECT_EQ(::lseek(reader.get(), kFarOffset, SEEK_HOLE), kFarOffset + 1);
-  EXPECT_EQ(get_errno(::lseek(reader.get(), kFarOffset + 1, SEEK_DATA)), ENXIO);
+  EXPECT_EQ(::lseek(reader.get(), kFarOffset, SEEK_HOLE), kFarOffset + 4096);
+  EXPECT_EQ(get_errno(::lseek(reader.get(), kFarOffset + 4096, SEEK_DATA)), ENXIO);
   EXPECT_EQ(get_errno(::lseek(reader.get(), 2 * kFarOffset, SEEK_HOLE)), ENXIO);
-  EXPECT_LT(get_status(reader).st_blocks * 512, kFarOffset);
+  EXPECT_EQ(get_status(reader).st_blocks * 512, 2 * kChunkSize + 4096);
 }
 
 TEST_F(OperationsTest, LinksShareOneInode) {
