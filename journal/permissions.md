@@ -53,6 +53,9 @@ in rounds 8, 10 and 13 of three runs. Beside a writer it was missed in one of th
 | Delay replies during a recall | Files are mostly not leased, and it does not cover writes |
 | Another thread calls `statx`, and reads the inode back with `AT_STATX_DONT_SYNC`, until it has the new values | Chosen. Replies wait meanwhile. It costs nothing unless another client changes a cached inode's permissions |
 
+The first version delayed each write by 50 ms, and assumed success after 1 s. On an emulated Linux 6.1 no attempt fitted between two
+writes, and an `open` passed a `chmod`. The delay now grows with the attempts, and without success the check fails with `ESTALE`.
+
 That thread reaches a file by a 256-byte name, which no entry can have. If it has no path to the node, replies wait 50 ms instead,
 which only narrows the race.
 

@@ -122,9 +122,8 @@ class FileSystem {
                        Task<Status> (FileSystem::*operation)(Request&, Parameters...),
                        Parameters... arguments) {
     Request request = make_request(handle, flags);
-    // The end of each write makes the kernel discard the reply that installs the permissions.
     if (permissions_.is_installing(flags.written_node_id))
-      co_await permissions_.wait_for_installation(flags.written_node_id, kLockedWaitTimeout);
+      co_await permissions_.delay_write(flags.written_node_id);
     const Status status = co_await (this->*operation)(request, std::move(arguments)...);
     finish_request(request, status);
   }

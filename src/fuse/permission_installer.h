@@ -18,7 +18,7 @@ namespace shoal {
 
 class PermissionInstaller {
  public:
-  static constexpr Duration kTimeout = 2s;
+  static constexpr Duration kTimeout = 5s;
 
   PermissionInstaller(EventLoop& loop, KernelCaller& kernel, NodeTable& nodes)
       : loop_(loop), kernel_(kernel), nodes_(nodes) {}
@@ -32,15 +32,26 @@ class PermissionInstaller {
   // ownership may have been checked before the installation.
   std::optional<std::uint32_t> find_checked_uid(NodeId node_id, uid_t caller_uid);
 
-  // Starts an installation if one is needed. Returns false if it has not ended within `timeout`, which
+  // Starts an installation if one is needed. Returns false if it has not succeeded within `timeout`, which
   // happens if the waiting caller holds a lock that the own thread needs.
   Task<bool> wait_for_installation(NodeId node_id, Duration timeout);
+  // The end of each write makes the kernel discard the installing reply. But that reply can also wait for the
+  // write's pages, so a write waits only about as long as the installation has taken so far. Requires
+  // is_installing.
+  Task<> delay_write(NodeId node_id);
   [[nodiscard]] bool is_installing(NodeId node_id) const { return installations_.contains(node_id); }
 
  private:
   struct AppliedReply {
     pid_t thread_id = 0;
     MonotonicTime sent_at;
+  };
+
+  struct Installation {
+    explicit Installation(EventLoop& loop) : start_time(loop.now()), finished(loop) {}
+    MonotonicTime start_time;
+    Notifier finished;
+    bool has_succeeded = false;
   };
 
   struct FormerOwner {
@@ -57,7 +68,7 @@ class PermissionInstaller {
   NodeTable& nodes_;
   GenerationCache<NodeId, AppliedReply> applied_replies_{1024};
   GenerationCache<NodeId, FormerOwner> former_owners_{1024};
-  absl::flat_hash_map<NodeId, std::shared_ptr<Notifier>> installations_;
+  absl::flat_hash_map<NodeId, std::shared_ptr<Installation>> installations_;
   TaskScope tasks_;
 };
 

@@ -99,6 +99,25 @@ TEST_F(CreationTest, WatcherFindsTheFileThatInotifyReports) {
   }
 }
 
+TEST_F(CreationTest, WatcherIsNotLeftWithAFileWhoseCreationFailed) {
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const std::string name = std::to_string(iteration);
+    std::filesystem::create_directory(first_ / name);
+    const FileDescriptor watcher(::inotify_init1(IN_NONBLOCK));
+    ASSERT_GE(::inotify_add_watch(watcher.get(), (first_ / name).c_str(), IN_CREATE | IN_DELETE), 0);
+    const std::jthread remover([&] { ::rmdir((second_ / name).c_str()); });
+    const int expected_count = try_open(first_ / name / "file", O_CREAT) == 0 ? 1 : 0;
+    int file_count = 0;
+    // A short name takes the space of one event, so each read returns at most one event with a name.
+    for (std::array<std::uint32_t, 2 * sizeof(inotify_event) / sizeof(std::uint32_t)> event{};
+         ::read(watcher.get(), event.data(), sizeof(event)) > 0;) {
+      const std::uint32_t mask = reinterpret_cast<const inotify_event*>(event.data())->mask;
+      file_count += static_cast<int>(mask == IN_CREATE) - static_cast<int>(mask == IN_DELETE);
+    }
+    ASSERT_EQ(file_count, expected_count);
+  }
+}
+
 TEST_F(CreationTest, ExactlyOneExclusiveCreateOnOneMountSucceeds) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const path file_path = first_ / std::to_string(iteration);

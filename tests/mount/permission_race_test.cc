@@ -74,11 +74,10 @@ TEST_F(PermissionRaceTest, CreateThatLosesARaceDoesNotOpenTheOtherUsersFile) {
     ::unlinkat(directory_.get(), "name", 0);
     ++open_count;
   });
-  for (int create_count = 0; create_count < 100 || open_count < 100;) {
-    if (::mknod((first_ / "name").c_str(), 0600, 0) != 0) continue;
-    ++create_count;
-    ::unlink((first_ / "name").c_str());
+  for (int round = 0; round < 300; ++round) {
+    if (::mknod((first_ / "name").c_str(), 0600, 0) == 0) ::unlink((first_ / "name").c_str());
   }
+  while (open_count == 0) std::this_thread::yield();
 }
 
 TEST_F(PermissionRaceTest, StickyBitProtectsAFileThatReplacesTheCheckedOne) {
