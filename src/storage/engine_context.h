@@ -22,7 +22,7 @@ struct DiskCapacity {
 
   // Sets segment_bytes, and attributes the difference to the other generations.
   void divide_between_generations(std::uint64_t new_segment_bytes) {
-    const std::uint64_t sum = segment_bytes + other_generation_bytes;
+    const std::uint64_t sum = std::min(segment_bytes + other_generation_bytes, total_bytes);
     segment_bytes = std::min(new_segment_bytes, total_bytes);
     other_generation_bytes = sum - std::min(sum, segment_bytes);
   }
@@ -36,6 +36,9 @@ struct EngineContext {
   StorageCallbacks callbacks;
   StorageStatistics statistics;
   DiskCapacity capacity;
+  // The garbage of all segments whose cleaning has started, and of those whose cleaning has ended.
+  std::uint64_t started_cleaning_bytes = 0;
+  std::uint64_t ended_cleaning_bytes = 0;
   StorageSpace space;       // As of the last tick, or the last step that freed space.
   bool has_failed = false;  // Once true, nothing more is written.
 

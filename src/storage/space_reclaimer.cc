@@ -77,6 +77,7 @@ Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
   bool has_succeeded = true;
   for (const CleaningCandidate& candidate : candidates) {
     if (context_.has_failed) co_return false;
+    context_.started_cleaning_bytes += candidate.usage.get_garbage_bytes();
     const Status status =
         co_await (candidate.usage.get_live_bytes() == 0 ? delete_segment(candidate.segment_id)
                                                         : shrink_segment(candidate, snapshot));
@@ -84,6 +85,7 @@ Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
       handle_failure(candidate.segment_id, status.error());
       has_succeeded = false;
     }
+    context_.ended_cleaning_bytes = context_.started_cleaning_bytes;
     update_space();
     if (copy_budget_bytes_ == 0 || is_short_of_space(context_) != (mode == CleaningMode::kUrgent)) break;
   }

@@ -228,18 +228,27 @@ class Engine final : public StorageEngine {
 
   Task<> refresh_capacity() {
     const bool had_other_generation = has_other_generation();
+    const std::uint64_t ended_cleaning_bytes = context_.ended_cleaning_bytes;
     // Not on the background queue, where a write may be waiting for the ballast to be released.
     const Result<DiskCapacity> capacity =
         co_await context_.run_on_disk(DiskQueue::kRead, [&disk = context_.disk, options = context_.options,
                                                          allocated_bytes = get_statistics().segment_bytes] {
           return measure_capacity(disk, options, allocated_bytes);
         });
-    if (capacity && (had_other_generation || has_other_generation())) {
-      context_.capacity.divide_between_generations(capacity->segment_bytes);
-    } else if (capacity) {
-      context_.capacity = *capacity;
-    } else {
+    if (!capacity) {
       context_.loop.get_logger().warn("cannot measure the disk space: {}", capacity.error().to_string());
+      co_return;
+    }
+    // Garbage that was freed meanwhile may have been counted both as allocated and as free.
+    const std::uint64_t max_bytes = capacity->segment_bytes;
+    const std::uint64_t min_bytes =
+        max_bytes - std::min(max_bytes, context_.started_cleaning_bytes - ended_cleaning_bytes);
+    const std::uint64_t segment_bytes = std::clamp(context_.capacity.segment_bytes, min_bytes, max_bytes);
+    if (had_other_generation || has_other_generation()) {
+      context_.capacity.total_bytes = capacity->total_bytes;
+      context_.capacity.divide_between_generations(segment_bytes);
+    } else {
+      context_.capacity = {capacity->total_bytes, segment_bytes};
     }
   }
 
