@@ -1,0 +1,79 @@
+# Admission
+
+## Problem
+
+1,500 clients that each wrote one file of 1 MiB to one set got 49 files a second, where 16 clients got 332. They sent each write
+11 times. The leader, with `--memory 64MiB`, reached 1,336 MiB and lost an election. It received and decrypted every payload,
+refused it because 48 MiB were already pending, and received it again.
+
+All figures are from a 32-core guest that was compiling and testing, with the servers on tmpfs unless stated. The load average
+is given with each. Rates there vary by a factor of two; memory and request counts do not.
+
+## Roofline
+
+The leader's loop decrypts each byte once and encrypts it twice. That took 2.3 to 3.8 ms for each MiB here, so one set takes
+260 to 430 MiB/s. Whatever else the loop does for a waiting client comes out of that. With 12,000 clients a write waits for about
+30 s, so one exchange a second for each client is 30 exchanges for each write, at 20 to 100 µs each.
+
+## Grants, or not reading the socket
+
+The prototype in 84085c8 reads partial messages from 32 connections at a time and leaves the others unread, with timeouts
+suspended. 1,500 clients, 1 MiB each, three alternating runs, load 51 to 64:
+
+| | Files a second | Leader's socket buffers, MiB | Largest process, MiB |
+|---|---|---|---|
+| Not reading | 154, 163, 123 | 209, 247, 191 | 1,532, 1,600, 1,626 |
+| **Grants** | 160, 251, 253 | 2, 4, 4 | 142, 140, 143 |
+
+The prototype's process memory is its own fault, and probably cost it rate: the parser allocates a payload at its header.
+The socket buffers are inherent, about 150 KiB for each connection, which extrapolates to 1.7 GiB at 12,000. An unread socket
+also hides the renewals and recall acknowledgements behind the payload, and whether its client is alive.
+
+A grant costs a round trip. So an uncontended connection gets a window for 1 s. It expires, which needs no revocation and
+leaves no credit with idle connections. With 20 ms added to the client's round trip, alternating:
+
+| | 0.2.1 | Grants and windows | Load |
+|---|---|---|---|
+| One stream for 4 s, MiB/s | 174, 217, 213 | 162, 222, 222 | 110 to 172 |
+| One stream for 3 s, MiB/s | 165, 141, 157 | 104, 127, 152 | 64 to 73 |
+| One client, files of 667 KB a second | 20.0, 19.5, 20.0 | 19.5, 19.5, 20.0 | 64 to 73 |
+
+The second row is unexplained. Its slow runs also took more CPU time for each MiB.
+
+## Smaller files
+
+4,000 clients with their own connections create 16,000 files. One run each, load 64 to 87:
+
+| Size | | Files a second | Sends for each write | Largest process, MiB |
+|---|---|---|---|---|
+| 48 KiB | 0.2.1 | 994 | 2.6 | 331 |
+| | Admission | 1,591 | 1.0 | 205 |
+| 16 KiB, within the base window | 0.2.1 | 2,274 | 1.0 | 166 |
+| | Admission | 2,884 | 1.0 | 200 |
+
+A base window of 64 KiB would let 12,000 connections hold 750 MiB, so it is 16 KiB. With 4 KiB publishes, the functions of
+admission were about 2% of the leader's profile. The budget is capped at 64 MiB because Raft has only 16 MiB in flight, and
+admitted writes are repeated after a failover. Other caps were not measured.
+
+## Waiting costs the leader time
+
+The first run with 12,000 clients did not collapse, but the set received 142,000 probes and 99,000 renewals of open handles
+for 12,000 writes.
+
+- A waiting client used to probe all members about once a second. It now probes once, and then leaves a long poll with each
+  follower. At first every answered renewal restarted the probing, and the keepalive backoff too.
+- The renewals remain: one every 4 s from each client with an open file, about 10 for each write. They are the next cost to
+  remove. A longer period would shorten the pause that an open, unlinked file survives, so it was not changed.
+
+## What failed
+
+| Mistake | Found by | Fix |
+|---|---|---|
+| A paused client held a window of half the budget and grants for the other half | A unit test | Its grants are limited to half of what windows leave |
+| A silent connection at the head was polled and passed, which a slow server could repeat for ever | A test of the order | One connection at a time gets budget without a poll |
+| A granted request that never arrived kept its budget while its connection had other traffic | A random seed, where a move never ended | A timeout cancels the grant |
+| A new leader answered 12,000 long polls in one iteration, and was deposed within 0.5 s | The logs of a run; the cause is inferred | Writes to clients are limited to 10 ms an iteration, as reads are |
+| A saturated leader handed over two or three times in a burst, and each time up to about 50 writes were repeated | The same | No handover for load while over one budget waits. A slow leader under such a load therefore stays |
+
+Stopping only at the budget was rejected for paused clients: 1,000 of them would hold it in turns of 2 s for a minute. A poll
+holds no budget, so they delay the others once.
