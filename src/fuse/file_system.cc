@@ -10,18 +10,19 @@ namespace shoal {
 namespace {
 
 // /proc is read only to repeat a check of the kernel, or to decide on setuid and setgid where it gives no
-// verdict. Thread id 0 has no entry there. Under root squash, the kernel's check of its other groups still
-// holds.
+// verdict. Under root squash, the kernel's check of the groups still holds for a thread that is not visible
+// there.
 Caller make_caller(const fuse_ctx& context, const RequestFlags& flags, bool squashes_root) {
   const pid_t thread_id = context.pid;
   const auto has_group = [thread_id, squashes_root](std::uint32_t group_id) {
-    return thread_id == 0 ? squashes_root : is_in_supplementary_group(thread_id, group_id);
+    return is_visible_in_proc(thread_id) ? is_in_supplementary_group(thread_id, group_id) : squashes_root;
   };
   const Caller caller{
       .uid = context.uid,
       .gid = context.gid,
       .has_supplementary_group = has_group,
-      .has_capabilities = [thread_id] { return thread_id == 0 || has_file_capabilities(thread_id); },
+      .has_capabilities =
+          [thread_id] { return !is_visible_in_proc(thread_id) || has_file_capabilities(thread_id); },
       .keeps_privilege_bits = flags.keeps_privilege_bits,
       .umask = context.umask,
       .check_scope = CheckScope::kNoInodes};

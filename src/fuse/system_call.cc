@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "fuse/thread_status.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -51,7 +52,7 @@ std::optional<SystemCall> parse_system_call(std::istream& text) {
 Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout) {
   const MonotonicTime deadline = loop.now() + timeout;
   for (Duration delay = 10us;; delay *= 2) {
-    std::ifstream file(fmt::format("/proc/{0}/task/{0}/syscall", thread_id));
+    std::ifstream file(make_thread_file_path(thread_id, "syscall"));
     const bool is_running = file.peek() == 'r';
     if (!is_running || loop.now() >= deadline) co_return parse_system_call(file);
     co_await sleep_for(loop, delay);

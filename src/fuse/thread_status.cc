@@ -6,10 +6,12 @@
 #include <fmt/format.h>
 #include <linux/capability.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
@@ -25,7 +27,7 @@ namespace {
 
 // Returns the text after `label`, or no text.
 std::istringstream read_status_field(pid_t thread_id, std::string_view label) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/status", thread_id));
+  std::ifstream file(make_thread_file_path(thread_id, "status"));
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with(label)) return std::istringstream(line.substr(label.size()));
   }
@@ -40,6 +42,17 @@ std::uint64_t read_mask(pid_t thread_id, std::string_view label) {
 
 }  // namespace
 
+bool is_visible_in_proc(pid_t thread_id) {
+  std::error_code error;
+  static const bool kHasOwnNamespace =
+      std::filesystem::read_symlink("/proc/self", error) == std::to_string(::getpid());
+  return thread_id != 0 && kHasOwnNamespace;
+}
+
+std::string make_thread_file_path(pid_t thread_id, std::string_view file_name) {
+  return is_visible_in_proc(thread_id) ? fmt::format("/proc/{0}/task/{0}/{1}", thread_id, file_name) : "";
+}
+
 bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id) {
   std::istringstream groups = read_status_field(thread_id, "Groups:");
   const std::istream_iterator<std::uint32_t> end;
@@ -53,7 +66,7 @@ bool has_file_capabilities(pid_t thread_id) {
 }
 
 CreatingCall find_creating_call(pid_t thread_id) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/syscall", thread_id));
+  std::ifstream file(make_thread_file_path(thread_id, "syscall"));
   return parse_creating_call(file);
 }
 
@@ -82,8 +95,7 @@ bool is_runnable(pid_t thread_id) {
 std::optional<unsigned> find_last_cpu(pid_t thread_id) {
   // The index of "processor" in proc_pid_stat(5), counted from the command name, which may contain spaces.
   constexpr std::size_t kCpuFieldIndex = 37;
-  const Result<std::string> content =
-      read_whole_file(fmt::format("/proc/{0}/task/{0}/stat", thread_id), 4 * kKiB);
+  const Result<std::string> content = read_whole_file(make_thread_file_path(thread_id, "stat"), 4 * kKiB);
   if (!content) return std::nullopt;
   const std::vector<std::string> fields = absl::StrSplit(content->substr(content->rfind(')') + 1), ' ');
   unsigned cpu_index = 0;

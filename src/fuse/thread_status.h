@@ -6,8 +6,15 @@
 #include <cstdint>
 #include <iosfwd>
 #include <optional>
+#include <string>
+#include <string_view>
 
 namespace shoal {
+
+// False for thread id 0, and if /proc belongs to another pid namespace, where the id means another thread.
+bool is_visible_in_proc(pid_t thread_id);
+// Returns an empty path unless the thread is visible.
+std::string make_thread_file_path(pid_t thread_id, std::string_view file_name);
 
 // These return false if the thread is not visible in /proc.
 bool is_in_supplementary_group(pid_t thread_id, std::uint32_t group_id);
