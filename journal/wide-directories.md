@@ -52,7 +52,7 @@ inode for a removed directory.
 | Abort, and repeat until an attempt finishes (chosen) | The next attempt replaces the copies. Only the removal of the directory has to wait for it |
 
 In the simulator's `stalled-widening`, a change that meets a stalled freeze returns within a second; the timeout is 250 ms.
-A directory of 32,768 entries stays frozen, because a narrow listing is one reply.
+bounded-steps.md covers a directory that grows large meanwhile.
 
 A delayed copy could bring back a removed entry. Each set pulls its share itself, and installs it only if it has not attached
 to the directory, detached or acquired slots since it asked. That is the fence that attaching needs anyway. From the second
