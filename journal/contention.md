@@ -70,7 +70,8 @@ A single appender buffers under its write lease and makes 75,000 appends a secon
 
 ## What remains
 
-- Blocked advisory locks still poll. With 800 clients on one exclusive lock, 0.2.1 gave 63% of the rate of 8. One run of the new build, at a load
-  average of 150, gave 7%.
+- Blocked advisory locks still poll. The leader now holds the polls of all but the first four waiters for 100 ms. With 800 clients on one
+  exclusive lock, 536, 260 and 389 calls finished in 9 s, against 307, 157 and 171 for 0.2.1 at the same time, at a load average of 95 to 125.
+  That is still only 14 to 38% of the rate of 8 clients. We did not profile the rest.
 - A waiter that already holds locks, such as a directory rename onto a contended name, still yields and starts again.
 - While the set of a file's last chunk is down, waiting appends delay each other write to that file by up to 2 s.

@@ -1,5 +1,7 @@
 #include "server/lock_queues.h"
 
+#include <ranges>
+
 namespace shoal {
 
 bool LockQueues::Waiter::is_waiting_for(std::uint64_t other_session_id,
@@ -8,7 +10,8 @@ bool LockQueues::Waiter::is_waiting_for(std::uint64_t other_session_id,
          are_overlapping(lock, other_lock);
 }
 
-std::uint32_t LockQueues::renew_waiter(const pb::FindLockConflict& poll, MonotonicTime now) {
+std::uint32_t LockQueues::renew_waiter(const pb::FindLockConflict& poll, MonotonicTime now,
+                                       std::optional<Promise<bool>> wakeup) {
   std::vector<Waiter>& queue = queues_[poll.inode_id()];
   std::erase_if(queue, [now](const Waiter& waiter) { return now - waiter.polled_at >= kWaiterTimeout; });
   std::uint32_t earlier_count = 0;
@@ -16,11 +19,13 @@ std::uint32_t LockQueues::renew_waiter(const pb::FindLockConflict& poll, Monoton
     if (waiter.is_waiting_for(poll.session_id(), poll.lock())) {
       waiter.lock = poll.lock();
       waiter.polled_at = now;
+      waiter.wakeup = std::move(wakeup);
       return earlier_count;
     }
     if (are_conflicting(waiter.lock, poll.lock())) ++earlier_count;
   }
-  if (queue.size() < kMaxWaiterCount) queue.push_back({poll.session_id(), poll.lock(), now});
+  if (queue.size() < kMaxWaiterCount)
+    queue.push_back({poll.session_id(), poll.lock(), now, std::move(wakeup)});
   return earlier_count;
 }
 
@@ -28,6 +33,9 @@ void LockQueues::remove_waiter(InodeId inode_id, std::uint64_t session_id, const
   std::vector<Waiter>* queue = queues_.find(inode_id);
   if (queue == nullptr) return;
   std::erase_if(*queue, [&](const Waiter& waiter) { return waiter.is_waiting_for(session_id, lock); });
+  for (const Waiter& waiter : *queue | std::views::take(kPollingWaiterCount)) {
+    if (waiter.wakeup) waiter.wakeup->set_value(true);
+  }
   if (queue->empty()) queues_.erase(inode_id);
 }
 

@@ -3,10 +3,12 @@
 // they live in the leader's memory alone.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "common/generation_cache.h"
 #include "layout/file_lock_rules.h"
+#include "runtime/future.h"
 
 namespace shoal {
 
@@ -16,10 +18,14 @@ class LockQueues {
   static constexpr Duration kWaiterTimeout = 5 * kMaxLockPollInterval;
   // Of one file. Further waiters come after these, in no order.
   static constexpr std::size_t kMaxWaiterCount = 1024;
+  // The polls of the waiters behind this many are held, or they would occupy the leader and delay the holder.
+  static constexpr std::size_t kPollingWaiterCount = 4;
   static constexpr Duration kReleaseTimeout = 250ms;
 
   // Appends the sender if it is new. Returns the number of earlier waiters whose locks conflict with its own.
-  std::uint32_t renew_waiter(const pb::FindLockConflict& poll, MonotonicTime now);
+  // `wakeup` is set when a removal makes it one of the first kPollingWaiterCount waiters.
+  std::uint32_t renew_waiter(const pb::FindLockConflict& poll, MonotonicTime now,
+                             std::optional<Promise<bool>> wakeup = {});
   void remove_waiter(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
   void record_grant(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
 
@@ -34,6 +40,7 @@ class LockQueues {
     std::uint64_t session_id = 0;
     pb::FileLock lock;
     MonotonicTime polled_at;
+    std::optional<Promise<bool>> wakeup;
 
     [[nodiscard]] bool is_waiting_for(std::uint64_t other_session_id, const pb::FileLock& other_lock) const;
   };

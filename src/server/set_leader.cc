@@ -165,6 +165,8 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
   if (const pb::FindLockConflict& query = request.find_lock_conflict();
       query.has_lock() && query.queue_change() == pb::FindLockConflict::NONE) {
     co_await wait_for_announced_releases(query.inode_id(), query.session_id(), query.lock());
+  } else if (query.queue_change() == pb::FindLockConflict::WAIT) {
+    co_await hold_lock_poll(query);
   }
   SHOAL_CO_TRY(co_await admit_read(request));
   if (request.has_renew_write_lease())
@@ -201,6 +203,15 @@ Task<> SetLeader::wait_for_announced_releases(InodeId inode_id, std::uint64_t se
     if (deadline <= context_.loop.now()) break;
     co_await context_.command_applied.wait_for(deadline - context_.loop.now());
   }
+}
+
+Task<> SetLeader::hold_lock_poll(const pb::FindLockConflict& poll) {
+  const Promise<bool> wakeup(context_.loop);
+  if (lock_queues_.renew_waiter(poll, context_.loop.now(), wakeup) < LockQueues::kPollingWaiterCount)
+    co_return;
+  Timer timer(context_.loop);
+  timer.start(kMaxLockPollInterval, [&wakeup] { wakeup.set_value(false); });
+  co_await wakeup.get_future();
 }
 
 void SetLeader::update_lock_queue(const pb::FindLockConflict& poll, pb::SetResponse& response) {

@@ -56,6 +56,7 @@ class SetLeader {
   Task<Status> handle_pull_entries(const pb::SetRequest& request, SetReply& reply);
   Task<Status> handle_read(ConnectionId connection_id, const pb::SetRequest& request, SetReply& reply);
   Task<> wait_for_announced_releases(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
+  Task<> hold_lock_poll(const pb::FindLockConflict& poll);
   void update_lock_queue(const pb::FindLockConflict& poll, pb::SetResponse& response);
   Task<Status> handle_resolve(pb::SetRequest& request);
   Task<Status> raise_clock(Timestamp timestamp);

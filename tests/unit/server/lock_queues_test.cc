@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "simulator/simulation.h"
+
 namespace shoal {
 namespace {
 
@@ -27,6 +29,18 @@ TEST(LockQueuesTest, CountsOnlyEarlierWaitersThatConflict) {
   EXPECT_EQ(queues.renew_waiter(make_poll(1, true), {}), 0);
   queues.remove_waiter(kInodeId, 1, make_poll(1, true).lock());
   EXPECT_EQ(queues.renew_waiter(make_poll(3, false), {}), 0);
+}
+
+TEST(LockQueuesTest, AGrantWakesOnlyTheNextWaiters) {
+  simulator::Simulation simulation(1);
+  EventLoop& loop = simulation.add_machine("server").start_process().get_loop();
+  LockQueues queues;
+  std::vector<Promise<bool>> wakeups;
+  for (std::size_t index = 0; index < LockQueues::kPollingWaiterCount + 2; ++index)
+    EXPECT_EQ(queues.renew_waiter(make_poll(index, true), {}, wakeups.emplace_back(loop)), index);
+  queues.record_grant(kInodeId, 0, make_poll(0, true).lock());
+  EXPECT_TRUE(wakeups[LockQueues::kPollingWaiterCount].has_value());
+  EXPECT_FALSE(wakeups.back().has_value());
 }
 
 TEST(LockQueuesTest, ASilentWaiterLosesItsPosition) {
