@@ -10,8 +10,6 @@ constexpr Duration kWatchdogDelay = 700ms;
 constexpr Duration kRaiseRepeatDelay = 50ms;
 // A write's offset is computed at most this long before its request arrives.
 constexpr Duration kMaxOffsetAge = 5s;
-constexpr Duration kMinCachedFileAge = 1min;
-constexpr std::uint64_t kMaxUnsharedCachedSize = 64 * kMiB;
 
 bool is_read_write(int flags) { return (flags & O_ACCMODE) == O_RDWR; }
 bool is_append(int flags) { return (flags & O_APPEND) != 0; }
@@ -29,9 +27,7 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       is_kernel_size_smaller_(history.previous_size < history.size),
       is_kernel_size_greater_(history.previous_size > history.size),
       changed_(kernel.loop),
-      raise_timer_(kernel.loop) {
-  attributes_.modification_time = history.modification_time;
-}
+      raise_timer_(kernel.loop) {}
 
 void CachedFile::add_handle(NodeId node_id, int flags) {
   ++handle_count_;
@@ -67,15 +63,6 @@ Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {
   request_synchronization();
   co_await wait_until_applied();
   co_return {};
-}
-
-// A read from the page cache is not atomic with a concurrent write, and needs a page lease if a mapping could
-// modify the pages. For the only reader of a large file, it doubles the CPU time.
-bool CachedFile::is_worth_caching() const {
-  const auto max_time =
-      static_cast<std::int64_t>(kernel_.loop.get_wall_time_ns()) - kMinCachedFileAge.count();
-  return attributes_.modification_time <= max_time && !allows_writable_mapping() &&
-         (handle_count_ > 1 || size_ <= kMaxUnsharedCachedSize);
 }
 
 bool CachedFile::may_be_end_of_file(std::uint64_t offset) const {

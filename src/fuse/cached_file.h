@@ -19,11 +19,10 @@
 
 namespace shoal {
 
-// What the last two replies said of a file. The kernel has one of the sizes.
+// The sizes in the last two replies for a file. The kernel has one of them.
 struct ReplyHistory {
   std::uint64_t size = 0;
   std::uint64_t previous_size = kUnknownFileSize;
-  std::int64_t modification_time = 0;
 };
 
 struct KernelWrite {
@@ -50,8 +49,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Status> renew_watch(bool reads_content = false);
 
   [[nodiscard]] bool allows_writable_mapping() const { return read_write_handle_count_ != 0; }
-  // False if a new reader should use direct I/O where the kernel can map such a handle.
-  [[nodiscard]] bool is_worth_caching() const;
   // False until an open has removed the pages that the kernel kept while the file was closed.
   [[nodiscard]] bool has_validated_pages() const { return has_filled_ && kernel_file_.get_node_count() == 1; }
   // False if the kernel cannot have taken `offset` for the end of the file.

@@ -32,7 +32,7 @@ namespace shoal {
 struct FileSystemOptions {
   bool squashes_root = false;
   // Every handle that can be mapped uses the page cache, as it must before Linux 6.6. It is off because reads
-  // and unaligned writes are then not atomic. Turn it on to reread new files from the cache
+  // and unaligned writes are then not atomic. Turn it on to reread open files from the cache
   // (journal/page-cache.md).
   bool uses_page_cache = false;
 };
@@ -173,7 +173,7 @@ class FileSystem {
   Task<> retract_creation(NodeId node_id, NodeLocation location);
   // Finishes the creation of `node_id`, if it has one. Returns true if it has answered the request.
   Task<Result<bool>> open_created_file(Request& request, NodeId node_id, int flags);
-  [[nodiscard]] bool uses_direct_io(const CachedFile& cache, int flags) const;
+  [[nodiscard]] bool uses_direct_io(int flags) const;
   // Also applies O_TRUNC.
   Task<Result<fuse_file_info>> add_file_handle(Request& request, NodeId node_id, Attributes permissions,
                                                int flags);

@@ -51,7 +51,7 @@ Task<Attributes> FileTable::prepare_reply(pid_t thread_id, Attributes attributes
     attributes = co_await cache->prepare_reply(thread_id, attributes);
   const ReplyHistory* history = reply_histories_.find(attributes.inode_id);
   const std::uint64_t previous_size = history != nullptr ? history->size : attributes.size;
-  reply_histories_[attributes.inode_id] = {attributes.size, previous_size, attributes.modification_time};
+  reply_histories_[attributes.inode_id] = {attributes.size, previous_size};
   co_return attributes;
 }
 

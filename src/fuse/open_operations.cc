@@ -22,9 +22,9 @@ int get_access_mask(int flags) {
 
 // Through the page cache, the kernel splits a write at its first partial page, and stores an append at an
 // offset that may be outdated.
-bool FileSystem::uses_direct_io(const CachedFile& cache, int flags) const {
+bool FileSystem::uses_direct_io(int flags) const {
   if ((flags & O_ACCMODE) == O_WRONLY || (is_writable(flags) && (flags & O_APPEND) != 0)) return true;
-  return !cache.is_worth_caching() && can_map_direct_io_ && !options_.uses_page_cache;
+  return can_map_direct_io_ && !options_.uses_page_cache;
 }
 
 Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeId node_id,
@@ -33,7 +33,7 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeI
   info.fh = files_.add_handle(node_id, permissions, flags);
   absl::Cleanup remove_handle = [&] { files_.remove_handle(info.fh); };
   const std::shared_ptr<CachedFile> cache = files_.find_cache(permissions.inode_id);
-  info.direct_io = uses_direct_io(*cache, flags);
+  info.direct_io = uses_direct_io(flags);
   SHOAL_CO_TRY(map_missing_inode(co_await cache->prepare_open(flags, !info.direct_io)));
   if ((flags & O_TRUNC) != 0) {
     const posix::ChangedInode inode{permissions.inode_id, is_writable(flags), permissions.uid, permissions};

@@ -150,12 +150,12 @@ TEST_P(PageCacheTest, AFailedAsynchronousWriteTruncatesNothing) {
   EXPECT_EQ(read_file(second_ / "file"), "c");
 }
 
-TEST_P(PageCacheTest, AReadLeavesAnOldFileInThePageCache) {
+TEST_F(MountTest, WithPageCacheAReadLeavesItsPagesForOtherDescriptors) {
+  const path file_path = add_mount({"-o", "page_cache"}) / "file";
   write_file(second_ / "file", "content");
-  std::filesystem::last_write_time(second_ / "file", std::filesystem::last_write_time(second_ / "file") - 1h);
-  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  const FileDescriptor file = open_file(file_path, O_RDONLY);
   EXPECT_EQ(read_content(file), "content");
-  const Mapping mapping(open_file(first_ / "file", O_RDONLY), kPageSize, PROT_READ);
+  const Mapping mapping(open_file(file_path, O_RDONLY), kPageSize, PROT_READ);
   unsigned char is_resident = 0;
   ASSERT_EQ(::mincore(mapping.get_data(), kPageSize, &is_resident), 0);
   EXPECT_EQ(is_resident, 1);
