@@ -108,10 +108,9 @@ Task<Status> Transaction::commit_in_parallel(pb::Step first, pb::Step second) {
     phase_ = Phase::kRefused;
     co_return ErrorCode::kNeedsTransaction;
   }
-  const pb::Decision decision =
-      std::ranges::max(outcomes[0].decision(), outcomes[1].decision(), {}, &pb::Decision::timestamp);
   outcome_ = std::move(outcomes[0]);
-  *outcome_.mutable_decision() = decision;
+  if (outcomes[1].decision().timestamp() > outcome_.decision().timestamp())
+    *outcome_.mutable_decision() = outcomes[1].decision();
   record_commit();
   co_return {};
 }
