@@ -56,6 +56,10 @@ in rounds 8, 10 and 13 of three runs. Beside a writer it was missed in one of th
 The first version delayed each write by 50 ms, and assumed success after 1 s. On an emulated Linux 6.1 no attempt fitted between two
 writes, and an `open` passed a `chmod`. The delay now grows with the attempts, and without success the check fails with `ESTALE`.
 
+The second version made replies wait until the kernel had the newest mode, with a fixed timeout. The promise checker then saw one `stat` in
+1.5 million calls fail, during a partition and a `chmod` every 50 ms. A reply now needs only one refresh that started after it, and
+the time that servers take does not count.
+
 That thread reaches a file by a 256-byte name, which no entry can have. If it has no path to the node, replies wait 50 ms instead,
 which only narrows the race.
 

@@ -17,10 +17,12 @@ constexpr Duration kMaxPause = 250ms;
 
 }  // namespace
 
-DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, NodeTable& nodes)
+DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
+                               NodeTable& nodes)
     : loop_(loop),
       client_(client),
       kernel_(kernel),
+      clock_(clock),
       nodes_(nodes),
       scanner_(loop, kernel, nodes),
       plan_finished_(loop),
@@ -155,7 +157,8 @@ Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
 
 Task<bool> DirectoryMover::wait_for_move(std::shared_ptr<Move> move, Duration timeout) {
   while (!move->has_succeeded && !move->has_called_kernel) co_await move->advanced.wait();
-  if (!move->has_succeeded) co_await move->advanced.wait_for(timeout);
+  const std::function<bool()> has_ended = [&] { return move->has_succeeded.has_value(); };
+  co_await clock_.wait_for(move->advanced, timeout, has_ended);
   co_return move->has_succeeded.value_or(false);
 }
 

@@ -13,6 +13,7 @@
 #include "client/client.h"
 #include "common/generation_cache.h"
 #include "fuse/directory_uses.h"
+#include "fuse/own_request_clock.h"
 #include "posix/directory_path.h"
 
 namespace shoal {
@@ -22,7 +23,8 @@ class DirectoryMover {
   static constexpr Duration kMoveTimeout = 5s;
   static constexpr Duration kCheckPeriod = 15s;
 
-  DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, NodeTable& nodes);
+  DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
+                 NodeTable& nodes);
 
   // Moves the dentry to where the directory is now. Returns false if that has failed, or if the kernel's part
   // has not ended within `timeout`, which happens if the waiting caller holds a lock that the move needs.
@@ -54,7 +56,7 @@ class DirectoryMover {
     std::optional<bool> has_succeeded;  // Absent while it runs.
   };
 
-  static Task<bool> wait_for_move(std::shared_ptr<Move> move, Duration timeout);
+  Task<bool> wait_for_move(std::shared_ptr<Move> move, Duration timeout);
   Task<> handle_announcement(InodeId directory_id, Location destination);
   Task<> check_used_directories();
   Task<> check_location(NodeId node_id);
@@ -71,6 +73,7 @@ class DirectoryMover {
   EventLoop& loop_;
   Client& client_;
   KernelCaller& kernel_;
+  OwnRequestClock& clock_;
   NodeTable& nodes_;
   DirectoryUseScanner scanner_;
   absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;

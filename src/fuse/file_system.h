@@ -124,7 +124,10 @@ class FileSystem {
     Request request = make_request(handle, flags);
     if (permissions_.is_installing(flags.written_node_id))
       co_await permissions_.delay_write(flags.written_node_id);
+    const bool is_own = is_own_request(request);
+    if (is_own) own_request_clock_.record_request();
     const Status status = co_await (this->*operation)(request, std::move(arguments)...);
+    if (is_own) own_request_clock_.record_reply();
     finish_request(request, status);
   }
   Request make_request(fuse_req_t handle, const RequestFlags& flags);
@@ -193,6 +196,7 @@ class FileSystem {
   FileSystemOptions options_;
   NodeTable nodes_;
   LookupHistory lookup_history_;
+  OwnRequestClock own_request_clock_;
   PermissionInstaller permissions_;
   DirectoryMover mover_;
   GenerationCache<NodeId, MonotonicTime> directory_change_times_{1024};  // When a change was last seen.

@@ -60,7 +60,7 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
       directory_change_times_[node_id] = loop_.now();
     if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired)
       lookup_history_.record_removed_directory(request.get_thread(), nodes_.get_location(node_id).parent);
-    if (!S_ISDIR(attributes.mode) || attributes.link_count == 0 ||
+    if (!S_ISDIR(attributes.mode) || is_own_request(request) || attributes.link_count == 0 ||
         attributes.parent_id == nodes_.get_parent_inode_id(node_id)) {
       co_return attributes;
     }
@@ -80,7 +80,8 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
 Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   if ((node_id & kAliasBit) != 0) co_return ErrorCode::kStaleHandle;
   const bool is_own = is_own_request(request);
-  std::optional<Attributes> known = is_own ? nodes_.find_attributes(node_id) : std::nullopt;
+  std::optional<Attributes> known =
+      is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
   if (const std::shared_ptr<FileCreation> creation = creations_.find(node_id))
     known = creation->get_attributes();
   if (known) {
@@ -93,7 +94,9 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   if (co_await truncations_.wait_for_truncation(node_id, request.get_thread_id()))
     attributes = co_await fetch_attributes(request, node_id);
   SHOAL_CO_TRY(attributes);
-  if (!permissions_.record_permissions(node_id, *attributes) && !is_own) {
+  if (is_own) {
+    permissions_.record_refresh(node_id, *attributes);
+  } else if (!permissions_.record_permissions(node_id, *attributes)) {
     const bool is_installed =
         co_await permissions_.wait_for_installation(node_id, PermissionInstaller::kTimeout);
     if (!is_installed) co_return ErrorCode::kStaleHandle;

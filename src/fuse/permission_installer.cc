@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kResumeTimeout = 50ms;
 // A thread takes at most this long from the kernel's check of the owner to its request.
 constexpr Duration kCheckLifetime = 2s;
+constexpr int kMaxDiscardCount = 10000;
 // statx reports this for an owner or group that the mount's user namespace does not map.
 constexpr std::uint32_t kOverflowId = 65534;
 
@@ -30,21 +31,21 @@ bool is_mapped(const char* map_path, std::uint32_t id) {
   return false;
 }
 
-// Returns 0 if the kernel's inode has `expected` afterwards, EAGAIN if it has others, and else an errno.
-int refresh_permissions(const std::filesystem::path& mount_point, const std::vector<std::string>& names,
-                        InodeId inode_id, PermissionBits expected) {
+bool is_reported_as(PermissionBits sent, PermissionBits reported) {
+  if (reported.uid == kOverflowId && !is_mapped("/proc/self/uid_map", sent.uid)) sent.uid = kOverflowId;
+  if (reported.gid == kOverflowId && !is_mapped("/proc/self/gid_map", sent.gid)) sent.gid = kOverflowId;
+  return sent == reported;
+}
+
+// Blocks. Causes a GETATTR, and then reads the kernel's inode into `status`. Returns an errno or 0.
+int refresh_inode(const std::filesystem::path& mount_point, const std::vector<std::string>& names,
+                  struct statx& status) {
   const FileDescriptor node = open_names(mount_point, names);
   if (!node) return errno;
-  struct statx status = {};
   for (const int sync_flag : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
     if (::statx(node.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status) != 0) return errno;
   }
-  if (status.stx_ino != inode_id) return EXDEV;
-  if (status.stx_uid == kOverflowId && !is_mapped("/proc/self/uid_map", expected.uid))
-    expected.uid = kOverflowId;
-  if (status.stx_gid == kOverflowId && !is_mapped("/proc/self/gid_map", expected.gid))
-    expected.gid = kOverflowId;
-  return PermissionBits{status.stx_mode, status.stx_uid, status.stx_gid} == expected ? 0 : EAGAIN;
+  return 0;
 }
 
 }  // namespace
@@ -58,6 +59,12 @@ bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& a
     former_owners_[node_id] = {previous.uid, loop_.now()};
   nodes_.update_attributes(node_id, attributes);
   return node->has_installed_permissions;
+}
+
+void PermissionInstaller::record_refresh(NodeId node_id, const Attributes& attributes) {
+  record_permissions(node_id, attributes);
+  if (is_installing(node_id))
+    installations_.at(node_id)->refreshed_permissions = PermissionBits::extract(attributes);
 }
 
 void PermissionInstaller::record_applied_permissions(NodeId node_id, const Attributes& attributes,
@@ -84,16 +91,23 @@ bool PermissionInstaller::needs_installation(NodeId node_id) {
 }
 
 Task<bool> PermissionInstaller::wait_for_installation(NodeId node_id, Duration timeout) {
-  if (needs_installation(node_id) && !is_installing(node_id)) tasks_.spawn(install_permissions(node_id));
-  if (!is_installing(node_id)) co_return true;
+  const bool is_first = !is_installing(node_id);
+  if (is_first) installations_.emplace(node_id, std::make_shared<Installation>(loop_));
   const std::shared_ptr<Installation> installation = installations_.at(node_id);
-  co_await installation->finished.wait_for(timeout);
-  co_return installation->has_succeeded;
+  const std::uint64_t waiter_number = ++installation->waiter_count;
+  if (is_first) tasks_.spawn(install_permissions(node_id));
+  const std::function<bool()> is_done = [&] {
+    const auto running = installations_.find(node_id);
+    return installation->released_count >= waiter_number || running == installations_.end() ||
+           running->second != installation;
+  };
+  co_await clock_.wait_for(installation->advanced, timeout, is_done);
+  co_return installation->released_count >= waiter_number;
 }
 
 Task<> PermissionInstaller::delay_write(NodeId node_id) {
-  co_await wait_for_installation(node_id,
-                                 loop_.now() - installations_.at(node_id)->start_time + kResumeTimeout);
+  const std::shared_ptr<Installation> installation = installations_.at(node_id);
+  co_await installation->advanced.wait_for(loop_.now() - installation->start_time + kResumeTimeout);
 }
 
 // Such a reply would overwrite the installed permissions.
@@ -105,32 +119,42 @@ Task<> PermissionInstaller::wait_for_applied_reply(NodeId node_id) {
     co_await sleep_for(loop_, 200us);
 }
 
+Task<int> PermissionInstaller::refresh_permissions(NodeId node_id) {
+  const std::optional<std::vector<std::string>> names =
+      nodes_.find_attributes(node_id) ? nodes_.find_path(node_id) : std::vector{make_private_name(node_id)};
+  if (!names) co_return ENOENT;
+  const auto status = std::make_shared<struct statx>();
+  const std::function<int()> refresh = [mount_point = kernel_.get_mount_point(), names = *names, status] {
+    return refresh_inode(mount_point, names, *status);
+  };
+  const int error_number = co_await kernel_.call(refresh);
+  if (error_number != 0) co_return error_number;
+  if (status->stx_ino != nodes_.get_inode_id(node_id)) co_return EXDEV;
+  const PermissionBits reported{status->stx_mode, status->stx_uid, status->stx_gid};
+  co_return is_reported_as(installations_.at(node_id)->refreshed_permissions, reported) ? 0 : EAGAIN;
+}
+
 Task<> PermissionInstaller::install_permissions(NodeId node_id) {
-  const auto installation = std::make_shared<Installation>(loop_);
-  installations_.emplace(node_id, installation);
-  co_await wait_for_applied_reply(node_id);
-  const MonotonicTime deadline = loop_.now() + 2 * kTimeout;
-  while (needs_installation(node_id) && loop_.now() < deadline) {
-    const NodeState node = *nodes_.find_state(node_id);
-    const std::optional<std::vector<std::string>> names = S_ISDIR(node.sent_permissions.mode)
-                                                              ? nodes_.find_path(node_id)
-                                                              : std::vector{make_private_name(node_id)};
-    int error_number = ENOENT;
-    if (names) {
-      const std::function<int()> refresh = [mount_point = kernel_.get_mount_point(), names = *names, node] {
-        return refresh_permissions(mount_point, names, node.inode_id, node.sent_permissions);
-      };
-      error_number = co_await kernel_.call(refresh);
-    }
-    if (error_number == EAGAIN) continue;
+  const std::shared_ptr<Installation> installation = installations_.at(node_id);
+  int discard_count = 0;
+  while (needs_installation(node_id) || installation->released_count < installation->waiter_count) {
+    co_await wait_for_applied_reply(node_id);
+    const std::uint64_t waiter_count = installation->waiter_count;
+    if (const NodeState* node = nodes_.find_state(node_id))
+      installation->refreshed_permissions = node->sent_permissions;
+    const int error_number = co_await refresh_permissions(node_id);
+    if (error_number == EAGAIN && ++discard_count < kMaxDiscardCount) continue;
+    if (error_number == EAGAIN || error_number == ETIMEDOUT || error_number == EIO) break;
     // Without a path to the node, the older replies get time to be applied before a new one is sent.
     if (error_number != 0) co_await sleep_for(loop_, kResumeTimeout);
-    if (NodeState* current = nodes_.find_state(node_id))
-      current->has_installed_permissions = current->sent_permissions == node.sent_permissions;
+    if (NodeState* node = nodes_.find_state(node_id))
+      node->has_installed_permissions = node->sent_permissions == installation->refreshed_permissions;
+    discard_count = 0;
+    installation->released_count = waiter_count;
+    installation->advanced.notify_all();
   }
   installations_.erase(node_id);
-  installation->has_succeeded = !needs_installation(node_id);
-  installation->finished.notify_all();
+  installation->advanced.notify_all();
 }
 
 }  // namespace shoal

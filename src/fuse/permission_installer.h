@@ -12,6 +12,7 @@
 #include "common/generation_cache.h"
 #include "fuse/kernel_caller.h"
 #include "fuse/node_table.h"
+#include "fuse/own_request_clock.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -20,12 +21,14 @@ class PermissionInstaller {
  public:
   static constexpr Duration kTimeout = 5s;
 
-  PermissionInstaller(EventLoop& loop, KernelCaller& kernel, NodeTable& nodes)
-      : loop_(loop), kernel_(kernel), nodes_(nodes) {}
+  PermissionInstaller(EventLoop& loop, KernelCaller& kernel, OwnRequestClock& clock, NodeTable& nodes)
+      : loop_(loop), kernel_(kernel), clock_(clock), nodes_(nodes) {}
 
   // Call it for the attributes of each reply but those below. Returns true if the kernel has their
   // permissions.
   bool record_permissions(NodeId node_id, const Attributes& attributes);
+  // As record_permissions, for the GETATTR of an own thread.
+  void record_refresh(NodeId node_id, const Attributes& attributes);
   // For the replies to SETATTR and LINK, which the kernel applies unconditionally.
   void record_applied_permissions(NodeId node_id, const Attributes& attributes, pid_t thread_id);
   // Returns the owner that the kernel's inode has, if that is known. A caller who has just lost the
@@ -48,10 +51,13 @@ class PermissionInstaller {
   };
 
   struct Installation {
-    explicit Installation(EventLoop& loop) : start_time(loop.now()), finished(loop) {}
+    explicit Installation(EventLoop& loop) : start_time(loop.now()), advanced(loop) {}
     MonotonicTime start_time;
-    Notifier finished;
-    bool has_succeeded = false;
+    Notifier advanced;
+    // A waiter needs only one refresh that starts after its arrival, so further changes do not starve it.
+    std::uint64_t waiter_count = 0;
+    std::uint64_t released_count = 0;
+    PermissionBits refreshed_permissions;
   };
 
   struct FormerOwner {
@@ -59,12 +65,15 @@ class PermissionInstaller {
     MonotonicTime replaced_at;
   };
 
+  // Returns 0 if the kernel has applied a new reply, EAGAIN if it has discarded it, and else an errno.
+  Task<int> refresh_permissions(NodeId node_id);
   Task<> install_permissions(NodeId node_id);
   Task<> wait_for_applied_reply(NodeId node_id);
   [[nodiscard]] bool needs_installation(NodeId node_id);
 
   EventLoop& loop_;
   KernelCaller& kernel_;
+  OwnRequestClock& clock_;
   NodeTable& nodes_;
   GenerationCache<NodeId, AppliedReply> applied_replies_{1024};
   GenerationCache<NodeId, FormerOwner> former_owners_{1024};

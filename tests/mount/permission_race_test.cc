@@ -54,6 +54,20 @@ TEST_F(PermissionRaceTest, ChmodOfAFileAppliesBesideWrites) {
   }
 }
 
+TEST_F(PermissionRaceTest, StatSucceedsDuringContinuousChmodsAndAnOutage) {
+  create_inode("file", 0600);
+  mode_t mode = 0;
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) thread = start_repeating(0, [&] { get_status(second_ / "file"); });
+  threads.push_back(
+      start_repeating(0, [&] { EXPECT_EQ(::chmod((first_ / "file").c_str(), ++mode & ACCESSPERMS), 0); }));
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_THAT(run_shoal({"cluster", "down", cluster_.get_path()}), Succeeds());
+  // Longer than two waits for an installation, which the kernel's retry would allow.
+  std::this_thread::sleep_for(std::chrono::seconds(11));
+  EXPECT_THAT(cluster_.start({}), Succeeds());
+}
+
 // The kernel checks fchmod against the owner that it saw last.
 TEST_F(PermissionRaceTest, FormerOwnerCannotChangeTheModeThroughADescriptor) {
   create_inode("directory", S_IFDIR | 0755);
