@@ -48,6 +48,9 @@ class FileSystem {
              FileSystemOptions options);
 
   void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
+  [[nodiscard]] bool reads_through_page_cache() const {
+    return !can_map_direct_io_ || options_.uses_page_cache;
+  }
 
   // Runs `operation` up to its first suspension. The reply is sent when it finishes.
   template <typename... Parameters, typename... Arguments>

@@ -24,7 +24,7 @@ int get_access_mask(int flags) {
 // offset that may be outdated.
 bool FileSystem::uses_direct_io(int flags) const {
   if ((flags & O_ACCMODE) == O_WRONLY || (is_writable(flags) && (flags & O_APPEND) != 0)) return true;
-  return can_map_direct_io_ && !options_.uses_page_cache;
+  return !reads_through_page_cache();
 }
 
 Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeId node_id,
