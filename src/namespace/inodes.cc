@@ -35,8 +35,7 @@ Status check_extended_attribute_sizes(const SetState& state, const pb::Inode& in
     max_value_size = std::max(max_value_size, attribute.value().size());
   }
   // What disk format 2 accepted stays valid.
-  const Status status =
-      check_attribute_size("extended attributes", total_size, kMaxTotalAttributeBytesOfFormat2);
+  Status status = check_attribute_size("extended attributes", total_size, kMaxTotalAttributeBytesOfFormat2);
   if (status || state.command_version == 0) return status;
   SHOAL_TRY(check_attribute_size("an extended attribute", max_value_size, kMaxExtendedAttributeBytes));
   SHOAL_TRY(check_attribute_size("the list of extended attributes", list_size, kMaxExtendedAttributeBytes));
