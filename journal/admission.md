@@ -3,7 +3,7 @@
 ## Problem
 
 1,500 clients that each wrote one file of 1 MiB to one set got 49 files a second, where 16 clients got 332. They sent each write
-11 times. The leader, with `--memory 64MiB`, reached 1,336 MiB and lost an election. It received and decrypted every payload,
+11 times, with the servers on a disk. The leader, with `--memory 64MiB`, reached 1,336 MiB and lost an election. It received and decrypted every payload,
 refused it because 48 MiB were already pending, and received it again.
 
 All figures are from a 32-core guest that was compiling and testing, with the servers on tmpfs unless stated. The load average
@@ -14,6 +14,23 @@ is given with each. Rates there vary by a factor of two; memory and request coun
 The leader's loop decrypts each byte once and encrypts it twice. That took 2.3 to 3.8 ms for each MiB here, so one set takes
 260 to 430 MiB/s. Whatever else the loop does for a waiting client comes out of that. With 12,000 clients a write waits for about
 30 s, so one exchange a second for each client is 30 exchanges for each write, at 20 to 100 µs each.
+
+## Result
+
+1,500 files of 1 MiB, three alternating runs, load 55 to 111:
+
+| | Files a second | Sends for each write | Largest process, MiB |
+|---|---|---|---|
+| 16 clients | 206, 231, 230 | 1.01, from handovers | 72, 66, 72 |
+| 1,500 clients, 0.2.1 | 51, 47, 61 | 12.0, 10.6, 11.0 | 1,271, 1,243, 1,231 |
+| 1,500 clients, admission | 156, 147, 201 | 1.00 | 143, 147, 143 |
+
+That is 64% to 87% of the rate of 16 clients, and misses the target of 90%. Much of the loss is in the first 2 to 3 s, in which
+the clients create their files, generate 1.5 GiB on four threads and connect to the followers. With 12,000 clients the share
+was 54% and 69% ([admission](../docs/admission.md#measurements)). No run was on an idle machine.
+
+A leader was paused under 12,000 clients with files of 200 KB. Its successor was elected 0.37 s later and stayed, and 0.9% of the
+writes were sent again.
 
 ## Grants, or not reading the socket
 

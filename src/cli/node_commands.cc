@@ -24,6 +24,8 @@ namespace {
 
 constexpr Duration kReleaseTimeout = 10s;
 constexpr Duration kReleasePollInterval = 20ms;
+// Exceeds what admission lets in, which is the budget and the base windows of 12,000 connections.
+constexpr std::uint64_t kMaxPendingProposalBytes = 384 * kMiB;
 
 // Repeats `acquire` while it fails with `busy_code`. The kernel unlocks the pid file of a killed process
 // before it frees that process's port and directory lock, which can wait for the disk.
@@ -84,6 +86,7 @@ Status run_node(const CLI::App& command, const NodeSettings& settings, Options o
   }
   SHOAL_TRY(verified);
   options.on_fatal_error = exit_on_fatal_error;
+  options.replica.max_pending_bytes = kMaxPendingProposalBytes;
   options.replica.sample_loop_usage = [&loop] { return sample_loop_usage(loop); };
   SHOAL_ASSIGN(const auto server, Server::open(loop, *disk, *index_factory, transport, std::move(options)));
   const auto collect_metrics = [&server, &transport](MetricSnapshot& snapshot) {

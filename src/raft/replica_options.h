@@ -30,9 +30,8 @@ struct ReplicaOptions {
   // once an entry has been uncommitted for this long. 0 sends them at once.
   Duration minority_delay = 4ms;
 
-  // Proposals fail with kUnavailable while this many bytes wait to be applied. It exceeds what admission lets
-  // in: the budget, and the base windows of 12,000 connections.
-  std::uint64_t max_pending_bytes = 384 * kMiB;
+  // Proposals fail with kUnavailable while this many bytes wait to be applied.
+  std::uint64_t max_pending_bytes = 64 * kMiB;
   std::uint64_t rebuild_bytes_per_second = 400 * kMiB;
   std::uint64_t rebuild_batch_bytes = 4 * kMiB;
   // A rebuild that must discard the old state waits this long for a majority of other members to be
