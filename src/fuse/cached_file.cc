@@ -105,7 +105,7 @@ void CachedFile::add_attributes(const Attributes& attributes) {
 Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attributes) {
   if (finished_synchronization_count_ != requested_synchronization_count_ &&
       KernelCaller::is_own_thread(thread_id)) {
-    kernel_file_.count_own_lookup();
+    kernel_file_.count_own_request();
   } else {
     add_attributes(attributes);
     co_await wait_until_applied();
@@ -180,7 +180,9 @@ Task<> CachedFile::lower_kernel_size() {
 
 Task<> CachedFile::synchronize_once() {
   co_await lower_kernel_size();
-  while (attributes_.size > size_ && kernel_file_.is_lowering_size()) {
+  while (attributes_.size > size_ && is_lowering_size()) {
+    // It may wait for the pages of the mount that waits for this synchronization.
+    fail_read_ahead_of_tail();
     co_await sleep_for(kernel_.loop, kPollInterval);
     co_await lower_kernel_size();
   }

@@ -98,6 +98,14 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
     MonotonicTime time;
   };
 
+  struct PendingFill {
+    PageRange pages;
+    Request* request;  // Null once it has been failed.
+  };
+
+  bool is_lowering_size();
+  // A READ of several pages is read-ahead, and the kernel repeats it for the page that it needs.
+  void fail_read_ahead_of_tail();
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
   void repeat_raise_later();
   bool delay_watchdog();
@@ -149,6 +157,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::uint64_t requested_synchronization_count_ = 0;
   std::uint64_t finished_synchronization_count_ = 0;
 
+  std::list<PendingFill> pending_fills_;
   std::list<Activity> activities_;
   std::uint64_t last_activity_sequence_ = 0;
   std::vector<std::pair<PageRange, Reply>> recent_fills_;

@@ -1,4 +1,7 @@
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
+
+#include <cerrno>
 
 #include "fuse/cached_file.h"
 #include "fuse/thread_status.h"
@@ -44,16 +47,34 @@ bool CachedFile::may_be_unapplied(const Reply& reply, pid_t requesting_thread_id
          is_runnable(reply.thread_id);
 }
 
+bool CachedFile::is_lowering_size() {
+  const PageRange tail = get_kernel_pages(size_);
+  const auto locks_tail = [&](const PendingFill& fill) {
+    return fill.request != nullptr && intersects(fill.pages, tail);
+  };
+  return kernel_file_.is_lowering_size(std::ranges::any_of(pending_fills_, locks_tail));
+}
+
+void CachedFile::fail_read_ahead_of_tail() {
+  for (PendingFill& fill : pending_fills_) {
+    if (fill.request != nullptr && length(fill.pages) > length(get_kernel_pages(0, 1)) &&
+        intersects(fill.pages, get_kernel_pages(size_)))
+      std::exchange(fill.request, nullptr)->send_reply(fuse_reply_err, EAGAIN);
+  }
+}
+
 Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
                                     std::size_t length) {
   const std::shared_ptr<NodePages> node = kernel_file_.get_pages(node_id);
   const PageRange pages(offset, offset + length);
   has_filled_ = true;
-  for (bool needs_lease = false;;) {
+  const auto fill = pending_fills_.insert(pending_fills_.end(), {pages, &request});
+  const absl::Cleanup finish = [&] { pending_fills_.erase(fill); };
+  for (bool needs_lease = false; fill->request != nullptr;) {
     node->record_missing_pages(pages);
     SHOAL_CO_TRY(co_await renew_watch());
     const Status status = co_await try_fill_pages(request, file, *node, pages, needs_lease);
-    if (status) co_return {};
+    if (status || fill->request == nullptr) break;
     node->record_missing_pages(pages);
     needs_lease = status.code() == ErrorCode::kWouldBlock;
     if (needs_lease) continue;
@@ -61,13 +82,13 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId nod
     SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_.get_attributes(inode_id_));
     add_attributes(attributes);
     const std::uint64_t count = requested_synchronization_count_;
-    while (finished_synchronization_count_ < count &&
-           (is_kernel_size_greater_ || !kernel_file_.is_lowering_size()))
+    while (finished_synchronization_count_ < count && (is_kernel_size_greater_ || !is_lowering_size()))
       co_await changed_.wait();
     if (finished_synchronization_count_ < count) co_await sleep_for(kernel_.loop, kPollInterval);
     while (may_be_unapplied(truncation_reply_, request.get_thread_id()))
       co_await sleep_for(kernel_.loop, kPollInterval);
   }
+  co_return {};
 }
 
 Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePages& node, PageRange pages,
@@ -104,7 +125,7 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
     if (is_kernel_size_greater_ || delay_watchdog() ||
         may_be_unapplied(truncation_reply_, request.get_thread_id()))
       co_return ErrorCode::kStaleDataEpoch;
-    if (kernel_file_.is_lowering_size()) content = content.slice(0, size_ - std::min(size_, pages.lower()));
+    if (is_lowering_size()) content = content.slice(0, size_ - std::min(size_, pages.lower()));
   }
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   if (recent_fills_.size() == kRecentFillCount) recent_fills_.erase(recent_fills_.begin());

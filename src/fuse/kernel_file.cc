@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "fuse/node_paths.h"
+#include "fuse/thread_status.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -14,6 +15,17 @@ namespace {
 // The kernel discards the reply if it has applied an older one meanwhile.
 constexpr int kMaxLookupCount = 8;
 constexpr Duration kWatchdogTimeout = 5s;
+constexpr Duration kLookupTimeout = 1s;
+
+// Blocks. Returns EAGAIN if the kernel's size still exceeds `size` after a LOOKUP and a GETATTR.
+int refresh_size(const std::filesystem::path& mount_point, NodeId node_id, std::uint64_t size) {
+  const FileDescriptor node = open_names(mount_point, {make_private_name(node_id)});
+  struct statx status = {};
+  for (const int sync_flag : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
+    if (::statx(node.get(), "", AT_EMPTY_PATH | sync_flag, STATX_SIZE, &status) != 0) return errno;
+  }
+  return status.stx_size > size ? EAGAIN : 0;
+}
 
 }  // namespace
 
@@ -45,22 +57,32 @@ Task<> KernelFile::raise_size(std::uint64_t size) {
 Task<> KernelFile::lower_size(std::uint64_t size) {
   const auto nodes = nodes_;
   for (const auto& node : nodes) {
-    const std::function<int()> look_up = [path = kernel_.caller.get_mount_point() /
-                                                 make_private_name(node.first),
-                                          size, running_count = running_lookup_count_] {
-      struct statx status = {};
-      const int result = ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &status);
-      --*running_count;
-      return result == 0 && status.stx_size > size ? EAGAIN : 0;
-    };
     for (int index = 0; index < kMaxLookupCount; ++index) {
-      ++*running_lookup_count_;
-      const std::function<bool()> is_answered = [this, count = own_lookup_count_] {
-        return own_lookup_count_ != count;
+      const auto thread_id = std::make_shared<std::atomic<pid_t>>();
+      const std::function<int()> look_up = [mount_point = kernel_.caller.get_mount_point(),
+                                            node_id = node.first, size, thread_id] {
+        *thread_id = ::gettid();
+        const int result = refresh_size(mount_point, node_id, size);
+        *thread_id = 0;
+        return result;
       };
-      if (co_await kernel_.caller.call_until_blocked(look_up, is_answered) != EAGAIN) break;
+      // Its LOOKUP can wait for the lock of the root, whose holder can wait for this file.
+      const MonotonicTime deadline = kernel_.loop.now() + kLookupTimeout;
+      const std::uint64_t final_count = own_request_count_ + 2;
+      const std::function<bool()> is_answered = [&] {
+        return own_request_count_ >= final_count || kernel_.loop.now() >= deadline;
+      };
+      const std::optional<int> result = co_await kernel_.caller.call_until_blocked(look_up, is_answered);
+      if (!result) lookup_thread_ids_.push_back(thread_id);
+      if (result != EAGAIN) break;
     }
   }
+}
+
+bool KernelFile::is_lowering_size(bool has_locked_tail) {
+  std::erase_if(lookup_thread_ids_,
+                [&](const auto& id) { return *id == 0 || (!has_locked_tail && !is_runnable(*id)); });
+  return !lookup_thread_ids_.empty();
 }
 
 void KernelFile::set_expiry_time(MonotonicTime expiry_time) {

@@ -32,11 +32,12 @@ class KernelFile {
   Task<> remove_pages(PageRanges pages, NodeId excluded_node_id = 0);
   Task<> raise_size(std::uint64_t size);
   // Only a reply can lower the size, so another thread looks the file up. The mount must answer with `size`,
-  // and call count_own_lookup.
+  // and call count_own_request.
   Task<> lower_size(std::uint64_t size);
-  // True while such a lookup waits for a page's READ. It then zeroes or removes everything beyond its size.
-  [[nodiscard]] bool is_lowering_size() const { return *running_lookup_count_ != 0; }
-  void count_own_lookup() { ++own_lookup_count_; }
+  // True while such a lookup may still zero or remove what lies beyond its size. `has_locked_tail` says
+  // whether it can be waiting for a page there; otherwise a sleeping lookup has passed that step.
+  bool is_lowering_size(bool has_locked_tail);
+  void count_own_request() { ++own_request_count_; }
 
   void set_expiry_time(MonotonicTime expiry_time);
   // Keeps the watchdog from raising the size before `time`. Returns true if it has begun to.
@@ -54,8 +55,8 @@ class KernelFile {
   KernelAccess kernel_;
   std::map<NodeId, Node> nodes_;
   MonotonicTime expiry_time_ = MonotonicTime::max();
-  std::uint64_t own_lookup_count_ = 0;
-  std::shared_ptr<std::atomic<int>> running_lookup_count_ = std::make_shared<std::atomic<int>>();
+  std::uint64_t own_request_count_ = 0;
+  std::vector<std::shared_ptr<std::atomic<pid_t>>> lookup_thread_ids_;  // 0 once the lookup has ended.
 };
 
 }  // namespace shoal

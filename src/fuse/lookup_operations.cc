@@ -71,6 +71,8 @@ Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation l
   if (!attributes || nodes_.find_state(node_id) == nullptr) co_return ErrorCode::kNotFound;
   nodes_.count_lookup(node_id);
   permissions_.record_permissions(node_id, *attributes);
+  // A new size makes the kernel wait for pages, which it must not do under the directory's lock.
+  if (files_.find_cache(attributes->inode_id)) kernel_.invalidate_attributes(node_id);
   reply_entry(request, node_id, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
   co_return {};
 }

@@ -109,7 +109,7 @@ Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMe
 }  // namespace
 
 int Watchdog::run_process() {
-  ::prctl(PR_SET_NAME, kProcessName.data());
+  ::prctl(PR_SET_NAME, std::string(kProcessName).c_str());
   // A service manager sends these to every process of the mount.
   for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) std::ignore = std::signal(signal_number, SIG_IGN);
   AsioEventLoop loop;
