@@ -27,6 +27,19 @@ An unknown command was applied as a refusal or as nothing, which is a silent div
 before the entry begins, so the state stays at the previous entry and a later release can go on from it. Unknown fields inside
 a request do not count: any client could take a set out of service with one.
 
+## Entries of an earlier release
+
+At an upgrade, one member has applied an entry that another replays. To check that both end up equal, the simulator of 0.2.1
+wrote each set's commands with a digest of its whole store after each, and this release replayed them: 400 random seeds and
+4 of each directed scenario, 474,614 commands. After the fix, 1,200 more seeds (1,254,704 commands) showed no difference either.
+
+| Difference | Sets that differed | After the fix |
+|---|---|---|
+| `finish_widening` reached the same records with one more write. During a move every write gets a number in the change log, which is replicated state | 4 | 0 |
+| A purge that stops between two tables stores the next table as its cursor, and two tables are new | 0; found by reading | Unit test |
+
+Neither the fixtures nor an upgrade of a cluster that was killed during a rebalance showed them. Repeat the replay for each release.
+
 ## Unreadable data
 
 Only a failed checksum marked a generation as damaged, so `EIO` stopped the server at every start. Treating every I/O error as

@@ -10,6 +10,12 @@ namespace {
 
 constexpr std::size_t kPurgeBatchKeyCount = 512;
 
+// A scan that stops between two tables returns the start of the second. Disk format 2 lacks these two.
+std::string skip_tables_of_format_3(const std::string& cursor) {
+  if (cursor == make_key(Table::kBlockRange)) return make_key(Table::kChunk);
+  return cursor == make_key(Table::kRemovedNarrowEntry) ? make_key(Table::kNarrowEntry) : cursor;
+}
+
 }  // namespace
 
 void MoveState::load() {
@@ -82,7 +88,7 @@ void MoveState::purge_batch() {
                  4 * kPurgeBatchKeyCount, collect_key);
   for (const std::string& key : keys) store.remove(key);
   if (cursor) {
-    outgoing_->set_purge_cursor(*cursor);
+    outgoing_->set_purge_cursor(state_.command_version == 0 ? skip_tables_of_format_3(*cursor) : *cursor);
   } else {
     outgoing_.reset();
   }

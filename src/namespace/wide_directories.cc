@@ -27,6 +27,31 @@ void save_widening(SetState& state, InodeId directory_id, pb::Widening widening)
   state.has_new_widenings = true;
 }
 
+void remove_widening(SetState& state, InodeId directory_id) {
+  state.widening_directories.erase(directory_id);
+  state.store.remove(make_key(Table::kWidening, directory_id));
+}
+
+// Removes up to `max_count` narrow entries from `cursor` on. Returns the next cursor, which is empty at the
+// end.
+std::string remove_entry_keys(SetState& state, InodeId directory_id, const std::string& cursor,
+                              std::size_t max_count) {
+  const std::string prefix = make_key(Table::kNarrowEntry, directory_id);
+  std::string next_cursor;
+  std::vector<std::string> keys;
+  state.store.scan(std::max(prefix, cursor), get_prefix_end(prefix),
+                   [&](std::string_view key, std::string_view /*value*/) {
+                     if (keys.size() == max_count) {
+                       next_cursor = key;
+                       return false;
+                     }
+                     keys.emplace_back(key);
+                     return true;
+                   });
+  for (const std::string& key : keys) state.store.remove(key);
+  return next_cursor;
+}
+
 // Visits the entries that this set has in the range of `request`.
 void scan_replaced_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots,
                            absl::FunctionRef<bool(std::string_view key)> visitor) {
@@ -155,16 +180,22 @@ Status install_entries(SetState& state, const pb::InstallEntries& request, const
 }
 
 Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index,
-                       std::size_t max_removed_count) {
+                       bool removes_one_page) {
   if (find_running_attempt(state, directory_id) != attempt_index ||
       !state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id)).empty()) {
     return ErrorCode::kConflict;
   }
-  pb::Widening widening;
-  widening.set_is_suspended(true);
-  widening.set_finished_at(state.get_clock());
-  save_widening(state, directory_id, std::move(widening));
-  remove_narrow_entries(state, directory_id, max_removed_count);
+  if (removes_one_page) {
+    pb::Widening widening;
+    widening.set_is_suspended(true);
+    widening.set_finished_at(state.get_clock());
+    save_widening(state, directory_id, std::move(widening));
+    remove_narrow_entries(state, directory_id);
+  } else {
+    // The change log of a move numbers these writes, so disk format 2 fixes their count and order.
+    remove_widening(state, directory_id);
+    remove_entry_keys(state, directory_id, {}, SIZE_MAX);
+  }
   update_inode(state, directory_id, [](pb::Inode& inode) {
     pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
     directory.set_spread(pb::SPREAD_WIDE);
@@ -186,25 +217,13 @@ bool may_remove_narrow_entries(const SetState& state, InodeId directory_id) {
              state.widening_directories.at(directory_id).finished_at();
 }
 
-void remove_narrow_entries(SetState& state, InodeId directory_id, std::size_t max_count) {
+void remove_narrow_entries(SetState& state, InodeId directory_id) {
   if (!may_remove_narrow_entries(state, directory_id)) return;
   pb::Widening widening = state.widening_directories.at(directory_id);
-  const std::string prefix = make_key(Table::kNarrowEntry, directory_id);
-  const std::string begin = std::max(prefix, widening.removal_cursor());
-  widening.clear_removal_cursor();
-  std::vector<std::string> keys;
-  state.store.scan(begin, get_prefix_end(prefix), [&](std::string_view key, std::string_view /*value*/) {
-    if (keys.size() == max_count) {
-      widening.set_removal_cursor(std::string(key));
-      return false;
-    }
-    keys.emplace_back(key);
-    return true;
-  });
-  for (const std::string& key : keys) state.store.remove(key);
-  if (!widening.removal_cursor().empty()) return save_widening(state, directory_id, std::move(widening));
-  state.widening_directories.erase(directory_id);
-  state.store.remove(make_key(Table::kWidening, directory_id));
+  widening.set_removal_cursor(
+      remove_entry_keys(state, directory_id, widening.removal_cursor(), kEntryPageSize));
+  if (widening.removal_cursor().empty()) return remove_widening(state, directory_id);
+  save_widening(state, directory_id, std::move(widening));
 }
 
 void abort_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index) {

@@ -35,16 +35,17 @@ void limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEn
 // Fails with kUnavailable if the entries may be outdated and must be fetched again.
 Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots);
 // Fails with kConflict unless the attempt is running, and while an entry is leased: the entry's next owner
-// would not know of the lease. Ends with remove_narrow_entries.
+// would not know of the lease. Ends with remove_narrow_entries, or without `removes_one_page` removes them
+// all.
 Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index,
-                       std::size_t max_removed_count);
+                       bool removes_one_page);
 // True if the directory has become wide and this set still stores narrow entries of it. Only a listing that
 // was pinned before may read those.
 bool has_obsolete_entries(const SetState& state, InodeId directory_id);
 // True if has_obsolete_entries, and no listing needs them.
 bool may_remove_narrow_entries(const SetState& state, InodeId directory_id);
-// Has no effect unless may_remove_narrow_entries.
-void remove_narrow_entries(SetState& state, InodeId directory_id, std::size_t max_count);
+// Removes one page. Has no effect unless may_remove_narrow_entries.
+void remove_narrow_entries(SetState& state, InodeId directory_id);
 // Has no effect unless the attempt is running.
 void abort_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index);
 

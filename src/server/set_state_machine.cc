@@ -1,7 +1,6 @@
 #include "server/set_state_machine.h"
 
 #include "layout/outcome.h"
-#include "layout/protocol_limits.h"
 #include "namespace/blockers.h"
 #include "namespace/file_data.h"
 #include "namespace/file_locks.h"
@@ -144,9 +143,9 @@ Status SetStateMachine::apply_maintenance(const pb::SetCommand& command) {
       break;
     case pb::SetCommand::kFinishWidening:
       return finish_widening(state_, command.finish_widening(), command.widening_attempt_index(),
-                             command.removes_one_page() ? kEntryPageSize : SIZE_MAX);
+                             command.removes_one_page());
     case pb::SetCommand::kRemoveNarrowEntries:
-      remove_narrow_entries(state_, command.remove_narrow_entries(), kEntryPageSize);
+      remove_narrow_entries(state_, command.remove_narrow_entries());
       break;
     case pb::SetCommand::kAbortWidening:
       abort_widening(state_, command.abort_widening(), command.widening_attempt_index());

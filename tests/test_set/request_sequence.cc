@@ -140,6 +140,7 @@ class RequestSequence {
       case 3:
         choose_bool() ? command.set_finish_widening(inode_id) : command.set_abort_widening(inode_id);
         command.set_widening_attempt_index(choose_index(3));
+        command.set_removes_one_page(true);
         break;
       case 4:
         fill_message(*command.mutable_finish_truncation());
@@ -154,6 +155,7 @@ class RequestSequence {
         set_.get_state().store.put(make_key(Table::kAttachment, inode_id), encode_integer(UINT64_MAX));
         return;
     }
+    command.set_version(kCommandVersion);
     set_.apply(std::move(command));
   }
 

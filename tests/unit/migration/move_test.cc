@@ -184,5 +184,41 @@ TEST(Move, LateBatchesChangeNothingAndIdsAreNotReused) {
   EXPECT_GT(move.destination.create_file("other"), inode_id);
 }
 
+// Some replicas have applied such an entry before the upgrade, and the change log is replicated state.
+TEST(Move, WideningOfDiskFormat2LogsTheSameChangesAsBeforeTheUpgrade) {
+  TestMove move;
+  move.source.create_file("file");
+  const std::vector<std::string> expected_keys{make_key(Table::kWidening, kRootInodeId),
+                                               move.source.list_keys(Table::kNarrowEntry).at(0),
+                                               make_inode_key(kRootInodeId)};
+  move.source.apply(parse_command("begin_widening: 1"));
+  move.begin();
+  move.source.apply(parse_command("finish_widening: 1"));
+  std::vector<std::string> changed_keys;
+  for (std::uint64_t change_id = 1; change_id <= move.source.get_moves().get_last_change_id(); ++change_id)
+    changed_keys.push_back(move.source.get_store().get_records().at(make_key(Table::kChangeLog, change_id)));
+  EXPECT_EQ(changed_keys, expected_keys);
+}
+
+TEST(Move, PurgeOfDiskFormat2StopsAtNoLaterTable) {
+  // A purge visits 2,048 keys, and seeks after 16 consecutive keys of slots that stay.
+  constexpr Slot kStayingSlotCount = 128;
+  constexpr std::uint8_t kKeysPerSlot = 16;
+  TestMove move;
+  pb::SetRequest request = parse_request(fmt::format("run_move {{ {} }}", kMove));
+  SlotSet moved_slots;
+  for (Slot index = 1; index < kStayingSlotCount; ++index) moved_slots.add(2 * index - 1);
+  *request.mutable_run_move()->mutable_move()->mutable_slots() = moved_slots.to_slot_list();
+  ASSERT_TRUE(move.source.call(request, {}, Role::kServer).get_status());
+  move.advance(pb::MOVE_PHASE_HANDED_OFF);
+  move.advance(pb::MOVE_PHASE_TRANSFERRED);
+  for (Slot index = 0; index < kStayingSlotCount; ++index) {
+    for (std::uint8_t key_index = 0; key_index < kKeysPerSlot; ++key_index)
+      move.source.get_state().store.put(make_key(Table::kLeaseMark, to_key_field(2 * index), key_index), "");
+  }
+  move.advance(pb::MOVE_PHASE_TRANSFERRED);
+  EXPECT_EQ(move.source.get_moves().get_outgoing().value().purge_cursor(), make_key(Table::kNarrowEntry));
+}
+
 }  // namespace
 }  // namespace shoal

@@ -36,12 +36,13 @@ TEST_F(WideningTest, AnAbortEndsTheFreezeAlsoAcrossARestart) {
 TEST_F(WideningTest, CommandsOfAnAbortedAttemptDoNotAffectTheNext) {
   apply_command("begin_widening: 1");
   apply_command("abort_widening: 1");
-  EXPECT_EQ(apply_command("finish_widening: 1"), ErrorCode::kConflict);
+  EXPECT_EQ(apply_command("finish_widening: 1 removes_one_page: true"), ErrorCode::kConflict);
   apply_command("begin_widening: 1");
-  EXPECT_EQ(apply_command("finish_widening: 1"), ErrorCode::kConflict);
+  EXPECT_EQ(apply_command("finish_widening: 1 removes_one_page: true"), ErrorCode::kConflict);
   apply_command("abort_widening: 1");
   EXPECT_EQ(find_running_attempt(set_.get_state(), kRootInodeId), 1);
-  EXPECT_EQ(apply_command("finish_widening: 1 widening_attempt_index: 1"), ErrorCode::kOk);
+  EXPECT_EQ(apply_command("finish_widening: 1 removes_one_page: true widening_attempt_index: 1"),
+            ErrorCode::kOk);
   EXPECT_EQ(set_.call("list_narrow_directory: 1").get_code(), ErrorCode::kDirectoryIsWide);
 }
 
@@ -60,7 +61,7 @@ TEST_F(WideningTest, OnlyARequestThatHasNotRunIsRefusedWithoutLogging) {
   pb::Outcome outcome;
   EXPECT_TRUE(check_directory_layouts(set_.get_state(), pending, outcome));
   apply_command("begin_widening: 1");
-  apply_command("finish_widening: 1");
+  apply_command("finish_widening: 1 removes_one_page: true");
   EXPECT_TRUE(check_directory_layouts(set_.get_state(), finished, outcome));
   EXPECT_EQ(check_directory_layouts(set_.get_state(), pending, outcome).code(), ErrorCode::kDirectoryIsWide);
   EXPECT_EQ(outcome.attributes().inode_id(), kRootInodeId);
