@@ -30,7 +30,6 @@ class DirectoryOwnerTest : public testing::TestWithParam<fs::path> {
  protected:
   void SetUp() override {
     if (GetParam().empty()) {
-      if (!GetParam().empty()) return extract_fixture(GetParam(), cluster_);
       ASSERT_THAT(cluster_.start({"--servers", "6"}), Succeeds());
       ASSERT_THAT(cluster_.stop(), Succeeds());
       return;
@@ -65,6 +64,7 @@ class DirectoryOwnerTest : public testing::TestWithParam<fs::path> {
     return result.error_output;
   }
 
+  FixtureAddressLock address_lock_;
   LocalCluster cluster_;
 };
 

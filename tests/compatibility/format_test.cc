@@ -74,6 +74,7 @@ class StoredFormatTest : public testing::TestWithParam<path> {
     return await_value(get_client().get_extended_attributes(inode.inode_id));
   }
 
+  FixtureAddressLock address_lock_;
   LocalCluster cluster_;
   std::optional<TestClient> client_;
 };
