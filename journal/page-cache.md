@@ -38,6 +38,13 @@ page that a truncation cut. `sendfile` passes pages by reference, and a truncati
 Three mistakes showed with a stopped mount. The lookup that lowers the size waits for a page's READ, and then zeroed the fresh page.
 The READ's renewal of the watch waited for that lookup, which deadlocked. Lowering to the last known size gave a false end of file.
 
+That lookup also waited under the root directory's lock, which blocked the next one for good. Six processes that store, append and
+truncate on two mounts found it within 35 s. The kernel now discards the LOOKUP's attributes, and a GETATTR lowers the size. Stalls
+of one watch term remain in that workload.
+
+The kernel holds back writeback during a truncation. Two truncating mounts can therefore wait for each other's modified pages, which a
+timeout ends with `EBUSY`. At 2 s it also fired without a deadlock, in an emulator, so it now outlasts the fencing of a holder.
+
 ## Writable mappings
 
 The daemon sees neither `mmap` nor the first store, so any page that is cached beside an `O_RDWR` descriptor may be modified.
@@ -91,7 +98,7 @@ A stopped process cannot remove pages, so a watchdog process does when a watch e
 which makes the kernel ask at the old end. It leaves the size alone beside an `O_APPEND` descriptor, whose position would be absurd.
 
 A thread that waits for a page lock cannot be killed, and keeps `/dev/fuse` open. Such threads hold only a clone of the device, and
-the watchdog fails the unread requests. It costs 6 MB for each mount.
+the watchdog fails the unread requests. It also removes the pages, or `sendfile` would go on succeeding. It costs 6 MB for each mount.
 
 ## What no daemon can do
 

@@ -11,7 +11,8 @@ namespace {
 // them before the faulting thread has run, and two mounts could both starve.
 constexpr Duration kMinFillLifetime = 1ms;
 constexpr Duration kMaxFillLifetime = 50ms;
-constexpr Duration kDeadlockTimeout = 2s;
+// It outlasts the wait for a silent holder.
+constexpr Duration kDeadlockTimeout = (kMaxMissedPageRenewalCount + 3) * kPageRenewalPeriod;
 
 bool is_fill(PageLease::Purpose purpose) {
   return purpose == PageLease::Purpose::kCleanFill || purpose == PageLease::Purpose::kWritableFill;

@@ -134,7 +134,6 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
   co_return {};
 }
 
-// Before Linux 6.16 the kernel writes back a copy, and an invalidation does not wait for that.
 Task<> CachedFile::wait_for_writeback(PageRanges pages) {
   const PageRanges all_pages(get_pages(0));
   do {
@@ -150,7 +149,7 @@ Task<> CachedFile::wait_for_writeback(PageRanges pages) {
 
 Task<> CachedFile::remove_pages(PageRanges pages) {
   co_await kernel_file_.remove_pages(pages);
-  if (lease_->is_writable()) co_await wait_for_writeback(pages);
+  if (lease_->is_writable() && !kernel_.caller.waits_for_writeback()) co_await wait_for_writeback(pages);
 }
 
 Task<> CachedFile::remove_changed_pages(PageRange pages) { return remove_pages(PageRanges(pages)); }

@@ -33,6 +33,9 @@ class KernelCaller {
 
   // Call it first. `descriptor` is a FUSE device of the mount.
   Status attach_device(int descriptor, std::filesystem::path mount_point);
+  void set_protocol_minor(unsigned minor) { protocol_minor_ = minor; }
+  // Older kernels write back a copy of a page, and its invalidation does not wait for that.
+  [[nodiscard]] bool waits_for_writeback() const { return protocol_minor_ >= 45; }
   [[nodiscard]] int get_device() const { return device_.get(); }
   [[nodiscard]] const std::filesystem::path& get_mount_point() const { return mount_point_; }
   [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }
@@ -65,6 +68,7 @@ class KernelCaller {
   FileDescriptor device_;
   std::filesystem::path mount_point_;
   std::size_t running_count_ = 0;
+  unsigned protocol_minor_ = 0;
   bool is_detached_ = false;
   std::uint64_t last_retrieval_id_ = 0;
   std::map<std::uint64_t, Promise<std::string>> retrievals_;

@@ -68,7 +68,7 @@ Task<> KernelFile::lower_size(std::uint64_t size) {
       };
       // Its LOOKUP can wait for the lock of the root, whose holder can wait for this file.
       const MonotonicTime deadline = kernel_.loop.now() + kLookupTimeout;
-      const std::uint64_t final_count = own_request_count_ + 2;
+      const std::uint64_t final_count = own_request_count_ + 1;
       const std::function<bool()> is_answered = [&] {
         return own_request_count_ >= final_count || kernel_.loop.now() >= deadline;
       };

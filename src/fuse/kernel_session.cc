@@ -81,6 +81,7 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
 
 void KernelSession::stop_reading() {
   kernel_.cancel_retrievals();
+  watchdog_.keep_entries();
   watch_.reset();
   initialized_.set_value(make_error(ErrorCode::kIo, "the FUSE connection ended before it was initialized"));
   ended_.set_value(true);
@@ -99,6 +100,7 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   // Otherwise the kernel would remove every page of a mapping whenever a writeback changes the modification
   // time.
   if (!file_system_->reads_through_page_cache()) connection.want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  kernel_.set_protocol_minor(connection.proto_minor);
   initialized_.set_value({});
 }
 

@@ -72,8 +72,12 @@ Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation l
   nodes_.count_lookup(node_id);
   permissions_.record_permissions(node_id, *attributes);
   // A new size makes the kernel wait for pages, which it must not do under the directory's lock.
-  if (files_.find_cache(attributes->inode_id)) kernel_.invalidate_attributes(node_id);
-  reply_entry(request, node_id, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
+  if (files_.find_cache(attributes->inode_id)) {
+    kernel_.invalidate_attributes(node_id);
+  } else {
+    attributes = co_await files_.prepare_reply(request.get_thread_id(), *attributes);
+  }
+  reply_entry(request, node_id, *attributes);
   co_return {};
 }
 

@@ -82,6 +82,15 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
   }
 }
 
+Task<> expire_all_entries(KernelCaller& kernel, Watchdog::SharedMemory& memory) {
+  for (std::size_t index = 0; index < memory.entry_count; ++index) {
+    const std::uint64_t node_id = memory.entries[index].node_id;
+    if (node_id == 0) continue;
+    co_await remove_pages(kernel, node_id);
+    co_await kernel.raise_size(node_id, kUnknownFileSize);
+  }
+}
+
 // Returns false once the connection has ended.
 bool fail_requests(int device, std::vector<char>& buffer) {
   while (::read(device, buffer.data(), buffer.size()) > 0) {
@@ -100,9 +109,11 @@ Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMe
     const auto pipe_watch = loop.watch_descriptor(kPipeDescriptor, [&ended] { ended.set_value(true); });
     co_await ended.get_future();
   }
+  TaskScope removals;
+  removals.spawn(expire_all_entries(kernel, memory));
   std::vector<char> buffer(kRequestBufferSize);
   while (fail_requests(kernel.get_device(), buffer) &&
-         (::getppid() == memory.mount_process_id || kernel.has_running_calls()))
+         (::getppid() == memory.mount_process_id || kernel.has_running_calls() || !removals.empty()))
     co_await sleep_for(loop, 1ms);
 }
 
@@ -169,6 +180,7 @@ std::shared_ptr<WatchdogEntry> Watchdog::add_entry(std::uint64_t node_id) {
   free_entries_.pop_back();
   entry->node_id = node_id;
   return {entry, [this](WatchdogEntry* unused_entry) {
+            if (keeps_entries_) return;
             unused_entry->expiry_time = MonotonicTime::max();
             unused_entry->node_id = 0;
             free_entries_.push_back(unused_entry);

@@ -47,12 +47,15 @@ class Watchdog {
   Status start_process(int device);
   // If millions of files are open, the watchdog does not see the entry.
   std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);
+  // Call it when the mount stops reading requests. Descriptors can outlive the mount's handles from then on.
+  void keep_entries() { keeps_entries_ = true; }
 
   struct SharedMemory;
 
  private:
   SharedMemory* memory_ = nullptr;
   std::vector<WatchdogEntry*> free_entries_;
+  bool keeps_entries_ = false;
   FileDescriptor pipe_;  // Its closing tells the watchdog that the mount has ended.
 };
 

@@ -101,6 +101,25 @@ TEST_P(PageCacheTest, WritesAndStoresToOnePageAreAllKept) {
   EXPECT_EQ(get_counter(mapping, 0).load(), store_count);
 }
 
+TEST_P(PageCacheTest, StoresAreKeptWhileTheSizeRisesAndFalls) {
+  constexpr std::size_t kSize = 64 * kPageSize;
+  constexpr std::size_t kRoundCount = 96;
+  write_file(get_file_path(0), std::string(kSize, '\0'));
+  run_threads(4, [&](std::size_t index) {
+    const FileDescriptor file = open_file(get_file_path(index), O_WRONLY | O_APPEND);
+    const Mapping mapping(open_file(get_file_path(index), O_RDWR), kSize);
+    for (std::size_t round = 0; round < kRoundCount; ++round) {
+      ++get_counter(mapping, (round + index) % 8 * 9 * kPageSize);
+      if (index == 0) EXPECT_EQ(get_errno(::ftruncate(file.get(), static_cast<off_t>(kSize - round))), 0);
+      if (index < 2) write_at(file, 0, std::string(500, 'x'));
+    }
+    EXPECT_EQ(mapping.sync_pages(), 0);
+  });
+  const Mapping mapping(open_file(get_file_path(0), O_RDWR), kSize);
+  for (std::size_t offset = 0; offset < kSize; offset += 9 * kPageSize)
+    EXPECT_EQ(get_counter(mapping, offset).load(), kRoundCount / 2);
+}
+
 TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {
   write_file(first_ / "file", "----");
   const Mapping mapping(open_file(first_ / "file", O_RDWR), kPageSize);

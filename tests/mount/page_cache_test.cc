@@ -2,11 +2,12 @@
 #include "mount/page_cache_test.h"
 
 #include <sys/file.h>
-#include <sys/syscall.h>
+#include <sys/sendfile.h>
 #include <sys/uio.h>
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <future>
 
 namespace shoal::mount_test {
@@ -34,6 +35,18 @@ std::vector<std::pair<std::string, Reader>> make_readers(const path& output_dire
       {"io_uring",
        [](const auto& file, off_t offset) { return read_asynchronously(kIoUring, file, offset, kLength); }},
       {"pread", [](const auto& file, off_t offset) { return read_at(file, offset, kLength); }}};
+}
+
+pid_t find_child_process(pid_t parent_id) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    std::ifstream status(entry.path() / "stat");
+    pid_t process_id = 0;
+    pid_t actual_parent_id = 0;
+    std::string field;
+    if (status >> process_id >> field >> field >> actual_parent_id && actual_parent_id == parent_id)
+      return process_id;
+  }
+  return 0;
 }
 
 void append_with_flag(const FileDescriptor& file, std::string content) {
@@ -95,6 +108,22 @@ TEST_P(PageCacheTest, NoReadIsAnsweredFromTheCacheOfAStoppedMount) {
     EXPECT_EQ(results[index].get(), index % 2 == 0 ? "NEWNEW" : "NEW")
         << readers[index / 4].first << index % 4;
     EXPECT_EQ(::lseek(files[index].get(), 0, SEEK_END), 6);
+  }
+}
+
+TEST_P(PageCacheTest, NoReadIsAnsweredFromTheCacheOfAnEndedMount) {
+  write_file(second_ / "file", "old");
+  const FileDescriptor output = open_file("/dev/null", O_WRONLY);
+  for (const auto& [mount, signal_number] : {std::pair(first_, SIGKILL), std::pair(second_, SIGTERM)}) {
+    const FileDescriptor file = open_file(mount / "file", O_RDONLY);
+    EXPECT_EQ(read_with_sendfile(file, 0, 3), "old");
+    const pid_t process_id = get_mount_process(mount);
+    const pid_t watchdog_id = find_child_process(process_id);
+    ASSERT_NE(watchdog_id, 0);
+    ASSERT_EQ(::kill(process_id, signal_number), 0);
+    wait_for_process_end(watchdog_id);
+    for (off_t offset : {0, 3})
+      EXPECT_LT(::sendfile(output.get(), file.get(), &offset, 3), 0) << signal_number;
   }
 }
 
