@@ -1,5 +1,7 @@
 #include "server/chunk_collector.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 
 #include "layout/protocol_limits.h"
@@ -126,11 +128,40 @@ Task<Status> ChunkCollector::expire_open_writes(InodeId inode_id, pb::OpenWrites
 }
 
 Task<Status> ChunkCollector::trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes) {
+  const auto is_unreachable = [this](Slot slot) { return has_unreachable_owner(context_.router, slot); };
+  PartialTrim partial;
+  if (trim.has_stripes()) partial.data_epoch = trim.stripes().data_epoch();
+  if (const PartialTrim* previous = partial_trims_.find(trim.inode_id());
+      previous != nullptr && previous->data_epoch == partial.data_epoch &&
+      std::ranges::all_of(previous->skipped_slots, is_unreachable)) {
+    co_await sleep_for(context_.loop, 1ms);  // A backlog of such files must not occupy the event loop.
+    co_return ErrorCode::kUnavailable;
+  }
+  partial_trims_.erase(trim.inode_id());
+  absl::btree_set<SetId> skipped_set_ids;
+  const auto select_slot = [&](Slot slot) {
+    if (!is_unreachable(slot)) return true;
+    if (skipped_set_ids.insert(context_.router.find_owner(slot)).second)
+      partial.skipped_slots.push_back(slot);
+    return false;
+  };
+  SHOAL_CO_TRY(co_await trim_selected_chunks(trim, std::move(chunk_indexes), select_slot));
+  if (skipped_set_ids.empty()) co_return {};
+  partial_trims_[trim.inode_id()] = std::move(partial);
+  co_return ErrorCode::kUnavailable;
+}
+
+Task<Status> ChunkCollector::trim_selected_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes,
+                                                  absl::FunctionRef<bool(Slot)> select_slot) {
   std::uint64_t remaining_count = chunk_indexes.count_values();
   // Most of that many chunks may not exist, and every slot can be searched for those that do.
   if (remaining_count > kSlotCount) {
     trim.set_first_index(chunk_indexes.get_intervals().front().begin);
-    co_return co_await trim_slots(std::move(trim), SlotSet(kAllSlots));
+    SlotSet slots;
+    context_.layout.get_slot_map().visit(kAllSlots, [&](Interval interval, const SlotOwner& /*owner*/) {
+      if (select_slot(interval.begin)) slots.add(interval);
+    });
+    co_return co_await trim_slots(std::move(trim), std::move(slots));
   }
   pb::SetRequest request;
   *request.mutable_trim_chunks() = trim;
@@ -140,8 +171,9 @@ Task<Status> ChunkCollector::trim_chunks(pb::TrimChunks trim, IntervalSet chunk_
   std::multimap<Slot, ChunkIndex> chunks;
   for (const Interval& interval : chunk_indexes.get_intervals()) {
     for (ChunkIndex index = interval.begin; index < interval.end; ++index) {
-      chunks.emplace(get_chunk_slot(trim.inode_id(), index), index);
-      if (--remaining_count != 0 && chunks.size() < kChunkBatchSize) continue;
+      if (const Slot slot = get_chunk_slot(trim.inode_id(), index); select_slot(slot))
+        chunks.emplace(slot, index);
+      if ((--remaining_count != 0 && chunks.size() < kChunkBatchSize) || chunks.empty()) continue;
       SlotSet slots;
       for (const auto& [slot, chunk_index] : chunks) slots.add(slot);
       SHOAL_CO_TRY(co_await run_while_reachable(

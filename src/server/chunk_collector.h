@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "common/generation_cache.h"
 #include "server/leader_context.h"
 
 namespace shoal {
@@ -21,13 +22,23 @@ class ChunkCollector {
 
  private:
   static constexpr std::size_t kMaxConcurrentFileCount = 8;
+  static constexpr std::size_t kMinPartialTrimCount = 65536;
 
   using SlotsByInode = absl::btree_map<InodeId, SlotSet>;
+
+  // A removal or truncation that every reachable set has applied.
+  struct PartialTrim {
+    std::optional<std::uint64_t> data_epoch;  // Absent for a removal.
+    std::vector<Slot> skipped_slots;          // One of each unreachable set.
+  };
 
   Task<> process_files();
   Task<Status> process_file(InodeId inode_id, std::string record);
   Task<Status> expire_open_writes(InodeId inode_id, pb::OpenWrites writes);
+  // If some owners are unreachable, trims the chunks of the others once, and fails with kUnavailable.
   Task<Status> trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes);
+  Task<Status> trim_selected_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes,
+                                    absl::FunctionRef<bool(Slot)> select_slot);
   Task<Status> trim_slots(pb::TrimChunks trim, SlotSet slots);
 
   // In chunk_collector_sweep.cc.
@@ -43,6 +54,7 @@ class ChunkCollector {
 
   LeaderContext& context_;
   SlotsByInode unchecked_slots_;
+  GenerationCache<InodeId, PartialTrim> partial_trims_{kMinPartialTrimCount};
   Notifier processing_requested_{context_.loop};
   TaskScope tasks_;
 };

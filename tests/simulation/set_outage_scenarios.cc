@@ -145,6 +145,46 @@ void run_chunk_collection_during_outage(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// The healthy sets free their chunks of a removed or truncated file, and are asked only once.
+void run_striped_removal_during_outage(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation), kNoWorkers);
+  Client& client = test_bed.get_client();
+  const Location location{create_unrecorded_directory_on_set(test_bed, 1), "file"};
+  const InodeId inode_id = expect_value(simulation.run_task(client.create(location, {})), "create").inode_id;
+  {
+    const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
+    for (const SetId set_id : {SetId{2}, kFailedSetId}) {
+      ChunkIndex chunk_index = 1;
+      while (test_bed.find_owner(get_chunk_slot(inode_id, chunk_index)) != set_id) ++chunk_index;
+      expect_value(simulation.run_task(file->write(chunk_index * kChunkSize, Bytes(std::string(kKiB, 'x')))),
+                   "write");
+    }
+    expect_value(simulation.run_task(file->sync()), "sync");
+  }
+  simulation.run_for(3s);
+  const auto get_stored_bytes = [&] { return test_bed.get_cluster().fetch_status().sets(1).stored_bytes(); };
+  expect_true(get_stored_bytes() != 0, "set 2 has no chunk");
+  fail_set(test_bed, kFailedSetId);
+  // Set 1 surveys the volume, and so learns of the outage before it trims a chunk.
+  expect_value(simulation.run_task(client.get_usage()), "get_usage");
+  if (simulation.get_random().generate_bool()) {
+    expect_value(simulation.run_task(client.unlink(location)), "unlink");
+  } else {
+    expect_value(simulation.run_task(client.set_attributes(inode_id, {.size = 0})), "truncate");
+  }
+  simulation.run_for(kOrphanGracePeriod + 15s);
+  expect_true(get_stored_bytes() == 0, "set 2 still stores {} bytes", get_stored_bytes());
+  {
+    const SetTraffic traffic(simulation, [](const SetPacket& packet) {
+      expect_true(!packet.is_request(pb::SetRequest::kTrimChunks), "a trim was repeated during the outage");
+      return 0s;
+    });
+    simulation.run_for(10s);
+  }
+  test_bed.get_cluster().start_all_nodes();
+  test_bed.verify_convergence();
+}
+
 // The list of truncations in the inode is bounded, and the call that would exceed it finishes after the
 // outage.
 void run_truncations_during_outage(Simulation& simulation) {
@@ -183,6 +223,7 @@ const DirectedScenarios kScenarios{{"truncations-during-outage", run_truncations
                                    {"mkdir-during-outage", run_mkdir_during_outage},
                                    {"transactions-towards-failed-set", run_transactions_towards_failed_set},
                                    {"decisions-during-outage", run_decisions_during_outage},
+                                   {"striped-removal-during-outage", run_striped_removal_during_outage},
                                    {"chunk-collection-during-outage", run_chunk_collection_during_outage}};
 
 }  // namespace
