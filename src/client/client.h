@@ -116,7 +116,7 @@ class Client {
 
   Task<Result<pb::VolumeUsage>> get_usage();
   // Waits, at most `timeout`, for the cleanup that finished operations left in the background. Without
-  // it, servers do that cleanup themselves after a delay.
+  // it, servers do that cleanup themselves after a delay. No file may be opened afterwards.
   Task<> disconnect(Duration timeout);
 
   [[nodiscard]] const Router& get_router() const;

@@ -9,10 +9,7 @@ namespace {
 constexpr Duration kRenewalPeriod = kFileLockTimeout / 5;
 constexpr Duration kLocalLockTimeout = kFileLockTimeout * (100 - kMaxClockRateErrorPercent) / 100;
 constexpr Duration kMinPollInterval = 200us;
-constexpr Duration kPollIntervalPerPosition = 500us;
-constexpr int kStallDurationPerPollInterval = 8;
-// An earlier waiter may wait for a holder that waits for this caller, so yielding must end.
-constexpr Duration kYieldTimeout = 1s;
+constexpr Duration kFirstInterruptCheckDelay = 4ms;
 // Every exec closes descriptors, and must not wait for the end of an outage.
 constexpr Duration kAnnouncementTimeout = 100ms;
 
@@ -39,6 +36,7 @@ Task<SetReply> FileLocks::query_conflict(const pb::FileLock& lock,
   query.set_session_id(session_.id);
   *query.mutable_lock() = lock;
   query.set_queue_change(queue_change);
+  query.set_bypasses_queue(has_locks_of_owner(lock));
   return session_.router.call_slot(get_slot(inode_id_), std::move(request));
 }
 
@@ -60,42 +58,47 @@ bool FileLocks::has_locks_of_owner(const pb::FileLock& lock) const {
 }
 
 Task<Status> FileLocks::wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted) {
-  const Status status = co_await poll_for_lock(lock, std::move(is_interrupted));
+  const Status status = co_await queue_for_lock(lock, std::move(is_interrupted));
   if (!status) background_tasks_.spawn(query_conflict(lock, pb::FindLockConflict::LEAVE));
   co_return status;
 }
 
-// A waiter polls with reads, which cost no log entry. It polls often while it advances or is near the head.
-Task<Status> FileLocks::poll_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted) {
-  std::uint32_t position = 0;
-  MonotonicTime advanced_at = loop_.now();
-  MonotonicTime blocked_at = advanced_at;
-  while (true) {
+Task<Status> FileLocks::queue_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted) {
+  Backoff backoff(loop_, kMinPollInterval, kMaxLockPollInterval);
+  while (!is_interrupted()) {
     SHOAL_CO_TRY(co_await check_locks());
-    const SetReply reply = co_await query_conflict(lock, pb::FindLockConflict::WAIT);
-    SHOAL_CO_TRY(reply.get_status());
-    if (reply.response.earlier_waiter_count() != position) advanced_at = loop_.now();
-    position = reply.response.earlier_waiter_count();
-    const bool is_last_attempt = is_interrupted();
-    if (reply.response.has_conflicting_lock() || find_conflicting_lock(locks_, lock) != nullptr) {
-      blocked_at = loop_.now();
-    } else if (position == 0 || is_last_attempt || has_locks_of_owner(lock) ||
-               loop_.now() - std::max(advanced_at, blocked_at) >= kYieldTimeout) {
+    const MonotonicTime send_time = loop_.now();
+    SHOAL_CO_ASSIGN(const bool has_turn, co_await wait_for_turn(lock, is_interrupted));
+    if (has_turn) {
       const Status status = co_await try_lock(lock);
       if (status.code() != ErrorCode::kWouldBlock) co_return status;
     }
-    if (is_last_attempt) co_return ErrorCode::kInterrupted;
-    const Duration poll_interval =
-        std::min<Duration>(kMinPollInterval + position * kPollIntervalPerPosition +
-                               (loop_.now() - advanced_at) / kStallDurationPerPollInterval,
-                           kMaxLockPollInterval);
-    const Duration delay = poll_interval / 2 + generate_jitter(loop_, poll_interval / 2);
-    if (position == 0) {
-      co_await change_finished_.wait_for(delay);
-    } else {
-      co_await sleep_for(loop_, delay);
-    }
+    // The leader answers at once if its queue is full, or while it fences the previous holder's writes.
+    if (loop_.now() - send_time < kMaxLockPollInterval) co_await backoff.wait();
   }
+  // The query saves the log entry of an attempt that would fail.
+  SHOAL_CO_ASSIGN(const std::optional<pb::FileLock> conflict, co_await find_conflict(lock));
+  if (conflict) co_return ErrorCode::kInterrupted;
+  const Status status = co_await try_lock(lock);
+  co_return status.code() == ErrorCode::kWouldBlock ? ErrorCode::kInterrupted : status;
+}
+
+Task<Result<bool>> FileLocks::wait_for_turn(pb::FileLock lock, std::function<bool()> is_interrupted) {
+  std::optional<SetReply> reply;
+  Notifier replied(loop_);
+  const auto send_request = [&]() -> Task<> {
+    reply = co_await query_conflict(lock, pb::FindLockConflict::WAIT);
+    replied.notify_all();
+  };
+  TaskScope request;
+  request.spawn(send_request());
+  for (Duration delay = kFirstInterruptCheckDelay; !reply;
+       delay = std::min(2 * delay, kMaxLockPollInterval)) {
+    if (is_interrupted()) co_return false;
+    co_await replied.wait_for(delay);
+  }
+  SHOAL_CO_TRY(reply->get_status());
+  co_return reply->response.may_try_lock();
 }
 
 Task<Status> FileLocks::unlock(pb::FileLock range) {

@@ -29,7 +29,7 @@ class FileLocks {
   Task<Result<std::optional<pb::FileLock>>> find_conflict(pb::FileLock lock);
   // Fails with kWouldBlock on a conflict, and with kTooManyLocks beyond kMaxFileLockCount.
   Task<Status> try_lock(pb::FileLock lock);
-  // Polls until the lock is acquired, or fails with kInterrupted soon after `is_interrupted` returns true.
+  // Waits until the lock is acquired, or fails with kInterrupted soon after `is_interrupted` returns true.
   // An owner without locks on the file yields to earlier waiters of all sessions.
   Task<Status> wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
   // Sends no request if the owner of `range` holds nothing in it.
@@ -43,7 +43,9 @@ class FileLocks {
 
  private:
   Task<SetReply> query_conflict(const pb::FileLock& lock, pb::FindLockConflict::QueueChange queue_change);
-  Task<Status> poll_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
+  Task<Status> queue_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
+  // Sends one request, which the leader holds. Returns false if that ends first, or on an interrupt.
+  Task<Result<bool>> wait_for_turn(pb::FileLock lock, std::function<bool()> is_interrupted);
   Task<> send_announcement(pb::FileLock range, std::shared_ptr<Notifier> answered);
   // Runs one change at a time, because each request carries the whole list.
   Task<Status> run_change(Task<Status> change);

@@ -14,6 +14,10 @@ constexpr ChunkIndex kMaxReservedAheadCount = 256;
 // These bound the memory and the log entry of one step of punching a hole.
 constexpr std::size_t kMaxHoleStepChunkCount = 4096;
 constexpr std::uint32_t kMaxHoleStepRangeCount = 256;
+constexpr Duration kSpaceCheckPeriod = 100ms;
+// An unlink across sets reaches the inode within this time.
+constexpr Duration kUnlinkResolutionDelay = 300ms;
+constexpr Duration kPendingSpaceTimeout = kOrphanGracePeriod + 10s;
 
 // Returns the first parts of the hole [begin, end) in the later chunks that `data_ranges` overlap.
 std::vector<ChunkRange> list_hole_ranges(std::uint64_t begin, std::uint64_t end,
@@ -105,12 +109,25 @@ Task<Status> FileWriter::allocate_range(std::uint64_t offset, std::uint64_t leng
 
 // Assumes that all of the file's data lies in the range, so that it refuses only what cannot fit.
 Task<Status> FileWriter::check_free_space(std::uint64_t length) {
-  SHOAL_CO_ASSIGN(const pb::VolumeUsage usage, co_await session_.usage.fetch_usage());
-  if (length <= usage.usable_bytes()) co_return {};
-  SHOAL_CO_ASSIGN(const pb::Attributes attributes, co_await fetch_attributes(session_, inode_id_));
-  if (length <= usage.usable_bytes() + get_stored_size(attributes)) co_return {};
-  co_return make_error(ErrorCode::kNoSpace, "length {} exceeds the volume's {} available bytes", length,
-                       usage.usable_bytes());
+  EventLoop& loop = session_.get_loop();
+  const MonotonicTime start_time = loop.now();
+  const Duration max_report_delay =
+      kUnlinkResolutionDelay + 2 * kMaxUsageAgePerSet * std::ssize(session_.layout.get_sets());
+  for (MonotonicTime last_expected_at = start_time;;) {
+    const MonotonicTime check_time = loop.now();
+    SHOAL_CO_ASSIGN(const pb::VolumeUsage usage, co_await session_.usage.fetch_usage());
+    if (length <= usage.usable_bytes()) co_return {};
+    SHOAL_CO_ASSIGN(const pb::Attributes attributes, co_await fetch_attributes(session_, inode_id_));
+    const std::uint64_t max_length = usage.usable_bytes() + get_stored_size(attributes);
+    if (length <= max_length) co_return {};
+    if (length <= max_length + usage.pending_bytes()) last_expected_at = loop.now();
+    if (length > usage.total_bytes() || check_time - last_expected_at > max_report_delay ||
+        check_time - start_time > kPendingSpaceTimeout) {
+      co_return make_error(ErrorCode::kNoSpace, "length {} exceeds the volume's {} available bytes", length,
+                           usage.usable_bytes());
+    }
+    co_await sleep_for(loop, kSpaceCheckPeriod);
+  }
 }
 
 Task<Status> FileWriter::extend_file(std::uint64_t min_size) {

@@ -17,6 +17,8 @@ constexpr std::size_t kWideDirectoryCacheSize = 16384;
 constexpr std::size_t kHintCacheSize = 256;
 // Shorter files do not start the pacing, since their own small mutations can outnumber their chunks.
 constexpr ChunkIndex kFirstStreamChunkIndex = 8;
+// An exit must not wait for the end of an outage.
+constexpr Duration kEndAnnouncementTimeout = 500ms;
 
 }  // namespace
 
@@ -203,6 +205,7 @@ Task<> Session::send_renewals(std::multimap<Slot, InodeId> inode_ids) {
 }
 
 Task<> Session::answer_handle_poll(pb::HandlePoll poll) {
+  polling_set_ids_.insert(poll.set_id());
   // A pause of this process uses up only one of the two halves.
   co_await sleep_for(get_loop(), kHandlePollDelay / 2);
   co_await sleep_for(get_loop(), kHandlePollDelay / 2);
@@ -213,6 +216,24 @@ Task<> Session::answer_handle_poll(pb::HandlePoll poll) {
     if (!handle_counts_.contains(inode_id)) answer.add_inode_ids(inode_id);
   }
   static_cast<void>(co_await router.call_set(poll.set_id(), std::move(request)));
+  polling_set_ids_.erase(polling_set_ids_.find(poll.set_id()));
+}
+
+Task<> Session::announce_end() {
+  if (!handle_counts_.empty()) co_return;
+  absl::btree_set<SetId> set_ids(polling_set_ids_.begin(), polling_set_ids_.end());
+  for (const SetId set_id : router.list_answering_sets(kUseRetention)) set_ids.insert(set_id);
+  std::size_t pending_count = set_ids.size();
+  Notifier finished(get_loop());
+  const auto notify_set = [&](SetId set_id) -> Task<> {
+    pb::SetRequest request;
+    request.mutable_report_closed_files()->set_ends_session(true);
+    static_cast<void>(co_await router.call_set(set_id, std::move(request)));
+    if (--pending_count == 0) finished.notify_all();
+  };
+  TaskScope calls;
+  for (const SetId set_id : set_ids) calls.spawn(notify_set(set_id));
+  if (pending_count != 0) co_await finished.wait_for(kEndAnnouncementTimeout);
 }
 
 void Session::send_cleanup(Slot slot, pb::SetRequest request) {

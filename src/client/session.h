@@ -58,6 +58,8 @@ class Session {
   // An inode with an open handle is renewed, so that it outlives its last link.
   void add_handle(InodeId inode_id);
   void remove_handle(InodeId inode_id);
+  // Tells the sets that may poll this session that it will open no more files. No effect while one is open.
+  Task<> announce_end();
 
   // A read of a file follows this session's buffered writes, and carries their lease so as not to recall it.
   Task<> flush_writes(InodeId inode_id);
@@ -107,6 +109,7 @@ class Session {
   GenerationCache<InodeId, DirectoryChange> wide_directories_;
   GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
   absl::btree_map<InodeId, std::size_t> handle_counts_;
+  absl::btree_multiset<SetId> polling_set_ids_;  // One for each unanswered HandlePoll.
   bool is_renewing_ = false;
   WritePacer write_pacer_{get_loop()};
   RecallSubscription recalls_;

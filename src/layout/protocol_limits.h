@@ -12,6 +12,9 @@ constexpr Duration kRetryRetention = 20min;
 // An unlinked inode is kept this long after its last link or renewal. Open handles renew it.
 constexpr Duration kOrphanGracePeriod = 20s;
 constexpr Duration kHandleRenewalPeriod = kOrphanGracePeriod / 5;
+// A leader remembers this long that a session may have opened a file. Beyond the grace period, it covers the
+// delay of the first renewal and the longest read lease on a file.
+constexpr Duration kUseRetention = kOrphanGracePeriod + kHandleRenewalPeriod + 11s;
 // A session answers a HandlePoll after this long, so that an open whose lookup preceded the poll has
 // happened.
 constexpr Duration kHandlePollDelay = 2s;

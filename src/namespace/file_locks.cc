@@ -18,6 +18,18 @@ Error make_expiry_error(InodeId inode_id) {
 
 }  // namespace
 
+LocksBySession list_held_locks(SetState& state, InodeId inode_id) {
+  LocksBySession locks;
+  if (!state.owns(get_slot(inode_id))) return locks;
+  scan_prefix(state.store, make_key(Table::kFileLocks, inode_id),
+              [&](std::string_view key, std::string_view value) {
+                locks[read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId))] =
+                    parse_record<pb::HeldFileLocks>(value);
+                return true;
+              });
+  return locks;
+}
+
 std::optional<pb::FileLock> find_lock_conflict(SetState& state, InodeId inode_id, std::uint64_t session_id,
                                                const pb::FileLock& lock) {
   const std::string own_key = make_locks_key(inode_id, session_id);

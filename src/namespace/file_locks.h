@@ -6,11 +6,18 @@
 // chunks on other sets learn of the expiry later, and no lock on the file is granted until they all have.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <optional>
 
 #include "namespace/set_state.h"
 
 namespace shoal {
+
+using LocksBySession = absl::btree_map<std::uint64_t, pb::HeldFileLocks>;
+
+// Returns nothing if the set does not own the inode's slot.
+LocksBySession list_held_locks(SetState& state, InodeId inode_id);
 
 // Returns a lock of another session that conflicts with `lock`.
 std::optional<pb::FileLock> find_lock_conflict(SetState& state, InodeId inode_id, std::uint64_t session_id,

@@ -122,6 +122,14 @@ bool LeaderLocator::has_recent_answer(SetId set_id) {
          loop_.now() - *state.last_answer_time < kMaxRecentAnswerAge;
 }
 
+std::vector<SetId> LeaderLocator::list_answering_sets(Duration max_age) const {
+  std::vector<SetId> set_ids;
+  for (const auto& [set_id, state] : states_) {
+    if (state.last_answer_time && loop_.now() - *state.last_answer_time <= max_age) set_ids.push_back(set_id);
+  }
+  return set_ids;
+}
+
 void LeaderLocator::refresh_standby_connections(SetId set_id, SetState& state) {
   const MonotonicTime now = state.last_progress;
   if (!state.next_standby_time) {

@@ -43,6 +43,8 @@ class LeaderLocator {
   bool is_unreachable(SetId set_id);
   // True if the leader has answered a moment ago, and has not failed since.
   bool has_recent_answer(SetId set_id);
+  // Returns the sets whose leader has answered within `max_age`.
+  [[nodiscard]] std::vector<SetId> list_answering_sets(Duration max_age) const;
 
   // Asks one server, a different one each time, for the layout.
   Task<Result<pb::VolumeUsage>> fetch_layout_once();

@@ -90,6 +90,9 @@ class Router {
   // See LeaderLocator. routing/reachability.h builds on these.
   bool is_unreachable(SetId set_id) { return locator_.is_unreachable(set_id); }
   bool has_recent_answer(SetId set_id) { return locator_.has_recent_answer(set_id); }
+  [[nodiscard]] std::vector<SetId> list_answering_sets(Duration max_age) const {
+    return locator_.list_answering_sets(max_age);
+  }
   [[nodiscard]] SetId find_owner(Slot slot) const { return layout_.get_slot_map().find_owner(slot).set_id; }
 
   // The greatest timestamp seen. Requests carry it, so their effects get greater timestamps.

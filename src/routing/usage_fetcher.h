@@ -5,6 +5,9 @@
 
 namespace shoal {
 
+// Each of the two levels of leaders reuses a usage for this long, times the number of sets.
+constexpr Duration kMaxUsageAgePerSet = 2ms;
+
 class UsageFetcher {
  public:
   // Fetchers with the same `preferred_index` ask the same set. Each further set is asked after `hedge_delay`.

@@ -6,6 +6,7 @@
 
 #include "common/safety_rule.h"
 #include "layout/protocol_limits.h"
+#include "layout/stripes.h"
 #include "namespace/inodes.h"
 #include "rpc/message_codec.h"
 
@@ -24,29 +25,31 @@ constexpr std::size_t kBatchKeyCount = 256;
 constexpr std::int64_t kUsableBytesPerUnlinkedByte = 1024;
 constexpr std::uint64_t kMaxCountedFileSize = 1024 * kGiB;
 
-std::int64_t estimate_local_bytes(const SetState& state, std::uint64_t file_size) {
-  const std::uint64_t first_chunk_bytes = std::min<std::uint64_t>(file_size, kChunkSize);
-  const std::uint64_t striped_bytes = std::min(file_size, kMaxCountedFileSize) - first_chunk_bytes;
-  return estimate_stored_bytes(first_chunk_bytes +
-                               striped_bytes * state.get_owned_slots().count_values() / kSlotCount);
+FileSpace estimate_file_space(const pb::Attributes& attributes) {
+  const std::uint64_t stored_size = std::min(get_stored_size(attributes), kMaxCountedFileSize);
+  const std::uint64_t first_chunk_size = std::min<std::uint64_t>(stored_size, kChunkSize);
+  return {estimate_stored_bytes(first_chunk_size), static_cast<std::int64_t>(stored_size - first_chunk_size)};
 }
 
 }  // namespace
 
-ClosedFileCollector::ClosedFileCollector(LeaderContext& context, Transport& transport,
+std::int64_t estimate_local_bytes(const SetState& state, const FileSpace& space) {
+  const auto slot_count = static_cast<std::int64_t>(state.get_owned_slots().count_values());
+  return space.first_chunk_bytes + space.striped_bytes / std::int64_t{kSlotCount} * slot_count;
+}
+
+ClosedFileCollector::ClosedFileCollector(LeaderContext& context, Transport& transport, const FileUseLog& uses,
                                          GarbageCollector& garbage_collector, ChunkCollector& chunk_collector)
     : context_(context),
       transport_(transport),
       garbage_collector_(garbage_collector),
       chunk_collector_(chunk_collector),
-      uses_(context) {
+      uses_(uses) {
   tasks_.spawn(run_rounds());
 }
 
-void ClosedFileCollector::record_reply(ConnectionId connection_id, const pb::SetRequest& request,
-                                       const pb::SetResponse& response) {
-  uses_.record_reply(connection_id, request, response);
-  for (const InodeId inode_id : request.renew_handles().inode_ids()) {
+void ClosedFileCollector::renew_handles(const pb::InodeList& inodes) {
+  for (const InodeId inode_id : inodes.inode_ids()) {
     if (const auto orphan = orphans_.find(inode_id); orphan != orphans_.end())
       orphan->second.open_until = context_.loop.now() + kRenewalTimeout;
   }
@@ -64,8 +67,8 @@ void ClosedFileCollector::record_closed_files(const pb::HandlePoll& answer) {
 PendingSpace ClosedFileCollector::estimate_pending_space() {
   if (scanned_clock_ != context_.state.get_clock() && !find_orphans())
     scanned_clock_ = context_.state.get_clock();
-  PendingSpace space{.unlinked_bytes = unlinked_bytes_};
-  for (const auto& [time, byte_count] : recent_removals_) space.removed_bytes += byte_count;
+  PendingSpace space{unlinked_space_, unlinked_space_};
+  for (const auto& [time, removed_space] : recent_removals_) space.total += removed_space;
   return space;
 }
 
@@ -100,10 +103,10 @@ bool ClosedFileCollector::find_orphans() {
                           .found_at = now,
                           .open_until = now,
                           .next_poll_time = now + kRenewalTimeout - kPollPeriod,
-                          .byte_count = estimate_local_bytes(state, size),
+                          .space = inode ? estimate_file_space(inode->attributes()) : FileSpace(),
                           .is_striped = size > kChunkSize};
       orphans_.emplace(inode_id, orphan);
-      unlinked_bytes_ += orphan.byte_count;
+      unlinked_space_ += orphan.space;
     }
     return ++key_count < kBatchKeyCount;
   };
@@ -128,13 +131,13 @@ Task<> ClosedFileCollector::forget_removed_orphans() {
 
 std::vector<InodeId> ClosedFileCollector::select_candidates() {
   const MonotonicTime now = context_.loop.now();
-  const bool is_space_needed =
-      unlinked_bytes_ >= context_.log.get_space().usable_bytes / kUsableBytesPerUnlinkedByte;
-  unlinked_bytes_ = 0;
+  const bool is_space_needed = estimate_local_bytes(context_.state, unlinked_space_) >=
+                               context_.log.get_space().usable_bytes / kUsableBytesPerUnlinkedByte;
+  unlinked_space_ = {};
   std::vector<InodeId> candidates;
   for (const auto& [inode_id, orphan] : orphans_) {
-    if (now < orphan.open_until) continue;
-    unlinked_bytes_ += orphan.byte_count;
+    if (now < orphan.open_until || !context_.state.owns(get_slot(inode_id))) continue;
+    unlinked_space_ += orphan.space;
     // The chunks of a striped file may be on a set that is full.
     if ((is_space_needed || orphan.is_striped) &&
         (uses_.is_complete(inode_id) || !is_enforced(SafetyRule::kKnowEveryOpener)))
@@ -151,13 +154,13 @@ std::vector<InodeId> ClosedFileCollector::poll_sessions(std::vector<InodeId> can
   absl::btree_map<std::uint64_t, std::pair<ConnectionId, absl::btree_set<InodeId>>> due_polls;  // By session.
   for (const FileUse& use : uses_.get_uses()) {
     const auto candidate = may_be_open.find(use.inode_id);
-    if (candidate == may_be_open.end()) continue;
+    if (candidate == may_be_open.end() || uses_.has_session_ended(use.session_id)) continue;
     const auto closed = closed_times_.find({use.inode_id, use.session_id});
     if (closed != closed_times_.end() && use.end_time < closed->second) continue;
     candidate->second = true;
-    if (now < orphans_.at(use.inode_id).next_poll_time) continue;
+    if (now < orphans_.at(use.inode_id).next_poll_time || uses_.find_connection(use) == 0) continue;
     auto& [connection_id, inode_ids] = due_polls[use.session_id];
-    connection_id = use.connection_id;
+    connection_id = uses_.find_connection(use);
     inode_ids.insert(use.inode_id);
   }
   for (const auto& [session_id, due_poll] : due_polls) {
@@ -191,11 +194,12 @@ Task<> ClosedFileCollector::remove_orphans(std::vector<InodeId> inode_ids) {
 
 void ClosedFileCollector::record_removals(std::span<const InodeId> inode_ids) {
   if (inode_ids.empty()) return;
-  std::int64_t removed_bytes = 0;
-  for (const InodeId inode_id : inode_ids) removed_bytes += orphans_.extract(inode_id).mapped().byte_count;
-  unlinked_bytes_ -= std::min(unlinked_bytes_, removed_bytes);
+  FileSpace removed;
+  for (const InodeId inode_id : inode_ids) removed += orphans_.extract(inode_id).mapped().space;
+  unlinked_space_.first_chunk_bytes -= std::min(unlinked_space_.first_chunk_bytes, removed.first_chunk_bytes);
+  unlinked_space_.striped_bytes -= std::min(unlinked_space_.striped_bytes, removed.striped_bytes);
   absl::erase_if(closed_times_, [&](const auto& closed) { return !orphans_.contains(closed.first.first); });
-  recent_removals_.emplace_back(context_.loop.now(), removed_bytes);
+  recent_removals_.emplace_back(context_.loop.now(), removed);
   chunk_collector_.request_processing();
 }
 

@@ -19,20 +19,33 @@ constexpr std::int64_t estimate_stored_bytes(std::uint64_t content_bytes) {
   return static_cast<std::int64_t>(content_bytes + std::min(content_bytes / 16, 4 * kKiB) + 256);
 }
 
-// Estimates of this set's space that is about to become usable.
+// An estimate of the space of files whose inodes are on one set.
+struct FileSpace {
+  std::int64_t first_chunk_bytes = 0;  // On that set.
+  std::int64_t striped_bytes = 0;      // Spread over all sets.
+
+  FileSpace& operator+=(const FileSpace& other) {
+    first_chunk_bytes += other.first_chunk_bytes;
+    striped_bytes += other.striped_bytes;
+    return *this;
+  }
+};
+
+// Returns the part of `space` that the set of `state` holds, if it has the first chunks.
+std::int64_t estimate_local_bytes(const SetState& state, const FileSpace& space);
+
+// The space that is about to become usable.
 struct PendingSpace {
-  std::int64_t unlinked_bytes = 0;  // Of unlinked files that no session renews.
-  std::int64_t removed_bytes = 0;   // Of files whose removal may not have reached every chunk and member.
+  FileSpace unlinked;  // Of unlinked files that no session renews.
+  FileSpace total;     // Also of files whose removal may not have reached every chunk and member.
 };
 
 class ClosedFileCollector {
  public:
-  ClosedFileCollector(LeaderContext& context, Transport& transport, GarbageCollector& garbage_collector,
-                      ChunkCollector& chunk_collector);
+  ClosedFileCollector(LeaderContext& context, Transport& transport, const FileUseLog& uses,
+                      GarbageCollector& garbage_collector, ChunkCollector& chunk_collector);
 
-  // Call for every reply that can lead to an open handle, or that renews one.
-  void record_reply(ConnectionId connection_id, const pb::SetRequest& request,
-                    const pb::SetResponse& response);
+  void renew_handles(const pb::InodeList& inodes);
   void record_closed_files(const pb::HandlePoll& answer);
   PendingSpace estimate_pending_space();
 
@@ -42,7 +55,7 @@ class ClosedFileCollector {
     MonotonicTime found_at;
     MonotonicTime open_until;  // The next renewal is due by then.
     MonotonicTime next_poll_time;
-    std::int64_t byte_count = 0;
+    FileSpace space;
     bool is_striped = false;
   };
   struct Poll {
@@ -55,7 +68,7 @@ class ClosedFileCollector {
   // Reads a batch of new orphan records. Returns true if more may follow.
   bool find_orphans();
   Task<> forget_removed_orphans();
-  // Updates unlinked_bytes_. Returns no orphan if their space is not worth the polls.
+  // Updates unlinked_space_. Returns no orphan if their space is not worth the polls.
   std::vector<InodeId> select_candidates();
   // Polls the sessions that may have one of `candidates` open, and returns the other candidates.
   std::vector<InodeId> poll_sessions(std::vector<InodeId> candidates);
@@ -66,15 +79,15 @@ class ClosedFileCollector {
   Transport& transport_;
   GarbageCollector& garbage_collector_;
   ChunkCollector& chunk_collector_;
-  FileUseLog uses_;
+  const FileUseLog& uses_;
   absl::btree_map<InodeId, Orphan> orphans_;
   std::string cursor_ = make_key(Table::kOrphan);
   Timestamp scanned_clock_ = 0;     // No record followed the cursor at this clock value.
   Timestamp last_acquired_at_ = 0;  // Acquired slots bring records before the cursor.
   absl::btree_map<std::uint64_t, Poll> polls_;
   absl::btree_map<InodeAndSession, MonotonicTime> closed_times_;  // The session's uses until then are over.
-  std::int64_t unlinked_bytes_ = 0;
-  std::deque<std::pair<MonotonicTime, std::int64_t>> recent_removals_;
+  FileSpace unlinked_space_;
+  std::deque<std::pair<MonotonicTime, FileSpace>> recent_removals_;
   TaskScope tasks_;
 };
 

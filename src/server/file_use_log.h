@@ -3,10 +3,15 @@
 //
 // Invariant: if is_complete(inode_id), every session that has the file open and has not been out of contact
 // for kOrphanGracePeriod has a use in the log. Memory is bounded: an overflow makes the log incomplete.
+// A planned handover and a move pass the log on. After any other change of leader it is incomplete.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <deque>
+#include <optional>
+#include <vector>
 
 #include "server/leader_context.h"
 
@@ -15,35 +20,72 @@ namespace shoal {
 struct FileUse {
   InodeId inode_id = 0;
   std::uint64_t session_id = 0;
-  ConnectionId connection_id = 0;
-  MonotonicTime end_time;  // The record also stands for the repetitions until then.
+  ConnectionId connection_id = 0;  // 0 if an earlier leader or owner recorded the use.
+  MonotonicTime end_time;          // The record also stands for the repetitions until then.
 };
 
 class FileUseLog {
  public:
-  explicit FileUseLog(LeaderContext& context);
+  FileUseLog(LeaderContext& context, Transport& transport);
 
   // Records the files that `request` renews or `response` describes.
   void record_reply(ConnectionId connection_id, const pb::SetRequest& request,
                     const pb::SetResponse& response);
+  // Call for each report_closed_files request.
+  void record_report(ConnectionId connection_id, const pb::SetRequest& request);
+  // Marks acquired slots as incomplete, until import_moved_uses.
+  void handle_applied_command();
 
-  // False if an earlier leader or owner may have served a recent use, or a use was dropped.
+  // Returns the log of `slots`, unless it has just lost uses, and makes their sessions report to the leader
+  // of `successor_id`. Requires that this leader no longer serves `slots`.
+  std::optional<pb::FileUses> export_uses(const SlotSet& slots, SetId successor_id);
+  // Requires the export of the directly preceding term. Both imports ignore a repetition.
+  void import_predecessor_uses(const pb::FileUses& uses) { import_uses(uses, kAllSlots, kTermStartEpoch); }
+  void import_moved_uses(const pb::FileUses& uses, const pb::Move& move) {
+    import_uses(uses, SlotSet(move.slots()), move.epoch());
+  }
+
+  // False if a recent use was dropped, or was not passed on by an earlier leader or owner.
   [[nodiscard]] bool is_complete(InodeId inode_id) const;
   // The oldest first.
   [[nodiscard]] const std::deque<FileUse>& get_uses() const { return uses_; }
+  [[nodiscard]] bool has_session_ended(std::uint64_t session_id) const;
+  // Returns 0 if the session of an imported use has not reported yet.
+  [[nodiscard]] ConnectionId find_connection(const FileUse& use) const;
 
  private:
+  static constexpr std::uint64_t kTermStartEpoch = UINT64_MAX;
+
+  // Uses before `time` may be missing, for the inodes of `slots` whose counter is at most `last_id`.
+  struct Gap {
+    SlotSet slots;
+    MonotonicTime time;
+    std::uint64_t last_id = 0;
+    std::optional<std::uint64_t> import_epoch;  // Names the import that closes the gap, if any can.
+  };
+  struct SessionReport {
+    ConnectionId connection_id = 0;
+    MonotonicTime time;
+    bool has_ended = false;
+  };
+
   void add_use(InodeId inode_id, std::uint64_t session_id, ConnectionId connection_id);
-  // Notes that uses before now may be missing.
-  void mark_gap();
+  void import_uses(const pb::FileUses& uses, const SlotSet& slots, std::uint64_t epoch);
+  void drop_excess_uses();
+  void add_gap(SlotSet slots, std::optional<std::uint64_t> import_epoch);
+  // Notes that any use before now may be missing.
+  void mark_loss();
   Task<> expire_uses();
 
   LeaderContext& context_;
+  Transport& transport_;
   std::deque<FileUse> uses_;
-  std::array<FileUse, 512> recent_uses_{};  // Direct-mapped, to skip repetitions.
+  std::array<FileUse, 512> recent_uses_{};                     // Direct-mapped, to skip repetitions.
+  absl::flat_hash_map<std::uint64_t, SessionReport> reports_;  // By session.
   MonotonicTime expired_at_;
-  MonotonicTime gap_time_;
-  std::uint64_t last_id_at_gap_ = 0;
+  std::vector<Gap> gaps_;
+  // Both are as of the last call of handle_applied_command that found new slots.
+  std::optional<SlotMap> slot_map_;  // Absent until the set is initialized.
   Timestamp last_acquired_at_ = 0;
   TaskScope tasks_;
 };

@@ -1,8 +1,21 @@
 #include "server/lock_queues.h"
 
-#include <ranges>
+#include <algorithm>
 
 namespace shoal {
+namespace {
+
+// The waiters behind a removed one advance, so their yield timeout starts again.
+void remove_waiters(auto& queue, MonotonicTime now, const auto& is_removed) {
+  const auto first = std::ranges::find_if(queue, is_removed);
+  for (auto waiter = first; waiter != queue.end(); ++waiter) {
+    waiter->yield_start_time = now;
+    if (waiter->reply && is_removed(*waiter)) waiter->reply->set_value(false);
+  }
+  queue.erase(std::remove_if(first, queue.end(), is_removed), queue.end());
+}
+
+}  // namespace
 
 bool LockQueues::Waiter::is_waiting_for(std::uint64_t other_session_id,
                                         const pb::FileLock& other_lock) const {
@@ -10,33 +23,88 @@ bool LockQueues::Waiter::is_waiting_for(std::uint64_t other_session_id,
          are_overlapping(lock, other_lock);
 }
 
-std::uint32_t LockQueues::renew_waiter(const pb::FindLockConflict& poll, MonotonicTime now,
-                                       std::optional<Promise<bool>> wakeup) {
-  std::vector<Waiter>& queue = queues_[poll.inode_id()];
-  std::erase_if(queue, [now](const Waiter& waiter) { return now - waiter.polled_at >= kWaiterTimeout; });
-  std::uint32_t earlier_count = 0;
-  for (Waiter& waiter : queue) {
-    if (waiter.is_waiting_for(poll.session_id(), poll.lock())) {
-      waiter.lock = poll.lock();
-      waiter.polled_at = now;
-      waiter.wakeup = std::move(wakeup);
-      return earlier_count;
+bool LockQueues::Waiter::find_blocking_session(const LocksBySession& held_locks) {
+  const auto is_blocking = [this](const auto& holder) {
+    return std::ranges::any_of(holder.second.locks(), [&](const pb::FileLock& held) {
+      return are_conflicting(lock, held) && !is_waiting_for(holder.first, held);
+    });
+  };
+  auto holder = held_locks.find(blocking_session_id);
+  if (holder == held_locks.end() || !is_blocking(*holder))
+    holder = std::ranges::find_if(held_locks, is_blocking);
+  if (holder == held_locks.end()) return false;
+  blocking_session_id = holder->first;
+  return true;
+}
+
+void LockQueues::Waiter::send_reply(bool may_try_lock, MonotonicTime now) {
+  if (reply) reply->set_value(may_try_lock);
+  reply.reset();
+  deadline = now + kWaiterTimeout;
+}
+
+Future<bool> LockQueues::wait_for_turn(const pb::FindLockConflict& query) {
+  const MonotonicTime now = loop_.now();
+  const Promise<bool> reply(loop_);
+  Queue& queue = queues_[query.inode_id()];
+  if (tasks_.empty()) tasks_.spawn(check_queues());
+  auto waiter = std::ranges::find_if(
+      queue, [&](const Waiter& other) { return other.is_waiting_for(query.session_id(), query.lock()); });
+  if (waiter == queue.end()) {
+    if (queue.size() == kMaxWaiterCount) {
+      reply.set_value(false);
+      return reply.get_future();
     }
-    if (are_conflicting(waiter.lock, poll.lock())) ++earlier_count;
+    waiter = queue.insert(waiter, Waiter{.session_id = query.session_id(), .yield_start_time = now});
   }
-  if (queue.size() < kMaxWaiterCount)
-    queue.push_back({poll.session_id(), poll.lock(), now, std::move(wakeup)});
-  return earlier_count;
+  waiter->send_reply(false, now);
+  waiter->lock = query.lock();
+  waiter->bypasses_queue = query.bypasses_queue();
+  waiter->reply = reply;
+  waiter->deadline = now + kMaxHoldDuration;
+  check_waiter(queue, waiter, list_locks_(query.inode_id()), now);
+  return reply.get_future();
+}
+
+void LockQueues::check_waiter(Queue& queue, Queue::iterator waiter, const LocksBySession& held_locks,
+                              MonotonicTime now) {
+  const bool is_blocked = waiter->find_blocking_session(held_locks);
+  if (is_blocked) waiter->yield_start_time = now;
+  if (!waiter->reply) return;
+  const auto is_conflicting = [&](const Waiter& earlier) {
+    return are_conflicting(earlier.lock, waiter->lock);
+  };
+  const bool has_turn =
+      !is_blocked && (waiter->bypasses_queue || now - waiter->yield_start_time >= kYieldTimeout ||
+                      std::none_of(queue.begin(), waiter, is_conflicting));
+  if (has_turn || now >= waiter->deadline) waiter->send_reply(has_turn, now);
+}
+
+void LockQueues::wake_waiters(InodeId inode_id) {
+  const auto position = queues_.find(inode_id);
+  if (position == queues_.end()) return;
+  Queue& queue = position->second;
+  const MonotonicTime now = loop_.now();
+  remove_waiters(queue, now, [now](const Waiter& waiter) { return !waiter.reply && now >= waiter.deadline; });
+  if (queue.empty()) return;
+  const LocksBySession held_locks = list_locks_(inode_id);
+  for (auto waiter = queue.begin(); waiter != queue.end(); ++waiter)
+    check_waiter(queue, waiter, held_locks, now);
+}
+
+Task<> LockQueues::check_queues() {
+  while (!queues_.empty()) {
+    co_await sleep_for(loop_, kCheckPeriod);
+    for (const auto& [inode_id, queue] : queues_) wake_waiters(inode_id);
+    std::erase_if(queues_, [](const auto& item) { return item.second.empty(); });
+  }
 }
 
 void LockQueues::remove_waiter(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock) {
-  std::vector<Waiter>* queue = queues_.find(inode_id);
-  if (queue == nullptr) return;
-  std::erase_if(*queue, [&](const Waiter& waiter) { return waiter.is_waiting_for(session_id, lock); });
-  for (const Waiter& waiter : *queue | std::views::take(kPollingWaiterCount)) {
-    if (waiter.wakeup) waiter.wakeup->set_value(true);
+  if (const auto queue = queues_.find(inode_id); queue != queues_.end()) {
+    remove_waiters(queue->second, loop_.now(),
+                   [&](const Waiter& waiter) { return waiter.is_waiting_for(session_id, lock); });
   }
-  if (queue->empty()) queues_.erase(inode_id);
 }
 
 void LockQueues::record_grant(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock) {
@@ -44,8 +112,8 @@ void LockQueues::record_grant(InodeId inode_id, std::uint64_t session_id, const 
   release_deadlines_.erase({inode_id, lock.owner_id()});
 }
 
-void LockQueues::announce_release(InodeId inode_id, const pb::FileLock& lock, MonotonicTime now) {
-  release_deadlines_[{inode_id, lock.owner_id()}] = now + kReleaseTimeout;
+void LockQueues::announce_release(InodeId inode_id, const pb::FileLock& lock) {
+  release_deadlines_[{inode_id, lock.owner_id()}] = loop_.now() + kReleaseTimeout;
 }
 
 MonotonicTime LockQueues::get_release_deadline(InodeId inode_id, const pb::FileLock& lock) {

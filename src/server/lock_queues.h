@@ -1,35 +1,48 @@
-// The order in which the callers that poll for a file lock began to wait (journal/mount.md).
+// The callers that wait for a file lock, in the order of their arrival (journal/contention.md). The leader
+// holds each one's request, and answers it when the caller should try to take the lock.
 // It also has the releases that clients have announced. Both only delay requests and never decide a grant, so
 // they live in the leader's memory alone.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "common/generation_cache.h"
 #include "layout/file_lock_rules.h"
-#include "runtime/future.h"
+#include "namespace/file_locks.h"
+#include "runtime/async.h"
 
 namespace shoal {
 
 class LockQueues {
  public:
-  // A waiter that has not polled for this long loses its position.
+  // Below the timeout of a client's first attempt.
+  static constexpr Duration kMaxHoldDuration = 2s;
+  // A waiter that neither repeats its request nor takes the lock this long after an answer loses its
+  // position.
   static constexpr Duration kWaiterTimeout = 5 * kMaxLockPollInterval;
+  // An earlier waiter may wait for a holder that waits for a later one, so yielding must end.
+  static constexpr Duration kYieldTimeout = 1s;
+  // Of the checks for these timeouts, for expired locks and for slots that have moved.
+  static constexpr Duration kCheckPeriod = 100ms;
   // Of one file. Further waiters come after these, in no order.
-  static constexpr std::size_t kMaxWaiterCount = 1024;
-  // The polls of the waiters behind this many are held, or they would occupy the leader and delay the holder.
-  static constexpr std::size_t kPollingWaiterCount = 4;
+  static constexpr std::size_t kMaxWaiterCount = 16384;
   static constexpr Duration kReleaseTimeout = 250ms;
 
-  // Appends the sender if it is new. Returns the number of earlier waiters whose locks conflict with its own.
-  // `wakeup` is set when a removal makes it one of the first kPollingWaiterCount waiters.
-  std::uint32_t renew_waiter(const pb::FindLockConflict& poll, MonotonicTime now,
-                             std::optional<Promise<bool>> wakeup = {});
+  LockQueues(EventLoop& loop, std::function<LocksBySession(InodeId)> list_locks)
+      : loop_(loop), list_locks_(std::move(list_locks)) {}
+
+  // Appends the sender if it is new. The result is true once neither a held lock nor an earlier waiter
+  // conflicts, and false if the sender should repeat its request.
+  Future<bool> wait_for_turn(const pb::FindLockConflict& query);
   void remove_waiter(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
   void record_grant(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
+  // Call after a change of the file's locks or a removal of one of its waiters.
+  void wake_waiters(InodeId inode_id);
 
-  void announce_release(InodeId inode_id, const pb::FileLock& lock, MonotonicTime now);
+  void announce_release(InodeId inode_id, const pb::FileLock& lock);
   // Returns the time until which the release of `lock` is expected, which is in the past if it is not.
   MonotonicTime get_release_deadline(InodeId inode_id, const pb::FileLock& lock);
 
@@ -39,15 +52,30 @@ class LockQueues {
   struct Waiter {
     std::uint64_t session_id = 0;
     pb::FileLock lock;
-    MonotonicTime polled_at;
-    std::optional<Promise<bool>> wakeup;
+    bool bypasses_queue = false;
+    std::optional<Promise<bool>> reply;     // Present while its request is held.
+    MonotonicTime deadline;                 // Of the held request, or else of the position.
+    MonotonicTime yield_start_time;         // When it was last behind a held lock, or advanced.
+    std::uint64_t blocking_session_id = 0;  // Is checked first, since there can be many holders.
 
     [[nodiscard]] bool is_waiting_for(std::uint64_t other_session_id, const pb::FileLock& other_lock) const;
+    // Returns true if a lock of another owner conflicts.
+    bool find_blocking_session(const LocksBySession& held_locks);
+    void send_reply(bool may_try_lock, MonotonicTime now);
   };
+  using Queue = std::vector<Waiter>;
 
-  GenerationCache<InodeId, std::vector<Waiter>> queues_{kMinFileCount};
+  // Answers the held request of `waiter` if that is due.
+  static void check_waiter(Queue& queue, Queue::iterator waiter, const LocksBySession& held_locks,
+                           MonotonicTime now);
+  Task<> check_queues();
+
+  EventLoop& loop_;
+  std::function<LocksBySession(InodeId)> list_locks_;
+  std::map<InodeId, Queue> queues_;
   GenerationCache<std::pair<InodeId, std::uint64_t /*owner_id*/>, MonotonicTime> release_deadlines_{
       kMinFileCount};
+  TaskScope tasks_;  // Holds check_queues while a queue exists.
 };
 
 }  // namespace shoal

@@ -16,8 +16,12 @@ constexpr int kMaxStalledBatchCount = 64;
 
 }  // namespace
 
-MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases)
-    : context_(context), leases_(leases), phase_changed_(context.loop), pacer_(context.loop) {
+MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases, FileUseLog& file_uses)
+    : context_(context),
+      leases_(leases),
+      file_uses_(file_uses),
+      phase_changed_(context.loop),
+      pacer_(context.loop) {
   tasks_.spawn(run_outgoing_moves());
 }
 
@@ -113,6 +117,10 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
   const pb::ReplicaSet destination = output.batch.move().destination();
   context_.layout.merge_set(destination);
   pb::SetRequest request;
+  if (output.batch.has_handoff()) {
+    if (auto uses = file_uses_.export_uses(SlotSet(output.batch.move().slots()), destination.id()))
+      *request.mutable_moved_file_uses() = *std::move(uses);
+  }
   *request.mutable_import_batch() = std::move(output.batch);
   const SetReply reply =
       co_await context_.router.call_set(destination.id(), std::move(request), std::move(payloads));

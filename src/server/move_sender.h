@@ -3,6 +3,7 @@
 #pragma once
 
 #include "migration/scan_history.h"
+#include "server/file_use_log.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
 #include "server/move_pacer.h"
@@ -11,7 +12,7 @@ namespace shoal {
 
 class MoveSender {
  public:
-  MoveSender(LeaderContext& context, LeaseManager& leases);
+  MoveSender(LeaderContext& context, LeaseManager& leases, FileUseLog& file_uses);
 
   // Starts the move if it is new, and waits briefly for its transfer.
   Task<Result<pb::MoveStatus>> run_move(const pb::SetRequest& request);
@@ -42,6 +43,7 @@ class MoveSender {
 
   LeaderContext& context_;
   LeaseManager& leases_;
+  FileUseLog& file_uses_;
   Notifier phase_changed_;
   MovePacer pacer_;
   bool is_paused_ = false;

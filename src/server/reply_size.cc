@@ -38,7 +38,7 @@ bool may_have_large_reply(const pb::SetRequest& request) {
     return request.has_read_blobs() || request.has_list_narrow_directory() ||
            request.has_list_wide_directory();
   const pb::ReadChunk& read = request.read_chunk();
-  return !read.omits_content() && read.length() > kBaseWindowSize &&
+  return read.length() > kBaseWindowSize &&
          (!read.returns_blob_ranges() || read.min_referenced_bytes() > kBaseWindowSize);
 }
 

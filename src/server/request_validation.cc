@@ -33,7 +33,8 @@ Status authorize(const Request& request, Role role) {
   if (role == Role::kServer) return {};
   if (request.has_fetch_directory() || request.has_recover_transaction() || request.has_pull_entries() ||
       request.has_touch_directories() || request.has_trim_chunks() || request.has_initialize_set() ||
-      request.has_run_move() || request.has_import_batch() || request.has_scan_usage()) {
+      request.has_run_move() || request.has_import_batch() || request.has_scan_usage() ||
+      request.has_transfer_file_uses()) {
     return Error{ErrorCode::kAccessDenied, "the request needs a server credential"};
   }
   if (role != Role::kAdministrator && (request.has_scan_records() || request.has_describe_set())) {
@@ -181,6 +182,12 @@ Status validate_reservation(const pb::ReserveChunks& reservation) {
       "one write reserves more than 64 GiB");
 }
 
+Status validate_file_uses(const pb::FileUses& uses) {
+  return require(
+      uses.session_ids_size() == uses.inode_ids_size() && uses.ages_ms_size() == uses.inode_ids_size(),
+      "inode_ids, session_ids and ages_ms of the file uses differ in length");
+}
+
 Status validate_fields(const Request& request, std::size_t payload_size) {
   if (request.write_inode().end() > kMaxFileSize || request.set_attributes().size() > kMaxFileSize ||
       request.append().length() > kMaxFileSize) {
@@ -234,6 +241,10 @@ Status validate_fields(const Request& request, std::size_t payload_size) {
                          listing.timestamp() <= request.clock(),
                      "a listing's limit or timestamp is out of range");
     }
+    case Request::kImportBatch:
+      return validate_file_uses(request.moved_file_uses());
+    case Request::kTransferFileUses:
+      return validate_file_uses(request.transfer_file_uses());
     case Request::kRunMove:
       return validate_slot_list(request.run_move().move().slots());
     case Request::OPERATION_NOT_SET:

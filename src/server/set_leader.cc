@@ -22,19 +22,23 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       move_announcer_(transport),
       garbage_collector_(context_),
       chunk_collector_(context_),
-      closed_files_(context_, transport, garbage_collector_, chunk_collector_),
+      file_uses_(context_, transport),
+      closed_files_(context_, transport, file_uses_, garbage_collector_, chunk_collector_),
       proposer_(context_, gate_, space_gate_, leases_),
       file_watches_(context_, transport),
       page_leases_(context_, transport, proposer_),
       widener_(context_, leases_),
       directory_times_(context_),
-      move_sender_(context_, leases_) {
+      lock_queues_(context_.loop,
+                   [this](InodeId inode_id) { return list_held_locks(context_.state, inode_id); }),
+      move_sender_(context_, leases_, file_uses_) {
   widener_.start_pending_widenings();
   directory_times_.start_pending_report();
 }
 
 void SetLeader::handle_applied_command() {
   context_.command_applied.notify_all();
+  file_uses_.handle_applied_command();
   leases_.handle_applied_command();
   file_watches_.handle_applied_command();
   widener_.start_pending_widenings();
@@ -63,6 +67,7 @@ Task<> SetLeader::dispatch_request(ConnectionId connection_id, pb::SetRequest& r
       move_announcer_.acknowledge_move(request.session_id(), request.acknowledge_recall());
       return reply_with_status(make_ready_task(Status()), reply);
     case pb::SetRequest::kReportClosedFiles:
+      file_uses_.record_report(connection_id, request);
       closed_files_.record_closed_files(request.report_closed_files());
       return reply_with_status(make_ready_task(Status()), reply);
     case pb::SetRequest::kGetUsage:
@@ -79,8 +84,9 @@ Task<> SetLeader::dispatch_request(ConnectionId connection_id, pb::SetRequest& r
     case pb::SetRequest::kDetachDirectory:
     case pb::SetRequest::kReleaseWriteLease:
     case pb::SetRequest::kInitializeSet:
-    case pb::SetRequest::kImportBatch:
       return proposer_.propose(request, std::move(payloads), reply.response);
+    case pb::SetRequest::kImportBatch:
+      return handle_import(request, std::move(payloads), reply);
     case pb::SetRequest::kRunMove:
       return reply_with_status(handle_run_move(request, reply), reply);
     default:
@@ -118,9 +124,10 @@ Task<> SetLeader::handle_mutation(ConnectionId connection_id, pb::SetRequest& re
                                is_streaming ? Urgency::kStreaming : Urgency::kImmediate);
   }
 
-  closed_files_.record_reply(connection_id, request, reply.response);
+  file_uses_.record_reply(connection_id, request, reply.response);
   if (lock_change.has_acquired() && reply.get_status())
     lock_queues_.record_grant(lock_change.inode_id(), session_id, lock_change.acquired());
+  if (request.has_set_file_locks()) lock_queues_.wake_waiters(lock_change.inode_id());
   if (const pb::Outcome& outcome = reply.response.outcome(); outcome.write_lease_id() != 0) {
     pb::WriteLease lease;
     lease.set_inode_id(outcome.attributes().inode_id());
@@ -166,7 +173,9 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
       query.has_lock() && query.queue_change() == pb::FindLockConflict::NONE) {
     co_await wait_for_announced_releases(query.inode_id(), query.session_id(), query.lock());
   } else if (query.queue_change() == pb::FindLockConflict::WAIT) {
-    co_await hold_lock_poll(query);
+    SHOAL_CO_TRY(context_.state.check_ownership(request));
+    const bool may_try_lock = co_await lock_queues_.wait_for_turn(query);
+    reply.response.set_may_try_lock(may_try_lock);
   }
   SHOAL_CO_TRY(co_await admit_read(request));
   if (request.has_renew_write_lease())
@@ -177,7 +186,8 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
   if (request.has_read_chunk()) co_return co_await read_chunk(context_.state, request.read_chunk(), reply);
   if (request.has_renew_handles()) {
     garbage_collector_.renew_handles(request.renew_handles());
-    closed_files_.record_reply(connection_id, request, reply.response);
+    closed_files_.renew_handles(request.renew_handles());
+    file_uses_.record_reply(connection_id, request, reply.response);
     co_return {};
   }
   if (request.has_announce_move()) {
@@ -185,12 +195,12 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
     co_return {};
   }
   SHOAL_CO_TRY(read_state(context_.state, context_.moves, request, reply.response));
-  closed_files_.record_reply(connection_id, request, reply.response);
+  file_uses_.record_reply(connection_id, request, reply.response);
   if (request.watches_moves() && reply.response.outcome().attributes().has_directory())
     move_announcer_.add_watch(request.get_attributes(), request.session_id(), connection_id);
   if (request.lease_interest() != pb::LEASE_INTEREST_NONE)
     leases_.grant_read_lease(request, connection_id, reply.response);
-  if (request.has_find_lock_conflict()) update_lock_queue(request.find_lock_conflict(), reply.response);
+  if (request.has_find_lock_conflict()) update_lock_queue(request.find_lock_conflict());
   co_return {};
 }
 
@@ -205,23 +215,22 @@ Task<> SetLeader::wait_for_announced_releases(InodeId inode_id, std::uint64_t se
   }
 }
 
-Task<> SetLeader::hold_lock_poll(const pb::FindLockConflict& poll) {
-  const Promise<bool> wakeup(context_.loop);
-  if (lock_queues_.renew_waiter(poll, context_.loop.now(), wakeup) < LockQueues::kPollingWaiterCount)
-    co_return;
-  Timer timer(context_.loop);
-  timer.start(kMaxLockPollInterval, [&wakeup] { wakeup.set_value(false); });
-  co_await wakeup.get_future();
+void SetLeader::update_lock_queue(const pb::FindLockConflict& query) {
+  if (query.queue_change() == pb::FindLockConflict::LEAVE) {
+    lock_queues_.remove_waiter(query.inode_id(), query.session_id(), query.lock());
+    lock_queues_.wake_waiters(query.inode_id());
+  } else if (query.queue_change() == pb::FindLockConflict::ANNOUNCE_RELEASE) {
+    lock_queues_.announce_release(query.inode_id(), query.lock());
+  }
 }
 
-void SetLeader::update_lock_queue(const pb::FindLockConflict& poll, pb::SetResponse& response) {
-  if (poll.queue_change() == pb::FindLockConflict::WAIT) {
-    response.set_earlier_waiter_count(lock_queues_.renew_waiter(poll, context_.loop.now()));
-  } else if (poll.queue_change() == pb::FindLockConflict::LEAVE) {
-    lock_queues_.remove_waiter(poll.inode_id(), poll.session_id(), poll.lock());
-  } else if (poll.queue_change() == pb::FindLockConflict::ANNOUNCE_RELEASE) {
-    lock_queues_.announce_release(poll.inode_id(), poll.lock(), context_.loop.now());
-  }
+Task<> SetLeader::handle_import(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply) {
+  std::optional<pb::FileUses> uses;
+  if (request.has_moved_file_uses()) uses = request.moved_file_uses();
+  request.clear_moved_file_uses();
+  co_await proposer_.propose(request, std::move(payloads), reply.response);
+  if (uses && reply.response.move_status().transferred())
+    file_uses_.import_moved_uses(*uses, request.import_batch().move());
 }
 
 Task<Status> SetLeader::raise_clock(Timestamp timestamp) {

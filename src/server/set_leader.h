@@ -36,6 +36,7 @@ class SetLeader {
   void handle_applied_command();
   Task<bool> drain_leases() { return leases_.drain(kAllSlots); }
   void resume_lease_grants() { leases_.resume_grants(); }
+  FileUseLog& get_file_uses() { return file_uses_; }
 
   [[nodiscard]] std::uint64_t get_leader_token() const { return proposer_.get_leader_token(); }
   [[nodiscard]] const RequestDeadlines& get_deadlines() const { return context_.deadlines; }
@@ -51,13 +52,13 @@ class SetLeader {
   Task<> handle_page_lease_change(ConnectionId connection_id, pb::SetRequest& request, SetReply& reply);
   Task<> handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply);
   Task<Status> handle_run_move(const pb::SetRequest& request, SetReply& reply);
+  Task<> handle_import(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply);
   Task<> handle_touch(pb::SetRequest& request, SetReply& reply);
   Task<> handle_pin(pb::SetRequest& request, SetReply& reply);
   Task<Status> handle_pull_entries(const pb::SetRequest& request, SetReply& reply);
   Task<Status> handle_read(ConnectionId connection_id, const pb::SetRequest& request, SetReply& reply);
   Task<> wait_for_announced_releases(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
-  Task<> hold_lock_poll(const pb::FindLockConflict& poll);
-  void update_lock_queue(const pb::FindLockConflict& poll, pb::SetResponse& response);
+  void update_lock_queue(const pb::FindLockConflict& query);
   Task<Status> handle_resolve(pb::SetRequest& request);
   Task<Status> raise_clock(Timestamp timestamp);
 
@@ -68,9 +69,10 @@ class SetLeader {
   GarbageCollector garbage_collector_;
   LockExpirer lock_expirer_{context_};
   ChunkCollector chunk_collector_;
+  FileUseLog file_uses_;
   ClosedFileCollector closed_files_;
-  SpaceGate space_gate_{context_, closed_files_};
-  UsageReporter usage_reporter_{context_};
+  UsageReporter usage_reporter_{context_, closed_files_};
+  SpaceGate space_gate_{context_, closed_files_, usage_reporter_};
   MutationProposer proposer_;
   StripeGate stripe_gate_{context_};
   AppendBatcher appends_{context_, proposer_, stripe_gate_};

@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kLeaseDrainTimeout = 500ms;
 constexpr Duration kMaxProbeWait = 250ms;
+constexpr Duration kFileUseTransferTimeout = 5s;
 
 bool has_unknown_fields(const auto& message) {
   return !message.GetReflection()->GetUnknownFields(message).empty();
@@ -65,6 +66,8 @@ class ReplicaSetService final : public SetService {
 
   void start_leading() override {
     leader_.emplace(machine_, log_, transport_, layout_);
+    leader_term_ = log_.get_term();
+    import_predecessor_uses();
     is_handing_over_ = false;
     leading_started_.notify_all();
   }
@@ -72,6 +75,7 @@ class ReplicaSetService final : public SetService {
   void stop_leading() override {
     request_tasks_.cancel_all();
     if (leader_) exported_bytes_ += leader_->get_exported_bytes();
+    if (leader_ && is_handing_over_) send_file_uses(*leader_);
     leader_.reset();
   }
 
@@ -125,6 +129,38 @@ class ReplicaSetService final : public SetService {
     finished.set_value(true);
   }
 
+  // The successor is not known yet, so every member gets the uses. A loss only delays the freeing of files.
+  void send_file_uses(SetLeader& leader) {
+    const SetId set_id = machine_.get_state().get_set_id();
+    const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
+    std::optional<pb::FileUses> uses =
+        leader.get_file_uses().export_uses(machine_.get_state().get_owned_slots(), set_id);
+    if (replica_set == nullptr || !uses) return;
+    uses->set_term(leader_term_);
+    pb::SetRequest request;
+    request.set_set_id(set_id);
+    request.set_volume_id(layout_.get_volume_id());
+    request.set_layout_version(layout_.get_version());
+    *request.mutable_transfer_file_uses() = *std::move(uses);
+    const Message message = encode_message(request);
+    for (const pb::ServerEndpoint& server : replica_set->servers()) {
+      transport_.start_call(server.address(), Channel::kDefault, Service::kSet, message,
+                            kFileUseTransferTimeout, Promise<Result<Message>>(transport_.get_loop()));
+    }
+  }
+
+  void receive_file_uses(const pb::FileUses& uses) {
+    predecessor_uses_ = uses;
+    predecessor_uses_expiry_.start(kFileUseTransferTimeout, [this] { predecessor_uses_.reset(); });
+    import_predecessor_uses();
+  }
+
+  // The leader of a term in between may have served uses that are missing.
+  void import_predecessor_uses() {
+    if (leader_ && predecessor_uses_ && predecessor_uses_->term() + 1 == leader_term_)
+      leader_->get_file_uses().import_predecessor_uses(*predecessor_uses_);
+  }
+
   void learn_destination() {
     const std::optional<pb::OutgoingMove>& outgoing = machine_.get_moves().get_outgoing();
     if (outgoing) layout_.merge_set(outgoing->move().destination());
@@ -148,6 +184,11 @@ class ReplicaSetService final : public SetService {
     ++request_counts_[operation];
     if (request->has_read_blobs())
       co_return blob_read_tasks_.spawn(serve_blobs(peer, std::move(context), *request));
+    if (request->has_transfer_file_uses()) {
+      receive_file_uses(request->transfer_file_uses());
+      SetReply reply;
+      co_return send_reply(context, reply);
+    }
     if (may_have_large_reply(*request)) {
       // A read must not hold budget while it waits for a lease or a transaction.
       status = co_await leader_->admit_read(*request);
@@ -174,7 +215,7 @@ class ReplicaSetService final : public SetService {
   // Fails unless this replica can serve `request` now.
   Status check_recipient(const pb::SetRequest& request) {
     if (!is_for_this_set(request) || log_.has_diverged()) return ErrorCode::kNotLeader;
-    if (request.has_read_blobs()) return {};
+    if (request.has_read_blobs() || request.has_transfer_file_uses()) return {};
     if (!leader_) return ErrorCode::kNotLeader;
     if (!machine_.get_state().is_initialized() && request.has_import_batch()) return ErrorCode::kUnavailable;
     return leader_->get_deadlines().check_deadline(request);
@@ -241,6 +282,9 @@ class ReplicaSetService final : public SetService {
   std::uint64_t stale_layout_count_ = 0;
   std::uint64_t exported_bytes_ = 0;
   bool is_handing_over_ = false;
+  std::uint64_t leader_term_ = 0;  // That of `leader_`.
+  std::optional<pb::FileUses> predecessor_uses_;
+  Timer predecessor_uses_expiry_{transport_.get_loop()};
   Notifier leading_started_{transport_.get_loop()};
   std::optional<SetLeader> leader_;
   TaskScope request_tasks_;

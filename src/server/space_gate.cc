@@ -57,11 +57,14 @@ bool SpaceGate::try_reserve(std::int64_t byte_count, const StorageSpace& space, 
   return true;
 }
 
-Status SpaceGate::check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes) {
+Status SpaceGate::check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes,
+                                    std::int64_t volume_striped_bytes) {
   const StorageSpace space = context_.log.get_space();
-  const PendingSpace pending = closed_files_.estimate_pending_space();
+  PendingSpace pending = closed_files_.estimate_pending_space();
+  pending.total.striped_bytes = std::max(pending.total.striped_bytes, volume_striped_bytes);
   if (try_reserve(byte_count, space,
-                  std::min(pending.unlinked_bytes, get_reserve_bytes(space) / kReserveBytesPerAdvanceByte)))
+                  std::min(estimate_local_bytes(context_.state, pending.unlinked),
+                           get_reserve_bytes(space) / kReserveBytesPerAdvanceByte)))
     return {};
   const std::int64_t missing_bytes = reserved_bytes_ + byte_count - space.usable_bytes;
   const MonotonicTime now = context_.loop.now();
@@ -70,22 +73,32 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, std::int64_t earlie
     if (!shortage_start_time_) shortage_start_time_ = now;
     const bool is_expected =
         now - *shortage_start_time_ < kMinShortageDuration ||
-        pending.unlinked_bytes + pending.removed_bytes >= missing_bytes + earlier_waiter_bytes;
+        estimate_local_bytes(context_.state, pending.total) >= missing_bytes + earlier_waiter_bytes;
     return is_expected ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
   }
   if (!stall_ || space.usable_bytes > stall_->usable_bytes) stall_ = {now, space.usable_bytes};
   return now - stall_->start_time < kStallTimeout ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
 }
 
+Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes) {
+  const Status status = check_and_reserve(byte_count, earlier_waiter_bytes, 0);
+  if (status.code() != ErrorCode::kNoSpace || context_.state.get_owned_slots() == kAllSlots) co_return status;
+  pb::SetResponse response;
+  // A failed survey reports no pending bytes.
+  static_cast<void>(co_await usage_reporter_.report_usage(pb::USAGE_SCOPE_VOLUME, response));
+  co_return check_and_reserve(byte_count, earlier_waiter_bytes,
+                              static_cast<std::int64_t>(response.usage().pending_striped_bytes()));
+}
+
 Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count) {
   const MonotonicTime deadline = context_.loop.now() + kMaxWait;
-  Status status = check_and_reserve(byte_count, waiting_bytes_);
+  Status status = co_await survey_and_reserve(byte_count, waiting_bytes_);
   waiting_bytes_ += byte_count;
   const absl::Cleanup stop_waiting = [&] { waiting_bytes_ -= byte_count; };
   while (status.code() == ErrorCode::kWouldBlock) {
     if (context_.loop.now() >= deadline) co_return ErrorCode::kUnavailable;
     co_await sleep_for(context_.loop, kCheckPeriod);
-    status = check_and_reserve(byte_count, 0);
+    status = co_await survey_and_reserve(byte_count, 0);
   }
   co_return status;
 }

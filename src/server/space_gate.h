@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "server/closed_file_collector.h"
+#include "server/usage_reporter.h"
 
 namespace shoal {
 
@@ -13,8 +14,8 @@ std::int64_t estimate_required_space(const pb::SetRequest& request, const std::v
 
 class SpaceGate {
  public:
-  SpaceGate(LeaderContext& context, ClosedFileCollector& closed_files)
-      : context_(context), closed_files_(closed_files) {}
+  SpaceGate(LeaderContext& context, ClosedFileCollector& closed_files, UsageReporter& usage_reporter)
+      : context_(context), closed_files_(closed_files), usage_reporter_(usage_reporter) {}
 
   // Reserves `byte_count` if it is writable now.
   bool try_reserve(std::int64_t byte_count);
@@ -32,11 +33,15 @@ class SpaceGate {
   };
 
   bool try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes);
-  // Fails with kWouldBlock if the caller should wait.
-  Status check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes);
+  // Fails with kWouldBlock if the caller should wait. `volume_striped_bytes` are pending on all sets.
+  Status check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes,
+                           std::int64_t volume_striped_bytes);
+  // As check_and_reserve. Before it refuses, it asks for other sets' unlinked files, which have chunks here.
+  Task<Status> survey_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes);
 
   LeaderContext& context_;
   ClosedFileCollector& closed_files_;
+  UsageReporter& usage_reporter_;
   std::int64_t reserved_bytes_ = 0;
   std::int64_t waiting_bytes_ = 0;
   std::optional<Stall> stall_;

@@ -7,7 +7,6 @@
 namespace shoal {
 namespace {
 
-constexpr Duration kMaxAgePerSet = 2ms;
 constexpr Duration kReportTimeout = 500ms;
 // The first request also opens a connection and finds the leader.
 constexpr Duration kFirstReportTimeout = 3s;
@@ -16,8 +15,9 @@ constexpr Duration kCountPagePause = 10ms;
 
 }  // namespace
 
-UsageReporter::UsageReporter(LeaderContext& context)
+UsageReporter::UsageReporter(LeaderContext& context, ClosedFileCollector& closed_files)
     : context_(context),
+      closed_files_(closed_files),
       fetcher_(context.router, pb::USAGE_SCOPE_SURVEY, 0, kSurveyHedgeDelay),
       refreshed_(context.loop),
       reported_(context.loop) {
@@ -31,6 +31,9 @@ pb::VolumeUsage UsageReporter::get_own_usage() const {
   usage.set_available_bytes(space.available_bytes);
   usage.set_usable_bytes(std::max<std::int64_t>(space.usable_bytes, 0));
   usage.set_inode_count(get_inode_count(context_.state.store).count());
+  const FileSpace pending = closed_files_.estimate_pending_space().total;
+  usage.set_pending_bytes(pending.first_chunk_bytes + pending.striped_bytes);
+  usage.set_pending_striped_bytes(pending.striped_bytes);
   return usage;
 }
 
@@ -57,7 +60,7 @@ Task<> UsageReporter::refresh_usage(pb::UsageScope scope, SharedUsage& shared) {
       co_await (scope == pb::USAGE_SCOPE_SURVEY ? survey_sets() : fetcher_.fetch_usage());
   if (usage) {
     shared.usage = *std::move(usage);
-    shared.expiry = start_time + kMaxAgePerSet * std::ssize(context_.layout.list_current_sets());
+    shared.expiry = start_time + kMaxUsageAgePerSet * std::ssize(context_.layout.list_current_sets());
     ++shared.refresh_count;
   }
   shared.is_refreshing = false;
@@ -82,6 +85,8 @@ Task<Result<pb::VolumeUsage>> UsageReporter::survey_sets() {
     sum.set_total_bytes(sum.total_bytes() + report.usage->total_bytes());
     sum.set_available_bytes(sum.available_bytes() + report.usage->available_bytes());
     sum.set_usable_bytes(sum.usable_bytes() + report.usage->usable_bytes());
+    sum.set_pending_bytes(sum.pending_bytes() + report.usage->pending_bytes());
+    sum.set_pending_striped_bytes(sum.pending_striped_bytes() + report.usage->pending_striped_bytes());
     sum.set_inode_count(sum.inode_count() + report.usage->inode_count());
   }
   co_return sum;

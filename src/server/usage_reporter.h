@@ -9,13 +9,14 @@
 #include <optional>
 
 #include "routing/usage_fetcher.h"
+#include "server/closed_file_collector.h"
 #include "server/leader_context.h"
 
 namespace shoal {
 
 class UsageReporter {
  public:
-  explicit UsageReporter(LeaderContext& context);
+  UsageReporter(LeaderContext& context, ClosedFileCollector& closed_files);
 
   Task<Status> report_usage(pb::UsageScope scope, pb::SetResponse& response);
 
@@ -41,6 +42,7 @@ class UsageReporter {
   Task<> count_existing_inodes();
 
   LeaderContext& context_;
+  ClosedFileCollector& closed_files_;
   UsageFetcher fetcher_;
   SharedUsage fetched_usage_;
   SharedUsage surveyed_usage_;

@@ -3,6 +3,7 @@
 #include "client/handle_locks.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
 
 namespace shoal::simulation {
@@ -178,7 +179,43 @@ void run_shared_lock_behind_blocked_waiter(Simulation& simulation) {
                "the second shared lock");
 }
 
+void run_lock_queue(Simulation& simulation) {
+  constexpr int kWaiterCount = 30;
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const LockUser holder(test_bed, "holder", inode_id);
+  expect_value(simulation.run_task(holder.locks->try_lock(make_exclusive_lock())), "the first lock");
+  int query_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    if (packet.is_request(pb::SetRequest::kFindLockConflict)) ++query_count;
+    return 0s;
+  });
+  std::list<LockUser> waiters;
+  std::vector<int> grant_order;
+  const auto lock_once = [&](const LockUser& user, int index) -> Task<> {
+    expect_value(co_await wait_for_lock(user, make_exclusive_lock()), "a waiter's lock");
+    grant_order.push_back(index);
+    expect_value(co_await user.locks->unlock(make_exclusive_lock()), "a waiter's unlock");
+  };
+  for (int index = 0; index < kWaiterCount; ++index) {
+    Client& client =
+        waiters.emplace_back(test_bed, fmt::format("waiter-{}", index), inode_id).connection.client;
+    expect_value(simulation.run_task(client.get_attributes(inode_id)), "finding the leader");
+  }
+  TaskScope scope;
+  for (int index = 0; const LockUser& waiter : waiters) {
+    scope.spawn(lock_once(waiter, index++));
+    simulation.run_for(100ms);
+  }
+  simulation.run_for(3s);
+  expect_value(simulation.run_task(holder.locks->unlock(make_exclusive_lock())), "the first unlock");
+  expect_true(simulation.run_until([&] { return scope.empty(); }, 10s), "a waiter starves");
+  expect_true(std::ranges::is_sorted(grant_order), "the locks were granted out of order");
+  expect_true(query_count <= 5 * kWaiterCount, "{} waiters sent {} queries", kWaiterCount, query_count);
+}
+
 const DirectedScenarios kScenarios{
+    {"lock-queue", run_lock_queue},
     {"write-under-expired-lock", run_write_under_expired_lock},
     {"read-after-expired-lock", run_read_after_expired_lock},
     {"lock-through-failover-and-drain", run_lock_through_failover_and_drain},

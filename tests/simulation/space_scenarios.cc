@@ -121,6 +121,44 @@ void run_large_file_removal(Simulation& simulation) {
   volume.test_bed.verify_convergence();
 }
 
+void run_allocation_after_removal(Simulation& simulation) {
+  SmallVolume volume(simulation, simulation.get_random().generate_between(1, 2));
+  const auto file =
+      volume.test_bed.get_client().open_file(expect_value(volume.create_file(0), "create").inode_id);
+  const std::uint64_t size = volume.fill_with_one_file();
+  const std::uint64_t length = volume.fetch_usage().usable_bytes() + size / 2;
+  expect_code(simulation.run_task(file->allocate_range(0, length, {}), 2s), ErrorCode::kNoSpace,
+              "fallocate on a full volume");
+  volume.remove_file(1);
+  expect_value(simulation.run_task(file->allocate_range(0, length, {}), kReuseDeadline),
+               "fallocate after the unlink");
+}
+
+// The full set has only later chunks of the removed file, and its shortage is no longer new.
+void run_removal_of_remote_chunks(Simulation& simulation) {
+  SmallVolume volume(simulation, 2);
+  const InodeId old_id = expect_value(volume.create_file(0), "create").inode_id;
+  const InodeId new_id = expect_value(volume.create_file(0), "create").inode_id;
+  const SetId inode_set_id = volume.test_bed.find_owner(get_slot(old_id));
+  ChunkIndex chunk_index = 0;
+  const auto write_remote_chunk = [&](InodeId inode_id) {
+    while (volume.test_bed.find_owner(get_chunk_slot(inode_id, ++chunk_index)) == inode_set_id) continue;
+    const auto file = volume.test_bed.get_client().open_file(inode_id);
+    const Status status =
+        simulation.run_task(file->write(chunk_index * kChunkSize, Bytes(std::string(kChunkSize / 2, 'x'))));
+    return status ? simulation.run_task(file->sync()) : status;
+  };
+  while (write_remote_chunk(old_id)) continue;
+  expect_code(write_remote_chunk(new_id), ErrorCode::kNoSpace, "a write to the full set");
+  volume.remove_file(0);
+  const Duration deadline = simulation.now() + kReuseDeadline;
+  simulation.run_for(500ms);
+  for (int count = 0; count < 10; ++count)
+    expect_value(write_remote_chunk(new_id), "a write after the unlink");
+  expect_true(simulation.now() < deadline, "the writes waited for over 10 s");
+  volume.test_bed.verify_convergence();
+}
+
 // At the limited rate, the whole share of the new set takes over 25 s to move.
 void run_growth_of_full_volume(Simulation& simulation) {
   constexpr std::size_t kSize = 16000;
@@ -273,6 +311,8 @@ void run_usage_without_config_store(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"interleaved-removals", run_interleaved_removals},
                                    {"growth-of-full-volume", run_growth_of_full_volume},
+                                   {"allocation-after-removal", run_allocation_after_removal},
+                                   {"removal-of-remote-chunks", run_removal_of_remote_chunks},
                                    {"large-file-removal", run_large_file_removal},
                                    {"cut-off-holder-on-full-volume", run_cut_off_holder_on_full_volume},
                                    {"duplicate-of-refused-create", run_duplicate_of_refused_create},

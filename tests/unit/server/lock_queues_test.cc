@@ -9,47 +9,104 @@ namespace {
 
 constexpr InodeId kInodeId = 7;
 
-pb::FindLockConflict make_poll(std::uint64_t session_id, bool is_exclusive, std::uint64_t begin = 0) {
-  pb::FindLockConflict poll;
-  poll.set_inode_id(kInodeId);
-  poll.set_session_id(session_id);
-  poll.mutable_lock()->set_is_exclusive(is_exclusive);
-  poll.mutable_lock()->set_begin(begin);
-  poll.mutable_lock()->set_end(begin + 10);
-  return poll;
+pb::FindLockConflict make_query(std::uint64_t session_id, bool is_exclusive, std::uint64_t begin = 0) {
+  pb::FindLockConflict query;
+  query.set_inode_id(kInodeId);
+  query.set_session_id(session_id);
+  query.mutable_lock()->set_is_exclusive(is_exclusive);
+  query.mutable_lock()->set_begin(begin);
+  query.mutable_lock()->set_end(begin + 10);
+  return query;
 }
 
-TEST(LockQueuesTest, CountsOnlyEarlierWaitersThatConflict) {
-  LockQueues queues;
-  EXPECT_EQ(queues.renew_waiter(make_poll(1, true), {}), 0);
-  EXPECT_EQ(queues.renew_waiter(make_poll(2, false), {}), 1);
-  EXPECT_EQ(queues.renew_waiter(make_poll(3, false), {}), 1);
-  EXPECT_EQ(queues.renew_waiter(make_poll(4, true), {}), 3);
-  EXPECT_EQ(queues.renew_waiter(make_poll(5, true, 10), {}), 0);
-  EXPECT_EQ(queues.renew_waiter(make_poll(1, true), {}), 0);
-  queues.remove_waiter(kInodeId, 1, make_poll(1, true).lock());
-  EXPECT_EQ(queues.renew_waiter(make_poll(3, false), {}), 0);
+class LockQueuesTest : public testing::Test {
+ protected:
+  // The index of a request is the number of earlier ones.
+  void send_request(const pb::FindLockConflict& query) { replies_.push_back(queues_.wait_for_turn(query)); }
+
+  // One character for each request: 'T' for its turn, 'R' for a repetition, and '-' while it is held.
+  std::string describe_replies() {
+    std::string description;
+    for (Future<bool>& reply : replies_) {
+      if (reply.await_ready()) {
+        description += reply.await_resume() ? 'T' : 'R';
+      } else {
+        description += '-';
+      }
+    }
+    return description;
+  }
+
+  void grant_lock(const pb::FindLockConflict& query) {
+    *held_locks_[query.session_id()].add_locks() = query.lock();
+    queues_.record_grant(kInodeId, query.session_id(), query.lock());
+    queues_.wake_waiters(kInodeId);
+  }
+
+  void release_locks() {
+    held_locks_.clear();
+    queues_.wake_waiters(kInodeId);
+  }
+
+  simulator::Simulation simulation_{1};
+  LocksBySession held_locks_;
+  LockQueues queues_{simulation_.add_machine("server").start_process().get_loop(),
+                     [this](InodeId) { return held_locks_; }};
+  std::vector<Future<bool>> replies_;
+};
+
+TEST_F(LockQueuesTest, OnlyEarlierWaitersThatConflictDelayAWaiter) {
+  send_request(make_query(1, true));
+  send_request(make_query(2, false));
+  send_request(make_query(3, false));
+  send_request(make_query(4, true));
+  send_request(make_query(5, true, 10));
+  send_request(make_query(1, true));
+  EXPECT_EQ(describe_replies(), "T---TT");
+  queues_.remove_waiter(kInodeId, 1, make_query(1, true).lock());
+  queues_.wake_waiters(kInodeId);
+  EXPECT_EQ(describe_replies(), "TTT-TT");
 }
 
-TEST(LockQueuesTest, AGrantWakesOnlyTheNextWaiters) {
-  simulator::Simulation simulation(1);
-  EventLoop& loop = simulation.add_machine("server").start_process().get_loop();
-  LockQueues queues;
-  std::vector<Promise<bool>> wakeups;
-  for (std::size_t index = 0; index < LockQueues::kPollingWaiterCount + 2; ++index)
-    EXPECT_EQ(queues.renew_waiter(make_poll(index, true), {}, wakeups.emplace_back(loop)), index);
-  queues.record_grant(kInodeId, 0, make_poll(0, true).lock());
-  EXPECT_TRUE(wakeups[LockQueues::kPollingWaiterCount].has_value());
-  EXPECT_FALSE(wakeups.back().has_value());
+TEST_F(LockQueuesTest, AReleaseWakesOnlyTheNextWaiter) {
+  grant_lock(make_query(9, true));
+  for (const std::uint64_t session_id : {1, 2, 3}) send_request(make_query(session_id, true));
+  simulation_.run_for(LockQueues::kYieldTimeout + 200ms);
+  EXPECT_EQ(describe_replies(), "---");
+  release_locks();
+  grant_lock(make_query(1, true));
+  EXPECT_EQ(describe_replies(), "T--");
+  release_locks();
+  EXPECT_EQ(describe_replies(), "TT-");
 }
 
-TEST(LockQueuesTest, ASilentWaiterLosesItsPosition) {
-  LockQueues queues;
-  const MonotonicTime expiry_time = MonotonicTime() + LockQueues::kWaiterTimeout;
-  EXPECT_EQ(queues.renew_waiter(make_poll(1, true), {}), 0);
-  EXPECT_EQ(queues.renew_waiter(make_poll(2, true), expiry_time - 1ms), 1);
-  EXPECT_EQ(queues.renew_waiter(make_poll(2, true), expiry_time), 0);
-  EXPECT_EQ(queues.renew_waiter(make_poll(1, true), expiry_time), 1);
+TEST_F(LockQueuesTest, ARepeatedRequestKeepsItsPosition) {
+  grant_lock(make_query(9, true));
+  for (const std::uint64_t session_id : {1, 2}) send_request(make_query(session_id, true));
+  simulation_.run_for(LockQueues::kMaxHoldDuration + 2 * LockQueues::kCheckPeriod);
+  for (const std::uint64_t session_id : {2, 1}) send_request(make_query(session_id, true));
+  release_locks();
+  EXPECT_EQ(describe_replies(), "RR-T");
+}
+
+TEST_F(LockQueuesTest, ASilentWaiterLosesItsPosition) {
+  for (const std::uint64_t session_id : {1, 2}) send_request(make_query(session_id, true));
+  simulation_.run_for(LockQueues::kWaiterTimeout - 1ms);
+  EXPECT_EQ(describe_replies(), "T-");
+  simulation_.run_for(LockQueues::kCheckPeriod);
+  send_request(make_query(1, true));
+  EXPECT_EQ(describe_replies(), "TT-");
+}
+
+TEST_F(LockQueuesTest, OnlyTheOwnerOfALockBypassesTheQueue) {
+  grant_lock(make_query(1, false));
+  pb::FindLockConflict other_owner = make_query(1, true);
+  other_owner.mutable_lock()->set_owner_id(2);
+  send_request(other_owner);
+  pb::FindLockConflict upgrade = make_query(1, true);
+  upgrade.set_bypasses_queue(true);
+  send_request(upgrade);
+  EXPECT_EQ(describe_replies(), "-T");
 }
 
 }  // namespace
