@@ -35,8 +35,9 @@ Median of 20 renames of a directory, with about 750 processes and a load average
 | Has called `stat` on it | 2.8 ms | 27 ms |
 | Has a working directory in it | 2.6 ms | 98 ms |
 
-Local renames pass the mutex from one to the next, which would starve a trylock. During a move, a thread that has finished a rename pauses at its
-next request.
+Local renames pass the mutex from one to the next, which would starve a trylock. While a move is failing, a thread that has finished a rename pauses at its
+next request. The first version paused for 250 ms, and gave up after 5 s. Under the promise checker, one rename in 50 then failed with `ESTALE`, and so did
+`..` during an outage. A repeated call now waits for its own move, and a move is repeated while a set is unreachable.
 
 ## A lookup of the old name
 

@@ -1,6 +1,8 @@
 // The life cycle of a Client. Its operations are in the other files of this directory.
 #include "client/client.h"
 
+#include <algorithm>
+
 #include "client/session.h"
 
 namespace shoal {
@@ -21,6 +23,12 @@ Task<> Client::disconnect(Duration timeout) {
   const MonotonicTime deadline = loop.now() + timeout;
   co_await session_->announce_end();
   while (session_->has_pending_cleanup() && loop.now() < deadline) co_await sleep_for(loop, 10ms);
+}
+
+bool Client::has_unreachable_set() {
+  return std::ranges::any_of(session_->layout.get_sets(), [this](const auto& item) {
+    return session_->router.is_unreachable(item.first);
+  });
 }
 
 const Router& Client::get_router() const { return session_->router; }

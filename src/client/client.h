@@ -119,6 +119,8 @@ class Client {
   // it, servers do that cleanup themselves after a delay. No file may be opened afterwards.
   Task<> disconnect(Duration timeout);
 
+  // True if this session has been searching for some set's leader for longer than a failover takes.
+  bool has_unreachable_set();
   [[nodiscard]] const Router& get_router() const;
 
  private:

@@ -14,6 +14,8 @@ namespace {
 // effect.
 constexpr Duration kRevalidationDelay = 20ms;
 constexpr Duration kMaxPause = 250ms;
+// For this long a lookup is repeated before the path is fetched again.
+constexpr Duration kContentionTimeout = 2s;
 
 }  // namespace
 
@@ -94,7 +96,7 @@ Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const A
   nodes_.count_lookup(node_id);
   record_departure(node_id, location);
   tasks_.spawn(move_directory(node_id, kMoveTimeout));
-  pause_thread(thread_id);
+  pause_until_moved(thread_id, node_id);
   co_return node_id;
 }
 
@@ -146,13 +148,34 @@ void DirectoryMover::record_departure(NodeId node_id, const NodeLocation& destin
   nodes_.clear_location(node_id);
 }
 
-void DirectoryMover::pause_thread(pid_t thread_id) {
-  if (!moves_.empty()) paused_threads_.insert(thread_id);
+void DirectoryMover::pause_after_rename(pid_t thread_id) {
+  if (is_plan_contended_) paused_threads_[thread_id] = 0;
+}
+
+void DirectoryMover::pause_until_moved(pid_t thread_id, NodeId node_id) {
+  if (moves_.contains(node_id)) paused_threads_[thread_id] = node_id;
 }
 
 Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
-  if (moves_.empty() || paused_threads_.erase(thread_id) == 0) co_return;
-  co_await wait_for_move(moves_.begin()->second, kMaxPause);
+  const auto pause = paused_threads_.extract(thread_id);
+  if (pause.empty()) co_return;
+  if (moves_.contains(pause.mapped())) {
+    co_await wait_for_move(moves_.at(pause.mapped()), kMoveTimeout);
+  } else if (is_plan_contended_) {
+    co_await plan_finished_.wait_for(kContentionTimeout);
+  }
+}
+
+Task<bool> DirectoryMover::move_directory_despite_outage(NodeId node_id) {
+  const MonotonicTime deadline = loop_.now() + client_.get_router().get_request_timeout();
+  while (true) {
+    const MonotonicTime start_time = loop_.now();
+    const bool had_outage = client_.has_unreachable_set();
+    const bool is_moved = co_await move_directory(node_id, kMoveTimeout);
+    if (is_moved || !(had_outage || client_.has_unreachable_set()) || loop_.now() >= deadline)
+      co_return is_moved;
+    co_await sleep_for(loop_, std::max<Duration>(start_time + kMaxPause - loop_.now(), 0s));
+  }
 }
 
 Task<bool> DirectoryMover::wait_for_move(std::shared_ptr<Move> move, Duration timeout) {
@@ -249,7 +272,15 @@ Task<Status> DirectoryMover::apply_plan(Plan plan) {
   const std::function<int()> look_up_path = [mount_point = kernel_.get_mount_point(), names] {
     return open_names(mount_point, names) ? 0 : errno;
   };
-  const int error_number = co_await kernel_.call(look_up_path);
+  int error_number = co_await kernel_.call(look_up_path);
+  Backoff backoff(loop_, 200us, 5ms);
+  for (const MonotonicTime deadline = loop_.now() + kContentionTimeout;
+       error_number == ESTALE && loop_.now() < deadline;) {
+    is_plan_contended_ = true;
+    co_await backoff.wait();
+    error_number = co_await kernel_.call(look_up_path);
+  }
+  is_plan_contended_ = false;
   running_plan_.clear();
   if (error_number != 0) {
     const Error error = make_system_error(error_number, "looking up the new path");

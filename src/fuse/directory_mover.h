@@ -29,9 +29,15 @@ class DirectoryMover {
   // Moves the dentry to where the directory is now. Returns false if that has failed, or if the kernel's part
   // has not ended within `timeout`, which happens if the waiting caller holds a lock that the move needs.
   Task<bool> move_directory(NodeId node_id, Duration timeout);
-  // A move needs the kernel's rename mutex, and does not queue for it. So during a move, a thread that has
-  // released that mutex pauses at its next GETATTR.
-  void pause_thread(pid_t thread_id);
+  // As move_directory, for a caller that holds no lock of a rename. An outage delays it: calls that wait for
+  // servers hold such locks.
+  Task<bool> move_directory_despite_outage(NodeId node_id);
+
+  // A paused thread waits at its next GETATTR. A move needs the kernel's rename mutex and does not queue for
+  // it, so a thread that has just released it pauses while a move is failing.
+  void pause_after_rename(pid_t thread_id);
+  // For a thread whose system call the kernel will repeat, and which needs the node's move.
+  void pause_until_moved(pid_t thread_id, NodeId node_id);
   Task<> wait_if_paused(pid_t thread_id);
 
   // Counts a lookup that found a directory, and returns its node.
@@ -79,7 +85,8 @@ class DirectoryMover {
   absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;
   Plan running_plan_;
   bool has_reached_plan_end_ = false;
-  absl::flat_hash_set<pid_t> paused_threads_;
+  absl::flat_hash_map<pid_t, NodeId> paused_threads_;  // With the awaited node, or 0 after a rename.
+  bool is_plan_contended_ = false;
   GenerationCache<NodeLocation, NodeId> former_occupants_{64};
   GenerationCache<NodeId, MonotonicTime> move_times_{64};
   GenerationCache<InodeId, std::string> name_hints_{256};

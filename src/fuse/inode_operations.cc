@@ -65,12 +65,13 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
       co_return attributes;
     }
     const bool is_renaming = lookup_history_.is_renaming(request.get_thread());
-    const bool is_moved = co_await mover_.move_directory(
-        node_id, is_renaming ? kLockedWaitTimeout : DirectoryMover::kMoveTimeout);
+    Task<bool> move = is_renaming ? mover_.move_directory(node_id, kLockedWaitTimeout)
+                                  : mover_.move_directory_despite_outage(node_id);
+    const bool is_moved = co_await move;
     if (is_moved) continue;
     // The kernel releases its locks and resolves the paths again.
     lookup_history_.finish_rename(request.get_thread());
-    mover_.pause_thread(request.get_thread_id());
+    mover_.pause_until_moved(request.get_thread_id(), node_id);
     co_return ErrorCode::kStaleHandle;
   }
 }

@@ -78,7 +78,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
                   co_await make_checked_name(request, destination, destination_id));
   const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   const Status status = co_await posix::rename_entry(client_, request.get_caller(), old_name, new_name, mode);
-  mover_.pause_thread(thread.thread_id);
+  mover_.pause_after_rename(thread.thread_id);
   SHOAL_CO_TRY(status);
   nodes_.retire_directory(replaced_id);
   nodes_.set_location(moved_id, destination);
