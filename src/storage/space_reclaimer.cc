@@ -23,6 +23,7 @@ constexpr std::uint64_t kFreeBytesPerPacedByte = 8;
 // Copies free space only in the next pass, for which writers may be waiting.
 constexpr std::uint64_t kMaxUrgentCopyBytes = 64 * kMiB;
 constexpr int kStalledCheckpointIntervalCount = 5;
+constexpr int kShortageChecksPerInterval = 20;
 
 std::uint64_t sum_new_garbage(std::span<const CleaningCandidate> candidates) {
   std::uint64_t byte_count = 0;
@@ -36,6 +37,11 @@ Task<> SpaceReclaimer::free_space() {
   if (!is_short_of_space(context_)) co_await run_pass(CleaningMode::kEconomical);
   while (is_short_of_space(context_)) {
     if (!co_await run_pass(CleaningMode::kUrgent)) break;
+    // Writers would otherwise get only one reserve of space for each reclaim_interval.
+    for (int count = 0; count < kShortageChecksPerInterval && !is_short_of_space(context_); ++count) {
+      co_await sleep_for(context_.loop, context_.options.reclaim_interval / kShortageChecksPerInterval);
+      update_space();
+    }
   }
 }
 
