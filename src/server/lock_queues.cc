@@ -62,11 +62,11 @@ Future<bool> LockQueues::wait_for_turn(const pb::FindLockConflict& query) {
   waiter->bypasses_queue = query.bypasses_queue();
   waiter->reply = reply;
   waiter->deadline = now + kMaxHoldDuration;
-  check_waiter(queue, waiter, list_locks_(query.inode_id()), now);
+  check_waiter(queue.begin(), waiter, list_locks_(query.inode_id()), now);
   return reply.get_future();
 }
 
-void LockQueues::check_waiter(Queue& queue, Queue::iterator waiter, const LocksBySession& held_locks,
+void LockQueues::check_waiter(Queue::iterator first, Queue::iterator waiter, const LocksBySession& held_locks,
                               MonotonicTime now) {
   const bool is_blocked = waiter->find_blocking_session(held_locks);
   if (is_blocked) waiter->yield_start_time = now;
@@ -76,7 +76,7 @@ void LockQueues::check_waiter(Queue& queue, Queue::iterator waiter, const LocksB
   };
   const bool has_turn =
       !is_blocked && (waiter->bypasses_queue || now - waiter->yield_start_time >= kYieldTimeout ||
-                      std::none_of(queue.begin(), waiter, is_conflicting));
+                      std::none_of(first, waiter, is_conflicting));
   if (has_turn || now >= waiter->deadline) waiter->send_reply(has_turn, now);
 }
 
@@ -88,8 +88,11 @@ void LockQueues::wake_waiters(InodeId inode_id) {
   remove_waiters(queue, now, [now](const Waiter& waiter) { return !waiter.reply && now >= waiter.deadline; });
   if (queue.empty()) return;
   const LocksBySession held_locks = list_locks_(inode_id);
-  for (auto waiter = queue.begin(); waiter != queue.end(); ++waiter)
-    check_waiter(queue, waiter, held_locks, now);
+  const auto first_exclusive = std::ranges::find_if(queue, &pb::FileLock::is_exclusive, &Waiter::lock);
+  for (auto waiter = queue.begin(); waiter != queue.end(); ++waiter) {
+    check_waiter(waiter->lock.is_exclusive() ? queue.begin() : std::min(first_exclusive, waiter), waiter,
+                 held_locks, now);
+  }
 }
 
 Task<> LockQueues::check_queues() {

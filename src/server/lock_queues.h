@@ -65,8 +65,8 @@ class LockQueues {
   };
   using Queue = std::vector<Waiter>;
 
-  // Answers the held request of `waiter` if that is due.
-  static void check_waiter(Queue& queue, Queue::iterator waiter, const LocksBySession& held_locks,
+  // Answers the held request of `waiter` if that is due. No waiter before `first` may conflict with it.
+  static void check_waiter(Queue::iterator first, Queue::iterator waiter, const LocksBySession& held_locks,
                            MonotonicTime now);
   Task<> check_queues();
 
