@@ -41,3 +41,10 @@ A truncation to a greater size fences the open writes and cuts them at that size
 
 It reserves nothing. Every write goes to a new position in the log of whichever set owns the chunk, so space that was set aside once would not
 cover an overwrite.
+
+## Files without a map
+
+Seeking by reserved ranges alone was a regression for files of 0.2.1. One with 4 KiB in each of 40 MiBs showed 39,948 KiB of data, against
+160 KiB in 0.2.1. `fallocate --dig-holes` changed nothing, since no MiB was all zeros. The client now asks the chunks of such a file, with
+the blob ranges that replica reads use, and finds 160 KiB again. The first change of the file still makes a coarse map: an exact one
+would take a request for each chunk within that write.

@@ -92,6 +92,16 @@ TEST_P(StoredFormatTest, OpensWithEveryFileAndAcceptsWrites) {
   EXPECT_THAT(cluster_.check_volume(), Prints("Clean"));
 }
 
+TEST_P(StoredFormatTest, FindsTheHolesOfAFileWithoutABlockMap) {
+  const Attributes sparse = await_value(get_client().lookup_path("narrow/sparse"));
+  EXPECT_EQ(await_value(get_client().seek_file(sparse.inode_id, 0, SeekTarget::kHole)), 0);
+  EXPECT_EQ(await_value(get_client().seek_file(sparse.inode_id, 0, SeekTarget::kData)), 3 * kMiB);
+  EXPECT_EQ(await_value(get_client().seek_file(sparse.inode_id, 3 * kMiB, SeekTarget::kHole)), sparse.size);
+  const Attributes dense = await_value(get_client().lookup_path("narrow/striped"));
+  EXPECT_EQ(await_value(get_client().seek_file(dense.inode_id, kMiB + 1, SeekTarget::kData)), kMiB + 1);
+  EXPECT_EQ(await_value(get_client().seek_file(dense.inode_id, 0, SeekTarget::kHole)), dense.size);
+}
+
 TEST_P(StoredFormatTest, CountsTheExistingFiles) {
   std::set<ino_t> inode_numbers;
   for (const path& expected_path :
