@@ -55,8 +55,24 @@ The leader appends 32 bytes to a queue for each such reply, and scans the queue 
 No file goes earlier than 5 s after its unlink, so a client that is in contact is safe by its renewal alone. A client answers 2 s
 late, because the kernel sends the lookup and the open as two requests.
 
-The queue is not replicated, so a new leader falls back to the grace period. That includes a planned handover, which a saturated
-machine caused in two of six runs on ext4. The longest create then waited 9.2 s. Passing the queue on at a handover was not built.
+The queue is not replicated, so after a failure the new leader falls back to the grace period. At first three common events did too.
+
+| Event | Option | Result |
+|---|---|---|
+| A user has exited | Take a closed connection as its end | Reasoned: a reset connection looks the same, and its client may have the file open |
+| | **The session announces its end to the sets that answered it in the last 35 s** | `fallocate` of the freed space returned after 5.7 and 5.9 s |
+| Planned handover | Log the queue | Reasoned: the leader serves reads after its last entry |
+| | **Send it to all members after resigning** | 5.6 and 5.7 s. Only the leader of the next term imports it |
+| Acquired slots | **Gaps by slot, and the slots' uses travel with the handoff** | Under 9 s in the simulator |
+
+The successor has no connection to an idle client. The predecessor therefore pushes an empty poll, whose answer goes to the successor.
+
+`fallocate` compared its length with the usable space only, so it failed throughout those 20 s. That would explain one failure 17 s after an
+unlink, whose logs we no longer had. The survey for `df` now also sums the unlinked files. `fallocate` waits for them, and so does a full set
+that holds only their later chunks.
+
+The scenario for that set found one more delay. Urgent passes stopped at twice the reserve and resumed at the next tick, so writers got about
+one reserve a second: 5 MiB took 4.3 s on a disk of 16 MiB. The reclaimer now watches for the next shortage for one interval.
 
 ## Refusals
 

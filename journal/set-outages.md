@@ -31,10 +31,14 @@ All 100 calls now return, the slowest after 366 ms.
 | Widening | Each directory pinged every set; a large one froze | One round of pings; no freeze |
 | Renewing handles, the controller's usage survey | Separate for each set, or bounded by a timeout | Unchanged |
 
+## Files with chunks on several sets
+
+At first a deleted file with one chunk on the failed set kept all its chunks. The leader now trims those of the reachable sets. It
+remembers that in memory, for at least 65,536 files, or each round would log the same removals again. A logged record of the progress
+would only save one idempotent repetition after a failover.
+
 ## What remains
 
 - A transaction that the failed set was deciding keeps its intent, since it may have committed. So does one that starts within
   500 ms of that set's last answer.
-- A deleted file with a chunk on the failed set keeps its other chunks too. Freeing them needs a record of the progress, or each
-  round would log the same removals again.
 - A move to the failed set is never cancelled, so its source keeps logging the changed keys of those slots.
