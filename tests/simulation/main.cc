@@ -69,15 +69,6 @@ void parse_seed_range(const std::string& text, RunOptions& options) {
   }
 }
 
-bool match_failures(const std::vector<std::string>& failures, const std::string& pattern) {
-  const auto is_expected = [expression = std::regex(pattern)](const std::string& output) {
-    return std::regex_search(output, expression);
-  };
-  if (!failures.empty() && std::ranges::all_of(failures, is_expected)) return true;
-  fmt::print("expected a failure that matches \"{}\", and no other\n", pattern);
-  return false;
-}
-
 int run_command(int argument_count, char** arguments) {
   const std::map<std::string, std::vector<Scenario>> scenarios = get_scenarios_by_name();
   const std::map<std::string, SafetyRule> rules = get_rules_by_name();
@@ -100,17 +91,19 @@ int run_command(int argument_count, char** arguments) {
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare the traces");
   app.add_option("--expect-failure", expected_failure,
-                 "Stop at the first failed seed; exit with 0 if its output matches this regular expression");
+                 "Exit with 0 only if a seed fails with output that matches this regular expression");
   CLI11_PARSE(app, argument_count, arguments);
 
   if (!rule_name.empty()) disabled_safety_rule = rules.at(rule_name);
   if (is_verbose) options.log_level = spdlog::level::debug;
-  if (expected_failure) options.max_failure_count = 1;
+  if (expected_failure) options.expected_failure.emplace(*expected_failure);
   std::vector<std::string> failures;
   for (const Scenario& scenario : scenarios.at(scenario_name))
     std::ranges::move(run_seeds(scenario, options), std::back_inserter(failures));
-  const bool has_passed = expected_failure ? match_failures(failures, *expected_failure) : failures.empty();
-  return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
+  if (!expected_failure) return failures.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
+  if (has_expected_failure(failures, options)) return EXIT_SUCCESS;
+  fmt::print("expected a failure that matches \"{}\"\n", *expected_failure);
+  return EXIT_FAILURE;
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <map>
 
@@ -55,6 +56,12 @@ std::string report_failure(const Scenario& scenario, const Child& child, int wai
 
 }  // namespace
 
+bool has_expected_failure(const std::vector<std::string>& failures, const RunOptions& options) {
+  return std::ranges::any_of(failures, [&](const std::string& output) {
+    return options.expected_failure && std::regex_search(output, *options.expected_failure);
+  });
+}
+
 std::vector<std::string> run_seeds(const Scenario& scenario, const RunOptions& options) {
   std::map<pid_t, Child> children;
   std::uint64_t started_count = 0;
@@ -62,7 +69,7 @@ std::vector<std::string> run_seeds(const Scenario& scenario, const RunOptions& o
   std::chrono::duration<double> cpu_time{0};
   while (true) {
     while (started_count <= options.last_seed - options.first_seed && children.size() < options.job_count &&
-           failures.size() < options.max_failure_count) {
+           !has_expected_failure(failures, options)) {
       const Child child{options.first_seed + started_count++, memfd_create("output", 0)};
       const pid_t pid = fork();
       SHOAL_CHECK(child.output_descriptor >= 0 && pid >= 0, "cannot start a child: {}", std::strerror(errno));

@@ -4,6 +4,8 @@
 #include <spdlog/common.h>
 
 #include <cstdint>
+#include <optional>
+#include <regex>
 #include <string>
 #include <vector>
 
@@ -15,10 +17,12 @@ struct RunOptions {
   std::uint64_t first_seed = 1;
   std::uint64_t last_seed = 1;
   std::size_t job_count = 1;
-  std::size_t max_failure_count = SIZE_MAX;  // No further seed starts after this many have failed.
-  bool checks_determinism = false;           // Runs each seed twice and compares the traces.
+  std::optional<std::regex> expected_failure;  // No further seed starts after one has failed with it.
+  bool checks_determinism = false;             // Runs each seed twice and compares the traces.
   spdlog::level::level_enum log_level = spdlog::level::off;
 };
+
+bool has_expected_failure(const std::vector<std::string>& failures, const RunOptions& options);
 
 // Prints each failure and a summary. Returns the output of each failed seed.
 std::vector<std::string> run_seeds(const Scenario& scenario, const RunOptions& options);
