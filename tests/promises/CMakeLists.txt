@@ -10,7 +10,7 @@ add_executable(shoal_check_promises main.cc)
 target_link_libraries(shoal_check_promises PRIVATE shoal_promises shoal_warnings CLI11::CLI11)
 add_dependencies(shoal_check_promises shoal)
 
-add_executable(promise_checker_test checker_test.cc)
+add_executable(promise_checker_test checker_test.cc workload_test.cc)
 target_link_libraries(promise_checker_test PRIVATE shoal_promises shoal_warnings GTest::gmock_main)
 gtest_discover_tests(promise_checker_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 

@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <functional>
 #include <map>
+#include <system_error>
 
 #include "promises/version_check.h"
 
@@ -16,6 +17,8 @@ using Violations = std::vector<Violation>;
 
 // A lock expires 15 s after its last renewal, which is up to 3 s old when its client loses contact.
 constexpr Duration kMinLockLifetime = 12s;
+// Killing a mount does not excuse a call that had already been pending for this long.
+constexpr Duration kHangDuration = 45s;
 
 CallList select_calls(const CallList& calls, std::initializer_list<CallKind> kinds) {
   CallList selected_calls;
@@ -48,20 +51,20 @@ bool is_error_allowed(const Call& call, const Call& fault) {
   if (precedes(call, fault) || precedes(fault, call)) return false;
   if (fault.object == kDiskFull) {
     constexpr auto kAllocatingOperations = std::to_array<std::string_view>(
-        {"create", "mkdir", "link", "symlink", "publish", "write", "append", "setxattr"});
+        {"create", "mkdir", "link", "symlink", "publish", "write", "append", "setxattr", "increment"});
     return call.error_number == ENOSPC &&
            (std::ranges::count(kAllocatingOperations, call.operation) > 0 || call.kind == CallKind::kSync);
   }
   if (call.client != fault.client || call.error_number != EIO) return false;
-  if (fault.object == kClientKilled) return true;
+  if (fault.object == kClientKilled) return fault.start_time - call.start_time < kHangDuration;
   if (fault.object != kClientIsolated) return false;
   if (call.operation == "lock" || call.operation == "locked-read")
     return fault.end_time - fault.start_time >= kMinLockLifetime;
   return call.kind == CallKind::kBufferedUpdate || call.kind == CallKind::kSync ||
-         call.operation == "write" || call.operation == "append";
+         call.operation == "write" || call.operation == "append" || call.kind == CallKind::kIncrement;
 }
 
-// A replaced file stays readable only while its client is never out of contact for this long.
+// An unlinked or replaced file stays readable only while its client is never out of contact for this long.
 bool is_expired_open_file(const Call& call, const Call& fault, const CallList& calls) {
   constexpr Duration kContactTimeout = 20s;
   return call.error_number == ESTALE && call.operation == "open-read" && fault.object == kClientIsolated &&
@@ -69,16 +72,26 @@ bool is_expired_open_file(const Call& call, const Call& fault, const CallList& c
          std::min(call.end_time, fault.end_time) - std::max(call.start_time, fault.start_time) >=
              kContactTimeout &&
          find_call(calls, [&](const Call& other) {
-           return (other.operation == "rename" || other.operation == "publish") && other.path == call.path &&
-                  !precedes(other, call) && !precedes(call, other);
+           return (other.operation == "rename" || other.operation == "publish" ||
+                   other.operation == "unlink") &&
+                  other.path == call.path && !precedes(other, call) && !precedes(call, other);
          }) != nullptr;
+}
+
+// One page fault can block its whole process until a dead mount's page lease has expired. A thread may thus
+// first use its mapping of a killed mount after the fault has ended.
+bool uses_mapping_of_killed_mount(const Call& call, const Call& fault) {
+  return fault.object == kClientKilled && call.client == fault.client && precedes(fault, call) &&
+         call.object.find("/mapped-") != std::string::npos &&
+         call.result.ends_with(std::generic_category().message(ENOTCONN));
 }
 
 void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {
   for (const Call* call : calls) {
     if (call->error_number == 0 || is_lost_claim(*call)) continue;
     if (find_call(faults, [&](const Call& fault) {
-          return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls);
+          return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls) ||
+                 uses_mapping_of_killed_mount(*call, fault);
         }))
       continue;
     violations.push_back({"application-error", fmt::format("errno={}", call->error_number), {call}});
@@ -184,6 +197,44 @@ void check_locks(CallList sections, Violations& violations) {
   }
 }
 
+// A failed increment may or may not count.
+void check_increments(CallList calls, Violations& violations) {
+  const CallList increments = select_calls(calls, {CallKind::kIncrement});
+  std::erase_if(calls, [](const Call* call) { return call->error_number != 0; });
+  // By descending value, with an increment before the observations of its previous value.
+  std::ranges::sort(calls, std::greater(), [](const Call* call) {
+    return std::pair(call->versions.at(0).first, call->kind == CallKind::kIncrement);
+  });
+  const Call* last_increment = nullptr;
+  const Call* earliest_increment = nullptr;  // By end time, among those so far.
+  for (const Call* call : calls) {
+    const bool is_increment = call->kind == CallKind::kIncrement;
+    const Version started_count =
+        std::ranges::upper_bound(increments, call->end_time, {}, &Call::start_time) - increments.begin();
+    if (is_increment && last_increment != nullptr && last_increment->versions == call->versions) {
+      violations.push_back({"lost-update", "two calls incremented one value", {call, last_increment}});
+    } else if (earliest_increment != nullptr && precedes(*earliest_increment, *call)) {
+      violations.push_back({"stale-or-lost", "the value predates an increment", {call, earliest_increment}});
+    } else if (call->versions[0].first > started_count) {
+      violations.push_back({"unwritten-version", fmt::format("increment_count={}", started_count), {call}});
+    }
+    if (!is_increment) continue;
+    last_increment = call;
+    if (earliest_increment == nullptr || call->end_time < earliest_increment->end_time)
+      earliest_increment = call;
+  }
+}
+
+void check_file_times(const CallList& calls, Violations& violations) {
+  constexpr Duration kMaxFileTimeError = 1s;
+  for (const Call* call : calls) {
+    const Duration file_time(call->version);
+    const Duration error = file_time - std::clamp(file_time, call->start_time, call->end_time);
+    if (std::chrono::abs(error) > kMaxFileTimeError)
+      violations.push_back({"wrong-file-time", fmt::format("error_ms={}", error / 1ms), {call}});
+  }
+}
+
 // The allowance covers the renewals of path leases. A missing name is never cached, so fewer are wrong too.
 void check_request_counts(const CallList& calls, Violations& violations) {
   for (const Call* call : calls) {
@@ -224,11 +275,14 @@ std::vector<Violation> check_calls(const std::vector<Call>& calls) {
     check_versions(group, violations);
     check_appends(group, violations);
     check_locks(select_calls(group, {CallKind::kExclusiveLock, CallKind::kSharedLock}), violations);
+    check_increments(select_calls(group, {CallKind::kIncrement, CallKind::kIncrementObservation}),
+                     violations);
     check_counter(select_calls(group, {CallKind::kCounterObservation}), violations);
   }
   const CallList claims =
       select_calls(sorted_calls, {CallKind::kClaim, CallKind::kRemovalClaim, CallKind::kClaimObservation});
   for (const auto& [path, group] : group_calls(claims, &Call::path)) check_claims(group, violations);
+  check_file_times(select_calls(sorted_calls, {CallKind::kFileTime}), violations);
   check_request_counts(select_calls(sorted_calls, {CallKind::kRequestCount}), violations);
   for (const Call* fault : faults) check_outage(*fault, durable_calls, violations);
   return violations;

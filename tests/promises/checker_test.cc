@@ -53,10 +53,69 @@ std::vector<std::string> check_after_updates(const std::vector<Call>& calls) {
       {make_call(CallKind::kUpdate, 10, 20, 1), make_call(CallKind::kUpdate, 30, 60, 2)}, calls);
 }
 
+// The counter goes from 0 to 1 between 10 and 20 ms.
+std::vector<std::string> check_after_increment(const std::vector<Call>& calls) {
+  return find_violated_rules({make_observation(10, 20, {{0}}, CallKind::kIncrement)}, calls);
+}
+
+TEST(IncrementCheckTest, AcceptsConcurrentIncrementsInEitherOrder) {
+  EXPECT_THAT(check_after_increment({make_observation(5, 15, {{1}}, CallKind::kIncrement),
+                                     make_observation(11, 30, {{0}}, CallKind::kIncrementObservation),
+                                     make_observation(21, 22, {{2}}, CallKind::kIncrementObservation)}),
+              IsEmpty());
+}
+
+TEST(IncrementCheckTest, ReportsARepeatedAnOldAndAnUnwrittenValue) {
+  EXPECT_THAT(check_after_increment({make_observation(11, 21, {{0}}, CallKind::kIncrement)}),
+              ElementsAre("lost-update"));
+  EXPECT_THAT(check_after_increment({make_observation(21, 22, {{0}}, CallKind::kIncrementObservation)}),
+              ElementsAre("stale-or-lost"));
+  EXPECT_THAT(check_after_increment({make_observation(21, 22, {{2}}, CallKind::kIncrementObservation)}),
+              ElementsAre("unwritten-version"));
+}
+
+TEST(FileTimeCheckTest, ReportsATimeThatIsOverOneSecondFromItsChange) {
+  const auto check_file_time = [](Duration file_time) {
+    return find_violated_rules({make_call(CallKind::kFileTime, 5000, 6000, file_time.count())});
+  };
+  EXPECT_THAT(check_file_time(3999ms), ElementsAre("wrong-file-time"));
+  EXPECT_THAT(check_file_time(4000ms), IsEmpty());
+  EXPECT_THAT(check_file_time(7000ms), IsEmpty());
+  EXPECT_THAT(check_file_time(7001ms), ElementsAre("wrong-file-time"));
+}
+
 TEST(VersionCheckTest, AcceptsEitherVersionDuringAnUpdate) {
   EXPECT_THAT(check_after_updates({make_observation(0, 5, {{0}}), make_observation(31, 45, {{1}}),
                                    make_observation(32, 40, {{2}}), make_observation(61, 62, {{2}})}),
               IsEmpty());
+}
+
+TEST(VersionCheckTest, RequiresACachedReadToSeeOnlyTheUpdatesThatHaveReturned) {
+  const Call earlier_read = make_observation(40, 41, {{2}});
+  EXPECT_THAT(
+      check_after_updates({earlier_read, make_observation(42, 43, {{1}}, CallKind::kCachedObservation)}),
+      IsEmpty());
+  EXPECT_THAT(
+      check_after_updates({earlier_read, make_observation(61, 62, {{1}}, CallKind::kCachedObservation)}),
+      ElementsAre("stale-or-lost"));
+}
+
+TEST(MappingCheckTest, AllowsSigbusAfterAKillOnlyOnTheKilledMount) {
+  const Call fault = make_fault(0, 10, kClientKilled);
+  Call load = make_call(CallKind::kObservation, 20, 21, 0, EIO);
+  load.object = "recorder/mapped-read/0/0";
+  load.result = make_system_error(ENOTCONN, "SIGBUS").message;
+  EXPECT_THAT(find_violated_rules({load, fault}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({load}), ElementsAre("application-error"));
+  load.result = make_system_error(EIO, "SIGBUS").message;
+  EXPECT_THAT(find_violated_rules({load, fault}), ElementsAre("application-error"));
+}
+
+TEST(HangCheckTest, ReportsACallThatHungUntilItsMountWasKilled) {
+  const Call call = make_call(CallKind::kStep, 0, 46'000, 0, EIO);
+  EXPECT_THAT(find_violated_rules({call, make_fault(44'000, 50'000, kClientKilled)}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({call, make_fault(45'000, 50'000, kClientKilled)}),
+              ElementsAre("application-error"));
 }
 
 TEST(VersionCheckTest, ReportsAStaleReadAndALostFile) {

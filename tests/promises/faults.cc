@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "promises/data_directory.h"
 #include "promises/test_object.h"
 
 namespace shoal::promises {
@@ -106,6 +107,16 @@ class FaultInjector {
     return pause_mount_during([] { return wait_for(kLockExpiryDuration); });
   }
 
+  Status pause_mount_during_failovers() {
+    return pause_mount_during([&]() -> Status {
+      for (int failover_index = 0; failover_index < 3; ++failover_index) {
+        SHOAL_TRY(kill_all_leaders());
+        SHOAL_ASSIGN(status_, cluster_.wait_until_healthy());
+      }
+      return wait_for(kFaultDuration);
+    });
+  }
+
   Status kill_all_processes() { return kill_all_processes_and_wipe({}); }
   Status kill_all_processes_and_wipe_leaders() { return kill_all_processes_and_wipe(get_leaders()); }
 
@@ -129,17 +140,43 @@ class FaultInjector {
     });
   }
 
+  Status roll_back_disks() { return roll_back_followers(false); }
+  Status roll_back_disks_and_reboot() { return roll_back_followers(true); }
+
+  // The leaders of two sets start on each other's data directories. Both must exit and change nothing.
+  Status swap_directories() {
+    const Nodes nodes = {get_leaders().at(0), get_leaders().at(1)};
+    const auto swap_data = [&] {
+      fs::rename(nodes[0] / "data", nodes[0] / "swapped-data");
+      fs::rename(nodes[1] / "data", nodes[0] / "data");
+      fs::rename(nodes[0] / "swapped-data", nodes[1] / "data");
+    };
+    const auto hash_data = [&] {
+      return std::pair(hash_files(nodes[0] / "data"), hash_files(nodes[1] / "data"));
+    };
+    return record_fault([&]() -> Status {
+      SHOAL_TRY(TestCluster::stop_nodes(nodes, SIGKILL));
+      swap_data();
+      const auto expected_hashes = hash_data();
+      if (cluster_.restart_nodes(nodes))
+        return make_error(ErrorCode::kIo, "two servers started on each other's data directories");
+      SHOAL_TRY(TestCluster::stop_nodes(nodes, 0));
+      if (hash_data() != expected_hashes)
+        return make_error(ErrorCode::kIo, "a server changed the data directory of another");
+      swap_data();
+      return cluster_.restart_nodes(nodes);
+    });
+  }
+
+  Status set_clocks_ahead() { return run_with_clock_offset(24h * 365); }
+  Status set_clocks_behind() { return run_with_clock_offset(-5h); }
+
   // The damaged server is given the chance to lead, and the scrub repairs what reads have not.
   Status corrupt_disk() {
     const json& set = choose_set();
     const Node damaged_node = cluster_.get_server(set.at("leader"));
     SHOAL_TRY(damage_disks({damaged_node}, flip_segment_bits));
-    for (const json& name : set.at("servers")) {
-      SHOAL_TRY(cluster_.wait_until_healthy());
-      const Node node = cluster_.get_server(name);
-      if (node != damaged_node) SHOAL_TRY(interrupt_nodes({node}, SIGTERM));
-    }
-    SHOAL_TRY(cluster_.wait_until_healthy());
+    SHOAL_TRY(stop_followers_in_turn(set));
     return to_status(cluster_.run_admin_command({"fsck", "--scrub", "--require-all-replicas"}));
   }
 
@@ -267,6 +304,67 @@ class FaultInjector {
       std::ranges::for_each(nodes, damage_disk);
       return cluster_.restart_nodes(nodes);
     });
+  }
+
+  // Gives the former leader of `set` the chance to lead again.
+  Status stop_followers_in_turn(const json& set) {
+    for (const json& name : set.at("servers")) {
+      SHOAL_TRY(cluster_.wait_until_healthy());
+      if (name != set.at("leader")) SHOAL_TRY(interrupt_nodes({cluster_.get_server(name)}, SIGTERM));
+    }
+    return to_status(cluster_.wait_until_healthy());
+  }
+
+  // In every set, one follower misses some changes, and the other loses them in a rollback. With the leader
+  // paused, the two must not form a majority.
+  Status roll_back_followers(bool erases_host_marks) {
+    const Nodes followers = get_followers();
+    Nodes restored_nodes;
+    Nodes lagging_nodes;
+    for (std::size_t index = 0; index < followers.size(); ++index)
+      (index % 2 == 0 ? restored_nodes : lagging_nodes).push_back(followers[index]);
+    std::vector<fs::path> erased_paths;
+    for (const Node& node : restored_nodes) {
+      SHOAL_ASSIGN(const fs::path host_mark, TestCluster::find_host_mark(node));
+      if (erases_host_marks) erased_paths.push_back(host_mark);
+      TestCluster::signal_nodes({node}, SIGSTOP);
+      std::this_thread::sleep_for(200ms);  // Lets the system calls in progress finish.
+      fs::copy(node / "data", erased_paths.emplace_back(node / "old-data"), fs::copy_options::recursive);
+      TestCluster::signal_nodes({node}, SIGCONT);
+    }
+    SHOAL_TRY(cluster_.wait_until_healthy());
+    SHOAL_TRY(TestCluster::stop_nodes(lagging_nodes, SIGKILL));
+    std::this_thread::sleep_for(2s);
+    SHOAL_TRY(TestCluster::stop_nodes(restored_nodes, SIGKILL));
+    TestCluster::signal_nodes(get_leaders(), SIGSTOP);
+    for (const Node& node : restored_nodes) restore_in_place(node / "old-data", node / "data");
+    for (const fs::path& path : erased_paths) fs::remove_all(path);
+    auto restart_status = std::async(std::launch::async, [&] { return cluster_.restart_nodes(followers); });
+    SHOAL_TRY(record_fault([] { return wait_for(2 * kFaultDuration); }, kNoMajority));
+    TestCluster::signal_nodes(get_leaders(), SIGCONT);
+    return restart_status.get();
+  }
+
+  // One server and one mount run with a wrong wall clock, and the status must name the server.
+  Status run_with_clock_offset(Duration offset) {
+    const json& set = choose_set();
+    const auto restart_server = [&] {
+      return interrupt_nodes({cluster_.get_server(set.at("leader"))}, SIGTERM);
+    };
+    cluster_.set_clock_offset(offset);
+    SHOAL_TRY(restart_server());
+    SHOAL_TRY(stop_mount());
+    cluster_.set_clock_offset({});
+    SHOAL_TRY(stop_followers_in_turn(set));
+    SHOAL_TRY(wait_until(kCommandTimeout, "the status to report the wrong clock", [&] {
+      const Result<json> status = cluster_.get_status();
+      return status && std::ranges::any_of(status->at("servers"), [&](const json& server) {
+               const json& offset_ms = server.at("clock_offset_ms");
+               return server.at("name") == set.at("leader") && offset_ms > (offset - 1s) / 1ms &&
+                      offset_ms < (offset + 1s) / 1ms;
+             });
+    }));
+    return restart_server();
   }
 
   Status restart_mount(int signal_number) {
@@ -398,9 +496,15 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"stop-mount", &FaultInjector::stop_mount},
     {"pause-mount", &FaultInjector::pause_mount},
     {"expire-locks", &FaultInjector::pause_mount_until_locks_expire},
+    {"pause-mount-failovers", &FaultInjector::pause_mount_during_failovers},
+    {"clock-ahead", &FaultInjector::set_clocks_ahead},
+    {"clock-behind", &FaultInjector::set_clocks_behind},
     {"grow", &FaultInjector::grow_cluster},
     {"wipe-disks", &FaultInjector::wipe_disks},
     {"old-disks", &FaultInjector::restore_old_disks},
+    {"roll-back", &FaultInjector::roll_back_disks},
+    {"roll-back-reboot", &FaultInjector::roll_back_disks_and_reboot},
+    {"swap-directories", &FaultInjector::swap_directories},
     {"flip-bits", &FaultInjector::corrupt_disk},
     {"flip-index-bits", &FaultInjector::corrupt_index},
     {"full-disk", &FaultInjector::fill_disks},

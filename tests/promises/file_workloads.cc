@@ -1,6 +1,7 @@
 #include <absl/strings/numbers.h>
 
 #include <array>
+#include <thread>
 
 #include "promises/workloads.h"
 
@@ -20,7 +21,7 @@ class FileObject : public TestObject {
   FileObject(std::string directory, Version final_version, std::size_t max_size)
       : TestObject(std::move(directory), final_version), max_size_(max_size) {}
 
-  Status update(const RecordingClient& client, Version version) final {
+  Status update(const RecordingClient& client, Version version) override {
     return version == 1 ? publish_file(client, get_path(), 1, get_content(1)) : change_file(client, version);
   }
 
@@ -52,11 +53,12 @@ class FileObject : public TestObject {
             .kind = is_atomic() ? CallKind::kObservation : CallKind::kNonAtomicObservation};
   }
 
- private:
   [[nodiscard]] Decoder<std::string> get_content_decoder() const {
     return [this](const std::string& content) { return find_versions(content); };
   }
+  [[nodiscard]] std::size_t get_max_size() const { return max_size_; }
 
+ private:
   std::size_t max_size_;
 };
 
@@ -163,7 +165,7 @@ class HoleObject final : public FileObject {
   std::size_t size_;
 };
 
-class OverwriteObject final : public FileObject {
+class OverwriteObject : public FileObject {
  public:
   OverwriteObject(std::string directory, std::size_t size, std::size_t writes_per_sync)
       : FileObject(std::move(directory), 1000, size), writes_per_sync_(writes_per_sync) {}
@@ -182,7 +184,7 @@ class ResizingObject : public FileObject {
  public:
   using FileObject::FileObject;
 
-  void observe(const RecordingClient& client) final {
+  void observe(const RecordingClient& client) override {
     if (generate_random(2) == 0) return FileObject::observe(client);
     const std::int64_t earlier_time_ns = observed_time_ns_;
     observe_status(client, get_probe(), [&](const FileStatus& status) {
@@ -211,7 +213,7 @@ class ResizingObject : public FileObject {
   std::atomic<std::int64_t> observed_time_ns_ = 0;
 };
 
-class AppendObject final : public ResizingObject {
+class AppendObject : public ResizingObject {
  public:
   AppendObject(std::string directory, std::size_t writes_per_sync)
       : ResizingObject(std::move(directory), kItemCount, kItemCount * kItemSize),
@@ -235,7 +237,7 @@ class AppendObject final : public ResizingObject {
 };
 
 // Version 3N + 1 writes the whole file, 3N + 2 shrinks it, and 3N + 3 extends it with zeros.
-class TruncateObject final : public ResizingObject {
+class TruncateObject : public ResizingObject {
  public:
   TruncateObject(std::string directory, std::size_t size_unit)
       : ResizingObject(std::move(directory), 900, 4000 * size_unit), size_unit_(size_unit) {}
@@ -261,6 +263,94 @@ class TruncateObject final : public ResizingObject {
   }
 
   std::size_t size_unit_;
+};
+
+// Observers hold a descriptor for seconds. A mount reads from the page cache only if the file is old when it
+// is opened, so each update also sets the file's times back. Such reads are not atomic.
+template <typename Base>
+class CachedObject final : public Base {
+ public:
+  using Base::Base;
+
+  Status update(const RecordingClient& client, Version version) override {
+    SHOAL_TRY(Base::update(client, version));
+    const std::string path = this->get_path();
+    return client.record_change(this->describe_call(CallKind::kStep, "utimensat", path),
+                                [&](FileSystem& file_system) {
+                                  return file_system.set_times(path, {.tv_sec = 1'000'000'000, .tv_nsec = 0});
+                                });
+  }
+
+  void observe(const RecordingClient& client) override {
+    const typename Base::Probe probe{.path = this->get_path(), .kind = CallKind::kNonAtomicObservation};
+    if (this->get_recent_version() == 0) {
+      return this->observe_status(client, {probe.path},
+                                  [](const FileStatus&) { return VersionSet{{1, kMaxVersion}}; });
+    }
+    this->observe_open_file(
+        client, probe, this->get_max_size(), this->get_content_decoder(),
+        {.access_method = generate_random(2) == 0 ? AccessMethod::kSendfile : AccessMethod::kSystemCall,
+         .read_count = 1 + generate_random(200),
+         .read_interval = 25ms});
+  }
+};
+
+// Records the modification time that each update gives the file.
+class FileTimeObject final : public TruncateObject {
+ public:
+  explicit FileTimeObject(std::string directory) : TruncateObject(std::move(directory), 1) {}
+
+  Status update(const RecordingClient& client, Version version) override {
+    Call call = describe_call(CallKind::kFileTime, "change-stat", get_path());
+    call.start_time = get_record_time();
+    SHOAL_TRY(TruncateObject::update(client, version));
+    SHOAL_TRY(client.record_change(
+        describe_call(CallKind::kStep, "stat", get_path()), [&](FileSystem& file_system) -> Status {
+          SHOAL_ASSIGN(const FileStatus status, file_system.get_status(get_path()));
+          call.version = status.modification_time_ns;
+          return {};
+        }));
+    call.end_time = get_record_time();
+    client.record_call(std::move(call));
+    return {};
+  }
+};
+
+// Version 3N unlinks the file, and the others create or replace it. An observer first reads seconds after its
+// open, and must get the content that the name had during the open.
+class UnlinkedObject final : public ReplaceObject {
+ public:
+  using ReplaceObject::ReplaceObject;
+
+  void observe(const RecordingClient& client) override {
+    observe_after_delay(client, 1ms * generate_random(generate_random(10) == 0 ? 25'000 : 4000));
+  }
+  void verify(const RecordingClient& client) override { observe_after_delay(client, {}); }
+
+ private:
+  Status change_file(const RecordingClient& client, Version version) override {
+    if (version % 3 != 0) return ReplaceObject::change_file(client, version);
+    return client.record_change(describe_call(CallKind::kUpdate, "unlink", get_path(), version),
+                                [&](FileSystem& file_system) { return file_system.unlink(get_path()); });
+  }
+
+  void observe_after_delay(const RecordingClient& client, Duration delay) {
+    const auto read_content = [&](FileSystem& file_system) -> Result<std::string> {
+      Call open_call = describe_call(CallKind::kObservation, "open", get_path());
+      open_call.start_time = get_record_time();
+      SHOAL_ASSIGN(const auto file, file_system.open_file(get_path(), O_RDONLY, 0));
+      open_call.end_time = get_record_time();
+      std::this_thread::sleep_for(delay);
+      Result<std::string> content = file->read(0, get_max_size() + 1);
+      if (content.code() == ErrorCode::kNotFound) return make_error(ErrorCode::kStaleHandle, "pread: ENOENT");
+      SHOAL_TRY(content);
+      open_call.versions = find_versions(*content);
+      client.record_call(std::move(open_call));
+      return content;
+    };
+    observe_text(client, "open-read", {get_path(), {{0, kMaxVersion, 3}}}, read_content,
+                 get_content_decoder());
+  }
 };
 
 // The group and other permission bits hold the version, modulo 64.
@@ -324,10 +414,10 @@ class ExtendedAttributeObject final : public TestObject {
 
   Status update(const RecordingClient& client, Version version) override {
     const auto set_attribute = [&](CallKind kind, const std::string& path) {
-      return client.record_change(describe_call(kind, "setxattr", path, version),
-                                  [&](FileSystem& file_system) {
-                                    return file_system.set_extended_attribute(path, std::to_string(version));
-                                  });
+      return client.record_change(
+          describe_call(kind, "setxattr", path, version), [&](FileSystem& file_system) {
+            return file_system.set_extended_attribute(path, kExtendedAttributeName, std::to_string(version));
+          });
     };
     if (version > 1) return set_attribute(CallKind::kUpdate, path_);
     const std::string temporary_path = path_ + ".tmp";
@@ -417,6 +507,26 @@ ObjectPointer make_append_object(std::string directory, std::size_t writes_per_s
 
 ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit) {
   return std::make_unique<TruncateObject>(std::move(directory), size_unit);
+}
+
+ObjectPointer make_cached_overwrite_object(std::string directory) {
+  return std::make_unique<CachedObject<OverwriteObject>>(std::move(directory), 20'000, 1);
+}
+
+ObjectPointer make_cached_append_object(std::string directory) {
+  return std::make_unique<CachedObject<AppendObject>>(std::move(directory), 1);
+}
+
+ObjectPointer make_cached_truncate_object(std::string directory) {
+  return std::make_unique<CachedObject<TruncateObject>>(std::move(directory), 5);
+}
+
+ObjectPointer make_file_time_object(std::string directory) {
+  return std::make_unique<FileTimeObject>(std::move(directory));
+}
+
+ObjectPointer make_unlinked_object(std::string directory, std::size_t size) {
+  return std::make_unique<UnlinkedObject>(std::move(directory), size);
 }
 
 ObjectPointer make_permissions_object(std::string directory) {

@@ -1,5 +1,11 @@
 #include <shoal/shoal.h>
+#include <sys/fsuid.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <array>
+#include <future>
+#include <mutex>
 #include <utility>
 
 #include "promises/file_system.h"
@@ -54,7 +60,8 @@ class LibraryFile final : public File {
 
 class LibraryFileSystem final : public FileSystem {
  public:
-  explicit LibraryFileSystem(shoal_client* client) : client_(client) {}
+  LibraryFileSystem(shoal_client* client, std::filesystem::path config_path)
+      : client_(client), config_path_(std::move(config_path)) {}
   ~LibraryFileSystem() override { shoal_disconnect(client_); }
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, int flags,
@@ -62,6 +69,13 @@ class LibraryFileSystem final : public FileSystem {
     shoal_file* file = nullptr;
     SHOAL_TRY(check_return_value(shoal_open(client_, path.c_str(), flags & ~O_APPEND, permissions, &file)));
     return std::unique_ptr<File>(std::make_unique<LibraryFile>(file, (flags & O_APPEND) != 0));
+  }
+
+  [[nodiscard]] bool is_mount() const override { return false; }
+
+  Status open_unprivileged(const std::string& path) override {
+    SHOAL_ASSIGN(FileSystem* const session, get_unprivileged_session());
+    return to_status(session->open_file(path, O_RDONLY, 0));
   }
 
   Result<FileStatus> get_status(const std::string& path) override {
@@ -104,6 +118,10 @@ class LibraryFileSystem final : public FileSystem {
     return check_return_value(shoal_chmod(client_, path.c_str(), permissions));
   }
 
+  Status set_times(const std::string& path, timespec time) override {
+    return check_return_value(shoal_utimens(client_, path.c_str(), std::array{time, time}.data()));
+  }
+
   Status truncate(const std::string& path, std::uint64_t size) override {
     return check_return_value(shoal_truncate(client_, path.c_str(), size));
   }
@@ -127,9 +145,9 @@ class LibraryFileSystem final : public FileSystem {
     return target.substr(0, byte_count);
   }
 
-  Status set_extended_attribute(const std::string& path, const std::string& value) override {
-    return check_return_value(
-        shoal_setxattr(client_, path.c_str(), kExtendedAttributeName, value.data(), value.size(), 0));
+  Status set_extended_attribute(const std::string& path, const char* name,
+                                const std::string& value) override {
+    return check_return_value(shoal_setxattr(client_, path.c_str(), name, value.data(), value.size(), 0));
   }
 
   Result<std::string> get_extended_attribute(const std::string& path) override {
@@ -141,7 +159,25 @@ class LibraryFileSystem final : public FileSystem {
   }
 
  private:
+  // A session keeps the effective user id of the thread that connects. The raw system call changes only that
+  // thread's id, and the file system id 0 lets it read the credential.
+  Result<FileSystem*> get_unprivileged_session() {
+    const std::scoped_lock lock(mutex_);
+    if (!unprivileged_session_) {
+      auto session = std::async(std::launch::async, [&] {
+        SHOAL_CHECK(syscall(SYS_setresuid, -1, kUnprivilegedUserId, -1) == 0, "errno={}", errno);
+        setfsuid(0);
+        return connect_library_client(config_path_);
+      });
+      SHOAL_ASSIGN(unprivileged_session_, session.get());
+    }
+    return unprivileged_session_.get();
+  }
+
   shoal_client* client_;
+  std::filesystem::path config_path_;
+  std::mutex mutex_;
+  std::unique_ptr<FileSystem> unprivileged_session_;
 };
 
 }  // namespace
@@ -149,7 +185,7 @@ class LibraryFileSystem final : public FileSystem {
 Result<std::unique_ptr<FileSystem>> connect_library_client(const std::filesystem::path& config_path) {
   shoal_client* client = nullptr;
   SHOAL_TRY(check_return_value(shoal_connect(config_path.c_str(), kConnectTimeoutMs, &client)));
-  return std::unique_ptr<FileSystem>(std::make_unique<LibraryFileSystem>(client));
+  return std::unique_ptr<FileSystem>(std::make_unique<LibraryFileSystem>(client, config_path));
 }
 
 }  // namespace shoal::promises

@@ -4,7 +4,7 @@
 
 #include <csignal>
 #include <cstdlib>
-#include <optional>
+#include <list>
 #include <thread>
 
 #include "promises/faults.h"
@@ -37,19 +37,44 @@ Status start_mounts(TestCluster& cluster, std::size_t mount_count) {
 
 // The recorder is a separate process. A child of this one would otherwise inherit descriptors of a paused
 // mount, and block while it closes them.
-std::vector<std::string> get_recorder_arguments(const LoadOptions& load, const fs::path& directory,
-                                                const TestCluster& cluster) {
+std::vector<std::string> get_recorder_arguments(const RecorderOptions& options) {
+  const LoadOptions& load = options.load;
   std::vector<std::string> arguments = {"/proc/self/exe",
                                         "record",
-                                        "--config=" + cluster.get_client_config().string(),
-                                        "--output=" + (directory / "calls.tsv").string(),
+                                        "--config=" + options.config_path.string(),
+                                        "--output=" + options.record_path.string(),
+                                        "--name=" + options.name,
                                         fmt::format("--library-clients={}", load.library_client_count),
                                         fmt::format("--widening-threshold={}", load.widening_threshold),
                                         fmt::format("--interval-scale={}", load.interval_scale)};
   if (load.has_single_caller) arguments.emplace_back("--single-caller");
-  for (const std::string& name : cluster.get_mount_names())
-    arguments.push_back("--mount=" + (directory / name).string());
+  if (load.uses_mappings) arguments.emplace_back("--mappings");
+  for (const std::string& name : options.remote_names) arguments.push_back("--remote-name=" + name);
+  for (const fs::path& mount_point : options.mount_points)
+    arguments.push_back("--mount=" + mount_point.string());
   return arguments;
+}
+
+// The mapping workloads have one recorder for the mounts and one for the library, which observe each other.
+std::vector<RecorderOptions> plan_recorders(const LoadOptions& load, const fs::path& directory,
+                                            const TestCluster& cluster) {
+  RecorderOptions general{
+      .config_path = cluster.get_client_config(), .record_path = directory / "calls.tsv", .load = load};
+  for (const std::string& name : cluster.get_mount_names()) general.mount_points.push_back(directory / name);
+  if (general.mount_points.empty() || load.has_single_caller) return {general};
+  RecorderOptions mounts = general;
+  mounts.name = "mappings";
+  mounts.record_path = directory / "mappings.tsv";
+  mounts.load.uses_mappings = true;
+  if (load.library_client_count == 0) return {general, mounts};
+  RecorderOptions library = mounts;
+  library.name = "unmapped";
+  library.record_path = directory / "unmapped.tsv";
+  library.mount_points.clear();
+  library.remote_names = {mounts.name};
+  mounts.load.library_client_count = 0;
+  mounts.remote_names = {library.name};
+  return {general, mounts, library};
 }
 
 Status inject_faults(const std::vector<std::string>& names, TestCluster& cluster, RecordWriter& record) {
@@ -78,24 +103,28 @@ Status record_request_counts(TestCluster& cluster, const fs::path& directory, Re
 Status run_cluster(const LocalRunOptions& options, const fs::path& directory) {
   RecordWriter record(directory / "faults.tsv");
   // Destroyed after the mounts: a process with a pending FUSE request cannot exit.
-  std::optional<ChildProcess> recorder;
+  std::list<ChildProcess> recorders;
   TestCluster cluster(options.executable, directory, record);
   SHOAL_TRY(cluster.run_cluster_command(
       "up", {fmt::format("--servers={}", 3 * options.set_count + 1), "--spares=1",
              "--capacity=" + options.capacity, fmt::format("--replacement-delay={}", kReplacementDelay),
              fmt::format("--widening-threshold={}", options.load.widening_threshold)}));
   SHOAL_TRY(start_mounts(cluster, options.mount_count));
-  recorder.emplace(get_recorder_arguments(options.load, directory, cluster), directory / "recorder.log",
-                   directory / "recorder.log");
-  SHOAL_TRY(wait_until(kCommandTimeout, "the recorder",
-                       [&] { return fs::exists(directory / "calls.tsv.ready") || !recorder->is_running(); }));
+  std::vector<fs::path> record_paths = {directory / "faults.tsv"};
+  for (const RecorderOptions& recorder_options : plan_recorders(options.load, directory, cluster)) {
+    const fs::path& path = record_paths.emplace_back(recorder_options.record_path);
+    const ChildProcess& recorder = recorders.emplace_back(
+        get_recorder_arguments(recorder_options), directory / "recorder.log", directory / "recorder.log");
+    SHOAL_TRY(wait_until(kCommandTimeout, "the recorder",
+                         [&] { return fs::exists(path.string() + ".ready") || !recorder.is_running(); }));
+  }
   const Status fault_status = inject_faults(options.fault_names, cluster, record);
   print_progress(fault_status ? "Verifying every file" : fault_status.error().to_string());
-  recorder->send_signal(SIGTERM);
-  SHOAL_TRY(recorder->wait_for_success(kCommandTimeout));
+  for (const ChildProcess& recorder : recorders) recorder.send_signal(SIGTERM);
+  for (ChildProcess& recorder : recorders) SHOAL_TRY(recorder.wait_for_success(kCommandTimeout));
   if (fault_status) SHOAL_TRY(record_request_counts(cluster, directory, record));
   SHOAL_TRY(record.flush());
-  Status check_status = check_records({.record_paths = {directory / "calls.tsv", directory / "faults.tsv"}});
+  Status check_status = check_records({.record_paths = record_paths});
   SHOAL_TRY(fault_status);
   SHOAL_TRY(cluster.check_processes());
   SHOAL_ASSIGN(const std::string fsck_output,

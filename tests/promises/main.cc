@@ -43,6 +43,8 @@ CLI::App* add_record_command(CLI::App& app, RecorderOptions& options) {
   command->add_option("--mount", options.mount_points, "A mount of the volume; repeatable");
   command->add_option("--name", options.name, "A new directory in the volume's root");
   command->add_option("--remote-name", options.remote_names, "Also observe the recorder with this --name");
+  command->add_flag("--mappings", options.load.uses_mappings,
+                    "Run the workloads on shared mappings instead of the others");
   add_load_options(*command, options.load);
   return command;
 }

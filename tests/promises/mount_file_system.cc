@@ -2,13 +2,18 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/fsuid.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <cstdio>
+#include <cstring>
 #include <mutex>
 
 #include "promises/file_system.h"
@@ -30,7 +35,28 @@ class MountFile final : public File {
     if (descriptor_ >= 0) ::close(descriptor_);
   }
 
+  Status set_access_method(AccessMethod method) override {
+    uses_sendfile_ = method == AccessMethod::kSendfile;
+    if (method != AccessMethod::kMapping) return {};
+    SHOAL_ASSIGN(mapping_, Mapping::map_file(descriptor_));
+    return {};
+  }
+
+  Result<Word> increment_word(std::uint64_t offset) override { return mapping_->increment_word(offset); }
+
+  Result<std::string> read_symbolic_link(const std::string& path) override {
+    std::string target(kMaxTextSize, '\0');
+    const ssize_t byte_count = readlinkat(descriptor_, path.c_str(), target.data(), target.size());
+    SHOAL_TRY(check_return_value(byte_count, "readlinkat"));
+    return target.substr(0, byte_count);
+  }
+
   Result<std::string> read(std::uint64_t offset, std::uint64_t length) override {
+    if (uses_sendfile_) return read_with_sendfile(static_cast<off_t>(offset), length);
+    if (mapping_) {
+      SHOAL_ASSIGN(const Word word, mapping_->load_word(offset));
+      return std::string(reinterpret_cast<const char*>(&word), sizeof(word));
+    }
     std::string content(length, '\0');
     const ssize_t byte_count = pread(descriptor_, content.data(), length, offset);
     SHOAL_TRY(check_return_value(byte_count, "pread"));
@@ -44,6 +70,11 @@ class MountFile final : public File {
 
   // With O_APPEND, Linux ignores the offset of pwrite. The call after a short write reports the cause.
   Status write(std::uint64_t offset, const std::string& content) override {
+    if (mapping_) {
+      Word word = 0;
+      std::memcpy(&word, content.data(), sizeof(word));
+      return mapping_->store_word(offset, word);
+    }
     for (std::size_t written_size = 0; written_size < content.size();) {
       const ssize_t byte_count = pwrite(descriptor_, content.data() + written_size,
                                         content.size() - written_size, offset + written_size);
@@ -68,23 +99,50 @@ class MountFile final : public File {
     return check_return_value(flock(descriptor_, type == F_UNLCK ? LOCK_UN : lock_operation), "flock");
   }
 
-  Status sync() override { return check_return_value(fsync(descriptor_), "fsync"); }
+  Status sync() override {
+    return mapping_ ? mapping_->sync_pages() : check_return_value(fsync(descriptor_), "fsync");
+  }
   Status close() override { return check_return_value(::close(std::exchange(descriptor_, -1)), "close"); }
 
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
  private:
+  [[nodiscard]] Result<std::string> read_with_sendfile(off_t offset, std::uint64_t length) const {
+    MountFile copy(memfd_create("sendfile", MFD_CLOEXEC));
+    const ssize_t byte_count = sendfile(copy.descriptor_, descriptor_, &offset, length);
+    SHOAL_TRY(check_return_value(byte_count, "sendfile"));
+    if (byte_count >= kMinPageSize)
+      SHOAL_TRY(check_return_value(sendfile(copy.descriptor_, descriptor_, &offset, 1), "sendfile"));
+    return copy.read(0, byte_count);
+  }
+
   int descriptor_;
+  bool uses_sendfile_ = false;
+  std::unique_ptr<Mapping> mapping_;
 };
 
 class MountFileSystem final : public FileSystem {
  public:
-  explicit MountFileSystem(std::filesystem::path mount_point) : mount_point_(std::move(mount_point)) {}
+  explicit MountFileSystem(std::filesystem::path mount_point, std::shared_ptr<MountFile> root = nullptr)
+      : mount_point_(std::move(mount_point)), root_(std::move(root)) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, int flags,
                                           std::uint32_t permissions) override {
     SHOAL_ASSIGN(const int descriptor, open_descriptor(path, flags, permissions));
     return std::unique_ptr<File>(std::make_unique<MountFile>(descriptor));
+  }
+
+  [[nodiscard]] bool is_mount() const override { return true; }
+
+  // setfsuid affects only this thread, and also drops its capabilities for files.
+  Status open_unprivileged(const std::string& path) override {
+    SHOAL_ASSIGN(const int descriptor, call_at_root("open", [&](int root) {
+                   setfsuid(kUnprivilegedUserId);
+                   const int return_value = openat(root, path.c_str(), O_RDONLY | O_CLOEXEC);
+                   setfsuid(0);
+                   return return_value;
+                 }));
+    return MountFile(descriptor).close();
   }
 
   Result<FileStatus> get_status(const std::string& path) override {
@@ -135,6 +193,12 @@ class MountFileSystem final : public FileSystem {
         call_at_root("chmod", [&](int root) { return fchmodat(root, path.c_str(), permissions, 0); }));
   }
 
+  Status set_times(const std::string& path, timespec time) override {
+    return to_status(call_at_root("utimensat", [&](int root) {
+      return utimensat(root, path.c_str(), std::array{time, time}.data(), 0);
+    }));
+  }
+
   Status truncate(const std::string& path, std::uint64_t size) override {
     SHOAL_ASSIGN(const int descriptor, open_descriptor(path, O_WRONLY, 0));
     MountFile file(descriptor);
@@ -168,11 +232,11 @@ class MountFileSystem final : public FileSystem {
     return target.substr(0, byte_count);
   }
 
-  Status set_extended_attribute(const std::string& path, const std::string& value) override {
+  Status set_extended_attribute(const std::string& path, const char* name,
+                                const std::string& value) override {
     SHOAL_ASSIGN(const int descriptor, open_descriptor(path, O_RDONLY, 0));
     const MountFile file(descriptor);
-    return check_return_value(fsetxattr(descriptor, kExtendedAttributeName, value.data(), value.size(), 0),
-                              "fsetxattr");
+    return check_return_value(fsetxattr(descriptor, name, value.data(), value.size(), 0), "fsetxattr");
   }
 
   Result<std::string> get_extended_attribute(const std::string& path) override {
@@ -223,6 +287,11 @@ class MountFileSystem final : public FileSystem {
 
 std::unique_ptr<FileSystem> open_mount(const std::filesystem::path& mount_point) {
   return std::make_unique<MountFileSystem>(mount_point);
+}
+
+std::unique_ptr<FileSystem> open_local_directory(const std::filesystem::path& directory) {
+  return std::make_unique<MountFileSystem>(
+      directory, std::make_shared<MountFile>(open(directory.c_str(), O_PATH | O_CLOEXEC)));
 }
 
 }  // namespace shoal::promises

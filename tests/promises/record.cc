@@ -12,10 +12,26 @@ namespace {
 
 constexpr std::string_view kHeader = "shoal-promise-record 1";
 // In the order of CallKind.
-constexpr auto kKindNames = std::to_array<std::string_view>(
-    {"step", "update", "buffered-update", "sync", "observation", "non-atomic-observation", "claim",
-     "removal-claim", "claim-observation", "append", "append-observation", "counter-observation",
-     "exclusive-lock", "shared-lock", "request-count", "fault"});
+constexpr auto kKindNames = std::to_array<std::string_view>({"step",
+                                                             "update",
+                                                             "buffered-update",
+                                                             "sync",
+                                                             "observation",
+                                                             "non-atomic-observation",
+                                                             "cached-observation",
+                                                             "claim",
+                                                             "removal-claim",
+                                                             "claim-observation",
+                                                             "append",
+                                                             "append-observation",
+                                                             "counter-observation",
+                                                             "exclusive-lock",
+                                                             "shared-lock",
+                                                             "request-count",
+                                                             "increment",
+                                                             "increment-observation",
+                                                             "file-time",
+                                                             "fault"});
 
 template <typename Integer>
 Result<Integer> parse_integer(absl::string_view text) {

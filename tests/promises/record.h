@@ -38,6 +38,8 @@ enum class CallKind : std::uint8_t {
   kSync,                  // An fsync or close.
   kObservation,           // Its result matches exactly `versions`. None: a result that no version explains.
   kNonAtomicObservation,  // Likewise, but an overlapping update may cause any result.
+  kCachedObservation,     // As kObservation, but it may miss an update in progress that an earlier call has
+                          // seen.
   kClaim,              // Competes to create `path`; the losers get EEXIST. `version` identifies the claimant.
   kRemovalClaim,       // Likewise, to remove or use `path`; the losers get ENOENT, or ENOTEMPTY from rmdir.
   kClaimObservation,   // `versions` holds the claimant that won `path`, or nothing if none has.
@@ -47,7 +49,10 @@ enum class CallKind : std::uint8_t {
   kExclusiveLock,  // The time for which a lock was held. Read the counter in `versions`, and incremented it.
   kSharedLock,     // Likewise, without the increment.
   kRequestCount,   // `version` lookups of missing names cost the servers the requests in `versions`.
-  kFault,          // Not a call. `object` is its effect, and `client` the affected client, if any.
+  kIncrement,      // Increments a counter atomically and syncs it. `versions` holds the previous value.
+  kIncrementObservation,  // `versions` holds the value of that counter.
+  kFileTime,  // A change within this interval gave a file the modification time `version`, in nanoseconds.
+  kFault,     // Not a call. `object` is its effect, and `client` the affected client, if any.
 };
 
 // The effects of a fault that change what the checker expects.

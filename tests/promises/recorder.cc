@@ -1,6 +1,7 @@
 #include "promises/recorder.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <deque>
@@ -20,6 +21,10 @@ class LanePlan {
  public:
   LanePlan(std::string recorder_name, const LoadOptions& load, const ClientList& clients)
       : recorder_name_(std::move(recorder_name)), load_(load) {
+    if (load.uses_mappings) {
+      add_mapping_workloads();
+      return;
+    }
     add_name_workloads();
     add_widening_workloads();
     add_file_workloads();
@@ -27,6 +32,8 @@ class LanePlan {
     // A single caller that waits for a lock could not unlock it for another lane.
     if (!load.has_single_caller) add_lock_workloads();
     add_contended_workloads(clients);
+    add_descriptor_workloads();
+    if (geteuid() == 0) add_access_workloads();
   }
 
   std::vector<LaneOptions> take_lanes() { return std::move(lanes_); }
@@ -130,6 +137,7 @@ class LanePlan {
     add_lane("replace-atomic", [](auto directory) {
       return make_atomic_replace_object(directory, 5000);
     }).updater_index = 0;
+    add_lane_pair("file-time", make_file_time_object, 4);
     add_lane("rewrite", make_rewrite_object);
     add_lane("extended-attribute", make_extended_attribute_object);
     add_lane("hole", [](auto directory) { return make_hole_object(directory, 20'000); });
@@ -157,6 +165,59 @@ class LanePlan {
       lane.get_shared_directory = get_parent;
       lane.updater_index = next_updater_index_++;
     }
+  }
+
+  void add_descriptor_workloads() {
+    add_lane_pair("cached-overwrite", make_cached_overwrite_object, 10);
+    add_lane_pair("cached-append", make_cached_append_object, 10);
+    add_lane_pair("cached-truncate", make_cached_truncate_object, 10);
+    add_cached_lanes("moved-directory", make_moved_directory_object);
+    // A single caller would make no other call between an open and its delayed read.
+    if (load_.has_single_caller) return;
+    add_lane_pair("unlinked", [](auto directory) { return make_unlinked_object(directory, 5000); }, 4);
+    add_lane(
+        "unlinked-striped", [](auto directory) { return make_unlinked_object(directory, kStripedSize); }, 40);
+  }
+
+  void add_access_workloads() {
+    for (const bool changes_directory : {false, true}) {
+      for (const bool uses_acl : {false, true}) {
+        add_cached_lanes(uses_acl ? "access-acl" : "access-mode", [=](auto directory) {
+          return make_access_object(directory, {changes_directory, uses_acl});
+        });
+      }
+    }
+  }
+
+  // The lanes share one file for each generation. Each of two pages has several writers.
+  void add_mapped_word_lanes(const std::string& workload, const std::vector<AccessMethod>& write_methods) {
+    const auto get_parent = [name = recorder_name_, workload](std::size_t generation) {
+      return fmt::format("{}/{}-{}", name, workload, generation);
+    };
+    for (const std::uint64_t page_offset : {std::uint64_t{0}, 1 * kMiB}) {
+      for (std::size_t index = 0; index < write_methods.size(); ++index) {
+        const AccessMethod method = write_methods[index];
+        LaneOptions& lane = add_lane(workload, {}, 4);
+        lane.make_object = [=](const std::string& directory, std::size_t generation) {
+          return make_mapped_word_object(directory,
+                                         {.path = get_parent(generation) + "/file",
+                                          .open_flags = method == AccessMethod::kMapping ? O_RDWR : O_WRONLY,
+                                          .offset = page_offset + index * sizeof(Word),
+                                          .writes_per_sync = 10,
+                                          .access_method = method});
+        };
+        lane.get_shared_directory = get_parent;
+      }
+    }
+  }
+
+  void add_mapping_workloads() {
+    add_mapped_word_lanes("mapped-read", {AccessMethod::kSystemCall, AccessMethod::kSystemCall});
+    add_mapped_word_lanes("mapped-store",
+                          {AccessMethod::kMapping, AccessMethod::kSystemCall, AccessMethod::kMapping});
+    for (const std::uint64_t offset : {std::uint64_t{0}, 1 * kMiB})
+      add_lane(
+          "mapped-counter", [=](auto directory) { return make_mapped_counter_object(directory, offset); }, 4);
   }
 
   void add_lock_workloads() {
@@ -220,9 +281,10 @@ Result<RecordingClient> connect_client(const RecorderOptions& options, const std
 
 Result<ClientList> connect_clients(const RecorderOptions& options, RecordWriter& record) {
   const std::size_t client_count = options.load.library_client_count + options.mount_points.size();
-  if (client_count < 2 || client_count > kMaxClientCount) {
-    return make_error(ErrorCode::kInvalidArgument, "expected 2 to {} clients: client_count={}",
-                      kMaxClientCount, client_count);
+  const std::size_t min_client_count = options.load.uses_mappings ? 1 : 2;
+  if (client_count < min_client_count || client_count > kMaxClientCount) {
+    return make_error(ErrorCode::kInvalidArgument, "expected {} to {} clients: client_count={}",
+                      min_client_count, kMaxClientCount, client_count);
   }
   ClientList clients;
   for (std::size_t index = 0; index < options.load.library_client_count; ++index) {
@@ -257,7 +319,7 @@ void fill_large_directory(const RecorderOptions& options, const RecordingClient&
 Status run_workloads(const RecorderOptions& options, RecordWriter& record, const sigset_t& stop_signals) {
   SHOAL_ASSIGN(const ClientList clients, connect_clients(options, record));
   SHOAL_TRY(create_directories(clients[0], get_large_directory(options.name)));
-  fill_large_directory(options, clients[0]);
+  if (!options.load.uses_mappings) fill_large_directory(options, clients[0]);
 
   std::stop_source stop_source;
   std::deque<Lane> lanes;

@@ -14,6 +14,9 @@ struct LoadOptions {
   std::size_t widening_threshold = 2048;  // That of the volume.
   unsigned interval_scale = 1;            // Multiplies the pauses between calls.
   bool has_single_caller = false;         // One thread makes all calls on each mount.
+  // Runs the mapping workloads instead of the others. They need their own process, because a page fault or
+  // mmap that waits for a mount can block all threads, those of the library too.
+  bool uses_mappings = false;
 };
 
 struct RecorderOptions {

@@ -23,6 +23,8 @@ class RecordingClient {
   RecordingClient(std::string name, std::unique_ptr<FileSystem> file_system, RecordWriter& record)
       : name_(std::move(name)), file_system_(std::move(file_system)), record_(record) {}
 
+  [[nodiscard]] bool is_mount() const { return file_system_->is_mount(); }
+
   // From now on, one thread makes all calls. Their times exclude the wait for it.
   void start_caller_thread() { caller_thread_ = std::make_unique<CallerThread>(); }
 

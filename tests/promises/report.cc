@@ -24,8 +24,9 @@ std::string get_workload_name(const Call& call) {
 
 bool is_observation(CallKind kind) {
   return kind == CallKind::kObservation || kind == CallKind::kNonAtomicObservation ||
-         kind == CallKind::kClaimObservation || kind == CallKind::kAppendObservation ||
-         kind == CallKind::kSharedLock;
+         kind == CallKind::kCachedObservation || kind == CallKind::kClaimObservation ||
+         kind == CallKind::kAppendObservation || kind == CallKind::kSharedLock ||
+         kind == CallKind::kIncrementObservation || kind == CallKind::kFileTime;
 }
 
 // Returns false if the record proves nothing about a workload.
@@ -60,11 +61,12 @@ bool overlaps(const Call& first, const Call& second) {
   return first.end_time >= second.start_time && first.start_time <= second.end_time;
 }
 
-// Listings, locks and multi-MiB transfers are slow without any fault, and a paused client's calls wait for
-// the pause.
+// Listings, locks, delayed reads and multi-MiB transfers are slow without any fault, and a paused client's
+// calls wait for the pause.
 bool counts_as_stall(const Call& call, const std::vector<const Call*>& faults) {
   return call.kind != CallKind::kFault && call.operation != "list" && !call.object.empty() &&
          call.object.find("-striped/") == std::string::npos &&
+         call.object.find("/unlinked") == std::string::npos &&
          call.object.find("/lock-") == std::string::npos &&
          std::ranges::none_of(faults, [&](const Call* fault) {
            return fault->client == call.client && overlaps(call, *fault);

@@ -2,6 +2,7 @@
 
 #include <linux/magic.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -54,10 +55,18 @@ Result<std::string> TestCluster::run_command(std::vector<std::string> arguments)
   return output;
 }
 
+std::vector<std::string> TestCluster::add_clock_offset(std::vector<std::string> arguments) const {
+  if (clock_offset_ == Duration()) return arguments;
+  arguments.insert(arguments.begin(), {"env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+                                       "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0",
+                                       "NO_FAKE_STAT=1", fmt::format("FAKETIME={:+}", clock_offset_ / 1s)});
+  return arguments;
+}
+
 Result<std::string> TestCluster::run_cluster_command(const std::string& command,
                                                      std::vector<std::string> options) {
   options.insert(options.begin(), {executable_, "cluster", command, get_cluster_path()});
-  return run_command(std::move(options));
+  return run_command(add_clock_offset(std::move(options)));
 }
 
 Result<std::string> TestCluster::run_admin_command(std::vector<std::string> arguments) {
@@ -106,6 +115,14 @@ Nodes TestCluster::get_all_nodes() const {
   return nodes;
 }
 
+Result<std::filesystem::path> TestCluster::find_host_mark(const Node& node) {
+  std::ifstream mappings(fmt::format("/proc/{}/maps", find_pid(node)));
+  for (std::string field; mappings >> field;) {
+    if (field.starts_with("/dev/shm/shoal-")) return std::filesystem::path(field);
+  }
+  return make_error(ErrorCode::kNotFound, "no host mark is mapped: node={}", node.string());
+}
+
 void TestCluster::signal_nodes(const Nodes& nodes, int signal_number) {
   for (const Node& node : nodes) {
     if (const pid_t pid = find_pid(node)) kill(pid, signal_number);
@@ -140,10 +157,11 @@ Status TestCluster::start_mount(const std::string& name) {
   const std::filesystem::path mount_point = directory_ / name;
   const std::filesystem::path log_path = directory_ / (name + ".log");
   std::filesystem::create_directories(mount_point);
+  std::vector<std::string> arguments = {executable_,         "mount",    "--foreground", "--config",
+                                        get_client_config(), mount_point};
+  if (geteuid() == 0) arguments.emplace_back("--allow-other");
   const auto& process = mounts_[name] =
-      std::make_unique<ChildProcess>(std::vector<std::string>{executable_, "mount", "--foreground",
-                                                              "--config", get_client_config(), mount_point},
-                                     log_path, log_path);
+      std::make_unique<ChildProcess>(add_clock_offset(std::move(arguments)), log_path, log_path);
   SHOAL_TRY(
       wait_until(kCommandTimeout, name, [&] { return is_mounted(mount_point) || !process->is_running(); }));
   if (process->is_running()) return {};

@@ -45,6 +45,11 @@ class TestCluster {
   [[nodiscard]] std::filesystem::path get_client_config() const { return get_cluster_path() / "client.toml"; }
   [[nodiscard]] std::filesystem::path get_cluster_path() const { return directory_ / "cluster"; }
 
+  // Shifts the wall clock of the nodes and mounts that start from now on. Needs libfaketime.
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }
+
+  // The file in /dev/shm that the running node has mapped, and that a reboot would erase.
+  static Result<std::filesystem::path> find_host_mark(const Node& node);
   static void signal_nodes(const Nodes& nodes, int signal_number);
   // Sends the signal and waits until the nodes have exited.
   static Status stop_nodes(const Nodes& nodes, int signal_number);
@@ -62,11 +67,13 @@ class TestCluster {
 
  private:
   Result<std::string> run_command(std::vector<std::string> arguments);
+  [[nodiscard]] std::vector<std::string> add_clock_offset(std::vector<std::string> arguments) const;
   [[nodiscard]] Nodes list_nodes(const std::string& subdirectory) const;
 
   std::filesystem::path executable_;
   std::filesystem::path directory_;
   RecordWriter& record_;
+  Duration clock_offset_{};
   std::atomic<std::size_t> command_count_ = 0;
   std::map<std::string, std::unique_ptr<ChildProcess>> mounts_;
 };

@@ -1,6 +1,7 @@
 #include "promises/test_object.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <latch>
 #include <random>
@@ -64,6 +65,10 @@ void TestObject::raise_recent_version(Version version) {
   Version current_version = recent_version_;
   while (current_version < version && !recent_version_.compare_exchange_weak(current_version, version)) {
   }
+}
+
+void TestObject::pause_between_reads(Duration duration) const {
+  if (has_pauses_) std::this_thread::sleep_for(duration);
 }
 
 std::string TestObject::get_name_prefix() const {
@@ -130,8 +135,10 @@ Status TestObject::write_file(const RecordingClient& client, const WriteOptions&
                               const std::string& content) {
   UnsyncedFile target = std::exchange(unsynced_file_, {});
   if (!target.file) {
-    target = {.client = &client, .path = options.path};
-    SHOAL_ASSIGN(target.file, open_file(client, options.path, options.open_flags));
+    target = {.client = &client,
+              .path = options.path,
+              .is_mapped = options.access_method == AccessMethod::kMapping};
+    SHOAL_ASSIGN(target.file, open_file(client, options.path, options.open_flags, options.access_method));
   }
   SHOAL_TRY(
       target.client->record_change(describe_call(CallKind::kBufferedUpdate, "write", options.path, version),
@@ -145,6 +152,10 @@ Status TestObject::write_file(const RecordingClient& client, const WriteOptions&
 
 Status TestObject::finish_updates() {
   const UnsyncedFile target = std::exchange(unsynced_file_, {});
+  if (target.is_mapped) {
+    return target.client->record_change(describe_call(CallKind::kSync, "msync", target.path, target.version),
+                                        [&](FileSystem&) { return target.file->sync(); });
+  }
   return target.file ? sync_file(*target.client, *target.file, target.path, target.version) : Status();
 }
 
@@ -156,19 +167,19 @@ Status TestObject::rename_file(const RecordingClient& client, const std::string&
 }
 
 Result<std::unique_ptr<File>> TestObject::open_file(const RecordingClient& client, const std::string& path,
-                                                    int flags) const {
+                                                    int flags, AccessMethod access_method) const {
   std::unique_ptr<File> file;
   SHOAL_TRY(
       client.record_change(describe_call(CallKind::kStep, (flags & O_CREAT) != 0 ? "create" : "open", path),
                            [&](FileSystem& file_system) -> Status {
                              SHOAL_ASSIGN(file, file_system.open_file(path, flags, 0701));
-                             return {};
+                             return file->set_access_method(access_method);
                            }));
   return file;
 }
 
 template <typename T>
-void TestObject::observe_result(const RecordingClient& client, std::string operation, const Probe& probe,
+bool TestObject::observe_result(const RecordingClient& client, std::string operation, const Probe& probe,
                                 const std::function<Result<T>(FileSystem&)>& function,
                                 const Decoder<T>& decode) {
   const Result<Observation> observation =
@@ -183,6 +194,7 @@ void TestObject::observe_result(const RecordingClient& client, std::string opera
   if (observation && probe.kind == CallKind::kObservation && !observation->versions.empty()) {
     raise_recent_version(observation->versions[0].first);
   }
+  return static_cast<bool>(observation);
 }
 
 void TestObject::observe_status(const RecordingClient& client, const Probe& probe,
@@ -201,20 +213,23 @@ void TestObject::observe_content(const RecordingClient& client, const Probe& pro
 }
 
 void TestObject::observe_open_file(const RecordingClient& client, const Probe& probe, std::size_t max_size,
-                                   const Decoder<std::string>& decode) {
-  const Result<std::unique_ptr<File>> file = open_file(client, probe.path, O_RDONLY);
-  for (int read_index = 0; file && read_index < 5; ++read_index) {
-    observe_result<std::string>(
-        client, "read", probe, [&](FileSystem&) { return (*file)->read(probe.offset, max_size + 1); },
-        decode);
-    std::this_thread::sleep_for(10ms);
+                                   const Decoder<std::string>& decode, const ReadOptions& options) {
+  // In the order of AccessMethod.
+  constexpr std::array kOperationNames = {"read", "sendfile", "load"};
+  const char* const operation = kOperationNames.at(static_cast<std::size_t>(options.access_method));
+  const Result<std::unique_ptr<File>> file =
+      open_file(client, probe.path, options.open_flags, options.access_method);
+  const auto read_content = [&](FileSystem&) { return (*file)->read(probe.offset, max_size + 1); };
+  for (std::size_t read_index = 0; file && read_index < options.read_count; ++read_index) {
+    if (!observe_result<std::string>(client, operation, probe, read_content, decode)) return;
+    pause_between_reads(options.read_interval);
   }
 }
 
-void TestObject::observe_text(const RecordingClient& client, std::string operation, const Probe& probe,
+bool TestObject::observe_text(const RecordingClient& client, std::string operation, const Probe& probe,
                               const std::function<Result<std::string>(FileSystem&)>& function,
                               const Decoder<std::string>& decode) {
-  observe_result<std::string>(client, std::move(operation), probe, function, decode);
+  return observe_result<std::string>(client, std::move(operation), probe, function, decode);
 }
 
 void TestObject::observe_listing(const RecordingClient& client, const Probe& probe,

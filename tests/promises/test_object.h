@@ -24,6 +24,14 @@ struct WriteOptions {
   int open_flags = O_WRONLY;
   std::uint64_t offset = 0;
   std::size_t writes_per_sync = 1;
+  AccessMethod access_method = AccessMethod::kSystemCall;
+};
+
+struct ReadOptions {
+  int open_flags = O_RDONLY;
+  AccessMethod access_method = AccessMethod::kSystemCall;
+  std::size_t read_count = 5;
+  Duration read_interval = 10ms;
 };
 
 class TestObject {
@@ -42,6 +50,9 @@ class TestObject {
   // Observes everything that the updates have left.
   virtual void verify(const RecordingClient& client) { observe(client); }
 
+  // For tests: observers then read through a held descriptor without pauses.
+  void disable_pauses() { has_pauses_ = false; }
+
   [[nodiscard]] const std::string& get_directory() const { return directory_; }
   [[nodiscard]] Version get_final_version() const { return final_version_; }
   // Only selects the names that observers look up.
@@ -58,6 +69,8 @@ class TestObject {
     CallKind kind = CallKind::kObservation;
     std::uint64_t offset = 0;  // Of a read.
   };
+
+  void pause_between_reads(Duration duration) const;
 
   // Begins this object's names in a directory that it shares.
   [[nodiscard]] std::string get_name_prefix() const;
@@ -81,8 +94,8 @@ class TestObject {
                     const std::string& content);
   Status rename_file(const RecordingClient& client, const std::string& source, const std::string& destination,
                      Version version) const;
-  Result<std::unique_ptr<File>> open_file(const RecordingClient& client, const std::string& path,
-                                          int flags) const;
+  Result<std::unique_ptr<File>> open_file(const RecordingClient& client, const std::string& path, int flags,
+                                          AccessMethod access_method = AccessMethod::kSystemCall) const;
 
   // The observe functions read at most `max_size` + 1 bytes, with one call.
   void observe_status(const RecordingClient& client, const Probe& probe, const Decoder<FileStatus>& decode);
@@ -90,8 +103,9 @@ class TestObject {
                        const Decoder<std::string>& decode);
   // Reads repeatedly through one descriptor. The file must exist and must never be replaced.
   void observe_open_file(const RecordingClient& client, const Probe& probe, std::size_t max_size,
-                         const Decoder<std::string>& decode);
-  void observe_text(const RecordingClient& client, std::string operation, const Probe& probe,
+                         const Decoder<std::string>& decode, const ReadOptions& options = {});
+  // Returns false if the call failed.
+  bool observe_text(const RecordingClient& client, std::string operation, const Probe& probe,
                     const std::function<Result<std::string>(FileSystem&)>& function,
                     const Decoder<std::string>& decode);
   // A listing that repeats a name matches no version.
@@ -105,15 +119,17 @@ class TestObject {
     std::string path;
     Version version = 0;
     std::size_t write_count = 0;
+    bool is_mapped = false;
   };
 
   template <typename T>
-  void observe_result(const RecordingClient& client, std::string operation, const Probe& probe,
+  bool observe_result(const RecordingClient& client, std::string operation, const Probe& probe,
                       const std::function<Result<T>(FileSystem&)>& function, const Decoder<T>& decode);
   Status sync_file(const RecordingClient& client, File& file, const std::string& path, Version version) const;
 
   std::string directory_;
   Version final_version_;
+  bool has_pauses_ = true;
   std::atomic<Version> recent_version_ = 0;
   UnsyncedFile unsynced_file_;
 };

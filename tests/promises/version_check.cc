@@ -86,7 +86,8 @@ class VersionCheck {
                              {&call}});
       if (related_call != nullptr) violations_.back().evidence.push_back(related_call);
     };
-    if (const auto version = find_version(std::max(acknowledged_.get_version(), observed_.get_version()))) {
+    const Version observed_version = call.kind == CallKind::kCachedObservation ? 0 : observed_.get_version();
+    if (const auto version = find_version(std::max(acknowledged_.get_version(), observed_version))) {
       observed_.add_call(call, std::min(*version, max_stable_version_));
       if (call.versions == VersionSet{{*version}}) check_unsynced_writes(call, *version);
     } else if (call.versions.empty()) {
@@ -131,7 +132,9 @@ class VersionCheck {
 void check_versions(const std::vector<const Call*>& calls, std::vector<Violation>& violations) {
   VersionCheck check(calls, violations);
   for (const Call* call : calls) {
-    if (call->kind != CallKind::kObservation && call->kind != CallKind::kNonAtomicObservation) continue;
+    if (call->kind != CallKind::kObservation && call->kind != CallKind::kNonAtomicObservation &&
+        call->kind != CallKind::kCachedObservation)
+      continue;
     if (call->error_number == 0) check.check_observation(*call);
   }
 }

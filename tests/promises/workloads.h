@@ -34,6 +34,13 @@ ObjectPointer make_overwrite_object(std::string directory, std::size_t size, std
 ObjectPointer make_append_object(std::string directory, std::size_t writes_per_sync = 1);
 // Writes, shrinks and extends in turn. Sizes are up to 4,000 times `size_unit`.
 ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit);
+// Observers read these through the page cache, with descriptors that they hold for seconds.
+ObjectPointer make_cached_overwrite_object(std::string directory);
+ObjectPointer make_cached_append_object(std::string directory);
+ObjectPointer make_cached_truncate_object(std::string directory);
+ObjectPointer make_file_time_object(std::string directory);
+// Unlinks and replaces a file that observers have open.
+ObjectPointer make_unlinked_object(std::string directory, std::size_t size);
 ObjectPointer make_permissions_object(std::string directory);
 // Creates and removes further names of the file in `parent`.
 ObjectPointer make_hard_link_object(std::string directory, std::string parent);
@@ -43,6 +50,24 @@ ObjectPointer make_symbolic_link_object(std::string directory);
 constexpr std::size_t kRegionSize = 10'000;
 ObjectPointer make_region_object(std::string directory, std::string path, std::uint64_t offset,
                                  std::size_t writes_per_sync);
+
+// Path resolution: path_workloads.cc.
+
+struct AccessOptions {
+  bool changes_directory = false;  // The file's parent, instead of the file.
+  bool uses_acl = false;           // Instead of the mode.
+};
+// Grants and revokes an unprivileged user's access to a file. Needs root.
+ObjectPointer make_access_object(std::string directory, AccessOptions options);
+// Moves a directory between parents, while observers resolve ".." from a descriptor of it.
+ObjectPointer make_moved_directory_object(std::string directory);
+
+// Shared mappings: mapping_workloads.cc.
+
+// Writes or stores one Word of a file that several objects share. Observers load it from mappings.
+ObjectPointer make_mapped_word_object(std::string directory, WriteOptions options);
+// All mounts increment the Word at `offset` with an atomic instruction.
+ObjectPointer make_mapped_counter_object(std::string directory, std::uint64_t offset);
 
 // A counter at `counter_offset` that all clients increment under a lock: lock_workload.cc.
 
