@@ -13,6 +13,8 @@ of one request, but an operation is several steps, possibly on several sets, so 
 | A transaction with id 0 | Its locks blocked no plain request | Refused |
 | A clock just below the limit, also from a read-only client, or a server's wall clock after 2116 | The set's clock passed the limit, so every client that saw it was refused for ever | The limit rises with the wall clock, which a set follows only up to 2116 |
 | Unknown fields, which are stored with their message | A record too large for a batch of a move | Requests have at most 4 MiB |
+| Unknown groups nested exactly 100 deep, the parser's limit, also from a read-only client | The log entry had 101 levels, so the replica that applied it left service for good | Requests have at most 32 levels |
+| `get_inode` from a read-only client | It returned the ids of other sessions and of their page leases, which suffice to act for them | The reply omits them |
 
 All were found by reading. `set_request_fuzzer`, and a unit test with 500 of its inputs, now look for more; the unit test
 aborts when the check for a missing inode is put back.

@@ -136,6 +136,9 @@ Status read_state(SetState& state, const MoveState& moves, const pb::SetRequest&
       return read_attributes(state, request.get_permissions(), *response.mutable_outcome());
     case pb::SetRequest::kGetInode: {
       SHOAL_ASSIGN(*response.mutable_inode(), get_inode(state, request.get_inode()));
+      // Their ids would let a read-only client act for other sessions.
+      response.mutable_inode()->clear_page_leases();
+      response.mutable_inode()->clear_watchers();
       return {};
     }
     case pb::SetRequest::kListDataRanges:

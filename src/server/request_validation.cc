@@ -1,5 +1,6 @@
 #include "server/request_validation.h"
 
+#include <google/protobuf/io/coded_stream.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -19,6 +20,8 @@ using Request = pb::SetRequest;
 
 // Unknown fields are stored with their message, and a record must fit in a batch of a move.
 constexpr std::size_t kMaxRequestSize = 4 * kMiB;
+// Protobuf parses 100 levels by default, and unknown groups count.
+constexpr int kMaxRequestDepth = 32;
 constexpr std::uint32_t kSquashedId = 65534;
 constexpr int kMaxSlotBoundCount = kSlotCount;
 // The chunks that one request reserves.
@@ -49,7 +52,7 @@ Status authorize(const Request& request, Role role) {
   }
   if (role == Role::kReadOnlyClient &&
       (needs_retry_id(request) || request.has_resolve() || request.has_detach_directory() ||
-       request.has_renew_write_lease() || request.has_release_write_lease())) {
+       request.has_renew_write_lease() || request.has_release_write_lease() || request.has_announce_move())) {
     return Error{ErrorCode::kReadOnly, "the client's credential is read-only"};
   }
   return {};
@@ -381,11 +384,22 @@ std::optional<Slot> find_operation_slot(const Request& request) {
   }
 }
 
+Status decode_request(const Bytes& bytes, pb::SetRequest& request) {
+  google::protobuf::io::CodedInputStream stream(reinterpret_cast<const std::uint8_t*>(bytes.data()),
+                                                static_cast<int>(bytes.size()));
+  stream.SetRecursionLimit(kMaxRequestDepth);
+  if (request.ParseFromCodedStream(&stream) && stream.ConsumedEntireMessage()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "SetRequest is malformed or has more than {} levels: size={}", kMaxRequestDepth,
+                    bytes.size());
+}
+
 Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads, Role role,
                         Timestamp wall_time) {
   SHOAL_TRY(authorize(request, role));
-  SHOAL_TRY(require(request.has_import_batch() || request.ByteSizeLong() <= kMaxRequestSize,
-                    "the message exceeds 4 MiB"));
+  const bool is_server_transfer = request.has_import_batch() || request.has_transfer_file_uses();
+  SHOAL_TRY(
+      require(is_server_transfer || request.ByteSizeLong() <= kMaxRequestSize, "the message exceeds 4 MiB"));
   SHOAL_TRY(validate_timestamps(request, wall_time));
   SHOAL_TRY(require(needs_retry_id(request) ? request.retry_id().sequence() != 0 : !request.has_retry_id(),
                     "exactly a mutation of one slot has a retry id"));

@@ -10,6 +10,9 @@
 
 namespace shoal {
 
+// Refuses nesting so deep that the log entry or the record around the request could not be parsed.
+Status decode_request(const Bytes& bytes, pb::SetRequest& request);
+
 // Also replaces user and group id 0 in the requests of a root-squashed client.
 Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads, Role role,
                         Timestamp wall_time);

@@ -168,7 +168,7 @@ class ReplicaSetService final : public SetService {
 
   Task<> serve(Peer peer, Message message, Responder responder) {
     ArenaMessage<pb::SetRequest> request;
-    Status status = decode_body(message.body, *request);
+    Status status = decode_request(message.body, *request);
     ReplyContext context{std::move(responder), status ? request->layout_version() : layout_.get_version()};
     const MonotonicTime start_time = transport_.get_loop().now();
     if (status)

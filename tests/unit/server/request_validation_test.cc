@@ -22,6 +22,7 @@ constexpr std::array kClientMutations{"execute { steps { drop_link: 2 } }",
                                       "set_file_locks { inode_id: 2 locks { is_exclusive: true end: 1 } }",
                                       "slot: 0 resolve { resolutions { sequence: 1 committed: true } }",
                                       "slots { bounds: [0, 1] } detach_directory: 1",
+                                      "announce_move { directory_id: 1 name: 'a' }",
                                       "renew_write_lease { inode_id: 2 }",
                                       "release_write_lease { inode_id: 2 }"};
 
@@ -37,6 +38,19 @@ TEST(RequestValidation, ReadOnlyClientChangesNothing) {
   EXPECT_EQ(set.get_store().get_records(), records);
   const pb::SetRequest shared_lock = parse_request("set_file_locks { inode_id: 2 locks { end: 1 } }");
   EXPECT_TRUE(set.call(shared_lock, {}, Role::kReadOnlyClient).get_status());
+}
+
+// With these ids, a read-only client could end the lease or use up the session's retry ids.
+TEST(RequestValidation, InodeReplyHasNoLeaseIdOrSessionId) {
+  TestSet set;
+  const InodeId inode_id = set.create_file("file");
+  ASSERT_TRUE(set.call("change_page_lease {{ inode_id: {} lease_id: 7 action: START_WRITABLE }}", inode_id)
+                  .get_status());
+  ASSERT_TRUE(set.call("list_watcher {{ inode_id: {} is_listed: true }}", inode_id).get_status());
+  const pb::Inode inode = set.call("get_inode: {}", inode_id).response.inode();
+  EXPECT_TRUE(inode.attributes().has_writable_pages());
+  EXPECT_EQ(inode.page_leases_size(), 0);
+  EXPECT_EQ(inode.watchers_size(), 0);
 }
 
 TEST(RequestValidation, OnlyServersSendInternalRequests) {
