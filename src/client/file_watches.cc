@@ -65,6 +65,13 @@ void FileWatches::stop_watch(InodeId inode_id) {
   if (watch.mapped()->is_listed) session_.start_cleanup(set_listed(watch.mapped(), false));
 }
 
+void FileWatches::abandon_watches() {
+  for (const auto& [inode_id, watch] : std::exchange(watches_, {})) {
+    abandoned_ids_.insert(inode_id);
+    watch->cache.reset();
+  }
+}
+
 Task<> FileWatches::set_listed(std::shared_ptr<Watch> watch, bool is_listed) {
   watch->is_listed = is_listed;
   pb::SetRequest request;
@@ -188,7 +195,9 @@ Task<> FileWatches::renew_periodically() {
   }
 }
 
-void FileWatches::handle_change(const pb::Recall& change) { tasks_.spawn(apply_change(change)); }
+void FileWatches::handle_change(const pb::Recall& change) {
+  if (!abandoned_ids_.contains(change.inode_id())) tasks_.spawn(apply_change(change));
+}
 
 Task<> FileWatches::apply_change(pb::Recall change) {
   const auto watch = watches_.find(change.inode_id());

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "client/types.h"
 #include "common/generation_cache.h"
@@ -36,6 +37,9 @@ class FileWatches {
   // Sends no request if the file has a valid watch. Call stop_watch even if it fails.
   Task<Status> start_watch(InodeId inode_id, std::weak_ptr<FileCache> cache, WatchOptions options);
   void stop_watch(InodeId inode_id);
+  // For caches that stay in use but can apply no change. Their watches expire, and other sessions wait for
+  // that.
+  void abandon_watches();
 
   void handle_change(const pb::Recall& change);
 
@@ -73,6 +77,7 @@ class FileWatches {
   // No value if another session has changed the file, and the server has been told that it is not watched.
   GenerationCache<InodeId, std::optional<Grant>> unused_grants_;
   std::map<InodeId, std::shared_ptr<Watch>> watches_;
+  std::set<InodeId> abandoned_ids_;
   TaskScope tasks_;
   TaskScope renewal_task_;
 };

@@ -53,6 +53,7 @@ void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
 
 Task<> FileSystem::close_all_files() {
   is_closing_ = true;
+  client_.get_watches().abandon_watches();
   while (!tasks_.empty()) co_await operation_finished_.wait();
   for (const std::uint64_t handle_id : files_.list_handle_ids()) co_await close_file_handle(handle_id);
   directories_.clear();
