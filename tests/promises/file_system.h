@@ -83,7 +83,6 @@ class FileSystem {
   virtual Status unlink(const std::string& path) = 0;
   virtual Status rename(const std::string& source, const std::string& destination, RenameMode mode) = 0;
   virtual Status set_permissions(const std::string& path, std::uint32_t permissions) = 0;
-  virtual Status set_times(const std::string& path, timespec time) = 0;
   virtual Status truncate(const std::string& path, std::uint64_t size) = 0;
   // Creates or replaces the file atomically.
   virtual Status publish_file(const std::string& path, const std::string& content) = 0;

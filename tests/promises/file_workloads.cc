@@ -265,33 +265,21 @@ class TruncateObject : public ResizingObject {
   std::size_t size_unit_;
 };
 
-// Observers hold a descriptor for seconds. A mount reads from the page cache only if the file is old when it
-// is opened, so each update also sets the file's times back. Such reads are not atomic.
+// Observers hold a descriptor for seconds. sendfile reads from the page cache, and is not atomic.
 template <typename Base>
 class CachedObject final : public Base {
  public:
   using Base::Base;
 
-  Status update(const RecordingClient& client, Version version) override {
-    SHOAL_TRY(Base::update(client, version));
-    const std::string path = this->get_path();
-    return client.record_change(this->describe_call(CallKind::kStep, "utimensat", path),
-                                [&](FileSystem& file_system) {
-                                  return file_system.set_times(path, {.tv_sec = 1'000'000'000, .tv_nsec = 0});
-                                });
-  }
-
   void observe(const RecordingClient& client) override {
-    const typename Base::Probe probe{.path = this->get_path(), .kind = CallKind::kNonAtomicObservation};
-    if (this->get_recent_version() == 0) {
-      return this->observe_status(client, {probe.path},
-                                  [](const FileStatus&) { return VersionSet{{1, kMaxVersion}}; });
+    if (this->get_recent_version() == 0) return this->verify(client);
+    ReadOptions options{.read_count = 1 + generate_random(200), .read_interval = 25ms};
+    auto probe = this->get_probe();
+    if (client.is_mount() && generate_random(2) == 0) {
+      options.access_method = AccessMethod::kSendfile;
+      probe.kind = CallKind::kNonAtomicObservation;
     }
-    this->observe_open_file(
-        client, probe, this->get_max_size(), this->get_content_decoder(),
-        {.access_method = generate_random(2) == 0 ? AccessMethod::kSendfile : AccessMethod::kSystemCall,
-         .read_count = 1 + generate_random(200),
-         .read_interval = 25ms});
+    this->observe_open_file(client, probe, this->get_max_size(), this->get_content_decoder(), options);
   }
 };
 

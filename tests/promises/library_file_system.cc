@@ -3,7 +3,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <array>
 #include <future>
 #include <mutex>
 #include <utility>
@@ -116,10 +115,6 @@ class LibraryFileSystem final : public FileSystem {
 
   Status set_permissions(const std::string& path, std::uint32_t permissions) override {
     return check_return_value(shoal_chmod(client_, path.c_str(), permissions));
-  }
-
-  Status set_times(const std::string& path, timespec time) override {
-    return check_return_value(shoal_utimens(client_, path.c_str(), std::array{time, time}.data()));
   }
 
   Status truncate(const std::string& path, std::uint64_t size) override {

@@ -10,7 +10,6 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <array>
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
@@ -191,12 +190,6 @@ class MountFileSystem final : public FileSystem {
   Status set_permissions(const std::string& path, std::uint32_t permissions) override {
     return to_status(
         call_at_root("chmod", [&](int root) { return fchmodat(root, path.c_str(), permissions, 0); }));
-  }
-
-  Status set_times(const std::string& path, timespec time) override {
-    return to_status(call_at_root("utimensat", [&](int root) {
-      return utimensat(root, path.c_str(), std::array{time, time}.data(), 0);
-    }));
   }
 
   Status truncate(const std::string& path, std::uint64_t size) override {

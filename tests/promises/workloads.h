@@ -34,7 +34,7 @@ ObjectPointer make_overwrite_object(std::string directory, std::size_t size, std
 ObjectPointer make_append_object(std::string directory, std::size_t writes_per_sync = 1);
 // Writes, shrinks and extends in turn. Sizes are up to 4,000 times `size_unit`.
 ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit);
-// Observers read these through the page cache, with descriptors that they hold for seconds.
+// Observers read these through descriptors that they hold for seconds.
 ObjectPointer make_cached_overwrite_object(std::string directory);
 ObjectPointer make_cached_append_object(std::string directory);
 ObjectPointer make_cached_truncate_object(std::string directory);
