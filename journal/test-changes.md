@@ -96,3 +96,31 @@ Checked from the trace and the source, without a run, by a model that had not wr
 | Commit | Change | Verdict |
 |---|---|---|
 | `5a3d464` | A write whose own `fsync` times out is recorded as unsynced, as it already was for a file that stays open | **Weaker, within the guarantees of `08cbbdb`: the test was wrong.** P1 needs a successful `fsync`, and a write is atomic only within a chunk. This one lay wholly beyond the end of the file, so the order for a write across the end does not apply. No longer detected: such a write that begins beyond the first chunk and crosses a chunk boundary shows only one of its two parts, or both at different times in either order, even if it was not buffered. A torn chunk, a repeated write and a loss after a successful `fsync` still fail. That commit also counted the write twice towards the limit of indeterminate operations, which could shorten a seed. It counts once again, and seed 69683 passes with its original 147 operations |
+
+## Changes for release 0.3.0
+
+Every change from `32c6581` to `5125452` to a file under `tests/` that existed then was read by a model that had written none of them.
+Added tests and renamed interfaces are not listed. No seed range changed, and every scenario and rule test still exists.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `efc4e1c` | Each disabled rule must fail with output that matches a pattern | Stricter: any failure passed before, also a crash. The patterns of `RefuseDuplicateImport` and `StopServingAtHandoff` accept any non-linearizable history |
+| `a3668a0` | `power-loss-two-return`, `discard-beside-lost-disk` and three Raft tests confirm the disks, where the grace period used to expire | Follows the design: two rebooted members now wait. The checks of the data are the same, and all but the second also assert that the members waited or were unproven |
+| `a3668a0` | The two Raft tests and the ballot test of the grace period are replaced | Stricter for safety: no leader for 1 min, not 5 s. Stricter for restarts: a leader within 1 s, not 6 s |
+| `a3668a0` | Raft's random runs without traceless rollbacks confirm each disk after 1 s | As strict: their grace period was 1 s. The other runs must still recover with no confirmation |
+| `a3668a0` | After random faults that damaged a disk, the administrator confirms disks every 5 s | As strict. A group whose voters all run is refused, so it must still recover by itself |
+| `a3668a0`, `e2a7be8` | Restored snapshots are combined with lost disks, lagging members and former hosts, with or without a reboot | Stricter |
+| `a3668a0` | The old-snapshot scenarios and `deposed-leader-and-rollback` stay partitioned for 20 s, not 2.5 s | Stricter |
+| `a3668a0` | A Raft member is healthy once its mark has a boot count, not a member id | As strict: that field now shows the finished rejoin |
+| `767476e` | The simulator shortens `max_discard_delay` from 10 min to 6 or 20 s | As strict for safety. Its time limits no longer describe the default: with a full member and another down, a set commits nothing for 10 min. Two tests in `DiscardTest` cover the default |
+| `99271a0` | A simulated connection that has carried an admission signal is reset 2 s after it loses a packet. Signals are not repeated or reordered | As strict: TCP behaves so. Requests and replies are still dropped, repeated and reordered on every connection |
+| `048741b`, `1be5ac3`, `a8c4689` | `SEEK_HOLE` after one byte expects the end of its block; `fallocate` and ACLs leave the list of unsupported calls | As strict, and `st_blocks` is now exact. Another mode and another attribute name must still fail |
+| `a8c4689` | `dev` no longer needs `default_permissions` | Stricter: the option must always be there |
+| `a8c4689` | Two assertions on alias nodes left `NodeTable` with its parameter | As strict. `OnlyConsecutiveLookupsOfTwoNamesAreARename` covers the decision, and the unchanged `ExactlyOneOfTwoEqualRenamesSucceeds` the result |
+| `c8e9a38`, `99271a0` | Wire version 3; the first invalid frame kind is 7 | As strict |
+| `b559dbc` | `LockQueuesTest` is rewritten for requests that the leader holds | As strict: it has the same checks of order, conflicts and silent waiters |
+| `b2a163e` | None, but the unit tests and the fuzzer kept sending `finish_widening` in the form of disk format 2 | **Weaker; restored.** They now send what a leader sends. Two tests of `Move` cover the old forms |
+| `f20e890` | A disabled rule's seeds run until one fails with the pattern; other failures before it are ignored | Weaker than `efc4e1c`, stricter than `32c6581`, where any failure passed |
+| `5125452` | The promise checker no longer excuses `EIO` from a killed mount for a call that was pending for 45 s | Stricter |
+| `5125452` | It allows `ESTALE` after 20 s of isolation for an unlinked file, as for a replaced one | **Weaker, within the documented limit**, which covers both. No longer detected: `ESTALE` from a read that overlaps both an `unlink` of its path and 20 s of its client's isolation |
+| `5125452` | Reads of an open file stop after the first error | As strict: that error is recorded. The other new allowances apply only to new workloads |
