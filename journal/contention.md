@@ -68,10 +68,25 @@ A single appender buffers under its write lease and makes 75,000 appends a secon
 - `rmdir` released the name when it found the directory wide, and met a newer directory in its next turn. The bound on log entries in
   `creations-of-one-name` showed it. It now keeps the lock.
 
+## Advisory locks
+
+Waiters polled. Holding the polls of all but the first four for 100 ms left 800 clients at 14 to 38% of the rate of 8. The leader now holds each
+request until the waiter's turn, or for 2 s. In `lock-queue`, 30 waiters send at most 150 requests instead of 1,481.
+
+Each call locks, increments a counter in the file, and unlocks. Other work saturated the machine in all runs.
+
+| Build | Load average | Calls a second, 8 clients | 800 clients | Ratio |
+|---|---|---|---|---|
+| Polls, 3 s | 59 to 86 | 141, 250, 181 | 144, 229, 37 | 102%, 92%, 20% |
+| Held requests, alternating with those | 55 to 69 | 159, 138, 198 | 176, 119, 97 | 111%, 86%, 49% |
+| The same, at other times | 44; 60 to 70 | 380; 154, 117, 173 | 467; 82, 113, 94 | 123%; 53%, 97%, 54% |
+| Without periodic timeout checks in the library, 8 s | 56 to 106 | 159, 171, 126 | 110, 104, 118 | 69%, 61%, 94% |
+
+So the target of 80% is not shown, and the noise hides the gain over polls. In the last row the longest call took at most 1.3 times the median.
+The leader used an eighth of a core. The 800 sessions used 18 s of CPU time in a run, and 22 s with the checks. We suspect their
+handshakes with the followers and their five checks a second for a silent leader, but did not isolate those.
+
 ## What remains
 
-- Blocked advisory locks still poll. The leader now holds the polls of all but the first four waiters for 100 ms. With 800 clients on one
-  exclusive lock, 536, 260 and 389 calls finished in 9 s, against 307, 157 and 171 for 0.2.1 at the same time, at a load average of 95 to 125.
-  That is still only 14 to 38% of the rate of 8 clients. We did not profile the rest.
 - A waiter that already holds locks, such as a directory rename onto a contended name, still yields and starts again.
 - While the set of a file's last chunk is down, waiting appends delay each other write to that file by up to 2 s.

@@ -30,12 +30,9 @@ Status change_lock(shoal_file& handle, int type, const pb::FileLock& lock, int t
     if (type == F_UNLCK) return release_handle_lock(*handle.file, locks, lock);
     const EventLoop& loop = handle.client.thread.get_loop();
     std::function<bool()> has_timed_out;
-    if (timeout_ms != 0) {
-      has_timed_out = [&loop, timeout_ms, deadline = loop.now() + timeout_ms * 1ms] {
-        return timeout_ms > 0 && loop.now() >= deadline;
-      };
-    }
-    return acquire_handle_lock(*handle.file, locks, lock, std::move(has_timed_out));
+    const MonotonicTime deadline = timeout_ms < 0 ? MonotonicTime::max() : loop.now() + timeout_ms * 1ms;
+    if (timeout_ms != 0) has_timed_out = [&loop, deadline] { return loop.now() >= deadline; };
+    return acquire_handle_lock(*handle.file, locks, lock, std::move(has_timed_out), deadline);
   });
   if (status.code() != ErrorCode::kWouldBlock && status.code() != ErrorCode::kInterrupted) return status;
   return make_error(ErrorCode::kWouldBlock, "another owner holds a conflicting lock: timeout_ms={}",

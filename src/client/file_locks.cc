@@ -57,18 +57,20 @@ bool FileLocks::has_locks_of_owner(const pb::FileLock& lock) const {
   return std::ranges::any_of(locks_, std::bind_front(have_same_owner, std::cref(lock)));
 }
 
-Task<Status> FileLocks::wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted) {
-  const Status status = co_await queue_for_lock(lock, std::move(is_interrupted));
+Task<Status> FileLocks::wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted,
+                                      MonotonicTime min_interrupt_time) {
+  const Status status = co_await queue_for_lock(lock, std::move(is_interrupted), min_interrupt_time);
   if (!status) background_tasks_.spawn(query_conflict(lock, pb::FindLockConflict::LEAVE));
   co_return status;
 }
 
-Task<Status> FileLocks::queue_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted) {
+Task<Status> FileLocks::queue_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted,
+                                       MonotonicTime min_interrupt_time) {
   Backoff backoff(loop_, kMinPollInterval, kMaxLockPollInterval);
   while (!is_interrupted()) {
     SHOAL_CO_TRY(co_await check_locks());
     const MonotonicTime send_time = loop_.now();
-    SHOAL_CO_ASSIGN(const bool has_turn, co_await wait_for_turn(lock, is_interrupted));
+    SHOAL_CO_ASSIGN(const bool has_turn, co_await wait_for_turn(lock, is_interrupted, min_interrupt_time));
     if (has_turn) {
       const Status status = co_await try_lock(lock);
       if (status.code() != ErrorCode::kWouldBlock) co_return status;
@@ -83,7 +85,8 @@ Task<Status> FileLocks::queue_for_lock(pb::FileLock lock, std::function<bool()> 
   co_return status.code() == ErrorCode::kWouldBlock ? ErrorCode::kInterrupted : status;
 }
 
-Task<Result<bool>> FileLocks::wait_for_turn(pb::FileLock lock, std::function<bool()> is_interrupted) {
+Task<Result<bool>> FileLocks::wait_for_turn(pb::FileLock lock, std::function<bool()> is_interrupted,
+                                            MonotonicTime min_interrupt_time) {
   std::optional<SetReply> reply;
   Notifier replied(loop_);
   const auto send_request = [&]() -> Task<> {
@@ -95,7 +98,8 @@ Task<Result<bool>> FileLocks::wait_for_turn(pb::FileLock lock, std::function<boo
   for (Duration delay = kFirstInterruptCheckDelay; !reply;
        delay = std::min(2 * delay, kMaxLockPollInterval)) {
     if (is_interrupted()) co_return false;
-    co_await replied.wait_for(delay);
+    co_await replied.wait_for(
+        std::clamp<Duration>(min_interrupt_time - loop_.now(), delay, kFileLockTimeout));
   }
   SHOAL_CO_TRY(reply->get_status());
   co_return reply->response.may_try_lock();

@@ -30,8 +30,10 @@ class FileLocks {
   // Fails with kWouldBlock on a conflict, and with kTooManyLocks beyond kMaxFileLockCount.
   Task<Status> try_lock(pb::FileLock lock);
   // Waits until the lock is acquired, or fails with kInterrupted soon after `is_interrupted` returns true.
+  // It cannot be true before `min_interrupt_time`, which saves the periodic checks until then.
   // An owner without locks on the file yields to earlier waiters of all sessions.
-  Task<Status> wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
+  Task<Status> wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted,
+                             MonotonicTime min_interrupt_time = {});
   // Sends no request if the owner of `range` holds nothing in it.
   Task<Status> unlock(pb::FileLock range);
   // For an unlock that may follow in the background. Other sessions' requests then wait briefly for it.
@@ -43,9 +45,11 @@ class FileLocks {
 
  private:
   Task<SetReply> query_conflict(const pb::FileLock& lock, pb::FindLockConflict::QueueChange queue_change);
-  Task<Status> queue_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted);
+  Task<Status> queue_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted,
+                              MonotonicTime min_interrupt_time);
   // Sends one request, which the leader holds. Returns false if that ends first, or on an interrupt.
-  Task<Result<bool>> wait_for_turn(pb::FileLock lock, std::function<bool()> is_interrupted);
+  Task<Result<bool>> wait_for_turn(pb::FileLock lock, std::function<bool()> is_interrupted,
+                                   MonotonicTime min_interrupt_time);
   Task<> send_announcement(pb::FileLock range, std::shared_ptr<Notifier> answered);
   // Runs one change at a time, because each request carries the whole list.
   Task<Status> run_change(Task<Status> change);

@@ -3,7 +3,7 @@
 namespace shoal {
 
 Task<Status> acquire_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock lock,
-                                 std::function<bool()> is_interrupted) {
+                                 std::function<bool()> is_interrupted, MonotonicTime min_interrupt_time) {
   // A conversion gives up an exclusive lock.
   SHOAL_CO_TRY(co_await file.sync());
   if (!is_interrupted || locks.has_locks_of_owner(lock)) {
@@ -13,7 +13,7 @@ Task<Status> acquire_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock 
     if (lock.is_flock()) SHOAL_CO_TRY(co_await locks.unlock(lock));
     if (!is_interrupted) co_return status;
   }
-  co_return co_await locks.wait_for_lock(std::move(lock), std::move(is_interrupted));
+  co_return co_await locks.wait_for_lock(std::move(lock), std::move(is_interrupted), min_interrupt_time);
 }
 
 Task<Status> release_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock range) {

@@ -9,7 +9,7 @@ namespace shoal {
 
 // On a conflict, fails with kWouldBlock if `is_interrupted` is empty, and otherwise calls wait_for_lock.
 Task<Status> acquire_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock lock,
-                                 std::function<bool()> is_interrupted);
+                                 std::function<bool()> is_interrupted, MonotonicTime min_interrupt_time = {});
 Task<Status> release_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock range);
 
 }  // namespace shoal
