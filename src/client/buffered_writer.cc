@@ -30,13 +30,15 @@ bool BufferedWriter::may_buffer() const {
   return lease_id_ != 0 && !is_releasing_ && session_.get_loop().now() < lease_expiry_time_;
 }
 
-Task<Result<std::uint64_t>> BufferedWriter::write(std::optional<std::uint64_t> offset, Bytes content) {
+Task<Result<std::uint64_t>> BufferedWriter::write(std::optional<std::uint64_t> offset, Bytes content,
+                                                  std::optional<std::uint64_t> expected_size) {
   SHOAL_CO_TRY(check_file_range(offset.value_or(file_size_), content.size()));
   if (content.empty()) co_return offset.value_or(file_size_);
   const std::uint64_t initial_error_count = error_count_;
   while (is_acquiring_ || lease_id_ != 0) {
     if (may_buffer() && pending_runs_.size() < kMaxPendingRunCount) {
       const std::uint64_t start = offset.value_or(file_size_);
+      if (expected_size && *expected_size != file_size_) co_return ErrorCode::kBusy;
       buffer(start, std::move(content), !offset);
       co_return start;
     }
@@ -45,11 +47,11 @@ Task<Result<std::uint64_t>> BufferedWriter::write(std::optional<std::uint64_t> o
     // Otherwise an append would take the position of the lost ones.
     if (error_count_ != initial_error_count) co_return last_error_;
   }
-  co_return co_await write_through(offset, std::move(content));
+  co_return co_await write_through(offset, std::move(content), expected_size);
 }
 
-Task<Result<std::uint64_t>> BufferedWriter::write_through(std::optional<std::uint64_t> offset,
-                                                          Bytes content) {
+Task<Result<std::uint64_t>> BufferedWriter::write_through(std::optional<std::uint64_t> offset, Bytes content,
+                                                          std::optional<std::uint64_t> expected_size) {
   const bool requests_lease = std::exchange(has_written_, true) && direct_write_count_ == 0;
   const MonotonicTime send_time = session_.get_loop().now();
   const pb::LeaseInterest interest = requests_lease ? pb::LEASE_INTEREST_WRITE : pb::LEASE_INTEREST_NONE;
@@ -62,7 +64,7 @@ Task<Result<std::uint64_t>> BufferedWriter::write_through(std::optional<std::uin
   };
   SHOAL_CO_ASSIGN(const pb::Outcome outcome,
                   co_await (offset ? file_.write(*offset, std::move(content), interest)
-                                   : file_.append(std::move(content), interest)));
+                                   : file_.append(std::move(content), interest, expected_size)));
   if (outcome.write_lease_id() != 0) {
     lease_id_ = outcome.write_lease_id();
     file_.set_lease_id(lease_id_);

@@ -23,8 +23,9 @@ class BufferedWriter : public std::enable_shared_from_this<BufferedWriter> {
   BufferedWriter& operator=(const BufferedWriter&) = delete;
   ~BufferedWriter();
 
-  // Without `offset`, appends. Returns the offset.
-  Task<Result<std::uint64_t>> write(std::optional<std::uint64_t> offset, Bytes content);
+  // Without `offset`, appends as FileWriter::append does. Returns the offset.
+  Task<Result<std::uint64_t>> write(std::optional<std::uint64_t> offset, Bytes content,
+                                    std::optional<std::uint64_t> expected_size = {});
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
   // Returns once the writes that were buffered before the call are saved or lost.
   Task<> flush();
@@ -48,7 +49,8 @@ class BufferedWriter : public std::enable_shared_from_this<BufferedWriter> {
   };
 
   [[nodiscard]] bool may_buffer() const;
-  Task<Result<std::uint64_t>> write_through(std::optional<std::uint64_t> offset, Bytes content);
+  Task<Result<std::uint64_t>> write_through(std::optional<std::uint64_t> offset, Bytes content,
+                                            std::optional<std::uint64_t> expected_size);
   void buffer(std::uint64_t offset, Bytes content, bool is_append);
   void submit_open_run();
   void submit(std::uint64_t offset, Bytes content);

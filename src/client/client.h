@@ -36,6 +36,8 @@ class OpenFile {
   virtual Task<Status> write(std::uint64_t offset, Bytes content) = 0;
   // Writes atomically at the end of the file, and returns the offset.
   virtual Task<Result<std::uint64_t>> append(Bytes content) = 0;
+  // As append, but fails with kBusy and writes nothing unless the file has `expected_size`.
+  virtual Task<Status> append_if_size_equals(std::uint64_t expected_size, Bytes content) = 0;
   // As fallocate, for a non-empty range. It never lowers the size, and frees a range that it zeroes. No space
   // is reserved, but it fails with kNoSpace if the volume could not hold the range now.
   virtual Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) = 0;

@@ -337,14 +337,17 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
 }
 
 // The inode's leader performs an append that carries its content, and gives a larger one an epoch.
-Task<Result<pb::Outcome>> FileWriter::append(Bytes content, pb::LeaseInterest interest) {
+Task<Result<pb::Outcome>> FileWriter::append(Bytes content, pb::LeaseInterest interest,
+                                             std::optional<std::uint64_t> expected_size) {
   std::vector<Bytes> payloads;
-  if (content.size() <= kChunkSize) payloads.push_back(content);
+  // Beyond the first chunk the leader batches appends, and a batch has no condition.
+  if (expected_size.value_or(0) + content.size() <= kChunkSize) payloads.push_back(content);
   for (std::uint32_t attempt_index = 0;; ++attempt_index) {
     pb::SetRequest request = make_request(interest);
     request.mutable_append()->set_inode_id(inode_id_);
     request.mutable_append()->set_length(content.size());
     request.mutable_append()->set_attempt_index(attempt_index);
+    if (expected_size) request.mutable_append()->set_expected_size(*expected_size);
     const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request), payloads);
     if (reply.get_code() == ErrorCode::kConflict) continue;
     if (reply.get_code() != ErrorCode::kNeedsTransaction) {

@@ -28,7 +28,9 @@ class FileWriter {
   // lease if one was granted, and the offset of an append.
   Task<Result<pb::Outcome>> write(std::uint64_t offset, Bytes content,
                                   pb::LeaseInterest interest = pb::LEASE_INTEREST_NONE);
-  Task<Result<pb::Outcome>> append(Bytes content, pb::LeaseInterest interest);
+  // Fails with kBusy if the file's size differs from `expected_size`.
+  Task<Result<pb::Outcome>> append(Bytes content, pb::LeaseInterest interest,
+                                   std::optional<std::uint64_t> expected_size = {});
   // Requires that no lease is held.
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
 

@@ -47,10 +47,11 @@ class FileHandle final : public OpenFile {
   }
 
   Task<Result<std::uint64_t>> append(Bytes content) override {
-    SHOAL_CO_TRY(check_for_lost_writes());
-    if (content.empty()) co_return Error{ErrorCode::kInvalidArgument, "an append needs at least one byte"};
-    const auto start = [&] { return get_writer().write(std::nullopt, content); };
-    co_return co_await page_lease_->run_access(std::nullopt, start);
+    return append_content(std::move(content), std::nullopt);
+  }
+
+  Task<Status> append_if_size_equals(std::uint64_t expected_size, Bytes content) override {
+    co_return to_status(co_await append_content(std::move(content), expected_size));
   }
 
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) override {
@@ -66,6 +67,13 @@ class FileHandle final : public OpenFile {
   }
 
  private:
+  Task<Result<std::uint64_t>> append_content(Bytes content, std::optional<std::uint64_t> expected_size) {
+    SHOAL_CO_TRY(check_for_lost_writes());
+    if (content.empty()) co_return Error{ErrorCode::kInvalidArgument, "an append needs at least one byte"};
+    const auto start = [&] { return get_writer().write(std::nullopt, content, expected_size); };
+    co_return co_await page_lease_->run_access(std::nullopt, start);
+  }
+
   BufferedWriter& get_writer() {
     if (!std::exchange(has_written_, true)) writer_->add_handle();
     return *writer_;

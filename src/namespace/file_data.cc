@@ -157,6 +157,7 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
                       pb::Outcome& outcome) {
   SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
   pb::Attributes& attributes = *inode.mutable_attributes();
+  if (request.has_expected_size() && request.expected_size() != attributes.size()) return ErrorCode::kBusy;
   const std::uint64_t end = attributes.size() + request.length();
   if (end > kMaxFileSize) return ErrorCode::kFileTooLarge;
   outcome.set_offset(attributes.size());

@@ -47,6 +47,8 @@ AppendBatcher::Method AppendBatcher::choose_method(const pb::SetRequest& request
   const std::uint64_t end = *file_size + request.append().length();
   if (end > kMaxFileSize) return Method::kDirect;
   if (payloads.empty() || payloads.front().size() != request.append().length()) return Method::kByClient;
+  if (request.append().has_expected_size() && request.append().expected_size() != *file_size)
+    return Method::kDirect;
   return end <= kChunkSize ? Method::kDirect : Method::kStaged;
 }
 
