@@ -2,17 +2,18 @@
 
 #include <fcntl.h>
 
+#include "layout/file_cache_rules.h"
+
 namespace shoal {
 namespace {
 
-// A caller has applied its reply after this long. Until then it could take kUnknownFileSize for the size.
-constexpr Duration kWatchdogDelay = 700ms;
 constexpr Duration kRaiseRepeatDelay = 50ms;
 // A write's offset is computed at most this long before its request arrives.
 constexpr Duration kMaxOffsetAge = 5s;
 
 bool is_read_write(int flags) { return (flags & O_ACCMODE) == O_RDWR; }
 bool is_append(int flags) { return (flags & O_APPEND) != 0; }
+bool writes_at_offsets(int flags) { return !is_append(flags) && (flags & O_ACCMODE) != O_RDONLY; }
 bool is_append_only(int flags) { return is_append(flags) && (flags & O_ACCMODE) == O_WRONLY; }
 
 }  // namespace
@@ -23,6 +24,7 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       inode_id_(inode_id),
       lease_(client.get_page_lease(inode_id)),
       kernel_file_(kernel),
+      former_sizes_(kernel.loop, kernel.caller),
       size_(history.size),
       is_kernel_size_smaller_(history.previous_size < history.size),
       is_kernel_size_greater_(history.previous_size > history.size),
@@ -31,6 +33,7 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
 
 void CachedFile::add_handle(NodeId node_id, int flags) {
   ++handle_count_;
+  positional_write_handle_count_ += writes_at_offsets(flags) ? 1 : 0;
   read_write_handle_count_ += is_read_write(flags) ? 1 : 0;
   append_handle_count_ += is_append(flags) ? 1 : 0;
   append_only_handle_count_ += is_append_only(flags) ? 1 : 0;
@@ -40,6 +43,7 @@ void CachedFile::add_handle(NodeId node_id, int flags) {
 }
 
 void CachedFile::remove_handle(NodeId node_id, int flags) {
+  positional_write_handle_count_ -= writes_at_offsets(flags) ? 1 : 0;
   append_handle_count_ -= is_append(flags) ? 1 : 0;
   append_only_handle_count_ -= is_append_only(flags) ? 1 : 0;
   kernel_file_.remove_handle(node_id);
@@ -69,10 +73,25 @@ bool CachedFile::may_be_end_of_file(std::uint64_t offset) const {
   return offset == size_ || kernel_.loop.now() < size_correction_time_ + kMaxOffsetAge;
 }
 
+bool CachedFile::record_write_request(std::uint64_t offset, std::uint64_t length) {
+  const bool may_append = is_kernel_size(offset) || offset == continuation_offset_;
+  continuation_offset_ = may_append ? std::optional(offset + length) : std::nullopt;
+  return may_append;
+}
+
+void CachedFile::replace_size(std::uint64_t size) {
+  const std::uint64_t former_size = std::exchange(size_, size);
+  const std::optional<std::uint64_t> continuation_offset = std::exchange(continuation_offset_, std::nullopt);
+  if (positional_write_handle_count_ == 0) return;
+  former_sizes_.add_size(former_size);
+  if (continuation_offset) former_sizes_.add_size(*continuation_offset);
+}
+
+// A caller that has not applied its reply yet could take kUnknownFileSize for the size.
 // The position after an append comes from the kernel's size, so that size is better outdated than unknown.
 bool CachedFile::delay_watchdog() {
   return kernel_file_.delay_watchdog(append_handle_count_ != 0 ? MonotonicTime::max()
-                                                               : kernel_.loop.now() + kWatchdogDelay);
+                                                               : kernel_.loop.now() + kMinSizeLifetime);
 }
 
 void CachedFile::record_attributes(const Attributes& attributes) {
@@ -154,7 +173,7 @@ Task<> CachedFile::fetch_size() {
   if (!attributes) co_return;
   const std::uint64_t size = std::max(attributes->size, written_end_);
   if (size < size_ && truncation_count == truncation_count_) {
-    size_ = size;
+    replace_size(size);
     is_kernel_size_greater_ = true;
   }
   record_attributes(*attributes);
@@ -168,9 +187,10 @@ Task<> CachedFile::lower_kernel_size() {
     was_size_unknown_ |= is_raised;
     co_await fetch_size();
     // The watchdog has removed the last page, and the calls that wait must not see the former size.
-    if (is_raised) size_ = std::max(size_, attributes_.size);
+    if (is_raised) replace_size(std::max(size_, attributes_.size));
   }
   if (!is_kernel_size_greater_) co_return;
+  const ActivityGuard removal = start_removal();
   size_correction_time_ = kernel_.loop.now();
   if (!has_activity(Activity::Type::kTruncation, PageRanges(get_pages(0))))
     co_await kernel_file_.lower_size(size_);
@@ -196,15 +216,18 @@ Task<> CachedFile::synchronize_once() {
     co_await kernel_file_.remove_pages(unleased_pages);
   }
   if (size > size_ && truncation_count == truncation_count_) {
-    size_ = size;
+    replace_size(size);
     is_kernel_size_smaller_ = true;
     may_have_shrunk_ |= attributes_.size < size;
   }
   if (std::exchange(is_kernel_size_smaller_, false) && size_ != 0) {
     size_correction_time_ = kernel_.loop.now();
     if (size_correction_time_ < unconditional_reply_time_ + kRaiseRepeatDelay) repeat_raise_later();
+    // A reply with the new size makes the kernel remove every page, if it overtakes the raise.
+    const ActivityGuard removal = start_removal();
     co_await kernel_file_.raise_size(size_);
   }
+  co_await former_sizes_.expire_sizes(kernel_file_.list_node_ids());
 }
 
 Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<Attributes>> truncation,
@@ -212,6 +235,8 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
   const ActivityGuard blocked_writeback =
       is_open ? nullptr : start_activity(Activity::Type::kTruncation, get_pages(0));
+  const ActivityGuard removal = start_removal();
+  continuation_offset_.reset();
   if (is_open) co_await remove_changed_pages(get_pages(size));
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
   ++truncation_count_;

@@ -14,6 +14,7 @@
 
 #include "client/client.h"
 #include "client/page_lease.h"
+#include "fuse/former_sizes.h"
 #include "fuse/kernel_file.h"
 #include "fuse/request.h"
 
@@ -31,6 +32,7 @@ struct KernelWrite {
   std::uint64_t offset = 0;  // For an append, the size that the kernel had.
   Bytes content;
   bool is_append = false;
+  bool is_ambiguous = false;      // It may be an append. It fails with kBusy if that would make a difference.
   bool is_in_page_cache = false;  // The kernel has copied the content to its pages.
 };
 
@@ -53,6 +55,13 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool has_validated_pages() const { return has_filled_ && kernel_file_.get_node_count() == 1; }
   // False if the kernel cannot have taken `offset` for the end of the file.
   [[nodiscard]] bool may_be_end_of_file(std::uint64_t offset) const;
+  // Call it as each WRITE without O_APPEND arrives. Returns true if `offset` is a size that the kernel had
+  // when the call began, or if it continues such a write. Then only the caller's flags can exclude an append.
+  bool record_write_request(std::uint64_t offset, std::uint64_t length);
+  [[nodiscard]] bool is_kernel_size(std::uint64_t size) const {
+    return size == size_ || former_sizes_.contains(size);
+  }
+  Task<> wait_for_own_threads() { return former_sizes_.wait_until_idle(); }
   // True for an offset that the kernel has derived from kUnknownFileSize.
   [[nodiscard]] bool is_unknown_offset(std::uint64_t offset) {
     return offset >= kUnknownFileSize && (was_size_unknown_ || delay_watchdog());
@@ -68,8 +77,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // For SETATTR and O_TRUNC, whose size the kernel applies even if it has been raised meanwhile.
   void record_unconditional_reply(std::uint64_t size);
 
-  // No page of the range is filled while the result exists.
-  ActivityGuard block_fills(std::uint64_t offset, std::uint64_t length);
   // Answers a READ into the page cache.
   Task<Status> fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
                           std::size_t length);
@@ -116,6 +123,10 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<> lower_kernel_size();
   void record_attributes(const Attributes& attributes);
   void record_written_end(std::uint64_t end);
+  // For a change that the kernel does not make under the inode's lock.
+  void replace_size(std::uint64_t size);
+  // Counts a removal in the mount's PageRemovals while the result exists.
+  ActivityGuard start_removal();
 
   ActivityGuard start_activity(Activity::Type type, PageRange pages);
   [[nodiscard]] bool has_activity(Activity::Type type, const PageRanges& pages,
@@ -133,7 +144,9 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   InodeId inode_id_;
   std::shared_ptr<PageLease> lease_;
   KernelFile kernel_file_;
+  FormerSizes former_sizes_;
   std::size_t handle_count_ = 0;
+  std::size_t positional_write_handle_count_ = 0;
   std::size_t read_write_handle_count_ = 0;
   std::size_t append_handle_count_ = 0;
   std::size_t append_only_handle_count_ = 0;
@@ -142,6 +155,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content_;
   std::uint64_t size_;
   std::uint64_t written_end_ = 0;  // Of this mount's writes since fetch_size sent its request.
+  std::optional<std::uint64_t> continuation_offset_;  // The end of the last WRITE, if that may be an append.
   std::uint64_t truncation_count_ = 0;
   MonotonicTime size_correction_time_;
   MonotonicTime unconditional_reply_time_;

@@ -20,6 +20,17 @@ PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length = kMaxFile
   return get_pages(begin, (offset - begin + length + page_size - 1) / page_size * page_size);
 }
 
+// Writes `content` only if an append and a write at `offset` could both have that result. If another client
+// has meanwhile extended the file and left the range unwritten, an append takes effect before that change.
+Task<Status> write_unless_overtaken(OpenFile& file, std::uint64_t offset, Bytes content) {
+  const Status status = co_await file.append_if_size_equals(offset, content);
+  if (status.code() != ErrorCode::kBusy) co_return status;
+  SHOAL_CO_ASSIGN(const Bytes present, co_await file.read(offset, content.size() + 1));
+  if (present.size() <= content.size() || present.view().find_first_not_of('\0') < content.size())
+    co_return status;
+  co_return co_await file.write(offset, std::move(content));
+}
+
 }  // namespace
 
 CachedFile::ActivityGuard CachedFile::start_activity(Activity::Type type, PageRange pages) {
@@ -31,8 +42,13 @@ CachedFile::ActivityGuard CachedFile::start_activity(Activity::Type type, PageRa
           }};
 }
 
-CachedFile::ActivityGuard CachedFile::block_fills(std::uint64_t offset, std::uint64_t length) {
-  return start_activity(Activity::Type::kChange, get_kernel_pages(offset, length));
+CachedFile::ActivityGuard CachedFile::start_removal() {
+  if (!lease_->is_writable()) return nullptr;
+  ++kernel_.caller.get_page_removals().running_count;
+  return {this, [kernel = kernel_](void* /*pointer*/) {
+            --kernel.caller.get_page_removals().running_count;
+            kernel.caller.get_page_removals().last_end_time = kernel.loop.now();
+          }};
 }
 
 bool CachedFile::has_activity(Activity::Type type, const PageRanges& pages,
@@ -148,6 +164,7 @@ Task<> CachedFile::wait_for_writeback(PageRanges pages) {
 }
 
 Task<> CachedFile::remove_pages(PageRanges pages) {
+  const ActivityGuard removal = start_removal();
   co_await kernel_file_.remove_pages(pages);
   if (lease_->is_writable() && !kernel_.caller.waits_for_writeback()) co_await wait_for_writeback(pages);
 }
@@ -216,6 +233,8 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
   std::uint64_t offset = write.offset;
   if (write.is_append) {
     SHOAL_CO_ASSIGN(offset, co_await file.append(std::move(write.content)));
+  } else if (write.is_ambiguous) {
+    SHOAL_CO_TRY(co_await write_unless_overtaken(file, offset, std::move(write.content)));
   } else {
     SHOAL_CO_TRY(co_await file.write(offset, std::move(write.content)));
   }
@@ -236,6 +255,7 @@ Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, st
                                         AllocationMode mode) {
   const PageRange pages = get_kernel_pages(offset, length);
   const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
+  continuation_offset_.reset();
   if (mode.zeroes_range) co_await remove_changed_pages(pages);
   SHOAL_CO_TRY(co_await file.allocate_range(offset, length, mode));
   if (!mode.keeps_size) record_written_end(offset + length);

@@ -270,7 +270,7 @@ Task<Status> DirectoryMover::apply_plan(Plan plan) {
   running_plan_ = plan;
   has_reached_plan_end_ = false;
   const std::function<int()> look_up_path = [mount_point = kernel_.get_mount_point(), names] {
-    return open_names(mount_point, names) ? 0 : errno;
+    return open_names(mount_point, names) || errno == EXDEV ? 0 : errno;
   };
   int error_number = co_await kernel_.call(look_up_path);
   Backoff backoff(loop_, 200us, 5ms);

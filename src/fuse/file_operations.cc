@@ -2,15 +2,18 @@
 
 #include "client/file_status.h"
 #include "fuse/file_system.h"
+#include "fuse/read_buffer.h"
 #include "fuse/system_call.h"
 
 namespace shoal {
 namespace {
 
-// The reply has 32 bits for the number of copied bytes. This is the limit of read and write too.
-constexpr std::uint64_t kMaxCopyLength = 0x7ffff000;
-// The submitter of an asynchronous write may never go to sleep.
-constexpr Duration kAppendDetectionTimeout = 20ms;
+// The submitter of an asynchronous call may never go to sleep.
+constexpr Duration kCallDetectionTimeout = 20ms;
+constexpr Duration kReadDetectionTimeout = 200us;
+// The kernel pins the first page of a READ's buffer at most this long before it sends the request.
+constexpr Duration kMaxPinAge = 30s;
+constexpr int kMaxBufferCheckCount = 8;
 
 // For a READ or WRITE. The kernel names a lock owner only if it bypasses the page cache.
 bool is_direct_io(const fuse_file_info& info) { return info.lock_owner != 0; }
@@ -34,6 +37,27 @@ Task<Status> FileSystem::validate_cache(Request& request, NodeId node_id, std::u
   co_return co_await get_attributes(request, node_id);
 }
 
+bool FileSystem::has_removed_pages_since(MonotonicTime time) const {
+  const PageRemovals& removals = kernel_.get_page_removals();
+  return removals.running_count != 0 || removals.last_end_time >= time;
+}
+
+Task<Status> FileSystem::verify_read_buffer(pid_t thread_id, std::uint64_t offset, std::uint64_t length) {
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kReadDetectionTimeout);
+  if (!call) co_return {};
+  const std::function<int()> check_buffer = [read = DirectRead{thread_id, *call, offset, length},
+                                             device = kernel_.get_mount_point().device] {
+    return static_cast<int>(check_read_buffer(read, device));
+  };
+  for (int index = 0; index < kMaxBufferCheckCount; ++index) {
+    const MonotonicTime check_time = loop_.now();
+    const auto state = static_cast<BufferState>(co_await kernel_.call(check_buffer));
+    if (state == BufferState::kRemoved) co_return ErrorCode::kBusy;
+    if (state == BufferState::kUnaffected || !has_removed_pages_since(check_time)) break;
+  }
+  co_return {};
+}
+
 Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::uint64_t offset,
                                    std::size_t length) {
   request.enable_abandonment();
@@ -43,10 +67,13 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
     co_return map_missing_inode(
         co_await cache.fill_pages(request, *handle->file, handle->node_id, offset, length));
   }
+  const MonotonicTime start_time = loop_.now();
   // Such a kernel does not write back modified pages before a direct read.
   const PageRanges pages(get_pages(offset, length));
   if (!can_map_direct_io_ && cache.allows_writable_mapping()) co_await cache.remove_pages(pages);
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
+  if (has_removed_pages_since(start_time - kMaxPinAge))
+    SHOAL_CO_TRY(co_await verify_read_buffer(request.get_thread_id(), offset, content.size()));
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   co_return {};
 }
@@ -58,15 +85,23 @@ Task<Status> FileSystem::clear_privilege_bits(const Caller& caller, const OpenIn
   co_return {};
 }
 
-Task<bool> FileSystem::detect_append(const OpenDescription& handle, const KernelWrite& write) {
+Task<Status> FileSystem::identify_and_write(const Caller& caller, OpenDescription& handle,
+                                            KernelWrite write) {
   CachedFile& cache = *handle.inode->cache;
-  if (cache.is_unknown_offset(write.offset)) co_return true;
-  if (!cache.may_be_end_of_file(write.offset) ||
-      (handle.file->is_only_writer() && !handle.was_last_write_append))
-    co_return false;
-  const std::optional<SystemCall> call =
-      co_await find_system_call(loop_, write.thread_id, kAppendDetectionTimeout);
-  co_return call && call->is_appending_write();
+  write.is_append = cache.is_unknown_offset(write.offset);
+  // Under the write lease, the condition of an ambiguous write is cheaper than reading /proc.
+  if (!write.is_append && handle.file->is_only_writer() && !handle.was_last_write_append) {
+    const Status status = co_await write_content(caller, handle, write);
+    if (!write.is_ambiguous || status.code() != ErrorCode::kBusy) co_return status;
+  }
+  if (!write.is_append && (write.is_ambiguous || cache.may_be_end_of_file(write.offset))) {
+    const std::optional<SystemCall> call =
+        co_await find_system_call(loop_, write.thread_id, kCallDetectionTimeout);
+    write.is_append = call && call->is_appending_write();
+    write.is_ambiguous &= !call || !call->is_synchronous_write();
+  }
+  handle.was_last_write_append = write.is_append;
+  co_return co_await write_content(caller, handle, std::move(write));
 }
 
 Task<Status> FileSystem::write_content(const Caller& caller, OpenDescription& handle, KernelWrite write) {
@@ -93,51 +128,19 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
                     .content = std::move(content),
                     .is_append = (info.flags & O_APPEND) != 0,
                     .is_in_page_cache = !is_direct_io(info)};
-  if (!write.is_append) write.is_append = co_await detect_append(*handle, write);
-  const bool is_append = handle->was_last_write_append = write.is_append;
-  Task<Status> unordered = write_content(request.get_caller(), *handle, std::move(write));
+  write.is_ambiguous = !write.is_append && handle->inode->cache->record_write_request(offset, length);
+  const bool may_append =
+      write.is_append || write.is_ambiguous || handle->inode->cache->is_unknown_offset(offset);
+  Task<Status> unordered = write.is_append
+                               ? write_content(request.get_caller(), *handle, std::move(write))
+                               : identify_and_write(request.get_caller(), *handle, std::move(write));
   Task<Status> ordered =
-      is_append ? handle->inode->appends.run_append(std::move(unordered)) : std::move(unordered);
+      may_append ? handle->inode->appends.run_append(std::move(unordered)) : std::move(unordered);
   const Status status = map_missing_inode(co_await ordered);
   if (!status) handle->failed_writer_id = request.get_thread_id();
   SHOAL_CO_TRY(status);
   if ((info.flags & O_DSYNC) != 0) SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
   request.send_reply(fuse_reply_write, length);
-  co_return {};
-}
-
-Task<Result<std::size_t>> FileSystem::copy_chunk(const Caller& caller, FilePosition source,
-                                                 FilePosition destination, std::uint64_t max_length) {
-  const std::shared_ptr<OpenDescription> input = files_.get_handle(source.handle_id);
-  const std::shared_ptr<OpenDescription> output = files_.get_handle(destination.handle_id);
-  const auto length = std::min<std::uint64_t>(max_length, kChunkSize - destination.offset % kChunkSize);
-  SHOAL_CO_ASSIGN(const Bytes content, co_await read_content(*input, source.offset, length));
-  if (content.empty()) co_return 0;
-  const KernelWrite write{.node_id = output->node_id, .offset = destination.offset, .content = content};
-  SHOAL_CO_TRY(co_await write_content(caller, *output, write));
-  co_return content.size();
-}
-
-Task<Status> FileSystem::copy_range(Request& request, FilePosition source, FilePosition destination,
-                                    std::uint64_t length) {
-  length = std::min(length, kMaxCopyLength);
-  // After the reply, the kernel discards the first and last page whole, even if a mapping has modified them.
-  const std::shared_ptr<CachedFile> cache = files_.get_handle(destination.handle_id)->inode->cache;
-  const CachedFile::ActivityGuard blocked_fills = cache->block_fills(destination.offset, length);
-  std::uint64_t total_size = 0;
-  while (total_size < length) {
-    const Result<std::size_t> size = map_missing_inode(
-        co_await copy_chunk(request.get_caller(), source, destination, length - total_size));
-    if (!size && total_size == 0) co_return size.error();
-    if (!size || *size == 0) break;
-    source.offset += *size;
-    destination.offset += *size;
-    total_size += *size;
-    if (is_closing_ || request.is_interrupted()) break;
-  }
-  // The request shows neither O_SYNC nor the mount option sync.
-  SHOAL_CO_TRY(co_await sync_file(request, destination.handle_id));
-  request.send_reply(fuse_reply_write, total_size);
   co_return {};
 }
 

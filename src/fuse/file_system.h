@@ -37,11 +37,6 @@ struct FileSystemOptions {
   bool uses_page_cache = false;
 };
 
-struct FilePosition {
-  std::uint64_t handle_id = 0;
-  std::uint64_t offset = 0;
-};
-
 class FileSystem {
  public:
   FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
@@ -89,8 +84,6 @@ class FileSystem {
   Task<Status> write_file(Request& request, fuse_file_info info, std::uint64_t offset, Bytes content);
   // A WRITE of the pages that a shared mapping has modified.
   Task<Status> write_back(Request& request, std::uint64_t handle_id, std::uint64_t offset, Bytes content);
-  Task<Status> copy_range(Request& request, FilePosition source, FilePosition destination,
-                          std::uint64_t length);
   Task<Status> allocate_range(Request& request, std::uint64_t handle_id, int mode, std::uint64_t offset,
                               std::uint64_t length);
   Task<Status> seek_file(Request& request, std::uint64_t handle_id, std::uint64_t offset, SeekTarget target);
@@ -184,13 +177,13 @@ class FileSystem {
   Task<Result<fuse_file_info>> add_file_handle(Request& request, NodeId node_id, Attributes permissions,
                                                int flags);
   Task<Status> reply_open(Request& request, NodeId node_id, Attributes permissions, int flags);
+  [[nodiscard]] bool has_removed_pages_since(MonotonicTime time) const;
+  // Fails with kBusy if the content of a direct READ would be lost; see read_buffer.h.
+  Task<Status> verify_read_buffer(pid_t thread_id, std::uint64_t offset, std::uint64_t length);
   // The kernel does not pass RWF_APPEND on, and takes the offset from a size that may be outdated.
-  Task<bool> detect_append(const OpenDescription& handle, const KernelWrite& write);
+  Task<Status> identify_and_write(const Caller& caller, OpenDescription& handle, KernelWrite write);
   Task<Status> write_content(const Caller& caller, OpenDescription& handle, KernelWrite write);
   Task<Status> clear_privilege_bits(const Caller& caller, const OpenInode& inode);
-  // Stops at the end of the destination's chunk. Returns the number of copied bytes.
-  Task<Result<std::size_t>> copy_chunk(const Caller& caller, FilePosition source, FilePosition destination,
-                                       std::uint64_t max_length);
   Task<> close_file_handle(std::uint64_t handle_id);
 
   EventLoop& loop_;

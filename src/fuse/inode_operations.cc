@@ -130,7 +130,8 @@ Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, Attrib
       std::exchange(files_.get_handle(*handle_id)->failed_writer_id, std::nullopt) ==
           request.get_thread_id()) {
     const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 1s);
-    if (call && call->is_write()) co_return ErrorCode::kInterrupted;
+    CachedFile& cache = *files_.get_handle(*handle_id)->inode->cache;
+    if (call ? call->is_write() : cache.is_kernel_size(*changes.size)) co_return ErrorCode::kInterrupted;
   }
   if (is_empty(changes)) co_return co_await get_attributes(request, node_id);
   if (changes.size) truncations_.record_request(node_id, request.get_thread_id());

@@ -42,7 +42,8 @@ KernelCaller::KernelCaller(AsioEventLoop& loop)
     : loop_(loop), threads_(loop, "kernel-caller", kMaxThreadCount) {}
 
 Status KernelCaller::attach_device(int descriptor, std::filesystem::path mount_point) {
-  mount_point_ = std::move(mount_point);
+  mount_point_.device = get_file_id(AT_FDCWD, mount_point).first;
+  mount_point_.initial_path = std::move(mount_point);
   device_ = FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
   if (device_.get() < 0 || ::ioctl(device_.get(), FUSE_DEV_IOC_CLONE, &descriptor) != 0)
     return make_system_error(errno, "cloning /dev/fuse");

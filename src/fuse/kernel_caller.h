@@ -16,11 +16,18 @@
 #include <vector>
 
 #include "common/result.h"
+#include "fuse/mount_point.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/future.h"
 #include "runtime/worker_pool.h"
 
 namespace shoal {
+
+// The mount's removals of pages that a shared writable mapping may have; see read_buffer.h.
+struct PageRemovals {
+  std::size_t running_count = 0;
+  std::optional<MonotonicTime> last_end_time;
+};
 
 class KernelCaller {
  public:
@@ -37,7 +44,8 @@ class KernelCaller {
   // Older kernels write back a copy of a page, and its invalidation does not wait for that.
   [[nodiscard]] bool waits_for_writeback() const { return protocol_minor_ >= 45; }
   [[nodiscard]] int get_device() const { return device_.get(); }
-  [[nodiscard]] const std::filesystem::path& get_mount_point() const { return mount_point_; }
+  [[nodiscard]] const MountPoint& get_mount_point() const { return mount_point_; }
+  PageRemovals& get_page_removals() { return page_removals_; }
   [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }
   [[nodiscard]] static bool is_own_thread(pid_t thread_id);
 
@@ -66,7 +74,8 @@ class KernelCaller {
  private:
   AsioEventLoop& loop_;
   FileDescriptor device_;
-  std::filesystem::path mount_point_;
+  MountPoint mount_point_;
+  PageRemovals page_removals_;
   std::size_t running_count_ = 0;
   unsigned protocol_minor_ = 0;
   bool is_detached_ = false;

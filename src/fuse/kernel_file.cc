@@ -18,7 +18,7 @@ constexpr Duration kWatchdogTimeout = 5s;
 constexpr Duration kLookupTimeout = 1s;
 
 // Blocks. Returns EAGAIN if the kernel's size still exceeds `size` after a LOOKUP and a GETATTR.
-int refresh_size(const std::filesystem::path& mount_point, NodeId node_id, std::uint64_t size) {
+int refresh_size(const MountPoint& mount_point, NodeId node_id, std::uint64_t size) {
   const FileDescriptor node = open_names(mount_point, {make_private_name(node_id)});
   struct statx status = {};
   for (const int sync_flag : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
@@ -39,6 +39,13 @@ void KernelFile::add_handle(NodeId node_id) {
 
 void KernelFile::remove_handle(NodeId node_id) {
   if (--nodes_.at(node_id).handle_count == 0) nodes_.erase(node_id);
+}
+
+std::vector<NodeId> KernelFile::list_node_ids() const {
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(nodes_.size());
+  for (const auto& [node_id, node] : nodes_) node_ids.push_back(node_id);
+  return node_ids;
 }
 
 Task<> KernelFile::remove_pages(PageRanges pages, NodeId excluded_node_id) {

@@ -24,6 +24,7 @@ class KernelFile {
   void add_handle(NodeId node_id);
   void remove_handle(NodeId node_id);
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
+  [[nodiscard]] std::vector<NodeId> list_node_ids() const;
   // Requires a handle of the node.
   [[nodiscard]] std::shared_ptr<NodePages> get_pages(NodeId node_id) const {
     return nodes_.at(node_id).pages;

@@ -66,7 +66,14 @@ Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation l
   } else if (const std::optional<NodeId> file_id = parse_private_name(location.name);
              file_id && !attributes) {
     node_id = *file_id;
-    SHOAL_CO_ASSIGN(attributes, co_await client_.get_attributes(nodes_.get_inode_id(node_id)));
+    const NodeState* node = nodes_.find_state(node_id);
+    if (node != nullptr && files_.find_cache(node->inode_id)) {
+      // The kernel will discard them.
+      const auto [mode, uid, gid] = node->sent_permissions;
+      attributes = {.inode_id = node->inode_id, .mode = mode, .uid = uid, .gid = gid};
+    } else {
+      SHOAL_CO_ASSIGN(attributes, co_await client_.get_attributes(nodes_.get_inode_id(node_id)));
+    }
   }
   if (!attributes || nodes_.find_state(node_id) == nullptr) co_return ErrorCode::kNotFound;
   nodes_.count_lookup(node_id);

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/openat2.h>
+#include <sys/mount.h>
+#include <sys/syscall.h>
 
 #include <charconv>
 
@@ -16,11 +19,20 @@ std::optional<NodeId> parse_private_name(std::string_view name) {
   return node_id;
 }
 
-FileDescriptor open_names(const std::filesystem::path& mount_point, const std::vector<std::string>& names) {
-  constexpr int kFlags = O_PATH | O_NOFOLLOW | O_CLOEXEC;
-  FileDescriptor descriptor(::open(mount_point.c_str(), kFlags));
+FileDescriptor open_name(const FileDescriptor& directory, const std::string& name) {
+  const open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC, .resolve = RESOLVE_NO_XDEV};
+  return FileDescriptor(
+      static_cast<int>(::syscall(SYS_openat2, directory.get(), name.c_str(), &how, sizeof(how))));
+}
+
+FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::string>& names) {
+  FileDescriptor descriptor = open_mount_root(mount_point);
+  if (!descriptor) return descriptor;
+  if (const int copy = ::open_tree(descriptor.get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC);
+      copy >= 0)
+    descriptor = FileDescriptor(copy);
   for (const std::string& name : names) {
-    if (descriptor) descriptor = FileDescriptor(::openat(descriptor.get(), name.c_str(), kFlags));
+    if (descriptor) descriptor = open_name(descriptor, name);
   }
   return descriptor;
 }

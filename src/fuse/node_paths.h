@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "fuse/mount_point.h"
 #include "fuse/node_table.h"
 #include "runtime/file_descriptor.h"
 
@@ -16,7 +17,11 @@ namespace shoal {
 std::string make_private_name(NodeId node_id);
 std::optional<NodeId> parse_private_name(std::string_view name);
 
-// Blocks. Opens `names` below `mount_point` with O_PATH, whatever their total length. Sets errno on failure.
-FileDescriptor open_names(const std::filesystem::path& mount_point, const std::vector<std::string>& names);
+// These block, open with O_PATH, never leave this mount, and set errno on failure.
+// They fail with EXDEV after looking up a name that another mount covers.
+FileDescriptor open_name(const FileDescriptor& directory, const std::string& name);
+// Opens `names` below the root, whatever their total length. A process that may mount uses a detached copy of
+// the mount, in which no name is covered and which does not make umount fail with EBUSY.
+FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::string>& names);
 
 }  // namespace shoal

@@ -104,14 +104,6 @@ void add_file_operations(fuse_lowlevel_ops& table) {
     if (info->writepage) return dispatch(request, &FileSystem::write_back, info->fh, offset, buffer);
     dispatch(request, &FileSystem::write_file, *info, offset, buffer);
   };
-  table.copy_file_range = [](fuse_req_t request, fuse_ino_t /*source_node_id*/, off_t source_offset,
-                             fuse_file_info* source, fuse_ino_t /*destination_node_id*/,
-                             off_t destination_offset, fuse_file_info* destination, std::size_t length,
-                             int /*flags*/) {
-    dispatch(request, &FileSystem::copy_range,
-             FilePosition{source->fh, static_cast<std::uint64_t>(source_offset)},
-             FilePosition{destination->fh, static_cast<std::uint64_t>(destination_offset)}, length);
-  };
   table.fallocate = [](fuse_req_t request, fuse_ino_t /*node_id*/, int mode, off_t offset, off_t length,
                        fuse_file_info* info) {
     dispatch(request, &FileSystem::allocate_range, info->fh, mode, offset, length);

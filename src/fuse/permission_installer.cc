@@ -38,7 +38,7 @@ bool is_reported_as(PermissionBits sent, PermissionBits reported) {
 }
 
 // Blocks. Causes a GETATTR, and then reads the kernel's inode into `status`. Returns an errno or 0.
-int refresh_inode(const std::filesystem::path& mount_point, const std::vector<std::string>& names,
+int refresh_inode(const MountPoint& mount_point, const std::vector<std::string>& names,
                   struct statx& status) {
   const FileDescriptor node = open_names(mount_point, names);
   if (!node) return errno;

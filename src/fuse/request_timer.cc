@@ -9,18 +9,17 @@ namespace {
 
 const absl::flat_hash_map<std::uint32_t, std::string_view>& get_operation_names() {
   static const absl::flat_hash_map<std::uint32_t, std::string_view> names{
-      {FUSE_LOOKUP, "lookup"},       {FUSE_GETATTR, "getattr"},       {FUSE_SETATTR, "setattr"},
-      {FUSE_READLINK, "readlink"},   {FUSE_SYMLINK, "symlink"},       {FUSE_MKNOD, "mknod"},
-      {FUSE_MKDIR, "mkdir"},         {FUSE_UNLINK, "unlink"},         {FUSE_RMDIR, "rmdir"},
-      {FUSE_RENAME, "rename"},       {FUSE_RENAME2, "rename2"},       {FUSE_LINK, "link"},
-      {FUSE_OPEN, "open"},           {FUSE_CREATE, "create"},         {FUSE_READ, "read"},
-      {FUSE_WRITE, "write"},         {FUSE_FSYNC, "fsync"},           {FUSE_FLUSH, "flush"},
-      {FUSE_RELEASE, "release"},     {FUSE_FALLOCATE, "fallocate"},   {FUSE_LSEEK, "lseek"},
-      {FUSE_STATFS, "statfs"},       {FUSE_ACCESS, "access"},         {FUSE_OPENDIR, "opendir"},
-      {FUSE_READDIR, "readdir"},     {FUSE_RELEASEDIR, "releasedir"}, {FUSE_GETLK, "getlk"},
-      {FUSE_SETLK, "setlk"},         {FUSE_SETLKW, "setlkw"},         {FUSE_GETXATTR, "getxattr"},
-      {FUSE_SETXATTR, "setxattr"},   {FUSE_LISTXATTR, "listxattr"},   {FUSE_REMOVEXATTR, "removexattr"},
-      {FUSE_COPY_FILE_RANGE, "copy"}};
+      {FUSE_LOOKUP, "lookup"},     {FUSE_GETATTR, "getattr"},       {FUSE_SETATTR, "setattr"},
+      {FUSE_READLINK, "readlink"}, {FUSE_SYMLINK, "symlink"},       {FUSE_MKNOD, "mknod"},
+      {FUSE_MKDIR, "mkdir"},       {FUSE_UNLINK, "unlink"},         {FUSE_RMDIR, "rmdir"},
+      {FUSE_RENAME, "rename"},     {FUSE_RENAME2, "rename2"},       {FUSE_LINK, "link"},
+      {FUSE_OPEN, "open"},         {FUSE_CREATE, "create"},         {FUSE_READ, "read"},
+      {FUSE_WRITE, "write"},       {FUSE_FSYNC, "fsync"},           {FUSE_FLUSH, "flush"},
+      {FUSE_RELEASE, "release"},   {FUSE_FALLOCATE, "fallocate"},   {FUSE_LSEEK, "lseek"},
+      {FUSE_STATFS, "statfs"},     {FUSE_ACCESS, "access"},         {FUSE_OPENDIR, "opendir"},
+      {FUSE_READDIR, "readdir"},   {FUSE_RELEASEDIR, "releasedir"}, {FUSE_GETLK, "getlk"},
+      {FUSE_SETLK, "setlk"},       {FUSE_SETLKW, "setlkw"},         {FUSE_GETXATTR, "getxattr"},
+      {FUSE_SETXATTR, "setxattr"}, {FUSE_LISTXATTR, "listxattr"},   {FUSE_REMOVEXATTR, "removexattr"}};
   return names;
 }
 

@@ -15,11 +15,16 @@ bool SystemCall::is_appending_write() const {
   return !is_io_uring_worker && number == SYS_pwritev2 && (arguments.back() & RWF_APPEND) != 0;
 }
 
+bool SystemCall::is_synchronous_write() const {
+  constexpr auto kNumbers =
+      std::to_array<long>({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_splice,
+                           SYS_sendfile, SYS_copy_file_range});
+  return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
+}
+
 bool SystemCall::is_write() const {
-  constexpr std::array<long, 10> kNumbers{SYS_write,     SYS_writev,        SYS_pwrite64, SYS_pwritev,
-                                          SYS_pwritev2,  SYS_splice,        SYS_sendfile, SYS_copy_file_range,
-                                          SYS_io_submit, SYS_io_uring_enter};
-  return is_io_uring_worker || std::ranges::find(kNumbers, number) != kNumbers.end();
+  return is_io_uring_worker || number == SYS_io_submit || number == SYS_io_uring_enter ||
+         is_synchronous_write();
 }
 
 bool SystemCall::only_checks_permissions() const {

@@ -20,6 +20,8 @@ struct SystemCall {
 
   // True for pwritev2 with RWF_APPEND.
   [[nodiscard]] bool is_appending_write() const;
+  // True for the calls that write, and whose arguments show whether they append.
+  [[nodiscard]] bool is_synchronous_write() const;
   // True for the calls that write, or submit writes.
   [[nodiscard]] bool is_write() const;
   // True for the frequent calls that resolve paths and return no attributes.

@@ -73,9 +73,12 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
         delay = std::min(delay, expiry_time - now);
       } else if (removals[index].first != expiry_time) {
         tasks.spawn(handle_expiry(index, expiry_time));
+        delay = kMinCheckPeriod;
       } else if (removals[index].second == expiry_time) {
         // Before the removal, the greater size would expose the padding of the last page.
         tasks.spawn(raise_size_if_due(loop, kernel, memory.entries[index]));
+        const MonotonicTime raise_time = memory.entries[index].earliest_raise_time;
+        if (now < raise_time) delay = std::min(delay, raise_time - now);
       }
     }
     co_await sleep_for(loop, std::max(delay, kMinCheckPeriod));

@@ -10,6 +10,10 @@ namespace shoal {
 // A watch is valid this long after its request was sent. The short term needs no log entry, so every new
 // leader or owner waits it out before it acknowledges a change to an existing file.
 constexpr Duration kShortWatchTerm = 250ms;
+// After its watch has expired, a mount's kernel keeps a size until it is this old; see fuse/watchdog.h.
+constexpr Duration kMinSizeLifetime = 700ms;
+// How long a short watch of a previous leader can be relied on. It includes the watchdog's check period.
+constexpr Duration kInheritedShortWatchTerm = kMinSizeLifetime + 100ms;
 constexpr Duration kLongWatchTerm = 2400ms;
 // An inode lists this many long watches. Beyond that, a new leader waits out the long term.
 constexpr int kMaxListedWatcherCount = 8;

@@ -87,7 +87,7 @@ void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId
 
 bool FileWatchManager::may_have_inherited_short_watches() const {
   return !takeovers_.empty() &&
-         context_.loop.now() < takeovers_.front().time + add_clock_error(kShortWatchTerm);
+         context_.loop.now() < takeovers_.front().time + add_clock_error(kInheritedShortWatchTerm);
 }
 
 void FileWatchManager::prepare_mutation(pb::SetRequest& request) {
@@ -143,9 +143,9 @@ FileWatchManager::ExpiryTimes FileWatchManager::find_watches(InodeId inode_id, s
       watchers[watcher_id] = std::max(watchers[watcher_id], expiry_time);
   };
   if (const auto created = created_ids_.find(inode_id); created == created_ids_.end()) {
-    add_inherited_watch(0, kShortWatchTerm);
+    add_inherited_watch(0, kInheritedShortWatchTerm);
   } else if (created->second != 0) {
-    add_inherited_watch(created->second, kShortWatchTerm);
+    add_inherited_watch(created->second, kInheritedShortWatchTerm);
   }
   if (const Result<pb::Inode> inode = get_inode(context_.state, inode_id)) {
     if (inode->attributes().has_unlisted_watchers()) add_inherited_watch(0, kLongWatchTerm);

@@ -1,0 +1,139 @@
+// Calls whose data the kernel could lose without telling the mount. Each must be right or fail.
+#include <linux/capability.h>
+#include <sys/prctl.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <atomic>
+#include <barrier>
+
+#include "mount/page_cache_test.h"
+
+namespace shoal::mount_test {
+namespace {
+
+using enum AsyncInterface;
+// Returns the number of written bytes, or a negated errno.
+using Appender = std::function<long(const FileDescriptor&, std::string)>;
+
+Appender make_appender(AsyncInterface interface) {
+  return [interface](const FileDescriptor& file, std::string content) {
+    return try_write_asynchronously(interface, file, 0, std::move(content), RWF_APPEND);
+  };
+}
+
+long append_synchronously(const FileDescriptor& file, std::string content) {
+  const iovec part{content.data(), content.size()};
+  const long size = ::pwritev2(file.get(), &part, 1, 0, RWF_APPEND);
+  return size < 0 ? -errno : size;
+}
+
+void verify_concurrent_appends(const std::array<path, 2>& file_paths, int flags,
+                               const Appender& append_record, std::size_t record_size,
+                               std::size_t record_count) {
+  write_file(file_paths[0], "");
+  const std::size_t expected_count = record_size * record_count;
+  const auto append_records = [&](std::size_t index) {
+    const FileDescriptor file = open_file(file_paths[index], flags);
+    for (std::size_t byte_count = 0; byte_count < expected_count;) {
+      const long result =
+          append_record(file, std::string(std::min(record_size, expected_count - byte_count), "ab"[index]));
+      ASSERT_TRUE(result > 0 || result == -EBUSY) << result;
+      byte_count += std::max(result, 0L);
+    }
+  };
+  {
+    const std::jthread other_thread(append_records, 1);
+    append_records(0);
+  }
+  const std::string content = read_file(file_paths[0]);
+  EXPECT_EQ(content.size(), 2 * expected_count);
+  for (const char letter : {'a', 'b'}) EXPECT_EQ(std::ranges::count(content, letter), expected_count);
+}
+
+TEST_P(PageCacheTest, AsynchronousWritesWithAnAppendFlagOverwriteNothing) {
+  const std::array file_paths{get_file_path(0), get_file_path(1)};
+  for (const AsyncInterface interface : {kAio, kIoUring}) {
+    for (const int flags : {O_WRONLY, O_RDWR, O_WRONLY | O_DIRECT}) {
+      SCOPED_TRACE(flags);
+      verify_concurrent_appends(file_paths, flags, make_appender(interface), 16,
+                                interface == kAio ? 20 : 100);
+    }
+  }
+  verify_concurrent_appends(file_paths, O_WRONLY, make_appender(kIoUring), 100'000, 30);
+}
+
+TEST_P(PageCacheTest, AnAppendFlagOverwritesNothingOnMountsThatMayNotTraceTheCaller) {
+  if (::geteuid() != 0) GTEST_SKIP() << "dropping a capability needs root";
+  std::array<path, 2> file_paths;
+  std::jthread([&] {
+    ASSERT_EQ(get_errno(::prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE)), 0);
+    for (path& file_path : file_paths)
+      file_path = add_mount({"-o", GetParam() ? "page_cache" : "defaults"}) / "file";
+  }).join();
+  verify_concurrent_appends(file_paths, O_RDWR, append_synchronously, 16, 100);
+  verify_concurrent_appends(file_paths, O_WRONLY | O_DIRECT, make_appender(kIoUring), 16, 100);
+}
+
+TEST_P(PageCacheTest, AnAsynchronousWriteOverwritesAnAppendThatHasReturned) {
+  const FileDescriptor file = open_file(get_file_path(0), O_CREAT | O_WRONLY);
+  const FileDescriptor other = open_file(get_file_path(1), O_WRONLY | O_APPEND);
+  for (off_t offset = 0; offset < 100; ++offset) {
+    write_at(other, 0, "a");
+    write_asynchronously(kIoUring, file, offset, "b");
+  }
+  EXPECT_EQ(read_file(get_file_path(1)), std::string(100, 'b'));
+}
+
+TEST_P(PageCacheTest, AsynchronousWritersOfDisjointRangesAllSucceed) {
+  constexpr std::size_t kRecordSize = 10'001;
+  const std::string content = generate_content(200 * kRecordSize, 1);
+  write_file(get_file_path(0), "");
+  std::barrier round_start(2);
+  run_threads(2, [&](std::size_t index) {
+    const FileDescriptor file = open_file(get_file_path(index), O_WRONLY);
+    for (std::size_t offset = index * kRecordSize; offset < content.size(); offset += 2 * kRecordSize) {
+      round_start.arrive_and_wait();
+      write_asynchronously(kIoUring, file, static_cast<off_t>(offset), content.substr(offset, kRecordSize));
+    }
+  });
+  EXPECT_TRUE(read_file(get_file_path(0)) == content);
+}
+
+TEST_P(PageCacheTest, StoresBesideTheDestinationOfACopyAreKept) {
+  write_file(first_ / "source", "content");
+  write_file(get_file_path(0), std::string(kPageSize, '\0'));
+  const FileDescriptor source = open_file(first_ / "source", O_RDONLY);
+  const FileDescriptor file = open_file(get_file_path(0), O_RDWR);
+  const Mapping mapping(file, kPageSize);
+  const std::atomic_ref counter(*reinterpret_cast<std::uint64_t*>(mapping.get_data()));
+  const std::jthread incrementer([&](const std::stop_token& token) {
+    for (std::uint64_t expected = 0; !token.stop_requested(); ++expected) ASSERT_EQ(counter++, expected);
+  });
+  for (int count = 0; count < 200; ++count) ASSERT_EQ(copy_range(source, 0, file, 100, 7), 7);
+  EXPECT_EQ(mapping.load_bytes(100, 7), "content");
+}
+
+// The source's lease holder is stopped, so the read waits while its destination page moves to another mount.
+TEST_P(PageCacheTest, ADirectReadFailsIfItsMappedBufferIsRemoved) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the mount needs permission to trace the caller";
+  const path third = add_mount();
+  write_file(get_file_path(0), "-------");
+  write_file(third / "source", "content");
+  const Mapping buffer(open_file(get_file_path(0), O_RDWR), kPageSize);
+  const FileDescriptor source = open_file(first_ / "source", O_RDONLY | O_DIRECT);
+  const Mapping source_mapping(open_file(third / "source", O_RDWR), kPageSize);
+  source_mapping.store_bytes(0, "C");
+  buffer.store_bytes(0, "+");
+  ASSERT_EQ(::kill(get_mount_process(third), SIGSTOP), 0);
+  std::jthread reader([&] { EXPECT_EQ(get_errno(::read(source.get(), buffer.get_data(), 7)), EBUSY); });
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(read_file(get_file_path(1)), "+------");
+  ASSERT_EQ(::kill(get_mount_process(third), SIGCONT), 0);
+  reader.join();
+  EXPECT_EQ(::read(source.get(), buffer.get_data(), 7), 7);
+  EXPECT_EQ(read_file(get_file_path(1)), "Content");
+}
+
+}  // namespace
+}  // namespace shoal::mount_test
