@@ -47,7 +47,7 @@ void CachedFile::remove_handle(NodeId node_id, int flags) {
   append_handle_count_ -= is_append(flags) ? 1 : 0;
   append_only_handle_count_ -= is_append_only(flags) ? 1 : 0;
   kernel_file_.remove_handle(node_id);
-  delay_watchdog();
+  if (is_append(flags)) delay_watchdog();
   if (is_read_write(flags) && --read_write_handle_count_ == 0) lease_->request_end();
   if (--handle_count_ == 0) client_.get_watches().stop_watch(inode_id_);
 }

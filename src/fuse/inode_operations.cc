@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include "client/file_status.h"
 #include "fuse/file_system.h"
 #include "fuse/system_call.h"
@@ -76,6 +78,29 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   }
 }
 
+Task<Status> FileSystem::open_before_truncation(const Request& request, NodeId node_id,
+                                                Attributes attributes) {
+  if (!S_ISREG(attributes.mode) || (truncation_handle_count_ == 0 && files_.find_cache(attributes.inode_id)))
+    co_return {};
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 0s);
+  if (!call || !call->is_truncate()) co_return {};
+  const std::uint64_t handle_id = files_.add_handle(node_id, attributes, O_RDONLY);
+  ++truncation_handle_count_;
+  const std::shared_ptr<CachedFile> cache = files_.find_cache(attributes.inode_id);
+  const Status status = co_await cache->prepare_open(O_RDONLY, /*uses_page_cache=*/false);
+  tasks_.spawn(close_after_truncation(handle_id));
+  co_return map_missing_inode(status);
+}
+
+// No SETATTR follows if the permission check fails.
+Task<> FileSystem::close_after_truncation(std::uint64_t handle_id) {
+  co_await sleep_for(loop_, 2 * TruncationTracker::kResumeTimeout);
+  co_await truncations_.wait_for_truncation(files_.get_handle(handle_id)->node_id, /*thread_id=*/0);
+  files_.remove_handle(handle_id);
+  --truncation_handle_count_;
+  operation_finished_.notify_all();
+}
+
 // Sent for stat and before every permission check, and the request does not tell which.
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
 Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
@@ -102,6 +127,7 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
         co_await permissions_.wait_for_installation(node_id, PermissionInstaller::kTimeout);
     if (!is_installed) co_return ErrorCode::kStaleHandle;
   }
+  SHOAL_CO_TRY(co_await open_before_truncation(request, node_id, *attributes));
   files_.update_permissions(*attributes);
   reply_attributes(request, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
   co_return {};

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <barrier>
+#include <csignal>
 
 #include "mount/page_cache_test.h"
 
@@ -133,6 +134,27 @@ TEST_P(PageCacheTest, ADirectReadFailsIfItsMappedBufferIsRemoved) {
   reader.join();
   EXPECT_EQ(::read(source.get(), buffer.get_data(), 7), 7);
   EXPECT_EQ(read_file(get_file_path(1)), "Content");
+}
+
+// These truncations fail, so the size only rises.
+TEST_F(MountTest, StatShowsAnotherMountsAppendsDuringTruncationsByPath) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the mount needs permission to trace the caller";
+  const FileDescriptor other = open_file(second_ / "file", O_CREAT | O_WRONLY | O_APPEND);
+  std::atomic<off_t> size = 0;
+  std::array<std::jthread, 4> threads;
+  threads[0] = std::jthread([&](const std::stop_token& token) {
+    while (!token.stop_requested())
+      ASSERT_EQ(get_errno(::truncate((first_ / "file").c_str(), off_t{1} << 51)), EFBIG);
+  });
+  for (std::jthread& thread : std::span(threads).subspan(1)) {
+    thread = std::jthread([&](const std::stop_token& token) {
+      while (!token.stop_requested()) {
+        const off_t min_size = size;
+        ASSERT_GE(get_status(first_ / "file").st_size, min_size);
+      }
+    });
+  }
+  for (; size < 1000; ++size) write_at(other, 0, "x");
 }
 
 }  // namespace

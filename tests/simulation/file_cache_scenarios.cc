@@ -1,5 +1,6 @@
 // Watches and page leases, with a model of a kernel's cache.
 #include "client/page_lease.h"
+#include "layout/file_cache_rules.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/test_bed.h"
@@ -41,7 +42,9 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
   }
   Task<> wait_until_applied() override { co_return; }
   void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
-  void extend_watch(MonotonicTime expiry_time) override { expiry_time_ = expiry_time; }
+  void extend_watch(MonotonicTime expiry_time) override {
+    expiry_time_ = std::max(expiry_time, loop_.now() + kMinSizeLifetime);
+  }
 
   Task<> remove_pages(PageRanges pages) override {
     std::map<std::uint64_t, std::string> removed;
@@ -250,8 +253,46 @@ void run_cut_off_mapper(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// Of the appends that expect one size, exactly one succeeds.
+void run_conditional_appends(Simulation& simulation) {
+  constexpr std::size_t kRecordCount = 12;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const std::size_t record_size = simulation.get_seed() / 4 % 2 == 0 ? 16 : kChunkSize / 7;
+  std::array<std::string, kRecordCount> successful_writers;
+  std::size_t finished_count = 0;
+  const auto append_records = [&](Client& client, char letter) -> Task<> {
+    const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
+    for (std::size_t index = 0; index < kRecordCount; ++index) {
+      const Status status =
+          co_await file->append_if_size_equals(index * record_size, Bytes(std::string(record_size, letter)));
+      if (status) {
+        successful_writers[index] += letter;
+      } else {
+        expect_code(status, ErrorCode::kBusy, "append");
+      }
+    }
+    expect_value(co_await file->sync(), "sync");
+    ++finished_count;
+  };
+  const std::array connections{test_bed.connect_client("a"), test_bed.connect_client("b"),
+                               test_bed.connect_client("c")};
+  for (char letter = 'a'; const ClientConnection& connection : connections)
+    connection.machine.get_process().spawn(append_records(connection.client, letter++));
+  move_file_authority(test_bed, inode_id);
+  expect_true(simulation.run_until([&] { return finished_count == 3; }, 5min), "the appends did not finish");
+  for (std::size_t index = 0; index < kRecordCount; ++index) {
+    const std::string& writers = successful_writers[index];
+    expect_true(writers.size() == 1 && read_content(test_bed, inode_id, index * record_size, record_size) ==
+                                           std::string(record_size, writers[0]),
+                "record {} does not match its successful writers '{}'", index, writers);
+  }
+  test_bed.verify_convergence();
+}
+
 const DirectedScenarios kScenarios{{"cut-off-watcher", run_cut_off_watcher},
                                    {"handover-during-publish", run_handover_during_publish},
+                                   {"conditional-appends", run_conditional_appends},
                                    {"contended-pages", run_contended_pages},
                                    {"cut-off-mapper", run_cut_off_mapper}};
 
