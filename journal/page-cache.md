@@ -100,15 +100,9 @@ which makes the kernel ask at the old end. It leaves the size alone beside an `O
 A thread that waits for a page lock cannot be killed, and keeps `/dev/fuse` open. Such threads hold only a clone of the device, and
 the watchdog fails the unread requests. It also removes the pages, or `sendfile` would go on succeeding. It costs 6 MB for each mount.
 
-## What no daemon can do
+## What the kernel decides alone
 
-| Case | Evidence and attempts |
-|---|---|
-| `syncfs` | `fuse_sync_fs` returns unless `fc->sync_fs` is set, which 6.1 does only for virtiofs. Linux 7.3 has protocol 7.46, and `FUSE_HAS_SYNCFS` comes with 7.47. With the mount stopped, `syncfs` returned in 0.2 ms even with a dirty page, so a sentinel page cannot delay it. Only giving up write buffering would be right: writes of 4 KiB then reach 1.4 to 2.2 MB/s, against 120 to 134 |
-| The position after concurrent appends | `generic_write_checks` takes it from the size before the request. The reply has only a length, and cannot restart the call |
-| Concurrent `RWF_APPEND` through AIO or `io_uring` | `fuse_write_flags` omits the flag, so the request equals a positional write. `/proc` shows the flag only for `pwritev2`. Failing every asynchronous write at an outdated size would break parallel writers of one file. Reading the caller's memory for its request blocks was not tried |
-| A direct read into a mapping | The destination is pinned, not locked. An invalidation removes the page, and the data goes to the orphan |
-| A store beside `copy_file_range` | The kernel discards the partial pages after the reply, as its own comment says. The mount blocks their fills until the reply |
+[kernel-limits.md](kernel-limits.md) has each case, with its attempts.
 
 After a failed extending `O_DIRECT` or asynchronous write, `fuse_direct_IO` truncates the file to the kernel's size. That could remove
 another mount's append, so the mount recognizes the call in `/proc` and refuses it.

@@ -1,0 +1,70 @@
+# The cases that the kernel decides without the mount
+
+## Problem
+
+After the mount's redesign, `docs/posix.md` still listed cases that lost data or gave a wrong result. Each should be right or fail.
+The functions named here are those of Debian's Linux 6.1.197 or 6.12. Runs are on Linux 7.3, whose source was not available.
+Timings are from one 32-core machine at a load average of 60 to 90, with both versions running at once.
+
+## `RWF_APPEND` that the mount cannot see
+
+`generic_write_checks_count` takes the offset from the kernel's size, and `fuse_write_flags` omits the flag. Two mounts kept 110 of 200 records.
+
+| Option | Result |
+|---|---|
+| Read the request from the caller's memory | Rejected on paper. An `io_uring` entry may be reused by then, and it needs permission to trace |
+| Fail every such write if the size has changed | Rejected on paper. Writers of disjoint ranges would fail |
+| Treat a size as possible for 50 ms after it was replaced | Rejected on paper. An overwrite of an append that had returned would fail |
+| An append with an expected size, and a barrier (chosen) | No record is lost. Disjoint writers and later overwrites succeed |
+
+If the size differs, the write goes on only if the file extends beyond its range and has zeros there. An append can then be ordered before the
+other change. Zeros that a client wrote look like a hole, because the block map is not exact to the byte.
+
+A replaced size stays possible until a thread of the mount has acquired the inode's lock, under which the kernel takes the offset. It sets a
+default ACL, which `set_posix_acl` refuses for a regular file, under that lock and with no request. Beside another mount's `O_RDWR` descriptor, the
+median append went from 4.6, 4.0 and 4.0 ms to 8.6, 7.5 and 6.8 ms. Read-only and `O_APPEND` descriptors need no barrier.
+
+## `copy_file_range`
+
+`__fuse_copy_file_range` discards the destination's pages after the reply, with their stores. Refusing the request only beside an `O_RDWR`
+descriptor would leave a race with a later `open`. The mount no longer implements it, and the kernel copies by `splice`.
+`cp` of 128 MiB took 1.29, 1.01 and 1.01 s before, and 1.33, 0.95 and 1.00 s after. That load can hide a cost: [mount.md](mount.md) measured 1.2 to 1.8 times.
+
+## The old size during a change of leader
+
+The watchdog leaves a size alone for 0.7 s after a reply, but a new leader waited only 0.3 s. A shorter delay would let a throttled `stat`
+report the watchdog's size. The leader now waits 0.96 s. A message that arrives late still restarts the watchdog's delay.
+
+## `stat` during `truncate`
+
+The mount finds `truncate` in `/proc` at its permission check, and opens the file until the call has ended. That costs one read of `/proc` for
+each GETATTR of a closed file. Beside failing truncations and another mount's appends, 2 of about 60,000 sizes were old before, and none of 34,904 after.
+Those counts are too small to prove the fix. Raising a closed file's size before every reply was rejected on paper: a late raise would undo a truncation.
+
+## Calls through the mount point
+
+The mount's threads opened the mount point by its path. When another mount covered it, the retraction of a failed create unlinked that file
+system's file. They now check the device, search `mountinfo` if it differs, and never cross a mount. With `CAP_SYS_ADMIN` they walk a detached
+copy from `open_tree`, which `umount` does not count. The barrier above does not, to spare each append a change of the mount table. `close` waits for it.
+
+## What no daemon can make right or fail
+
+| Case | Evidence and attempts |
+|---|---|
+| The position after overlapping appends | `fuse_direct_io` adds the reply's length to the offset that it had. Failing the append would break every shared log |
+| A direct read into a mapping | `fuse_get_user_pages` pins the page, and `invalidate_complete_folio2` ignores pins. A read from another file system sends this mount no request. For its own READs, the mount checks the buffer in the caller's `pagemap` before it replies, if it has removed a writable page in the last 30 s. It does not decode vectors or asynchronous requests |
+| Locks on a directory | `fuse_dir_operations` has neither `flock` nor `lock`, so the `flock` system call and `vfs_lock_file` lock locally |
+| `/proc/locks` | `fuse_file_flock` records a lock only if the daemon implements none |
+| FIFOs and sockets | `fuse_init_inode` calls `init_special_inode`, so no OPEN is sent |
+| `getcwd` | The system call reads dentries with `prepend_path`, and calls no file system |
+| `EPERM` for a new owner | `fuse_do_setattr` calls `setattr_prepare` before any request |
+| `access`, `chdir` and FIFOs under root squash | With `default_permissions`, `fuse_permission` sends the GETATTR of a `stat`, and no ACCESS. Telling them apart through `/proc` was not tried |
+
+## What a daemon could do, at too high a cost
+
+| Case | Evidence and attempts |
+|---|---|
+| `syncfs` | `fuse_sync_fs` returns unless `fc->sync_fs` is set, which 6.1 and 6.12 do only for virtiofs. Linux 7.3 has protocol 7.46, and `FUSE_HAS_SYNCFS` comes with 7.47. With the mount stopped, `syncfs` returned in 0.2 ms even with a dirty page, so a sentinel page cannot delay it. Only giving up write buffering would be right: writes of 4 KiB then reach 1.4 to 2.2 MB/s, against 120 to 134 |
+| The position after an append on five mounts or more | `fuse_direct_write_iter` sends nothing before it takes the offset. On paper, watching all of 1,000 appenders costs 999 notifications for each append. `FOPEN_NONSEEKABLE` would make `lseek` fail, but also under a lock, where it is exact |
+| The old size on a cut-off mount with an `O_APPEND` descriptor | Reads and `generic_write_checks_count` use one size. Raising it gives appends a wrong position, and failing those would fail logs in every outage. A watchdog that holds the inode's lock meanwhile was not tried |
+| `inotify` events of a create that fails or loses a race | `vfs_create` reports it after MKNOD. Committing before that reply would serialize the creates in a directory |
