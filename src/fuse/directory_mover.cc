@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "fuse/node_paths.h"
+#include "fuse/rename_call.h"
 
 namespace shoal {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kRevalidationDelay = 20ms;
 constexpr Duration kMaxPause = 250ms;
 // For this long a lookup is repeated before the path is fetched again.
 constexpr Duration kContentionTimeout = 2s;
+// After this many failures other than contention, the new path counts as unreachable.
+constexpr int kMaxWalkFailureCount = 100;
 
 }  // namespace
 
@@ -37,7 +40,8 @@ Task<> DirectoryMover::handle_announcement(InodeId directory_id, Location destin
   if (node_id == 0) co_return;
   name_hints_[directory_id] = destination.name;
   const DirectoryUses uses = co_await scanner_.scan_uses();
-  if (!uses.used_nodes.contains(node_id) && !moves_.contains(node_id)) {
+  // The sender holds its own kernel's rename mutex meanwhile, so it must not wait for a descriptor's move.
+  if (!uses.used_nodes.contains(node_id)) {
     // That spares the next lookup of the old name a scan.
     const NodeLocation location = nodes_.get_location(node_id);
     const bool is_outdated = Location{nodes_.get_inode_id(location.parent), location.name} != destination;
@@ -53,15 +57,13 @@ Task<> DirectoryMover::handle_announcement(InodeId directory_id, Location destin
 Task<> DirectoryMover::check_used_directories() {
   while (true) {
     co_await sleep_for(loop_, kCheckPeriod);
-    if (!std::exchange(may_have_uses_, false)) continue;
-    const DirectoryUses uses = co_await scanner_.scan_uses();
-    may_have_uses_ |= !uses.used_nodes.empty();
-    for (const NodeId node_id : uses.used_nodes) tasks_.spawn(check_location(node_id));
+    if (std::exchange(may_have_new_uses_, false)) co_await scanner_.scan_uses();
+    for (const NodeId node_id : scanner_.get_last_uses().used_nodes) tasks_.spawn(check_location(node_id));
   }
 }
 
 Task<> DirectoryMover::check_location(NodeId node_id) {
-  if (!checked_nodes_.insert(node_id).second) co_return;
+  if (nodes_.find_state(node_id) == nullptr || !checked_nodes_.insert(node_id).second) co_return;
   const NodeLocation location = nodes_.get_location(node_id);
   const InodeId inode_id = nodes_.get_inode_id(node_id);
   const Result<Attributes> attributes = co_await client_.get_attributes(inode_id);
@@ -75,8 +77,8 @@ Task<> DirectoryMover::check_location(NodeId node_id) {
 }
 
 Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const Attributes& attributes,
-                                           pid_t thread_id) {
-  may_have_uses_ = true;
+                                           pid_t thread_id, MonotonicTime fetch_time) {
+  may_have_new_uses_ = true;
   const NodeId node_id = nodes_.find_node(attributes.inode_id);
   const auto is_elsewhere = [&] {
     return nodes_.get_inode_id(nodes_.find_directory(location).value_or(0)) != attributes.inode_id &&
@@ -89,9 +91,10 @@ Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const A
     co_return nodes_.add_directory(location, attributes);
   }
   const DirectoryUses uses = co_await scanner_.scan_uses();
-  const bool is_needed = uses.used_nodes.contains(node_id) || moves_.contains(node_id) ||
-                         std::ranges::count(running_plan_, node_id, &Plan::value_type::second) != 0;
-  if (!is_elsewhere() || !is_needed) co_return nodes_.add_directory(location, attributes);
+  // A new node needs no lock, so the lookup cannot fail.
+  if (!is_elsewhere() || !uses.used_nodes.contains(node_id))
+    co_return nodes_.add_directory(location, attributes);
+  if (is_superseded(node_id, location, fetch_time)) co_return 0;
   // The reply makes the kernel try the move. An own thread finds out whether it succeeded.
   nodes_.count_lookup(node_id);
   record_departure(node_id, location);
@@ -132,10 +135,25 @@ Task<> DirectoryMover::restore_entry(NodeId node_id) {
 
 NodeId DirectoryMover::answer_own_lookup(const NodeLocation& location) {
   const auto step = std::ranges::find(running_plan_, location, &Plan::value_type::first);
-  if (step == running_plan_.end()) return nodes_.find_directory(location).value_or(0);
+  const bool is_planned = step != running_plan_.end();
+  is_plan_superseded_ |= is_planned && is_superseded(step->second, location, plan_fetch_time_);
+  if (!is_planned || is_plan_superseded_) return nodes_.find_directory(location).value_or(0);
   has_reached_plan_end_ |= std::next(step) == running_plan_.end();
   record_departure(step->second, location);
   return step->second;
+}
+
+bool DirectoryMover::confirm_parent(NodeId node_id, InodeId parent_id) {
+  NodeState* node = nodes_.find_state(node_id);
+  if (node == nullptr || nodes_.get_parent_inode_id(node_id) != parent_id) return false;
+  node->parent_confirmation_time = loop_.now();
+  return true;
+}
+
+bool DirectoryMover::is_superseded(NodeId node_id, const NodeLocation& location, MonotonicTime fetch_time) {
+  const NodeState* node = nodes_.find_state(node_id);
+  return node != nullptr && node->parent_confirmation_time >= fetch_time &&
+         nodes_.get_parent_inode_id(node_id) != nodes_.get_inode_id(location.parent);
 }
 
 // A move within one parent cannot fail, and it does not change "..".
@@ -145,7 +163,16 @@ void DirectoryMover::record_departure(NodeId node_id, const NodeLocation& destin
   former_occupants_[source] = node_id;
   move_times_[node_id] = loop_.now();
   if (source.parent == destination.parent) return nodes_.set_location(node_id, destination);
+  former_parents_.insert(source.parent);
   nodes_.clear_location(node_id);
+}
+
+Task<> DirectoryMover::yield_to_move(pid_t thread_id, NodeId node_id) {
+  if (!is_plan_contended_ || !nodes_.find_attributes(node_id)) co_return;
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kRevalidationDelay);
+  if (!call || !is_plan_contended_) co_return;
+  if (is_rename(*call) || (former_parents_.contains(node_id) && call->only_checks_permissions()))
+    co_await plan_finished_.wait_for(kContentionTimeout);
 }
 
 void DirectoryMover::pause_after_rename(pid_t thread_id) {
@@ -166,16 +193,13 @@ Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
   }
 }
 
-Task<bool> DirectoryMover::move_directory_despite_outage(NodeId node_id) {
-  const MonotonicTime deadline = loop_.now() + client_.get_router().get_request_timeout();
-  while (true) {
-    const MonotonicTime start_time = loop_.now();
-    const bool had_outage = client_.has_unreachable_set();
-    const bool is_moved = co_await move_directory(node_id, kMoveTimeout);
-    if (is_moved || !(had_outage || client_.has_unreachable_set()) || loop_.now() >= deadline)
-      co_return is_moved;
-    co_await sleep_for(loop_, std::max<Duration>(start_time + kMaxPause - loop_.now(), 0s));
+Task<bool> DirectoryMover::follow_directory(NodeId node_id, InodeId parent_id, Duration timeout) {
+  // A running move may have fetched its path before the caller fetched `parent_id`.
+  if (moves_.contains(node_id)) {
+    const bool is_moved = co_await move_directory(node_id, timeout);
+    if (!is_moved || confirm_parent(node_id, parent_id)) co_return is_moved;
   }
+  co_return co_await move_directory(node_id, timeout);
 }
 
 Task<bool> DirectoryMover::wait_for_move(std::shared_ptr<Move> move, Duration timeout) {
@@ -195,10 +219,13 @@ Task<> DirectoryMover::run_move(NodeId node_id) {
   moves_.emplace(node_id, move);
   // The scanner must see the mounts below the directory while their paths still resolve.
   co_await scanner_.scan_uses();
-  const MonotonicTime deadline = loop_.now() + kMoveTimeout;
+  const MonotonicTime deadline = loop_.now() + client_.get_router().get_request_timeout();
   Backoff backoff(loop_, 200us, 20ms);
   Status status = co_await try_move(node_id);
-  while (status.code() == ErrorCode::kStaleHandle && loop_.now() < deadline) {
+  for (int failure_count = 0; loop_.now() < deadline;) {
+    if (status.code() == ErrorCode::kIo ? ++failure_count == kMaxWalkFailureCount
+                                        : status.code() != ErrorCode::kStaleHandle)
+      break;
     co_await backoff.wait();
     status = co_await try_move(node_id);
   }
@@ -209,7 +236,11 @@ Task<> DirectoryMover::run_move(NodeId node_id) {
                             nodes_.get_inode_id(node_id), status.error().to_string());
   }
   moves_.erase(node_id);
-  if (moves_.empty()) paused_threads_.clear();
+  may_have_new_uses_ = true;
+  if (moves_.empty()) {
+    paused_threads_.clear();
+    former_parents_.clear();
+  }
   move->advanced.notify_all();
 }
 
@@ -221,6 +252,7 @@ std::string DirectoryMover::get_name_hint(InodeId directory_id) {
 // Ancestors move first, so no step makes a dentry its own descendant.
 Task<Status> DirectoryMover::try_move(NodeId node_id) {
   if (nodes_.find_state(node_id) == nullptr) co_return ErrorCode::kNotFound;
+  const MonotonicTime fetch_time = loop_.now();
   const posix::NameHint get_hint = std::bind_front(&DirectoryMover::get_name_hint, this);
   SHOAL_CO_ASSIGN(const std::vector<posix::PathStep> steps,
                   co_await posix::find_directory_path(client_, nodes_.get_inode_id(node_id), get_hint));
@@ -251,24 +283,26 @@ Task<Status> DirectoryMover::try_move(NodeId node_id) {
     if (is_same_directory) {
       plan.back().first.name = make_private_name(planned_id);
     } else {
-      SHOAL_CO_TRY(co_await vacate_location(occupant, plan));
+      SHOAL_CO_TRY(co_await vacate_location(occupant, plan, fetch_time));
     }
   }
-  co_return co_await apply_plan(plan);
+  co_return co_await apply_plan(plan, fetch_time);
 }
 
-Task<Status> DirectoryMover::vacate_location(NodeId node_id, Plan plan) {
+Task<Status> DirectoryMover::vacate_location(NodeId node_id, Plan plan, MonotonicTime fetch_time) {
   plan.back() = {{plan.back().first.parent, make_private_name(node_id)}, node_id};
-  SHOAL_CO_TRY(co_await apply_plan(std::move(plan)));
+  SHOAL_CO_TRY(co_await apply_plan(std::move(plan), fetch_time));
   tasks_.spawn(move_directory(node_id, kMoveTimeout));
   co_return {};
 }
 
-Task<Status> DirectoryMover::apply_plan(Plan plan) {
+Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
   std::vector<std::string> names;
   for (const auto& [location, node_id] : plan) names.push_back(location.name);
   running_plan_ = plan;
+  plan_fetch_time_ = fetch_time;
   has_reached_plan_end_ = false;
+  is_plan_superseded_ = false;
   const std::function<int()> look_up_path = [mount_point = kernel_.get_mount_point(), names] {
     return open_names(mount_point, names) || errno == EXDEV ? 0 : errno;
   };
@@ -282,14 +316,21 @@ Task<Status> DirectoryMover::apply_plan(Plan plan) {
   }
   is_plan_contended_ = false;
   running_plan_.clear();
+  if (is_plan_superseded_) co_return Error{ErrorCode::kStaleHandle, "the directory has moved again"};
   if (error_number != 0) {
     const Error error = make_system_error(error_number, "looking up the new path");
-    co_return Error{error_number == EACCES ? error.code : ErrorCode::kStaleHandle, error.message};
+    if (error_number == EACCES) co_return error;
+    co_return Error{error_number == ESTALE ? ErrorCode::kStaleHandle : ErrorCode::kIo, error.message};
   }
   if (!has_reached_plan_end_) co_return Error{ErrorCode::kIo, "another mount covers the new path"};
   for (const auto& [location, node_id] : plan) {
-    if (nodes_.get_location(node_id) != location) move_times_[node_id] = loop_.now();
+    // A rename on this mount can have followed the lookup.
+    if (is_superseded(node_id, location, fetch_time)) continue;
+    const bool has_moved = nodes_.get_location(node_id) != location;
     nodes_.set_location(node_id, location);
+    if (!has_moved) continue;
+    move_times_[node_id] = loop_.now();
+    confirm_parent(node_id, nodes_.get_inode_id(location.parent));
   }
   co_return {};
 }

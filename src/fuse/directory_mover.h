@@ -3,8 +3,12 @@
 // The kernel resolves "..", getcwd and mount points from its dentries alone. It moves a dentry when a lookup
 // returns its node at another location, so an own thread looks up the directory's new path.
 //
-// Invariant: the GETATTR of a directory succeeds only if its dentry has the parent that the servers report.
-// The kernel sends one before it follows "..", so that holds even if this mount was stopped or cut off.
+// Invariants:
+// - A GETATTR of a directory that can precede ".." succeeds only if its dentry has a parent that the servers
+//   reported after the request arrived. That holds even if this mount was stopped or cut off.
+// - A dentry never moves to a parent that was fetched before its present one was confirmed.
+// - Contention and further renames delay a move, but do not fail it before the request timeout.
+//
 // getcwd sends no request. It relies on the announcement of the rename, or else on the next periodic check.
 #pragma once
 
@@ -26,22 +30,25 @@ class DirectoryMover {
   DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
                  NodeTable& nodes);
 
-  // Moves the dentry to where the directory is now. Returns false if that has failed, or if the kernel's part
-  // has not ended within `timeout`, which happens if the waiting caller holds a lock that the move needs.
-  Task<bool> move_directory(NodeId node_id, Duration timeout);
-  // As move_directory, for a caller that holds no lock of a rename. An outage delays it: calls that wait for
-  // servers hold such locks.
-  Task<bool> move_directory_despite_outage(NodeId node_id);
+  // Returns true, and records the time, if the directory's dentry is in the directory inode `parent_id`.
+  bool confirm_parent(NodeId node_id, InodeId parent_id);
+  // Gives the dentry the parent `parent_id`, which the caller has just fetched, or a later one. That takes at
+  // most two moves, however often the directory is renamed. For `timeout` and the result, see move_directory.
+  Task<bool> follow_directory(NodeId node_id, InodeId parent_id, Duration timeout);
 
-  // A paused thread waits at its next GETATTR. A move needs the kernel's rename mutex and does not queue for
-  // it, so a thread that has just released it pauses while a move is failing.
+  // A move needs the kernel's rename mutex and the old parent's lock, and does not queue for them. So while
+  // it is failing, the threads that would take them pause at a GETATTR. This is for one that holds no lock.
+  Task<> yield_to_move(pid_t thread_id, NodeId node_id);
+  // Has the same effect on a thread whose system calls the mount may not inspect.
   void pause_after_rename(pid_t thread_id);
   // For a thread whose system call the kernel will repeat, and which needs the node's move.
   void pause_until_moved(pid_t thread_id, NodeId node_id);
   Task<> wait_if_paused(pid_t thread_id);
 
-  // Counts a lookup that found a directory, and returns its node.
-  Task<NodeId> add_directory(const NodeLocation& location, const Attributes& attributes, pid_t thread_id);
+  // Counts a lookup that began at `fetch_time` and found a directory. Returns its node, or 0 if the result is
+  // outdated and the lookup must be repeated.
+  Task<NodeId> add_directory(const NodeLocation& location, const Attributes& attributes, pid_t thread_id,
+                             MonotonicTime fetch_time);
   // Returns the directory whose dentry a LOOKUP that arrives now may be revalidating, or 0.
   NodeId find_revalidated_node(const NodeLocation& location);
   // Call it before such a LOOKUP is answered with an error or another inode, which drops the dentry from the
@@ -62,18 +69,23 @@ class DirectoryMover {
     std::optional<bool> has_succeeded;  // Absent while it runs.
   };
 
+  // Starts a move, or joins the one that is running. Returns false if it has failed, or if the kernel's part
+  // has not ended within `timeout`, which happens if the waiting caller holds a lock that the move needs.
+  Task<bool> move_directory(NodeId node_id, Duration timeout);
   Task<bool> wait_for_move(std::shared_ptr<Move> move, Duration timeout);
   Task<> handle_announcement(InodeId directory_id, Location destination);
   Task<> check_used_directories();
   Task<> check_location(NodeId node_id);
   Task<> restore_entry(NodeId node_id);
   Task<> run_move(NodeId node_id);
-  Task<Status> apply_plan(Plan plan);
+  Task<Status> apply_plan(Plan plan, MonotonicTime fetch_time);
   Task<Status> try_move(NodeId node_id);
   // Gives the node at the last location of `plan` a private name, and then moves it in the background.
-  Task<Status> vacate_location(NodeId node_id, Plan plan);
+  Task<Status> vacate_location(NodeId node_id, Plan plan, MonotonicTime fetch_time);
   // For a reply that returns the node at `destination`, on which the kernel tries to move it.
   void record_departure(NodeId node_id, const NodeLocation& destination);
+  // True if the node has a parent other than that of `location`, and it was confirmed after `fetch_time`.
+  bool is_superseded(NodeId node_id, const NodeLocation& location, MonotonicTime fetch_time);
   std::string get_name_hint(InodeId directory_id);
 
   EventLoop& loop_;
@@ -84,7 +96,10 @@ class DirectoryMover {
   DirectoryUseScanner scanner_;
   absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;
   Plan running_plan_;
+  MonotonicTime plan_fetch_time_;
   bool has_reached_plan_end_ = false;
+  bool is_plan_superseded_ = false;
+  absl::flat_hash_set<NodeId> former_parents_;         // Of the directories in `moves_`.
   absl::flat_hash_map<pid_t, NodeId> paused_threads_;  // With the awaited node, or 0 after a rename.
   bool is_plan_contended_ = false;
   GenerationCache<NodeLocation, NodeId> former_occupants_{64};
@@ -92,7 +107,7 @@ class DirectoryMover {
   GenerationCache<InodeId, std::string> name_hints_{256};
   absl::flat_hash_set<NodeId> checked_nodes_;  // Those with a check_location in progress.
   bool is_applying_plan_ = false;
-  bool may_have_uses_ = false;
+  bool may_have_new_uses_ = false;
   Notifier plan_finished_;
   TaskScope tasks_;
   std::unique_ptr<DirectoryMoveListener> listener_;

@@ -87,8 +87,10 @@ Task<> DirectoryUseScanner::run_scan() {
     }
     mount_times_[node_id] = loop_.now();
   }
-  absl::erase_if(mount_times_,
-                 [this](const auto& item) { return loop_.now() - item.second > kMountRetention; });
+  absl::erase_if(mount_times_, [this](const auto& item) {
+    const bool is_moving = nodes_.get_inode_id(item.first) != 0 && !nodes_.find_path(item.first);
+    return !is_moving && loop_.now() - item.second > kMountRetention;
+  });
   for (const auto& [node_id, time] : mount_times_) add_with_ancestors(node_id, uses_.nodes_with_mounts);
   uses_.used_nodes = uses_.nodes_with_mounts;
   for (const InodeId inode_id : found->working_directories)

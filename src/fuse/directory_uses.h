@@ -31,6 +31,8 @@ class DirectoryUseScanner {
 
   // Returns the result of a scan that starts after this call. Concurrent calls share scans.
   Task<DirectoryUses> scan_uses();
+  // Its nodes may have been forgotten since.
+  [[nodiscard]] const DirectoryUses& get_last_uses() const { return uses_; }
 
  private:
   Task<> run_scan();

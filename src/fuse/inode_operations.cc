@@ -2,6 +2,7 @@
 
 #include "client/file_status.h"
 #include "fuse/file_system.h"
+#include "fuse/rename_call.h"
 #include "fuse/system_call.h"
 
 namespace shoal {
@@ -36,7 +37,7 @@ Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Requ
   const Result<Attributes> current = co_await get_permissions(node_id);
   std::optional<Attributes> last = nodes_.find_attributes(node_id);
   if (!current || !last || PermissionBits::extract(*current) != PermissionBits::extract(*last) ||
-      current->parent_id != nodes_.get_parent_inode_id(node_id)) {
+      !mover_.confirm_parent(node_id, current->parent_id)) {
     co_return std::nullopt;
   }
   co_return last;
@@ -54,7 +55,7 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   SHOAL_CO_TRY(co_await check_walk_to_parent(request, node_id));
   const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
   if (sufficient) co_return *sufficient;
-  while (true) {
+  const auto fetch_current = [&]() -> Task<Result<Attributes>> {
     SHOAL_CO_ASSIGN(const Attributes attributes,
                     map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id))));
     const std::optional<Attributes> last = nodes_.find_attributes(node_id);
@@ -62,20 +63,34 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
       directory_change_times_[node_id] = loop_.now();
     if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired)
       lookup_history_.record_removed_directory(request.get_thread(), nodes_.get_location(node_id).parent);
-    if (!S_ISDIR(attributes.mode) || is_own_request(request) || attributes.link_count == 0 ||
-        attributes.parent_id == nodes_.get_parent_inode_id(node_id)) {
-      co_return attributes;
-    }
-    const bool is_renaming = lookup_history_.is_renaming(request.get_thread());
-    Task<bool> move = is_renaming ? mover_.move_directory(node_id, kLockedWaitTimeout)
-                                  : mover_.move_directory_despite_outage(node_id);
-    const bool is_moved = co_await move;
-    if (is_moved) continue;
-    // The kernel releases its locks and resolves the paths again.
-    lookup_history_.finish_rename(request.get_thread());
-    mover_.pause_until_moved(request.get_thread_id(), node_id);
-    co_return ErrorCode::kStaleHandle;
+    co_return attributes;
+  };
+  SHOAL_CO_ASSIGN(const Attributes attributes, co_await fetch_current());
+  if (!S_ISDIR(attributes.mode) || is_own_request(request) || attributes.link_count == 0 ||
+      mover_.confirm_parent(node_id, attributes.parent_id)) {
+    co_return attributes;
   }
+  const CallingThread thread = request.get_thread();
+  Duration timeout = client_.get_router().get_request_timeout();
+  if (lookup_history_.may_hold_lock(thread, node_id)) {
+    const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+    if (!call || !call->is_fstat()) timeout = DirectoryMover::kMoveTimeout;
+    if (lookup_history_.is_renaming(thread) && (!call || call->is_io_uring_worker || is_rename(*call))) {
+      // No move can succeed under the rename mutex, and only ".." needs one.
+      const std::function<int()> check_paths = [call, thread] {
+        return call && is_rename_without_parent_component(thread.thread_id, *call) ? 0 : ESTALE;
+      };
+      const int error_number = co_await kernel_.call(check_paths);
+      if (error_number == 0) co_return co_await fetch_current();
+      timeout = kLockedWaitTimeout;
+    }
+  }
+  const bool is_moved = co_await mover_.follow_directory(node_id, attributes.parent_id, timeout);
+  if (is_moved) co_return co_await fetch_current();
+  // The kernel releases its locks and resolves the paths again.
+  lookup_history_.finish_rename(request.get_thread());
+  mover_.pause_until_moved(request.get_thread_id(), node_id);
+  co_return ErrorCode::kStaleHandle;
 }
 
 Task<Status> FileSystem::open_before_truncation(const Request& request, NodeId node_id,

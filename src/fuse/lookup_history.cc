@@ -23,13 +23,18 @@ void LookupHistory::record_lookup(CallingThread thread, const NodeLocation& loca
   found.node_id = node_id;
   if (is_ambiguous) found.ambiguous_until = now + kAmbiguityPeriod;
   const NodeId source = find_rename_source(thread, location);
-  threads_[thread.get_key()] = {hash, node_id, source, source == 0 ? 0 : kMaxChecksPerRename + 1};
+  threads_[thread.get_key()] = {.location_hash = hash,
+                                .node_id = node_id,
+                                .rename_source = source,
+                                .remaining_check_count = source == 0 ? 0 : kMaxChecksPerRename + 1,
+                                .lookup_parent = location.parent};
 }
 
 void LookupHistory::record_other_request(CallingThread thread) {
   if (ThreadState* state = threads_.find(thread.get_key()))
     *state = {.remaining_check_count = std::max(state->remaining_check_count - 1, 0),
-              .previous_unverified_parent = state->unverified_parent};
+              .previous_unverified_parent = state->unverified_parent,
+              .previous_lookup_parent = state->lookup_parent};
 }
 
 std::optional<NodeId> LookupHistory::take_found_node(CallingThread thread, const NodeLocation& location,
@@ -57,6 +62,11 @@ bool LookupHistory::has_left_removed_directory(CallingThread thread, NodeId node
 bool LookupHistory::is_renaming(CallingThread thread) {
   const ThreadState* state = threads_.find(thread.get_key());
   return state != nullptr && state->remaining_check_count != 0;
+}
+
+bool LookupHistory::may_hold_lock(CallingThread thread, NodeId directory) {
+  const ThreadState* state = threads_.find(thread.get_key());
+  return state != nullptr && (state->previous_lookup_parent == directory || is_renaming(thread));
 }
 
 }  // namespace shoal

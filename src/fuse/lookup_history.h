@@ -44,6 +44,9 @@ class LookupHistory {
   NodeId find_rename_source(CallingThread thread, const NodeLocation& location);
   // True if the thread is probably between the lookups and the request of a rename, and so holds its locks.
   bool is_renaming(CallingThread thread);
+  // Also true if the thread's previous request was a lookup in `directory`, as it is when the kernel has
+  // locked that directory to create or remove an entry.
+  bool may_hold_lock(CallingThread thread, NodeId directory);
 
   // For the GETATTR of a directory that another mount has removed, and whose dentry is below `parent`.
   void record_removed_directory(CallingThread thread, NodeId parent) {
@@ -65,6 +68,8 @@ class LookupHistory {
     int remaining_check_count = 0;
     NodeId unverified_parent = 0;
     NodeId previous_unverified_parent = 0;
+    NodeId lookup_parent = 0;
+    NodeId previous_lookup_parent = 0;
   };
 
   static std::size_t hash_lookup(CallingThread thread, const NodeLocation& location);

@@ -17,6 +17,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (is_own_request(request)) co_return co_await look_up_for_own_thread(request, std::move(location));
   request.enable_abandonment();
   const CallingThread thread = request.get_thread();
+  const MonotonicTime fetch_time = loop_.now();
   const NodeId revalidated_id = mover_.find_revalidated_node(location);
   const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
   const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
@@ -42,7 +43,8 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   }
   NodeId node_id = inode_id | kAliasBit;
   if (!needs_alias && S_ISDIR(attributes.mode)) {
-    node_id = co_await mover_.add_directory(location, attributes, thread.thread_id);
+    node_id = co_await mover_.add_directory(location, attributes, thread.thread_id, fetch_time);
+    if (node_id == 0) co_return co_await look_up_name(request, std::move(location));
   } else if (!needs_alias) {
     node_id = nodes_.add_file(inode_id);
   }

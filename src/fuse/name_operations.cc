@@ -82,6 +82,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   SHOAL_CO_TRY(status);
   nodes_.retire_directory(replaced_id);
   nodes_.set_location(moved_id, destination);
+  mover_.confirm_parent(moved_id, new_name.directory.inode_id);
   co_return {};
 }
 

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "client/types.h"
+#include "common/units.h"
 
 namespace shoal {
 
@@ -56,6 +57,8 @@ struct NodeState {
   PermissionBits sent_permissions;        // Those of the latest reply. The mode is 0 before the first.
   bool has_installed_permissions = true;  // Otherwise the kernel may have older ones.
   bool is_retired = false;
+  // When the dentry of a directory was last known to have the right parent.
+  MonotonicTime parent_confirmation_time;
 };
 
 class NodeTable {

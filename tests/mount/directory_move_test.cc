@@ -1,6 +1,7 @@
 // The first mount uses directories that the second renames.
 #include <sys/mount.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -182,6 +183,58 @@ TEST_F(DirectoryMoveTest, MoveSucceedsWhileOtherThreadsKeepRenaming) {
     rename_remotely("running/job", "queued/job");
     ASSERT_EQ(read_at(job, "../settings"), "queued");
   }
+}
+
+TEST_F(DirectoryMoveTest, CallsInsideADirectorySucceedWhileItKeepsMoving) {
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  write_file(first_ / "queued/job/result", "");
+  std::atomic<int> move_count = 0;
+  const std::jthread mover([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); move_count += 2) {
+      rename_remotely("queued/job", "running/job");
+      rename_remotely("running/job", "queued/job");
+    }
+  });
+  for (int round = 0; round < 20 || move_count < 100; ++round) {
+    ASSERT_EQ(get_errno(::renameat(job.get(), "result", job.get(), "output/result")), 0) << round;
+    ASSERT_EQ(get_errno(::renameat(job.get(), "output/result", job.get(), "result")), 0) << round;
+    ASSERT_THAT(read_at(job, "../settings"), testing::AnyOf("queued", "running")) << round;
+  }
+}
+
+// Each call has a new thread, as with `xargs -P mv`, so a pause after a thread's call releases no lock.
+TEST_F(DirectoryMoveTest, MoveSucceedsWhileNewThreadsKeepItsLocksBusy) {
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  std::atomic<int> round_count = 0;
+  std::vector<std::jthread> workers;
+  for (int index = 0; index < 24; ++index) {
+    workers.emplace_back([&, name = std::to_string(index)](const std::stop_token& stop) {
+      const path source = first_ / "queued" / name;
+      const path destination = first_ / "running" / name;
+      for (; !stop.stop_requested(); ++round_count) {
+        EXPECT_EQ(get_errno(::mkdir(source.c_str(), 0755)), 0);
+        std::thread([&] { EXPECT_EQ(get_errno(::rename(source.c_str(), destination.c_str())), 0); }).join();
+        EXPECT_EQ(get_errno(::rmdir(destination.c_str())), 0);
+      }
+    });
+  }
+  while (round_count < 24) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  for (int round = 0; round < 3; ++round) {
+    rename_remotely("queued/job", "running/job");
+    ASSERT_EQ(read_at(job, "../settings"), "running");
+    rename_remotely("running/job", "queued/job");
+    ASSERT_EQ(read_at(job, "../settings"), "queued");
+  }
+}
+
+// The kernel refuses the first rename after its lookups, so the mount takes the next requests for its checks.
+TEST_F(DirectoryMoveTest, RenameAfterARefusedRenameUsesTheNewParent) {
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  write_file(first_ / "queued/job/result", "result");
+  ASSERT_EQ(get_errno(::renameat2(job.get(), "result", job.get(), "output", RENAME_NOREPLACE)), EEXIST);
+  rename_remotely("queued/job", "running/job");
+  ASSERT_EQ(get_errno(::renameat(job.get(), "result", job.get(), "../result")), 0);
+  EXPECT_EQ(read_file(second_ / "running/result"), "result");
 }
 
 TEST_F(DirectoryMoveTest, BothMountsMoveOneDirectoryBackAndForth) {
