@@ -186,22 +186,28 @@ Task<> Session::renew_handles() {
   is_renewing_ = true;
   do {
     co_await sleep_for(get_loop(), kHandleRenewalPeriod);
-    std::multimap<Slot, InodeId> inode_ids;
+    // A batch has one owner, so that a set that does not answer delays no renewal on another.
+    std::map<SetId, std::multimap<Slot, InodeId>> batches;
     for (const auto& [inode_id, count] : handle_counts_) {
+      std::multimap<Slot, InodeId>& inode_ids = batches[router.find_owner(get_slot(inode_id))];
       inode_ids.emplace(get_slot(inode_id), inode_id);
       if (std::ssize(inode_ids) == kMaxBatchItemCount)
         renewal_tasks_.spawn(send_renewals(std::exchange(inode_ids, {})));
     }
-    renewal_tasks_.spawn(send_renewals(std::move(inode_ids)));
+    for (auto& [set_id, inode_ids] : batches) renewal_tasks_.spawn(send_renewals(std::move(inode_ids)));
   } while (!handle_counts_.empty());
   is_renewing_ = false;
 }
 
 Task<> Session::send_renewals(std::multimap<Slot, InodeId> inode_ids) {
+  // The router repeats an unanswered renewal, or the leader has deferred its reply and repeats it itself.
+  const auto [batch, is_new] = pending_renewals_.insert(std::move(inode_ids));
+  if (!is_new) co_return;
   const auto add_inode = [](pb::SetRequest& request, InodeId inode_id) {
     request.mutable_renew_handles()->add_inode_ids(inode_id);
   };
-  static_cast<void>(co_await router.call_item_owners(inode_ids, {}, add_inode));
+  static_cast<void>(co_await router.call_item_owners(*batch, {}, add_inode));
+  pending_renewals_.erase(batch);
 }
 
 Task<> Session::answer_handle_poll(pb::HandlePoll poll) {

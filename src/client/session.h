@@ -6,7 +6,9 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "client/content_cache.h"
@@ -109,7 +111,8 @@ class Session {
   GenerationCache<InodeId, DirectoryChange> wide_directories_;
   GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
   absl::btree_map<InodeId, std::size_t> handle_counts_;
-  absl::btree_multiset<SetId> polling_set_ids_;  // One for each unanswered HandlePoll.
+  std::set<std::multimap<Slot, InodeId>> pending_renewals_;  // The batches that await a reply.
+  absl::btree_multiset<SetId> polling_set_ids_;              // One for each unanswered HandlePoll.
   bool is_renewing_ = false;
   WritePacer write_pacer_{get_loop()};
   RecallSubscription recalls_;

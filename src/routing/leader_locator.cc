@@ -214,8 +214,10 @@ Task<Result<pb::SetResponse>> LeaderLocator::send_probe(SetId set_id, Address ad
   request.mutable_ping()->set_waits_for_leadership(true);
   request.mutable_ping()->set_is_long_poll(is_long_poll);
   const Duration timeout = kProbeTimeout + (is_long_poll ? kLongPollDuration : 0s);
+  Message message = encode_message(request);
+  message.is_probe = true;
   const Result<Message> reply =
-      co_await transport_.call(address, Channel::kDefault, Service::kSet, encode_message(request), timeout);
+      co_await transport_.call(address, Channel::kDefault, Service::kSet, std::move(message), timeout);
   if (reply.code() == ErrorCode::kUnavailable) get_state(set_id).last_failure = reply.error().message;
   SHOAL_CO_TRY(reply);
   SHOAL_CO_ASSIGN(pb::SetResponse response, decode_body<pb::SetResponse>(reply->body));

@@ -10,6 +10,7 @@ namespace {
 
 // A lost message costs one attempt timeout. A silent leader is noticed much earlier by LeaderLocator.
 constexpr Duration kFirstAttemptTimeout = 3s;
+static_assert(kFirstAttemptTimeout <= kHandleRenewalPeriod);
 constexpr Duration kMaxAttemptTimeout = 30s;
 // A leader that keeps refusing is overloaded, and each retry delays the requests that it has accepted.
 constexpr Duration kFirstOverloadDelay = 20ms;
@@ -123,7 +124,8 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
       leader_clocks_.record_reply(request.set_id(), reply.response.leader_time(), loop_.now());
     switch (delivery ? reply.get_code() : delivery.code()) {
       case ErrorCode::kTimeout:
-        attempt_timeout = std::min(attempt_timeout * 2, kMaxAttemptTimeout);
+        // No other renewal of the same handles is sent meanwhile, so its attempts must stay frequent.
+        if (!request.has_renew_handles()) attempt_timeout = std::min(attempt_timeout * 2, kMaxAttemptTimeout);
         [[fallthrough]];
       case ErrorCode::kNotLeader:
         if (is_for_removed_set(request)) {

@@ -26,6 +26,8 @@ constexpr std::uint64_t kReplyStallTickCount = 2 * kStallTickCount;
 constexpr std::size_t kMaxPollsPerInterval = 256;
 constexpr Duration kPollInterval = 20ms;
 
+constexpr std::size_t kMaxDeferredReplyCount = 64;  // For each connection.
+
 }  // namespace
 
 AdmissionController::AdmissionController(EventLoop& loop, AdmissionControllerOwner& owner,
@@ -94,6 +96,25 @@ void AdmissionController::admit_reply(const Peer& peer, std::size_t size, Promis
   enqueue_transfer(
       account, peer.call_id,
       {.transfer_class = TransferClass::kReply, .size = size, .is_admitted = std::move(is_admitted)});
+}
+
+bool AdmissionController::try_defer_reply(const Peer& peer, const Promise<bool>& is_due) {
+  const auto position = accounts_.find(peer.connection_id);
+  if (position == accounts_.end()) return false;
+  Account& account = position->second;
+  if (account.waiting_count == 0 || account.deferred_replies.size() >= kMaxDeferredReplyCount ||
+      !account.deferred_replies.emplace(peer.call_id, is_due).second) {
+    return false;
+  }
+  owner_.send_signal(peer.connection_id, {SignalKind::kQueued, peer.call_id});
+  return true;
+}
+
+void AdmissionController::release_deferred_replies(Account& account) {
+  for (const auto& [call_id, is_due] : std::exchange(account.deferred_replies, {})) {
+    is_due.set_value(true);
+    if (!account.is_closed) owner_.send_signal(account.connection_id, {SignalKind::kGrant, call_id});
+  }
 }
 
 void AdmissionController::finish_request(const Peer& peer, std::size_t reply_size) {
@@ -174,6 +195,7 @@ void AdmissionController::dequeue_transfer(Account& account, std::uint64_t call_
   --account.waiting_count;
   --statistics_.waiting_count;
   statistics_.waiting_bytes -= transfer.size;
+  release_deferred_replies(account);
 }
 
 void AdmissionController::remove_transfer(Account& account, std::uint64_t call_id) {
@@ -290,6 +312,7 @@ bool AdmissionController::try_skip_poll(const Account& account) {
 
 void AdmissionController::poll_connection(Account& account) {
   account.is_polled = true;
+  account.poll_tick = tick_;
   update_queue(account);
   owner_.send_signal(account.connection_id, {SignalKind::kPoll});
   if (recent_poll_count_++ != 0) return;
@@ -310,6 +333,8 @@ void AdmissionController::handle_tick() {
     Account& account = position->second;
     if (tick_ - account.window_tick > kWindowTickCount) set_window_usage(account, 0, account.unoffered_bytes);
     if (is_stalled(account)) stalled_connection_ids.push_back(account.connection_id);
+    // A paused caller never leaves the queue.
+    if (account.is_polled && tick_ - account.poll_tick > kStallTickCount) release_deferred_replies(account);
     check_transfers(account);
     const bool is_unused = account.transfers.empty() && account.window_size == 0;
     position = is_unused ? accounts_.erase(position) : std::next(position);

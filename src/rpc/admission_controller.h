@@ -42,6 +42,7 @@ class AdmissionController : public std::enable_shared_from_this<AdmissionControl
   void start_request(const Peer& peer, std::size_t payload_size);
   // As in Transport. Requires an open connection.
   void admit_reply(const Peer& peer, std::size_t size, Promise<bool> is_admitted);
+  bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due);
   // Call it after the reply has been sent or dropped, even if the connection has closed.
   void finish_request(const Peer& peer, std::size_t reply_size);
   // The requests that are being served keep their budget until finish_request.
@@ -76,12 +77,15 @@ class AdmissionController : public std::enable_shared_from_this<AdmissionControl
     ConnectionId connection_id = 0;
     absl::btree_map<std::uint64_t, Transfer> transfers;  // By call id.
     ByTransferClass<Flow> flows;
+    absl::btree_map<std::uint64_t, Promise<bool>>
+        deferred_replies;  // By call id. Empty unless transfers wait.
     std::size_t waiting_count = 0;
     std::size_t transit_bytes = 0;  // In kReceiving and kDelivering.
     std::size_t unoffered_bytes = 0;
     std::size_t window_size = 0;
     std::uint64_t window_tick = 0;
     std::uint64_t input_tick = 0;
+    std::uint64_t poll_tick = 0;
     std::uint64_t transit_tick = 0;  // When transit_bytes last rose from 0.
     bool is_polled = false;          // Its flows are out of the queue until there is input.
     bool is_closed = false;
@@ -95,6 +99,7 @@ class AdmissionController : public std::enable_shared_from_this<AdmissionControl
   void set_stage(Account& account, Transfer& transfer, Stage stage);
   void set_window_usage(Account& account, std::size_t window_size, std::size_t unoffered_bytes);
   void update_queue(Account& account);
+  void release_deferred_replies(Account& account);
 
   // The part of the budget that windows do not take.
   [[nodiscard]] std::size_t get_grantable_bytes() const;

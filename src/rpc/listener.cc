@@ -29,6 +29,10 @@ void Listener::admit_reply(const Peer& peer, std::size_t size, Promise<bool> is_
   admission_->admit_reply(peer, size, std::move(is_admitted));
 }
 
+bool Listener::try_defer_reply(const Peer& peer, const Promise<bool>& is_due) {
+  return admission_->try_defer_reply(peer, is_due);
+}
+
 void Listener::request_handshake(ConnectionId connection_id) {
   handshake_requests_.push_back(connection_id);
   admit_handshakes();

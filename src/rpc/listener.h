@@ -17,6 +17,7 @@ class Listener final : private InboundLinkOwner, private AdmissionControllerOwne
 
   void push(ConnectionId connection_id, Service service, Message message);
   void admit_reply(const Peer& peer, std::size_t size, Promise<bool> is_admitted);
+  bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due);
   [[nodiscard]] AdmissionStatistics get_admission_statistics() const { return admission_->get_statistics(); }
 
  private:

@@ -26,8 +26,10 @@ void OutboundLink::start_call(Channel channel, Service service, Message request,
                               Promise<Result<Message>> reply) {
   if (const Status status = check_can_send(request); !status) return reply.set_value(status.error());
   if (const Status status = admission_.check_can_call(); !status) return reply.set_value(status.error());
-  is_bulk_ = (is_bulk_ && has_calls()) || channel == Channel::kBulk || channel == Channel::kStream;
-  admission_.start_call(calls_.add_call(timeout, std::move(reply)), service, std::move(request));
+  is_bulk_ = (is_bulk_ && !calls_.empty()) || channel == Channel::kBulk || channel == Channel::kStream;
+  const std::uint64_t call_id = calls_.add_call(timeout, std::move(reply));
+  if (request.is_probe) last_probe_call_id_ = call_id;
+  admission_.start_call(call_id, service, std::move(request));
 }
 
 void OutboundLink::send_request(std::uint64_t call_id, Service service, Message request) {

@@ -25,7 +25,8 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
     return !is_established() && context_.loop.now() < next_connect_time_ + 1s;
   }
   [[nodiscard]] bool has_connection() const { return connection_ != nullptr; }
-  [[nodiscard]] bool has_calls() const { return !calls_.empty(); }
+  // True if it has no call, or only a probe.
+  [[nodiscard]] bool is_idle() const { return !calls_.has_calls_other_than(last_probe_call_id_); }
 
  private:
   void handle_established(Role peer_role) override;
@@ -53,6 +54,7 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
   bool is_bulk_ = false;  // A call on kBulk or kStream has started since the link last had no calls.
   AdmissionClient admission_;
   PendingCalls calls_;
+  std::uint64_t last_probe_call_id_ = 0;
   std::shared_ptr<Connection> connection_;
   Peer peer_;  // The connection id is 0 unless the connection is established.
 

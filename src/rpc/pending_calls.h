@@ -30,6 +30,9 @@ class PendingCalls {
   void remove_expired_calls();
 
   [[nodiscard]] bool empty() const { return calls_.empty(); }
+  [[nodiscard]] bool has_calls_other_than(std::uint64_t call_id) const {
+    return calls_.size() > calls_.count(call_id);
+  }
 
  private:
   struct Call {

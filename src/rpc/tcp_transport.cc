@@ -36,7 +36,7 @@ struct TcpTransport::State {
     OutboundLink& default_link = get_link(address, Channel::kDefault);
     // A client that makes one call at a time needs no second connection, and spares the server its handshake.
     if (service == Service::kSet && !bulk_link.has_connection() && default_link.is_established() &&
-        !default_link.has_calls()) {
+        default_link.is_idle()) {
       return default_link;
     }
     if (!bulk_link.has_failed_to_connect()) return bulk_link;
@@ -120,6 +120,10 @@ Future<bool> TcpTransport::admit_reply(const Peer& peer, std::size_t size) {
   const Promise<bool> is_admitted(get_loop());
   state_->listener.value().admit_reply(peer, size, is_admitted);
   return is_admitted.get_future();
+}
+
+bool TcpTransport::try_defer_reply(const Peer& peer, const Promise<bool>& is_due) {
+  return state_->listener.value().try_defer_reply(peer, is_due);
 }
 
 AdmissionStatistics TcpTransport::get_admission_statistics() const {

@@ -57,6 +57,7 @@ class TcpTransport final : public Transport {
   void set_handler(Service service, Handler handler) override;
   void set_disconnect_handler(DisconnectHandler handler) override;
   Future<bool> admit_reply(const Peer& peer, std::size_t size) override;
+  bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due) override;
   [[nodiscard]] AdmissionStatistics get_admission_statistics() const override;
   EventLoop& get_loop() override;
 

@@ -54,6 +54,8 @@ struct Message {
   // Of a request with payloads: its handler never waits for a request with payloads that is not independent.
   // A share of the server's admission budget is reserved for such requests.
   bool is_independent = false;
+  // Of a request that only checks on the server while other calls wait. Its connection still counts as idle.
+  bool is_probe = false;
 };
 
 // Sends the reply. Call it at most once; it is safe to call after the connection has closed. Destroying
@@ -98,6 +100,10 @@ class Transport {
     is_admitted.set_value(true);
     return is_admitted.get_future();
   }
+  // If transfers on the connection of `peer` wait for admission, suspends the timeout of the request of
+  // `peer` and returns true. Sets `is_due` when one of them leaves the queue, or the caller fails to answer a
+  // poll.
+  virtual bool try_defer_reply(const Peer& /*peer*/, const Promise<bool>& /*is_due*/) { return false; }
   [[nodiscard]] virtual AdmissionStatistics get_admission_statistics() const { return {}; }
 
   virtual EventLoop& get_loop() = 0;

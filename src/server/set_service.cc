@@ -6,6 +6,7 @@
 #include "rpc/admission_signal.h"
 #include "rpc/message_codec.h"
 #include "server/arena_message.h"
+#include "server/deferred_renewal.h"
 #include "server/read_operations.h"
 #include "server/reply_size.h"
 #include "server/request_validation.h"
@@ -189,6 +190,7 @@ class ReplicaSetService final : public SetService {
       SetReply reply;
       co_return send_reply(context, reply);
     }
+    if (request->has_renew_handles()) co_await defer_handle_renewal(transport_, *leader_, peer, *request);
     if (may_have_large_reply(*request)) {
       // A read must not hold budget while it waits for a lease or a transaction.
       status = co_await leader_->admit_read(*request);

@@ -1,6 +1,7 @@
 // Many clients transfer more file content at once than a server's admission budget.
 #include <algorithm>
 
+#include "layout/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -23,11 +24,13 @@ ClusterOptions generate_options(Simulation& simulation) {
 class WriteBurst {
  public:
   // With `shared_inode_id`, all of them write that file.
-  WriteBurst(TestBed& test_bed, std::size_t client_count, InodeId shared_inode_id = 0) : test_bed_(test_bed) {
+  WriteBurst(TestBed& test_bed, std::size_t client_count, InodeId shared_inode_id = 0,
+             std::size_t file_size = kFileSize)
+      : test_bed_(test_bed) {
     for (std::size_t index = 0; index < client_count; ++index) {
       writers_.push_back({test_bed.connect_client(fmt::format("writer{}", index)),
                           shared_inode_id != 0 ? shared_inode_id : test_bed.create_unrecorded_file(),
-                          Bytes(fmt::format("{:.<{}}", index, kFileSize))});
+                          Bytes(fmt::format("{:.<{}}", index, file_size))});
       // The client learns the leader, as it would by creating the file.
       expect_value(
           test_bed.get_simulation().run_task(writers_.back().connection.client.get_attributes(kRootInodeId)),
@@ -155,7 +158,16 @@ void run_write_burst_on_leased_file(Simulation& simulation) {
         test_bed.get_client().open_file(test_bed.create_unrecorded_file());
     const std::unique_ptr<OpenFile> file = test_bed.connect_client("holder").client.open_file(inode_id);
     expect_value(simulation.run_task(write_repeatedly(*file, 3)), "buffering a write");
+    // The buffer exceeds the holder's window, so it must be offered.
+    const Bytes buffered_content(std::string(kBudget, 'h'));
+    expect_value(simulation.run_task(file->write(0, buffered_content)), "buffering a large write");
     if (kIsCutOff) simulation.get_network().isolate("holder");
+    std::size_t write_count = 0;
+    const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+      if (packet.is_request(pb::SetRequest::kWriteInode) && packet.packet.get_source().starts_with("writer"))
+        ++write_count;
+      return Duration::zero();
+    });
     burst.start_writes();
     simulation.run_for(100ms);
     const Duration start_time = simulation.now();
@@ -163,6 +175,9 @@ void run_write_burst_on_leased_file(Simulation& simulation) {
     expect_true(simulation.now() - start_time < 2s, "the write to another file took {} ms",
                 (simulation.now() - start_time) / 1ms);
     burst.wait_for_writes(kClientCount, kIsCutOff ? 30s : 2s);
+    // Without its reserve, the holder gets budget only after the leader has refused the waiting writes.
+    expect_true(kIsCutOff || write_count == kClientCount, "{} clients sent {} writes", kClientCount,
+                write_count);
     simulation.get_network().heal();
     const Status status = simulation.run_task(file->sync());
     expect_true(static_cast<bool>(status) != kIsCutOff, "the holder's sync had an unexpected result");
@@ -170,10 +185,87 @@ void run_write_burst_on_leased_file(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"write-burst", run_write_burst},
-                                   {"write-burst-with-paused-leader", run_write_burst_with_paused_leader},
-                                   {"write-burst-on-leased-file", run_write_burst_on_leased_file<false>},
-                                   {"write-burst-with-cut-off-holder", run_write_burst_on_leased_file<true>}};
+enum class QueueEvent : std::uint8_t { kNone, kPausedLeader, kSlotMove };
+
+// A client waits for admission for longer than the grace period of a file that it has open and that is
+// unlinked.
+template <QueueEvent kEvent>
+void run_queued_handle_renewal(Simulation& simulation) {
+  constexpr std::size_t kClientCount = 30;
+  constexpr int kUnlinkedFileCount = 8;
+  constexpr Duration kWriteDelay = 1500ms;
+  ClusterOptions options = generate_options(simulation);
+  options.storage.memory_bytes = 2 * kFileSize;  // The budget covers one write.
+  TestBed test_bed(simulation, options, kNoWorkers);
+  Cluster& cluster = test_bed.get_cluster();
+  WriteBurst burst(test_bed, kClientCount, /*shared_inode_id=*/0, /*file_size=*/48 * kKiB);
+  {
+    const ClientConnection holder = test_bed.connect_client("holder");
+    // Each is in its own directory, so that a rebalance moves some of them.
+    std::vector<std::unique_ptr<OpenFile>> unlinked_files;
+    for (int index = 0; index < kUnlinkedFileCount; ++index) {
+      const Location location{
+          test_bed.create_file({kRootInodeId, fmt::format("directory{}", index)}, S_IFDIR), "open"};
+      unlinked_files.push_back(holder.client.open_file(test_bed.create_file(location, S_IFREG, "data")));
+      simulation.run_for(2 * kHandleRenewalPeriod);
+      test_bed.expect_success({.type = OperationType::kUnlink, .location = location});
+    }
+    const std::unique_ptr<OpenFile> file = holder.client.open_file(test_bed.create_unrecorded_file());
+
+    const Address leader = cluster.find_leader(1)->get_address();
+    std::size_t renewal_count = 0;
+    const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+      if (packet.is_request(pb::SetRequest::kRenewHandles) && packet.packet.get_source() == "holder")
+        ++renewal_count;
+      const bool is_delayed =
+          packet.is_request(pb::SetRequest::kWriteInode) && packet.packet.get_destination() == leader;
+      return is_delayed ? kWriteDelay : Duration::zero();
+    });
+    burst.start_writes();
+    simulation.run_for(1s);
+    // It is admitted after the smaller writes, and shares the default connection with the renewals.
+    const Bytes large_content(std::string(kMinBulkContentSize - 1, 'h'));
+    std::optional<Status> write_status;
+    const auto write_file = [&]() -> Task<> { write_status = co_await file->write(0, large_content); };
+    holder.machine.get_process().spawn(write_file());
+    simulation.run_for(2 * kHandleRenewalPeriod);
+    expect_true(!write_status, "expected the holder's write to wait for admission");
+
+    simulator::SimulatedEventLoop& leader_loop = cluster.find_leader(1)->machine.get_process().get_loop();
+    if (kEvent == QueueEvent::kPausedLeader) leader_loop.pause();
+    if (kEvent == QueueEvent::kSlotMove) {
+      expect_value(simulation.run_task(cluster.add_set_from_spares()), "adding a set");
+    }
+    simulation.run_for(kOrphanGracePeriod + 2 * kHandleRenewalPeriod);
+    if (kEvent == QueueEvent::kNone) {
+      expect_true(!write_status, "expected the holder's write to wait beyond the grace period");
+      expect_true(renewal_count == 1, "the waiting holder sent {} renewals", renewal_count);
+    }
+    burst.wait_for_writes(kClientCount, 1min);
+    expect_true(simulation.run_until([&] { return write_status.has_value(); }, 1min),
+                "the holder's write did not return");
+    expect_value(write_status.value(), "the holder's write");
+    if (kEvent == QueueEvent::kPausedLeader) leader_loop.resume();
+    // The client's own renewals must have resumed.
+    simulation.run_for(2 * kOrphanGracePeriod);
+    for (const std::unique_ptr<OpenFile>& unlinked_file : unlinked_files) {
+      const Bytes content =
+          expect_value(simulation.run_task(unlinked_file->read(0, 8)), "reading an unlinked file");
+      expect_true(content.view() == "data", "an unlinked file has wrong content");
+    }
+  }
+  burst.verify_content();
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{
+    {"write-burst", run_write_burst},
+    {"queued-renewal", run_queued_handle_renewal<QueueEvent::kNone>},
+    {"queued-renewal-with-paused-leader", run_queued_handle_renewal<QueueEvent::kPausedLeader>},
+    {"queued-renewal-with-move", run_queued_handle_renewal<QueueEvent::kSlotMove>},
+    {"write-burst-with-paused-leader", run_write_burst_with_paused_leader},
+    {"write-burst-on-leased-file", run_write_burst_on_leased_file<false>},
+    {"write-burst-with-cut-off-holder", run_write_burst_on_leased_file<true>}};
 
 }  // namespace
 }  // namespace shoal::simulation

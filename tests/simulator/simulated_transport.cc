@@ -89,6 +89,10 @@ Future<bool> SimulatedTransport::admit_reply(const Peer& peer, std::size_t size)
   return is_admitted.get_future();
 }
 
+bool SimulatedTransport::try_defer_reply(const Peer& peer, const Promise<bool>& is_due) {
+  return admission_.value().try_defer_reply(peer, is_due);
+}
+
 AdmissionStatistics SimulatedTransport::get_admission_statistics() const {
   return admission_ ? admission_->get_statistics() : AdmissionStatistics();
 }

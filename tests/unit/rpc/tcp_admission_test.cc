@@ -80,6 +80,38 @@ TEST_F(TcpTransportTest, BulkCallOpensAConnectionOnlyIfTheDefaultOneIsBusy) {
   EXPECT_NE(received_[2].peer.connection_id, received_[1].peer.connection_id);
 }
 
+TEST_F(TcpTransportTest, BulkCallSharesTheDefaultConnectionWithAProbe) {
+  server_->set_handler(Service::kSet, record_messages());
+  client_->start_call(address_, Channel::kDefault, Service::kSet, {.is_probe = true}, 1min, Reply(loop_));
+  ASSERT_TRUE(wait_until_received(1));
+  client_->start_call(address_, Channel::kBulk, Service::kSet, {}, 1min, Reply(loop_));
+  ASSERT_TRUE(wait_until_received(2));
+  EXPECT_EQ(received_[0].peer.connection_id, received_[1].peer.connection_id);
+}
+
+TEST_F(TcpTransportTest, ReplyIsDeferredOnlyWhileItsConnectionWaits) {
+  start_server({.admission_budget_bytes = kMiB});
+  server_->set_handler(Service::kSet, record_messages());
+  start_call(Service::kSet);
+  ASSERT_TRUE(wait_until_received(1));
+  const Peer peer = received_[0].peer;
+  const Promise<bool> is_due_after_grant(loop_);
+  EXPECT_FALSE(server_->try_defer_reply(peer, is_due_after_grant));
+
+  for (int index = 0; index < 3; ++index)
+    start_call(Service::kSet, {.payloads = {Bytes(std::string(kMiB, 'a'))}});
+  ASSERT_TRUE(wait_until_received(2));
+  ASSERT_TRUE(server_->try_defer_reply(peer, is_due_after_grant));
+  EXPECT_FALSE(is_due_after_grant.has_value());
+  received_[1].responder({});
+  EXPECT_TRUE(is_due_after_grant.has_value());
+
+  const Promise<bool> is_due_after_close(loop_);
+  ASSERT_TRUE(server_->try_defer_reply(peer, is_due_after_close));
+  client_.reset();
+  EXPECT_TRUE(wait_until(loop_, [&] { return is_due_after_close.has_value(); }));
+}
+
 TEST(IoSchedulerTest, SlowOperationsRunInOrderAndInSeparateIterations) {
   constexpr int kOperationCount = 3;
   AsioEventLoop loop;
