@@ -172,7 +172,17 @@ Task<> DirectoryMover::yield_to_move(pid_t thread_id, NodeId node_id) {
   const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kRevalidationDelay);
   if (!call || !is_plan_contended_) co_return;
   if (is_rename(*call) || (former_parents_.contains(node_id) && call->only_checks_permissions()))
-    co_await plan_finished_.wait_for(kContentionTimeout);
+    co_await wait_for_running_moves();
+}
+
+// Emptying the mutex's queue takes long, so all these moves use the same pause.
+Task<> DirectoryMover::wait_for_running_moves() {
+  const MonotonicTime deadline = loop_.now() + kContentionTimeout;
+  const auto running_moves = moves_;
+  for (const auto& [node_id, move] : running_moves) {
+    while (move->has_called_kernel && !move->has_succeeded && loop_.now() < deadline)
+      co_await move->advanced.wait_for(deadline - loop_.now());
+  }
 }
 
 void DirectoryMover::pause_after_rename(pid_t thread_id) {
@@ -189,7 +199,7 @@ Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
   if (moves_.contains(pause.mapped())) {
     co_await wait_for_move(moves_.at(pause.mapped()), kMoveTimeout);
   } else if (is_plan_contended_) {
-    co_await plan_finished_.wait_for(kContentionTimeout);
+    co_await wait_for_running_moves();
   }
 }
 

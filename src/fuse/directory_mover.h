@@ -73,6 +73,7 @@ class DirectoryMover {
   // has not ended within `timeout`, which happens if the waiting caller holds a lock that the move needs.
   Task<bool> move_directory(NodeId node_id, Duration timeout);
   Task<bool> wait_for_move(std::shared_ptr<Move> move, Duration timeout);
+  Task<> wait_for_running_moves();
   Task<> handle_announcement(InodeId directory_id, Location destination);
   Task<> check_used_directories();
   Task<> check_location(NodeId node_id);

@@ -131,6 +131,8 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   }
   request.enable_abandonment();
   co_await mover_.wait_if_paused(request.get_thread_id());
+  if (!is_own && !lookup_history_.may_hold_lock(request.get_thread(), node_id))
+    co_await mover_.yield_to_move(request.get_thread_id(), node_id);
   Result<Attributes> attributes = co_await fetch_attributes(request, node_id);
   if (co_await truncations_.wait_for_truncation(node_id, request.get_thread_id()))
     attributes = co_await fetch_attributes(request, node_id);
