@@ -59,6 +59,30 @@ Still unchecked here, and left to the simulator and the other tests: locks on pa
 unlink, inode numbers that are never reused, the 1 s bound on a wide directory's times, `ETIMEDOUT` after `request_timeout`, a failed
 `fsync`, a volume that is created again, users other than root, and the mount option `page_cache`. Stalls are reported, not asserted.
 
+### Fourth review of the promises
+
+For 0.3.0, these promises were new or still had no check:
+
+| Promise | Check added |
+|---|---|
+| P3 holds through open descriptors and `sendfile`, also on a paused or cut-off mount | `cached-*`; the fault `pause-mount-failovers` |
+| A write returns only after other mounts have removed their outdated pages | `mapped-read` |
+| Mappings on several hosts behave as shared memory; `msync` saves stores or reports their loss | `mapped-store`, `mapped-counter` |
+| A `chmod` or ACL change applies to every later call | `access-mode`, `access-acl` |
+| `..` follows another client's rename | `moved-directory` |
+| An unlinked file stays usable while it is open, although space is now freed early | `unlinked*` |
+| One wrong clock moves no file time by over 1 s, and the status names it | `file-time`; the faults `clock-*` |
+| A rolled-back disk does not count towards a majority | The faults `roll-back*` |
+| A node on another's data directory exits and changes nothing | The fault `swap-directories` |
+| After a reboot with a member dead, a set waits until `shoal confirm-disks` | A step of the run on eight machines |
+
+`workload_test.cc` runs the new workloads on a local directory, and then gives an observer a directory that lacks the last update.
+`checker_test.cc` plants violations of the new rules. The new faults were not run against a release that has those bugs.
+
+Admission, the batching of appends and renames, and inode placement promise no new results. The existing workloads run through
+them, but with at most six clients each. Still unchecked here: the removal of a diverged member, `getcwd` and mount points in a moved
+directory, default ACLs, AIO and `io_uring`, what continues while one set is down, `page_cache`, and kernels before 6.6.
+
 ## Runs
 
 One machine: 32 cores, shared with other jobs. Eight machines: six servers of 3 cores with 12 to 18 server processes, and two
@@ -169,6 +193,34 @@ recurred, with 26.7 s. In Crashes, a mount was killed at 23 s, a growth began at
 100 s. Readers of a file that the mount was writing waited up to 57 s, and seven callers waited 101 to 104 s for one lock. All of
 these calls succeeded. Probably each new leader restarted the wait for the dead mount, as in finding 5; neither wait was traced.
 
+### Before release 0.3.0
+
+| | Finding | Outcome |
+|---|---|---|
+| 11 | Torn reads inside one chunk: 19 calls on a client whose clock was 1 hour ahead. Files that looked over a minute old were read through the page cache, and the workloads' files are otherwise always new | Fixed in 159dcdd: reads are direct again |
+| 12 | `stat` failed with `ESTALE` during a failover, on a file with frequent `chmod` calls | Fixed in 4ddd0f9 |
+| 13 | A mount deadlocked, twice. The lookup that lowered a mapped file's size held the root's lock and waited for a page | Fixed in 8dba016 and b7a9251; not seen since |
+| 14 | `sendfile` on a descriptor of a killed or stopped mount kept returning old bytes and a false end of file | Fixed in b7a9251 and 75011a5; not seen since |
+| 15 | `rename` of a directory that other mounts hold open, and `..` from it, failed with `ESTALE`: about 1 rename in 50, also without a fault | Still seen with 2add1dd. Not seen in 350 renames on one machine after 2e6c0b6 and c404319 |
+| 16 | A `pread` of a file with mapped stores failed with `ENOSPC` on a full volume, once in four fills. Probably the kernel reported the stores' writeback error | Documented, and still reported. Also seen once with `EIO`, after a mount was fenced |
+| 17 | A process that used the library and a writable mapping of one file stalled for 12 s, and the library's write failed with `EIO`. Probably `mmap` held the address space's lock while it waited for a page of the library | Documented. The checker uses separate processes, and so no longer covers it |
+| 18 | During a write, a load on one mount returned the old word after a read elsewhere had returned the new one | Documented. P3 covers only calls that have returned, so the first rule was stricter than the promise. Such loads are checked against returned writes |
+
+| Machines | Code of | Faults | Calls | Violations |
+|---|---|---|---|---|
+| 1 | 8d79287, earlier workloads | 23 of the 27 | 2,406,699 | 0 |
+| 8 | 8d79287, earlier workloads | Clocks, partitions, growth, power losses, a destroyed machine | 1,543,449 | 19 of finding 11; 1 of 12 |
+| 8 | 4ddd0f9 | The same | Unfinished | Finding 13 |
+| 1 | 2add1dd | All 33 | 4,195,655 | 46 of finding 14 |
+| 8 | 2add1dd | As before | 2,408,630 | 10 of finding 15 |
+| 1 | 2add1dd | Single caller | 493,074 | 0 |
+| 1 | c4f7dba | All 33 | 3,752,916 | 5 of finding 15; 1 of 16; 2 checker errors |
+| 8 | c4f7dba | As before | 2,095,245 | 4 of finding 15 |
+| 1 | c404319 | Three short runs, one on 2 cores | 1,190,712 | 0 |
+
+Findings 5 and 6 have improved. A read across `kill-all` and `kill-all-wipe-leaders` took 13.6 s instead of 24.1 s. Half of a full
+volume's space was reported free 5.5 to 5.8 s after the last unlink, instead of about 23 s.
+
 ## Stalls
 
 The longest publish in `shoal bench publish` on the eight machines (675d1eb, 12 servers, 5 s a trial), with the signal sent to
@@ -191,6 +243,11 @@ replicas returned, which includes about 1 s until the restart.
 - **It took a short read for the end of the file.** A mount that is stopped during a 3 MiB read returns a short count, and
   reports the error on the next call. The recorder now makes that call.
 - **It reported a documented `ESTALE`:** a file was replaced while its reader was paused for 28 s. Exactly that case is allowed now.
+- **A kill excused a hang.** Finding 13 first blocked a mount for 68 s, until `kill-all`, whose errors are allowed. A call that has
+  been pending for 45 s is no longer excused.
+- **It reported `SIGBUS` from a mapping of a killed mount,** because its process was blocked until after that fault's end. The
+  recorder now notes whether the mapping's mount has ended.
+- **It reported a documented `EIO`:** the first `msync` after a mount was fenced came 23 s after the fault's end.
 - **It passed code that had two client bugs.** On 88cd2a6, 6 of 100,000 random seeds of the [simulator](simulator.md) failed, which
   led to 73ba391 (a client kept waiting for a removed set) and 12267ba (a buffered write across chunks was saved in part).
   The three runs on that commit, 8.9 million calls, showed neither.

@@ -86,12 +86,28 @@ bool uses_mapping_of_killed_mount(const Call& call, const Call& fault) {
          call.result.ends_with(std::generic_category().message(ENOTCONN));
 }
 
+// The next msync reports the stores that were lost during the isolation, however late it comes.
+bool reports_fenced_store(const Call& call, const Call& fault, const CallList& calls) {
+  if (call.operation != "msync" || call.error_number != EIO || fault.object != kClientIsolated ||
+      call.client != fault.client || precedes(call, fault))
+    return false;
+  const Call* first_unsynced_store = nullptr;
+  for (const Call* other : calls) {
+    if (other == &call) break;
+    if (other->object != call.object) continue;
+    if (other->kind == CallKind::kSync) first_unsynced_store = nullptr;
+    if (other->kind == CallKind::kBufferedUpdate && first_unsynced_store == nullptr)
+      first_unsynced_store = other;
+  }
+  return first_unsynced_store != nullptr && !precedes(fault, *first_unsynced_store);
+}
+
 void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {
   for (const Call* call : calls) {
     if (call->error_number == 0 || is_lost_claim(*call)) continue;
     if (find_call(faults, [&](const Call& fault) {
           return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls) ||
-                 uses_mapping_of_killed_mount(*call, fault);
+                 uses_mapping_of_killed_mount(*call, fault) || reports_fenced_store(*call, fault, calls);
         }))
       continue;
     violations.push_back({"application-error", fmt::format("errno={}", call->error_number), {call}});

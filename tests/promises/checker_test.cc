@@ -111,6 +111,15 @@ TEST(MappingCheckTest, AllowsSigbusAfterAKillOnlyOnTheKilledMount) {
   EXPECT_THAT(find_violated_rules({load, fault}), ElementsAre("application-error"));
 }
 
+TEST(MappingCheckTest, AllowsALateMsyncToFailOnlyForAStoreThatWasIsolated) {
+  const Call fault = make_fault(10, 20, kClientIsolated);
+  Call sync = make_call(CallKind::kSync, 30, 31, 1, EIO);
+  sync.operation = "msync";
+  EXPECT_THAT(find_violated_rules({make_call(CallKind::kBufferedUpdate, 5, 6, 1), fault, sync}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({make_call(CallKind::kBufferedUpdate, 25, 26, 1), fault, sync}),
+              ElementsAre("application-error"));
+}
+
 TEST(HangCheckTest, ReportsACallThatHungUntilItsMountWasKilled) {
   const Call call = make_call(CallKind::kStep, 0, 46'000, 0, EIO);
   EXPECT_THAT(find_violated_rules({call, make_fault(44'000, 50'000, kClientKilled)}), IsEmpty());
