@@ -27,7 +27,7 @@ The leader's loop decrypts each byte once and encrypts it twice. That took 2.3 t
 
 That is 64% to 87% of the rate of 16 clients, and misses the target of 90%. Much of the loss is in the first 2 to 3 s, in which
 the clients create their files, generate 1.5 GiB on four threads and connect to the followers. With 12,000 clients the share
-was 54% and 69% ([admission](../docs/admission.md#measurements)). No run was on an idle machine.
+was 54% and 69%. [Admission](../docs/admission.md#measurements) has the current figures. No run was on an idle machine.
 
 A leader was paused under 12,000 clients with files of 200 KB. Its successor was elected 0.37 s later and stayed, and 0.9% of the
 writes were sent again.
@@ -79,8 +79,62 @@ for 12,000 writes.
 
 - A waiting client used to probe all members about once a second. It now probes once, and then leaves a long poll with each
   follower. At first every answered renewal restarted the probing, and the keepalive backoff too.
-- The renewals remain: one every 4 s from each client with an open file, about 10 for each write. They are the next cost to
-  remove. A longer period would shorten the pause that an open, unlinked file survives, so it was not changed.
+- The leader now defers the reply to a waiting client's renewal, and repeats the request itself. 88,051 and 52,993 renewals
+  became 12,156 and 11,865. A longer period, or a reply that extends the term, was rejected without a prototype: both shorten the pause
+  or the slot move that an open, unlinked file survives.
+- A probe in flight made a write open a second connection. It no longer does. Its gain by itself was not measured, and the
+  peak over the writes and the reads is still near 16,000 connections.
+
+## Where the rest goes
+
+Suspects were switched off in a temporary build, without the two changes above. "No probes" includes the standby connections.
+12,000 clients, one run each, load 141 to 298:
+
+| | Files a second | CPU time of the leader's loop for each write, ms |
+|---|---|---|
+| Before the two changes | 279 | 3.29 |
+| With them | 298 | 3.10 |
+| No probes and no renewals | 338 | 2.84 |
+| Also no generation of content | 316 | 3.05 |
+
+An earlier pair gave 175 before and 211 after. Few clients get 507 to 576, so both suspects together are a quarter of the loss
+at most. The leader's loop is busy throughout. In every variant the first 6 to 9 s stay under 200 files a second. In that time
+later processes still connect, and the leader receives 20,000 to 23,000 `execute` requests for 12,000 creates, probably because the
+directories are widened. Afterwards the rate is about 350, or 420 without probes and renewals. The profile is flat, with 45% in the
+kernel. Keepalives, polls, and the first large transfer on each TCP connection are the remaining suspects. None is confirmed.
+
+With 1,500 clients most of the loss is in the first two seconds. These are the files finished in them, in two runs at load 57 to 72,
+where later seconds had about 190 each:
+
+| Unchanged | No probes | No generation of content | Neither |
+|---|---|---|---|
+| 80, 106 | 65, 184 | 135, 235 | 215, 275 |
+
+Each benchmark thread generates 375 MiB at the start, and TLS handshakes are 31% of the client's profile, with the untimed ones.
+The benchmark was not changed. Renewals do not matter here: there are 0.2 to 0.6 for each write.
+
+With `--memory 64MiB` the leader's read threads are also active in a burst. The log's cache of 16 MiB is no larger than the entries in
+flight, so a slower follower is probably served from the disk. That was not changed.
+
+## A rebuild in a burst
+
+A follower was killed while 1,500 clients wrote 10,000 files of 1 MiB, at 324 a second. The spare copied 1.9 GB in 6 s. It then
+replayed the log at about 290 MiB/s, and became a voter only 9 s after the burst. With a capacity of 10 GiB it needed a second
+rebuild, since the log keeps an eighth of the capacity. Pacing writes by a recovering member's progress would bound that, but would let one
+slow spare throttle its set. It has not been built.
+
+## Do the scenarios need the fixes?
+
+| Disabled | Scenario | Result |
+|---|---|---|
+| Offers | `write-burst` | Too many writes in flight |
+| Long polls instead of probes | `write-burst` | About 1,400 probes |
+| Long polls, with no probes either | `write-burst-with-paused-leader` | The writes do not resume in 1.5 s |
+| The refusal of writes that wait for a lease | `write-burst-with-cut-off-holder` | Another file's write takes about 12 s |
+| The lease holder's reserve | `write-burst-on-leased-file` | Passed at first. It fails now that the buffer exceeds the holder's window and the sends are counted |
+| The deferral of renewals | `queued-renewal` | 9 renewals instead of 1 |
+| The leader's repetitions | `queued-renewal` | The open, unlinked file is lost |
+| The reply after a failed repetition | `queued-renewal-with-move` | Passes, so no test needs this reply |
 
 ## What failed
 
