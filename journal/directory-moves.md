@@ -35,9 +35,33 @@ Median of 20 renames of a directory, with about 750 processes and a load average
 | Has called `stat` on it | 2.8 ms | 27 ms |
 | Has a working directory in it | 2.6 ms | 98 ms |
 
-Local renames pass the mutex from one to the next, which would starve a trylock. While a move is failing, a thread that has finished a rename pauses at its
-next request. The first version paused for 250 ms, and gave up after 5 s. Under the promise checker, one rename in 50 then failed with `ESTALE`, and so did
-`..` during an outage. A repeated call now waits for its own move, and a move is repeated while a set is unreachable.
+## Starvation
+
+Under the promise checker on 8 machines, 8 of about 336 renames failed with `ESTALE`, and `..` failed or took up to 56 s. Longer timeouts and
+repeating a move during outages had not helped. Two mounts of one host were suspected of disturbing each other's scans, but a scan sends no request.
+These causes were found by reading; only the first was measured by itself.
+
+| Cause | Remedy |
+|---|---|
+| Queued renames pass the mutex on, so a trylock never gets it. Pausing a thread after its rename does not stop other threads from joining the queue | While a move is failing, a thread in `rename` pauses during its path walk. So do creations and removals in the old parent |
+| After 5 s of that, the move and the call failed | Contention is retried until `request_timeout` |
+| A GETATTR compared the parents again after its move, so it ended only if the directory stood still | Any parent fetched after the request arrived is right, so two moves suffice |
+| While a descriptor's node was moving, lookups returned it. Under the caller's own rename mutex that is always `ESTALE` | They get a new node |
+| A rename's permission checks waited for a move that its own mutex prevents | They need none if its paths have no `..` |
+| An announcement waited for a descriptor's move, while its sender held the mutex that its own moves need. Two mounts then waited 1 s for each other | It waits only for working directories and mount points |
+
+The request history alone cannot show that a thread holds the mutex: after a rename that the kernel refused, the next path walk looks the same. Hence the paths are read.
+A path can be outdated when its turn comes, so a step is refused if the node's parent was confirmed after the fetch.
+
+| On a shared machine with a load average of 50 to 280 | Without the first remedy | With it |
+|---|--:|--:|
+| Six moves against 24 renaming threads | 39 s, 43 s | 5.9 s, 7.9 s |
+| Longest `moved-directory` call, checker on 2 saturated cores with faults | 17 to 32 s (5 runs) | 10 to 21 s (20 runs) |
+
+A scan's system calls cost 32 µs of CPU for each process, whatever its threads. An idle mount reuses its last scan. By extrapolation, 300 busy mounts on a host with
+5,000 processes would spend 3 cores on periodic scans. One scanner for each host would remove that, and is not built.
+
+Also not built: a `rename` by the own thread, which would queue for the mutex. It needs write permission and a writable mount, so the lookup would have to stay beside it.
 
 ## A lookup of the old name
 

@@ -175,11 +175,14 @@ Task<> DirectoryMover::yield_to_move(pid_t thread_id, NodeId node_id) {
     co_await wait_for_running_moves();
 }
 
-// Emptying the mutex's queue takes long, so all these moves use the same pause.
+// Emptying the mutex's queue takes long, so all these moves use the same pause. The pause grows with a move's
+// age, and so comes to outlast a queue of any length.
 Task<> DirectoryMover::wait_for_running_moves() {
-  const MonotonicTime deadline = loop_.now() + kContentionTimeout;
+  const MonotonicTime start_time = loop_.now();
   const auto running_moves = moves_;
   for (const auto& [node_id, move] : running_moves) {
+    const MonotonicTime deadline =
+        start_time + std::max<Duration>(kContentionTimeout, start_time - move->start_time);
     while (move->has_called_kernel && !move->has_succeeded && loop_.now() < deadline)
       co_await move->advanced.wait_for(deadline - loop_.now());
   }
@@ -250,6 +253,7 @@ Task<> DirectoryMover::run_move(NodeId node_id) {
   if (moves_.empty()) {
     paused_threads_.clear();
     former_parents_.clear();
+    is_plan_contended_ = false;
   }
   move->advanced.notify_all();
 }
@@ -324,7 +328,7 @@ Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
     co_await backoff.wait();
     error_number = co_await kernel_.call(look_up_path);
   }
-  is_plan_contended_ = false;
+  is_plan_contended_ = error_number == ESTALE;
   running_plan_.clear();
   if (is_plan_superseded_) co_return Error{ErrorCode::kStaleHandle, "the directory has moved again"};
   if (error_number != 0) {

@@ -63,7 +63,8 @@ class DirectoryMover {
   using Plan = std::vector<std::pair<NodeLocation, NodeId>>;
 
   struct Move {
-    explicit Move(EventLoop& loop) : advanced(loop) {}
+    explicit Move(EventLoop& loop) : start_time(loop.now()), advanced(loop) {}
+    MonotonicTime start_time;
     Notifier advanced;
     bool has_called_kernel = false;
     std::optional<bool> has_succeeded;  // Absent while it runs.

@@ -1,4 +1,6 @@
 // The first mount uses directories that the second renames.
+#include <dirent.h>
+#include <sys/mman.h>
 #include <sys/mount.h>
 
 #include <atomic>
@@ -207,7 +209,9 @@ TEST_F(DirectoryMoveTest, MoveSucceedsWhileNewThreadsKeepItsLocksBusy) {
   const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
   std::atomic<int> round_count = 0;
   std::vector<std::jthread> workers;
-  for (int index = 0; index < 24; ++index) {
+  constexpr int kWorkerCount = 24;
+  workers.reserve(kWorkerCount);
+  for (int index = 0; index < kWorkerCount; ++index) {
     workers.emplace_back([&, name = std::to_string(index)](const std::stop_token& stop) {
       const path source = first_ / "queued" / name;
       const path destination = first_ / "running" / name;
@@ -218,13 +222,40 @@ TEST_F(DirectoryMoveTest, MoveSucceedsWhileNewThreadsKeepItsLocksBusy) {
       }
     });
   }
-  while (round_count < 24) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  while (round_count < kWorkerCount) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   for (int round = 0; round < 3; ++round) {
     rename_remotely("queued/job", "running/job");
     ASSERT_EQ(read_at(job, "../settings"), "running");
     rename_remotely("running/job", "queued/job");
     ASSERT_EQ(read_at(job, "../settings"), "queued");
   }
+}
+
+// A listing holds a directory's lock while its buffer's page fault waits for the stopped second mount. A
+// rename in that directory then holds the rename mutex, for longer than the kernel's two attempts of 5 s
+// each.
+TEST_F(DirectoryMoveTest, ParentLookupWaitsWhileTheRenameMutexIsHeld) {
+  constexpr std::size_t kBufferSize = 4096;
+  create_directories(first_ / "locked/entry");
+  write_file(first_ / "buffer", std::string(kBufferSize, 'x'));
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  const FileDescriptor locked = open_file(first_ / "locked", O_RDONLY);
+  const FileDescriptor buffer_file = open_file(second_ / "buffer", O_RDONLY);
+  void* buffer = ::mmap(nullptr, kBufferSize, PROT_READ | PROT_WRITE, MAP_PRIVATE, buffer_file.get(), 0);
+  ASSERT_NE(buffer, MAP_FAILED);
+  rename_remotely("queued/job", "running/job");
+  ::kill(get_mount_process(second_), SIGSTOP);
+  {
+    const std::jthread lister([&] { EXPECT_GT(::getdents64(locked.get(), buffer, kBufferSize), 0); });
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    const std::jthread renamer(
+        [&] { EXPECT_EQ(get_errno(::renameat(locked.get(), "entry", locked.get(), "../entry")), 0); });
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    const std::jthread reader([&] { EXPECT_EQ(read_at(job, "../settings"), "running"); });
+    std::this_thread::sleep_for(std::chrono::seconds(15));
+    ::kill(get_mount_process(second_), SIGCONT);
+  }
+  ::munmap(buffer, kBufferSize);
 }
 
 // The kernel refuses the first rename after its lookups, so the mount takes the next requests for its checks.
