@@ -55,6 +55,11 @@ Task<Attributes> FileTable::prepare_reply(pid_t thread_id, Attributes attributes
   co_return attributes;
 }
 
+void FileTable::record_retained_size(InodeId inode_id, std::uint64_t size) {
+  ReplyHistory& history = reply_histories_[inode_id];
+  if (history.size != size) history.previous_size = size;
+}
+
 FileLocks& FileTable::get_locks(std::uint64_t handle_id) {
   OpenInode& inode = *get_handle(handle_id)->inode;
   if (!inode.locks) inode.locks = client_.open_locks(inode.permissions.inode_id);

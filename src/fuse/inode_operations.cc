@@ -98,7 +98,10 @@ Task<Status> FileSystem::open_before_truncation(const Request& request, NodeId n
   if (!S_ISREG(attributes.mode) || (truncation_handle_count_ == 0 && files_.find_cache(attributes.inode_id)))
     co_return {};
   const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 0s);
-  if (!call || !call->is_truncate()) co_return {};
+  const std::optional<std::uint64_t> retained_size =
+      truncations_.record_size(node_id, request.get_thread_id(), attributes.size, /*is_unidentified=*/!call);
+  if (!retained_size && (!call || !call->is_truncate())) co_return {};
+  if (retained_size) files_.record_retained_size(attributes.inode_id, *retained_size);
   const std::uint64_t handle_id = files_.add_handle(node_id, attributes, O_RDONLY);
   ++truncation_handle_count_;
   const std::shared_ptr<CachedFile> cache = files_.find_cache(attributes.inode_id);
