@@ -36,7 +36,7 @@ class OpenFile {
   virtual Task<Status> write(std::uint64_t offset, Bytes content) = 0;
   // Writes atomically at the end of the file, and returns the offset.
   virtual Task<Result<std::uint64_t>> append(Bytes content) = 0;
-  // As append, but fails with kBusy and writes nothing unless the file has `expected_size`.
+  // As append, but only at `expected_size`. Else kBusy, or kExists for a range of server/file_extensions.h.
   virtual Task<Status> append_if_size_equals(std::uint64_t expected_size, Bytes content) = 0;
   // As fallocate, for a non-empty range. It never lowers the size, and frees a range that it zeroes. No space
   // is reserved, but it fails with kNoSpace if the volume could not hold the range now.

@@ -45,7 +45,6 @@ Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache>
                                                        .start_time = now,
                                                        .renewal_time = now + kShortWatchTerm});
   const std::shared_ptr<Watch> watch = watches_[inode_id];
-  watch->is_optional &= options.is_optional;
   if (renewal_task_.empty()) renewal_task_.spawn(renew_periodically());
   if (std::optional<Grant>* recorded = unused_grants_.find(inode_id)) {
     const std::optional<Grant> grant = std::exchange(*recorded, std::nullopt);
@@ -90,12 +89,10 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
   request.set_write_lease_id(write_lease_id);
   request.set_session_id(session_.id);
   request.mutable_watch_interest()->set_is_long(is_long);
-  request.mutable_watch_interest()->set_is_optional(watch->is_optional);
   const MonotonicTime send_time = session_.get_loop().now();
   const SetReply reply = co_await session_.router.call_slot(get_slot(watch->inode_id), std::move(request));
   // A new file's watchers must be listed at once.
-  if (reply.response.is_watch_refused() && reply.response.outcome().attributes().size() == 0 &&
-      !watch->is_long && !watch->cache.expired()) {
+  if (reply.response.is_watch_refused() && !watch->is_long && !watch->cache.expired()) {
     co_await set_listed(watch, true);
     if (watch->is_long) co_return co_await request_watch(watch, reads_content);
   }
@@ -104,7 +101,7 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
     SHOAL_CO_TRY(reply.get_status());
   }
   const pb::Attributes& attributes = reply.response.outcome().attributes();
-  watch->is_long |= attributes.has_unlisted_watchers() && !watch->is_optional;
+  watch->is_long |= attributes.has_unlisted_watchers();
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
   if (!cache) co_return {};
   if (reads_content && attributes.size() <= WatchOptions::kMaxContentSize &&

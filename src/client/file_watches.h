@@ -21,7 +21,6 @@ class Session;
 struct WatchOptions {
   static constexpr std::uint32_t kMaxContentSize = 32 * kKiB;
 
-  bool is_optional = false;    // The server refuses the watch if the file has many.
   bool reads_content = false;  // A small file's content is fetched with the same request.
 };
 
@@ -50,7 +49,6 @@ class FileWatches {
     MonotonicTime start_time;
     MonotonicTime renewal_time;
     MonotonicTime expiry_time;
-    bool is_optional = true;
     bool is_listed = false;  // Or may be.
     bool is_long = false;
     bool is_renewing = false;

@@ -14,7 +14,6 @@ constexpr Duration kMaxOffsetAge = 5s;
 bool is_read_write(int flags) { return (flags & O_ACCMODE) == O_RDWR; }
 bool is_append(int flags) { return (flags & O_APPEND) != 0; }
 bool writes_at_offsets(int flags) { return !is_append(flags) && (flags & O_ACCMODE) != O_RDONLY; }
-bool is_append_only(int flags) { return is_append(flags) && (flags & O_ACCMODE) == O_WRONLY; }
 
 }  // namespace
 
@@ -36,7 +35,6 @@ void CachedFile::add_handle(NodeId node_id, int flags) {
   positional_write_handle_count_ += writes_at_offsets(flags) ? 1 : 0;
   read_write_handle_count_ += is_read_write(flags) ? 1 : 0;
   append_handle_count_ += is_append(flags) ? 1 : 0;
-  append_only_handle_count_ += is_append_only(flags) ? 1 : 0;
   kernel_file_.add_handle(node_id);
   lease_->set_cache(weak_from_this());
   delay_watchdog();
@@ -45,7 +43,6 @@ void CachedFile::add_handle(NodeId node_id, int flags) {
 void CachedFile::remove_handle(NodeId node_id, int flags) {
   positional_write_handle_count_ -= writes_at_offsets(flags) ? 1 : 0;
   append_handle_count_ -= is_append(flags) ? 1 : 0;
-  append_only_handle_count_ -= is_append_only(flags) ? 1 : 0;
   kernel_file_.remove_handle(node_id);
   if (is_append(flags)) delay_watchdog();
   if (is_read_write(flags) && --read_write_handle_count_ == 0) lease_->request_end();
@@ -54,9 +51,7 @@ void CachedFile::remove_handle(NodeId node_id, int flags) {
 
 Task<Status> CachedFile::renew_watch(bool reads_content) {
   if (handle_count_ == 0) return make_ready_task(Status(ErrorCode::kStaleHandle));
-  return client_.get_watches().start_watch(
-      inode_id_, weak_from_this(),
-      {.is_optional = append_only_handle_count_ == handle_count_, .reads_content = reads_content});
+  return client_.get_watches().start_watch(inode_id_, weak_from_this(), {.reads_content = reads_content});
 }
 
 Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {

@@ -149,7 +149,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::size_t positional_write_handle_count_ = 0;
   std::size_t read_write_handle_count_ = 0;
   std::size_t append_handle_count_ = 0;
-  std::size_t append_only_handle_count_ = 0;
 
   Attributes attributes_;  // The newest.
   std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content_;

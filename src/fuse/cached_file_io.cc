@@ -24,10 +24,10 @@ PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length = kMaxFile
 // has meanwhile extended the file and left the range unwritten, an append takes effect before that change.
 Task<Status> write_unless_overtaken(OpenFile& file, std::uint64_t offset, Bytes content) {
   const Status status = co_await file.append_if_size_equals(offset, content);
-  if (status.code() != ErrorCode::kBusy) co_return status;
+  if (status.code() != ErrorCode::kExists) co_return status;
   SHOAL_CO_ASSIGN(const Bytes present, co_await file.read(offset, content.size() + 1));
   if (present.size() <= content.size() || present.view().find_first_not_of('\0') < content.size())
-    co_return status;
+    co_return ErrorCode::kBusy;
   co_return co_await file.write(offset, std::move(content));
 }
 

@@ -14,8 +14,10 @@ namespace {
 // A short watch is renewed late when a host is busy. The leader that granted it can afford to keep it longer.
 constexpr Duration kShortWatchRetention = 1500ms;
 constexpr Duration kPushRepeatPeriod = 100ms;
-// Bounds the notifications for each append to a log that many mounts write.
-constexpr std::size_t kMaxOptionalWatchCount = 4;
+// The appends within this period, times the number of watchers, share a notification. That bounds the rate of
+// pushes for a log that many mounts write.
+constexpr Duration kBatchPeriodPerWatcher = 50us;
+constexpr std::size_t kMinBatchedWatcherCount = 4;
 constexpr Duration kMaxNewFileAge = 1s;
 
 bool creates_file(const pb::SetRequest& request) {
@@ -54,22 +56,17 @@ void FileWatchManager::handle_applied_command() {
   foreign_slots.add({begin, kSlotCount});
   takeovers_.push_front({slots.intersect(foreign_slots), context_.loop.now()});
   std::erase_if(created_ids_, [&](const auto& created) { return !slots.contains(get_slot(created.first)); });
+  extensions_.remove_files_if([&](InodeId inode_id) { return !slots.contains(get_slot(inode_id)); });
   owned_slots_ = slots;
 }
 
-bool FileWatchManager::add_watch(InodeId inode_id, const pb::SetRequest& request,
+void FileWatchManager::add_watch(InodeId inode_id, const pb::SetRequest& request,
                                  ConnectionId connection_id) {
   const pb::WatchInterest& interest = request.watch_interest();
   const std::pair key(inode_id, request.session_id());
-  if (interest.is_optional() && !watches_.contains(key) &&
-      find_granted_watches(inode_id, request.session_id(), kMaxOptionalWatchCount).size() ==
-          kMaxOptionalWatchCount) {
-    return false;
-  }
   const Duration retention = interest.is_long() ? add_clock_error(kLongWatchTerm) : kShortWatchRetention;
   watches_[key] = {connection_id, std::max(context_.loop.now() + retention, watches_[key].expiry_time),
                    ++last_grant_id_};
-  return true;
 }
 
 void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId connection_id,
@@ -82,7 +79,12 @@ void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId
   const bool needs_listing = inode && is_new_file(context_.state, inode->attributes()) &&
                              !request.watch_interest().is_long() &&
                              !watches_.contains(std::pair(inode_id, request.session_id()));
-  response.set_is_watch_refused(needs_listing || !add_watch(inode_id, request, connection_id));
+  response.set_is_watch_refused(needs_listing);
+  if (!needs_listing) add_watch(inode_id, request, connection_id);
+  // Another watcher's write may have passed prepare_mutation already.
+  if (inode && !extensions_.has_file(inode_id) &&
+      !find_granted_watches(inode_id, request.session_id(), 1).empty())
+    extensions_.add_file(inode_id, inode->attributes().size());
 }
 
 bool FileWatchManager::may_have_inherited_short_watches() const {
@@ -100,16 +102,26 @@ void FileWatchManager::prepare_mutation(pb::SetRequest& request) {
       created_ids_.emplace(find_written_inode(request), request.retry_id().session_id());
     }
   }
+  const InodeId inode_id = find_written_inode(request);
   if (request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
-      !find_granted_watches(find_written_inode(request), request.session_id(), 1).empty()) {
+      !find_granted_watches(inode_id, request.session_id(), 1).empty()) {
     request.clear_lease_interest();
   }
+  if (inode_id == 0 || extensions_.has_file(inode_id) ||
+      find_watches(inode_id, request.retry_id().session_id(), 1).empty() ||
+      !context_.state.check_ownership(request))
+    return;
+  if (const Result<pb::Inode> inode = get_inode(context_.state, inode_id))
+    extensions_.add_file(inode_id, inode->attributes().size());
 }
 
 bool FileWatchManager::finish_mutation(const pb::SetRequest& request, ConnectionId connection_id,
                                        pb::Outcome& outcome) {
   const InodeId inode_id = outcome.attributes().inode_id();
+  if (get_error_code(outcome) == ErrorCode::kBusy && extensions_.is_range_skipped(request.append()))
+    set_status(outcome, ErrorCode::kExists);
   if (get_error_code(outcome) != ErrorCode::kOk) return false;
+  extensions_.record_change(request, outcome);
   if (creates_file(request)) {
     // Other sessions may have used the file since a repeated request created it.
     if (outcome.is_repeated()) return false;
@@ -117,11 +129,11 @@ bool FileWatchManager::finish_mutation(const pb::SetRequest& request, Connection
     outcome.set_is_watched(true);
     if (may_have_inherited_short_watches()) created_ids_[inode_id] = 0;
   }
-  return changes_content(request) && !find_watches(inode_id, request.retry_id().session_id()).empty();
+  return changes_content(request) && !find_watches(inode_id, request.retry_id().session_id(), 1).empty();
 }
 
 FileWatchManager::ExpiryTimes FileWatchManager::find_granted_watches(InodeId inode_id,
-                                                                     std::uint64_t session_id,
+                                                                     std::optional<std::uint64_t> session_id,
                                                                      std::size_t max_count) {
   ExpiryTimes watchers;
   for (auto watch = watches_.lower_bound(std::pair<InodeId, std::uint64_t>(inode_id, 0));
@@ -132,8 +144,10 @@ FileWatchManager::ExpiryTimes FileWatchManager::find_granted_watches(InodeId ino
   return watchers;
 }
 
-FileWatchManager::ExpiryTimes FileWatchManager::find_watches(InodeId inode_id, std::uint64_t session_id) {
-  ExpiryTimes watchers = find_granted_watches(inode_id, session_id);
+FileWatchManager::ExpiryTimes FileWatchManager::find_watches(InodeId inode_id,
+                                                             std::optional<std::uint64_t> session_id,
+                                                             std::size_t max_granted_count) {
+  ExpiryTimes watchers = find_granted_watches(inode_id, session_id, max_granted_count);
   const auto takeover = std::ranges::find_if(
       takeovers_, [&](const Takeover& candidate) { return candidate.slots.contains(get_slot(inode_id)); });
   if (takeover == takeovers_.end() || !is_enforced(SafetyRule::kWaitOutPreviousWatches)) return watchers;
@@ -174,24 +188,67 @@ void FileWatchManager::push_change(const pb::Attributes& attributes, std::uint64
 
 // A watch that is granted or renewed after the change returns the new attributes, so it does not extend the
 // wait.
+Task<> FileWatchManager::send_notification(std::shared_ptr<Notification> notification) {
+  const std::uint64_t notification_id = context_.loop.generate_random();
+  notifications_[notification_id] = notification;
+  ExpiryTimes& pending = notification->pending;
+  pending = find_watches(notification->attributes.inode_id(), notification->writer_id);
+  notification->is_sent = true;
+  for (MonotonicTime push_time = context_.loop.now();;) {
+    const MonotonicTime now = context_.loop.now();
+    std::erase_if(pending, [&](const auto& watcher) { return watcher.second <= now; });
+    notification->changed.notify_all();
+    if (pending.empty()) break;
+    if (now >= push_time) {
+      push_change(notification->attributes, notification_id, pending);
+      push_time = now + kPushRepeatPeriod;
+    }
+    const MonotonicTime expiry_time =
+        std::ranges::max_element(pending, {}, &ExpiryTimes::value_type::second)->second;
+    co_await notification->changed.wait_for(std::min(expiry_time, push_time) - now);
+  }
+  notifications_.erase(notification_id);
+}
+
+Task<> FileWatchManager::send_batch(BatchKey key) {
+  const std::ptrdiff_t watcher_count = std::ssize(find_granted_watches(key.first, std::nullopt));
+  co_await sleep_for(context_.loop, watcher_count * kBatchPeriodPerWatcher);
+  std::shared_ptr<Notification> notification = std::move(unsent_batches_.extract(key).mapped());
+  co_await send_notification(std::move(notification));
+}
+
+std::shared_ptr<FileWatchManager::Notification> FileWatchManager::start_notification(
+    const pb::SetRequest& request, const pb::Attributes& attributes) {
+  const std::uint64_t session_id = request.retry_id().session_id();
+  const BatchKey key(attributes.inode_id(), attributes.has_writable_pages());
+  if (const auto batch = unsent_batches_.find(key); batch != unsent_batches_.end() && request.has_append()) {
+    Notification& shared = *batch->second;
+    if (get_inode_version(attributes) >= get_inode_version(shared.attributes)) shared.attributes = attributes;
+    if (shared.writer_id != session_id) shared.writer_id.reset();
+    return batch->second;
+  }
+  auto notification = std::make_shared<Notification>(context_.loop);
+  notification->attributes = attributes;
+  notification->writer_id = session_id;
+  if (request.has_append() && find_granted_watches(key.first, session_id, kMinBatchedWatcherCount).size() ==
+                                  kMinBatchedWatcherCount) {
+    unsent_batches_[key] = notification;
+    tasks_.spawn(send_batch(key));
+  } else {
+    tasks_.spawn(send_notification(notification));
+  }
+  return notification;
+}
+
 Task<> FileWatchManager::notify_watchers(const pb::SetRequest& request, pb::Outcome& outcome) {
   const InodeId inode_id = outcome.attributes().inode_id();
   const std::uint64_t session_id = request.retry_id().session_id();
-  const std::uint64_t notification_id = context_.loop.generate_random();
-  Notification& notification = notifications_.try_emplace(notification_id, context_.loop).first->second;
-  notification.pending = find_watches(inode_id, session_id);
+  const std::shared_ptr<Notification> notification = start_notification(request, outcome.attributes());
   Status ownership;
-  while (ownership && !notification.pending.empty()) {
-    push_change(outcome.attributes(), notification_id, notification.pending);
-    const MonotonicTime expiry_time =
-        std::ranges::max_element(notification.pending, {}, &ExpiryTimes::value_type::second)->second;
-    co_await notification.acknowledged.wait_for(
-        std::min(expiry_time - context_.loop.now(), kPushRepeatPeriod));
-    std::erase_if(notification.pending,
-                  [&](const auto& watcher) { return watcher.second <= context_.loop.now(); });
+  while (ownership && !notification->is_finished_for(session_id)) {
+    co_await notification->changed.wait();
     ownership = context_.state.check_ownership(request);
   }
-  notifications_.erase(notification_id);
   // A watch may have begun between prepare_mutation and the grant of the write lease.
   outcome.set_is_write_lease_recalled(!find_granted_watches(inode_id, session_id, 1).empty());
   if (ownership) co_return;
@@ -206,8 +263,9 @@ void FileWatchManager::acknowledge_change(const pb::SetRequest& request) {
     watches_.erase(watch);
   const auto notification = notifications_.find(acknowledgement.recall_id());
   if (notification == notifications_.end()) return;
-  notification->second.pending.erase(request.session_id());
-  if (notification->second.pending.empty()) notification->second.acknowledged.notify_all();
+  notification->second->pending.erase(request.session_id());
+  // The last watcher may be a writer of the batch, which does not wait for itself.
+  if (notification->second->pending.size() <= 1) notification->second->changed.notify_all();
 }
 
 Task<> FileWatchManager::remove_expired_watches() {
@@ -215,6 +273,8 @@ Task<> FileWatchManager::remove_expired_watches() {
     co_await sleep_for(context_.loop, kShortWatchRetention);
     const MonotonicTime now = context_.loop.now();
     absl::erase_if(watches_, [&](const auto& watch) { return watch.second.expiry_time <= now; });
+    extensions_.remove_files_if(
+        [this](InodeId inode_id) { return find_watches(inode_id, std::nullopt, 1).empty(); });
     while (!takeovers_.empty() && takeovers_.back().time + add_clock_error(kLongWatchTerm) <= now)
       takeovers_.pop_back();
     if (!may_have_inherited_short_watches()) created_ids_.clear();

@@ -10,7 +10,9 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 
+#include "server/file_extensions.h"
 #include "server/leader_context.h"
 
 namespace shoal {
@@ -48,19 +50,35 @@ class FileWatchManager {
   // By session id. Id 0 stands for the watchers that are not known.
   using ExpiryTimes = std::map<std::uint64_t, MonotonicTime>;
 
+  // Of one change, or of a batch of appends.
   struct Notification {
-    explicit Notification(EventLoop& loop) : acknowledged(loop) {}
+    explicit Notification(EventLoop& loop) : changed(loop) {}
+    [[nodiscard]] bool is_finished_for(std::uint64_t session_id) const {
+      return is_sent && pending.size() == pending.count(session_id);
+    }
+
+    pb::Attributes attributes;               // The newest.
+    std::optional<std::uint64_t> writer_id;  // No value if several sessions have made the changes.
+    bool is_sent = false;
     ExpiryTimes pending;
-    Notifier acknowledged;
+    Notifier changed;
   };
 
+  // A watcher keeps different pages after a change under a writable page lease.
+  using BatchKey = std::pair<InodeId, bool /*has_writable_pages*/>;
+
   [[nodiscard]] bool may_have_inherited_short_watches() const;
-  bool add_watch(InodeId inode_id, const pb::SetRequest& request, ConnectionId connection_id);
+  void add_watch(InodeId inode_id, const pb::SetRequest& request, ConnectionId connection_id);
   // Returns the valid watches that this leader has granted to other sessions.
-  ExpiryTimes find_granted_watches(InodeId inode_id, std::uint64_t session_id,
+  ExpiryTimes find_granted_watches(InodeId inode_id, std::optional<std::uint64_t> session_id,
                                    std::size_t max_count = SIZE_MAX);
   // Also those that a former leader or owner may have granted.
-  ExpiryTimes find_watches(InodeId inode_id, std::uint64_t session_id);
+  ExpiryTimes find_watches(InodeId inode_id, std::optional<std::uint64_t> session_id,
+                           std::size_t max_granted_count = SIZE_MAX);
+  std::shared_ptr<Notification> start_notification(const pb::SetRequest& request,
+                                                   const pb::Attributes& attributes);
+  Task<> send_batch(BatchKey key);
+  Task<> send_notification(std::shared_ptr<Notification> notification);
   void push_change(const pb::Attributes& attributes, std::uint64_t notification_id,
                    const ExpiryTimes& watchers);
   Task<> remove_expired_watches();
@@ -73,7 +91,9 @@ class FileWatchManager {
   std::map<InodeId, std::uint64_t> created_ids_;
   absl::btree_map<std::pair<InodeId, std::uint64_t /*session_id*/>, Watch> watches_;
   std::uint64_t last_grant_id_;
-  std::map<std::uint64_t, Notification> notifications_;
+  std::map<BatchKey, std::shared_ptr<Notification>> unsent_batches_;
+  std::map<std::uint64_t, std::shared_ptr<Notification>> notifications_;
+  FileExtensions extensions_;
   TaskScope tasks_;
 };
 

@@ -190,7 +190,6 @@ TEST_F(MountTest, WithPageCacheAReadLeavesItsPagesForOtherDescriptors) {
   EXPECT_EQ(is_resident, 1);
 }
 
-// The server refuses the watches of so many appenders, and the lock makes up for that.
 TEST_P(PageCacheTest, ThePositionAfterAnAppendIsItsEnd) {
   std::vector<FileDescriptor> files;
   off_t size = 0;
