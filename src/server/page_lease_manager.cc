@@ -17,6 +17,10 @@ constexpr int kAbandonedRenewalCount = 300;
 // A holder that is forgotten gets a new timeout when its pages are needed.
 constexpr int kForgottenRenewalCount = 900;
 
+bool is_release(const pb::ChangePageLease& change) {
+  return change.action() == pb::ChangePageLease::RELEASE || change.action() == pb::ChangePageLease::END;
+}
+
 }  // namespace
 
 PageLeaseManager::PageLeaseManager(LeaderContext& context, Transport& transport, MutationProposer& proposer)
@@ -27,17 +31,50 @@ PageLeaseManager::PageLeaseManager(LeaderContext& context, Transport& transport,
 Task<> PageLeaseManager::count_missed_renewals() {
   while (true) {
     co_await sleep_for(context_.loop, kPageRenewalPeriod);
-    for (auto& [lease_id, holder] : holders_) ++holder.missed_renewal_count;
+    for (auto& [lease_id, holder] : holders_) {
+      ++holder.missed_renewal_count;
+      if (std::exchange(holder.has_blocked_in_period, false)) ++holder.blocking_period_count;
+    }
     std::erase_if(holders_,
                   [](const auto& item) { return item.second.missed_renewal_count > kForgottenRenewalCount; });
   }
+}
+
+void PageLeaseManager::record_contact(std::uint64_t lease_id, std::uint64_t session_id,
+                                      ConnectionId connection_id) {
+  Holder& holder = holders_[lease_id];
+  holder.session_id = session_id;
+  holder.connection_id = connection_id;
+  holder.missed_renewal_count = 0;
+}
+
+void PageLeaseManager::record_release(const pb::ChangePageLease& change) {
+  const Result<pb::Inode> inode = get_inode(context_.state, change.inode_id());
+  const pb::PageLease* lease = inode ? find_page_lease(*inode, change.lease_id()) : nullptr;
+  if (lease == nullptr) {
+    holders_.erase(change.lease_id());
+  } else if (Holder& holder = holders_[change.lease_id()];
+             !intersects(to_page_ranges(lease->bounds()), holder.awaited_pages)) {
+    holder.awaited_pages.clear();
+    holder.blocking_period_count = 0;
+  }
+}
+
+Status PageLeaseManager::check_read_only_request(const pb::SetRequest& request) const {
+  const pb::ChangePageLease& change = request.change_page_lease();
+  if (!request.has_renew_page_lease() && (!request.has_change_page_lease() || is_release(change))) return {};
+  const auto holder =
+      holders_.find(request.has_renew_page_lease() ? request.page_lease_id() : change.lease_id());
+  if (holder == holders_.end() || holder->second.blocking_period_count < kMaxMissedPageRenewalCount)
+    return {};
+  return Error{ErrorCode::kLockExpired, "the read-only client has not released its recalled pages"};
 }
 
 Status PageLeaseManager::renew_lease(ConnectionId connection_id, const pb::SetRequest& request,
                                      pb::Outcome& outcome) {
   const Result<pb::Inode> inode = get_inode(context_.state, request.renew_page_lease());
   if (!inode || find_page_lease(*inode, request.page_lease_id()) == nullptr) return ErrorCode::kLockExpired;
-  holders_[request.page_lease_id()] = {request.session_id(), connection_id};
+  record_contact(request.page_lease_id(), request.session_id(), connection_id);
   *outcome.mutable_attributes() = inode->attributes();
   return {};
 }
@@ -54,14 +91,16 @@ bool PageLeaseManager::recall_conflicts(pb::ChangePageLease& request, RecalledVe
     const bool is_conflicting =
         lease.lease_id() != request.lease_id() && intersects(to_page_ranges(lease.bounds()), pages);
     const int inherited_count = std::min<int>(lease.missed_renewal_count(), kMaxInheritedRenewalCount);
-    const Holder& holder =
+    Holder& holder =
         holders_.try_emplace(lease.lease_id(), Holder{.missed_renewal_count = inherited_count}).first->second;
     if (holder.missed_renewal_count >= kMaxMissedPageRenewalCount) {
       if (is_conflicting || needs_space || holder.missed_renewal_count >= kAbandonedRenewalCount)
         silent_ids.push_back(lease.lease_id());
       continue;
     }
+    holder.has_blocked_in_period |= is_conflicting || needs_space;
     if (!is_conflicting) continue;
+    if (holder.awaited_pages.empty()) holder.awaited_pages = pages;
     pb::PageLease& silent_lease = *request.add_silent_leases();
     silent_lease.set_lease_id(lease.lease_id());
     silent_lease.set_missed_renewal_count(holder.missed_renewal_count);
@@ -99,10 +138,10 @@ Task<> PageLeaseManager::change_lease(ConnectionId connection_id, pb::SetRequest
   pb::ChangePageLease& change = *request.mutable_change_page_lease();
   change.clear_fenced_lease_ids();
   change.clear_silent_leases();
-  holders_[change.lease_id()] = {request.retry_id().session_id(), connection_id};
-  if (change.action() == pb::ChangePageLease::RELEASE || change.action() == pb::ChangePageLease::END) {
+  record_contact(change.lease_id(), request.retry_id().session_id(), connection_id);
+  if (is_release(change)) {
     co_await proposer_.propose(request, {}, response);
-    if (change.action() == pb::ChangePageLease::END) holders_.erase(change.lease_id());
+    record_release(change);
   } else {
     co_await wait_for_conflicts(request);
     const auto grant = proposed_grants_.insert(change.inode_id());

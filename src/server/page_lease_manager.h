@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "layout/page_ranges.h"
 #include "server/mutation_proposer.h"
 
 namespace shoal {
@@ -17,17 +18,25 @@ class PageLeaseManager {
   Task<> change_lease(ConnectionId connection_id, pb::SetRequest& request, pb::SetResponse& response);
   // Fails with kLockExpired if the lease has been fenced.
   Status renew_lease(ConnectionId connection_id, const pb::SetRequest& request, pb::Outcome& outcome);
+  // Call it before each request of a read-only client. Fails with kLockExpired if the request would keep a
+  // lease that has blocked other clients for too long. That lease then falls silent, and is fenced.
+  [[nodiscard]] Status check_read_only_request(const pb::SetRequest& request) const;
 
  private:
   struct Holder {
     std::uint64_t session_id = 0;
     ConnectionId connection_id = 0;
-    int missed_renewal_count = 0;  // A count of periods, so that a pause of the leader adds at most 1.
+    int missed_renewal_count = 0;   // A count of periods, so that a pause of the leader adds at most 1.
+    PageRanges awaited_pages;       // Those of the oldest request that the lease still blocks.
+    int blocking_period_count = 0;  // Since that request.
+    bool has_blocked_in_period = false;
   };
 
   // What a waiting request has recalled: the version of each lease, by its id.
   using RecalledVersions = std::map<std::uint64_t, std::uint64_t>;
 
+  void record_contact(std::uint64_t lease_id, std::uint64_t session_id, ConnectionId connection_id);
+  void record_release(const pb::ChangePageLease& change);
   // Returns false if a live lease conflicts. Otherwise `request` names the silent ones.
   bool recall_conflicts(pb::ChangePageLease& request, RecalledVersions& recalled);
   Task<> wait_for_conflicts(pb::SetRequest& request);

@@ -36,6 +36,7 @@ class SetLeader {
   void handle_applied_command();
   Task<bool> drain_leases() { return leases_.drain(kAllSlots); }
   void resume_lease_grants() { leases_.resume_grants(); }
+  [[nodiscard]] const PageLeaseManager& get_page_leases() const { return page_leases_; }
   FileUseLog& get_file_uses() { return file_uses_; }
 
   [[nodiscard]] std::uint64_t get_leader_token() const { return proposer_.get_leader_token(); }

@@ -178,6 +178,8 @@ class ReplicaSetService final : public SetService {
     if (status && should_hold_probe(*request))
       co_await leading_started_.wait_for(request->ping().is_long_poll() ? kLongPollDuration : kMaxProbeWait);
     if (status) status = check_recipient(*request);
+    if (status && leader_ && peer.role == Role::kReadOnlyClient)
+      status = leader_->get_page_leases().check_read_only_request(*request);
     if (!status) co_return send_refusal(context, *request, status);
 
     request->clear_volume_id();
