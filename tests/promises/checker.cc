@@ -86,25 +86,45 @@ bool uses_mapping_of_killed_mount(const Call& call, const Call& fault) {
          call.result.ends_with(std::generic_category().message(ENOTCONN));
 }
 
+// Returns the first store that the msync or increment `sync` should save, or null.
+const Call* find_first_unsynced_store(const Call& sync, const CallList& calls) {
+  if (sync.kind == CallKind::kIncrement) return &sync;
+  const Call* first_store = nullptr;
+  for (const Call* other : calls) {
+    if (other == &sync) break;
+    if (other->object != sync.object || other->client != sync.client) continue;
+    if (other->kind == CallKind::kSync) first_store = nullptr;
+    if (other->kind == CallKind::kBufferedUpdate && first_store == nullptr) first_store = other;
+  }
+  return first_store;
+}
+
 // The next msync reports the stores that were lost during the isolation, however late it comes.
 bool reports_fenced_store(const Call& call, const Call& fault, const CallList& calls) {
   if (call.operation != "msync" || call.error_number != EIO || fault.object != kClientIsolated ||
       call.client != fault.client || precedes(call, fault))
     return false;
-  const Call* first_unsynced_store = nullptr;
-  for (const Call* other : calls) {
-    if (other == &call) break;
-    if (other->object != call.object) continue;
-    if (other->kind == CallKind::kSync) first_unsynced_store = nullptr;
-    if (other->kind == CallKind::kBufferedUpdate && first_unsynced_store == nullptr)
-      first_unsynced_store = other;
-  }
-  return first_unsynced_store != nullptr && !precedes(fault, *first_unsynced_store);
+  const Call* store = find_first_unsynced_store(call, calls);
+  return store != nullptr && !precedes(fault, *store);
+}
+
+// The kernel gives the error of a mapping's writeback to a direct read too, until an msync has reported it.
+// That msync must itself be allowed to fail.
+bool reports_writeback_error(const Call& call, const CallList& calls) {
+  if (!call.result.starts_with("pread:") || (call.error_number != ENOSPC && call.error_number != EIO))
+    return false;
+  return std::ranges::any_of(calls, [&](const Call* sync) {
+    if (sync->error_number != call.error_number || sync->client != call.client || sync->path != call.path ||
+        sync->result != make_system_error(call.error_number, "msync").message || precedes(*sync, call))
+      return false;
+    const Call* store = find_first_unsynced_store(*sync, calls);
+    return store != nullptr && !precedes(call, *store);
+  });
 }
 
 void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {
   for (const Call* call : calls) {
-    if (call->error_number == 0 || is_lost_claim(*call)) continue;
+    if (call->error_number == 0 || is_lost_claim(*call) || reports_writeback_error(*call, calls)) continue;
     if (find_call(faults, [&](const Call& fault) {
           return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls) ||
                  uses_mapping_of_killed_mount(*call, fault) || reports_fenced_store(*call, fault, calls);
