@@ -91,6 +91,12 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
     if (!call.open_flags) SHOAL_CO_TRY(co_await wait_for_removal(creation));
   }
   creation.open_flags = call.open_flags.value_or(0);
+  // The kernel reports the creation to watchers after this reply.
+  if (const NodeState* parent = nodes_.find_state(creation.location.parent);
+      !creation.is_started && parent != nullptr && parent->may_have_event_watch) {
+    SHOAL_CO_ASSIGN(creation.result, co_await commit_until_decided(creation));
+    creation.is_started = true;
+  }
   const NodeId node_id = nodes_.add_created_file();
   const Attributes attributes = creation.get_attributes();
   permissions_.record_permissions(node_id, attributes);

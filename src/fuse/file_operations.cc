@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include "client/file_status.h"
@@ -42,14 +43,16 @@ bool FileSystem::has_removed_pages_since(MonotonicTime time) const {
   return removals.running_count != 0 || removals.last_end_time >= time;
 }
 
-Task<Status> FileSystem::verify_read_buffer(pid_t thread_id, std::uint64_t offset, std::uint64_t length) {
+Task<Status> FileSystem::verify_read_buffer(pid_t thread_id, std::uint64_t offset, std::uint64_t length,
+                                            const ConcurrentPageRequests& concurrent_requests) {
   const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kReadDetectionTimeout);
   if (!call) co_return {};
-  const std::function<int()> check_buffer = [read = DirectRead{thread_id, *call, offset, length},
-                                             device = kernel_.get_mount_point().device] {
-    return static_cast<int>(check_read_buffer(read, device));
-  };
   for (int index = 0; index < kMaxBufferCheckCount; ++index) {
+    const std::function<int()> check_buffer =
+        [read = DirectRead{thread_id, *call, offset, length, concurrent_requests},
+         device = kernel_.get_mount_point().device] {
+          return static_cast<int>(check_read_buffer(read, device));
+        };
     const MonotonicTime check_time = loop_.now();
     const auto state = static_cast<BufferState>(co_await kernel_.call(check_buffer));
     if (state == BufferState::kRemoved) co_return ErrorCode::kBusy;
@@ -64,16 +67,23 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   CachedFile& cache = *handle->inode->cache;
   if (!is_direct_io(info)) {
+    if (cache.allows_writable_mapping()) {
+      for (ConcurrentPageRequests& requests : direct_reads_)
+        requests.filled_pages[handle->inode->permissions.inode_id] += get_pages(offset, length);
+    }
     co_return map_missing_inode(
         co_await cache.fill_pages(request, *handle->file, handle->node_id, offset, length));
   }
   const MonotonicTime start_time = loop_.now();
+  const auto concurrent_requests = direct_reads_.emplace(direct_reads_.end());
+  const absl::Cleanup finish = [&] { direct_reads_.erase(concurrent_requests); };
   // Such a kernel does not write back modified pages before a direct read.
   const PageRanges pages(get_pages(offset, length));
   if (!can_map_direct_io_ && cache.allows_writable_mapping()) co_await cache.remove_pages(pages);
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
-  if (has_removed_pages_since(start_time - kMaxPinAge))
-    SHOAL_CO_TRY(co_await verify_read_buffer(request.get_thread_id(), offset, content.size()));
+  if (concurrent_requests->has_writeback || has_removed_pages_since(start_time - kMaxPinAge))
+    SHOAL_CO_TRY(
+        co_await verify_read_buffer(request.get_thread_id(), offset, content.size(), *concurrent_requests));
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   co_return {};
 }
@@ -113,6 +123,7 @@ Task<Status> FileSystem::write_content(const Caller& caller, OpenDescription& ha
 Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, std::uint64_t offset,
                                     Bytes content) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  for (ConcurrentPageRequests& requests : direct_reads_) requests.has_writeback = true;
   SHOAL_CO_TRY(map_missing_inode(co_await handle->inode->cache->write_back(*handle->file, offset, content)));
   request.send_reply(fuse_reply_write, content.size());
   co_return {};

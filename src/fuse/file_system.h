@@ -6,6 +6,7 @@
 // The definitions are in the *_operations.cc files.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -19,6 +20,7 @@
 #include "fuse/lookup_history.h"
 #include "fuse/node_table.h"
 #include "fuse/permission_installer.h"
+#include "fuse/read_buffer.h"
 #include "fuse/request.h"
 #include "fuse/request_flags.h"
 #include "fuse/truncation_tracker.h"
@@ -68,6 +70,7 @@ class FileSystem {
   Task<Status> rename_entry(Request& request, NodeLocation source, NodeLocation destination, unsigned flags);
 
   // Inodes.
+  Task<Status> check_and_get_attributes(Request& request, NodeId node_id);
   Task<Status> get_attributes(Request& request, NodeId node_id);
   Task<Status> set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                               std::optional<std::uint64_t> handle_id);
@@ -139,6 +142,9 @@ class FileSystem {
   Task<Result<Attributes>> get_permissions(NodeId node_id);
   // Sends no request unless the credential squashes root.
   Task<Status> check_node_access(const Caller& caller, NodeId node_id, int access_mask);
+  // Repeats the permission check that has sent a GETATTR, if no further request would follow it.
+  Task<Status> check_squashed_call(const Request& request, NodeId node_id);
+  Task<> detect_event_watch(pid_t thread_id, NodeId node_id);
   Task<Result<posix::Name>> make_name(NodeLocation location);
   // For a removal or replacement. `found_node` is what the caller's lookup returned, if that is known.
   Task<Result<posix::Name>> make_checked_name(const Request& request, NodeLocation location,
@@ -183,7 +189,8 @@ class FileSystem {
   Task<Status> reply_open(Request& request, NodeId node_id, Attributes permissions, int flags);
   [[nodiscard]] bool has_removed_pages_since(MonotonicTime time) const;
   // Fails with kBusy if the content of a direct READ would be lost; see read_buffer.h.
-  Task<Status> verify_read_buffer(pid_t thread_id, std::uint64_t offset, std::uint64_t length);
+  Task<Status> verify_read_buffer(pid_t thread_id, std::uint64_t offset, std::uint64_t length,
+                                  const ConcurrentPageRequests& concurrent_requests);
   // The kernel does not pass RWF_APPEND on, and takes the offset from a size that may be outdated.
   Task<Status> identify_and_write(const Caller& caller, OpenDescription& handle, KernelWrite write);
   Task<Status> write_content(const Caller& caller, OpenDescription& handle, KernelWrite write);
@@ -201,6 +208,7 @@ class FileSystem {
   DirectoryMover mover_;
   GenerationCache<NodeId, MonotonicTime> directory_change_times_{1024};  // When a change was last seen.
   FileTable files_;
+  std::list<ConcurrentPageRequests> direct_reads_;  // One item for each that is in progress.
   FileCreations creations_;
   absl::flat_hash_map<NodeLocation, NodeId> retracted_creations_;
   CreateConflicts create_conflicts_;

@@ -11,6 +11,8 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <mutex>
+#include <set>
 
 #include "fuse/thread_status.h"
 #include "runtime/async.h"
@@ -20,6 +22,17 @@ namespace {
 
 constexpr std::size_t kMaxThreadCount = 4096;
 constexpr Duration kPollInterval = 1ms;
+
+// The threads that are in call_as_application.
+struct ApplicationThreads {
+  std::mutex mutex;
+  std::set<pid_t> thread_ids;
+};
+
+ApplicationThreads& get_application_threads() {
+  static ApplicationThreads threads;
+  return threads;
+}
 
 void close_other_descriptors(int device) {
   if (::close_range(device + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0)
@@ -50,7 +63,24 @@ Status KernelCaller::attach_device(int descriptor, std::filesystem::path mount_p
   return {};
 }
 
-bool KernelCaller::is_own_thread(pid_t thread_id) { return ::tgkill(::getpid(), thread_id, 0) == 0; }
+bool KernelCaller::is_own_thread(pid_t thread_id) {
+  if (::tgkill(::getpid(), thread_id, 0) != 0) return false;
+  const std::scoped_lock lock(get_application_threads().mutex);
+  return !get_application_threads().thread_ids.contains(thread_id);
+}
+
+Task<int> KernelCaller::call_as_application(std::function<int()> function) {
+  return call([function = std::move(function)] {
+    ApplicationThreads& threads = get_application_threads();
+    std::unique_lock lock(threads.mutex);
+    const auto entry = threads.thread_ids.insert(::gettid()).first;
+    lock.unlock();
+    const int result = function();
+    lock.lock();
+    threads.thread_ids.erase(entry);
+    return result;
+  });
+}
 
 Task<int> KernelCaller::call(std::function<int()> function) {
   const Promise<int> finished(loop_);

@@ -72,7 +72,7 @@ void add_name_operations(fuse_lowlevel_ops& table) {
 void add_inode_operations(fuse_lowlevel_ops& table) {
   table.getattr = [](fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
     if (info != nullptr) return dispatch(request, &FileSystem::validate_cache, node_id, info->fh);
-    dispatch(request, &FileSystem::get_attributes, node_id);
+    dispatch(request, &FileSystem::check_and_get_attributes, node_id);
   };
   // The kernel passes a handle only for ftruncate, after it has checked that the descriptor is writable.
   table.setattr = [](fuse_req_t request, fuse_ino_t node_id, struct stat* values, int field_mask,

@@ -5,16 +5,28 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
 
 #include "fuse/system_call.h"
+#include "layout/page_ranges.h"
 
 namespace shoal {
+
+// The requests for writable pages that have arrived during a direct READ.
+struct ConcurrentPageRequests {
+  // By inode number. The kernel fills only missing pages, so it has removed any of these that the READ
+  // pinned.
+  std::map<std::uint64_t, PageRanges> filled_pages;
+  // mmap removes pages too. The mount then sees only their writeback.
+  bool has_writeback = false;
+};
 
 struct DirectRead {
   pid_t thread_id = 0;
   SystemCall call;
   std::uint64_t offset = 0;  // In the file that is read.
   std::uint64_t length = 0;
+  ConcurrentPageRequests concurrent_requests;
 };
 
 enum class BufferState : std::uint8_t {

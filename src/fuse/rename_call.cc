@@ -1,13 +1,12 @@
 #include "fuse/rename_call.h"
 
 #include <sys/syscall.h>
-#include <sys/uio.h>
 
 #include <algorithm>
-#include <bit>
-#include <climits>
 #include <filesystem>
 #include <vector>
+
+#include "fuse/caller_memory.h"
 
 namespace shoal {
 namespace {
@@ -23,23 +22,13 @@ std::vector<std::uint64_t> get_path_addresses(const SystemCall& call) {
   return {};
 }
 
-std::optional<std::filesystem::path> read_path(pid_t thread_id, std::uint64_t address) {
-  std::array<char, PATH_MAX> text{};
-  const iovec local{text.data(), text.size()};
-  const iovec remote{std::bit_cast<void*>(address), text.size()};
-  // The read ends at the first unmapped page.
-  const ssize_t size = ::process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
-  if (std::ranges::find(text, '\0') - text.begin() >= size) return std::nullopt;
-  return text.data();
-}
-
 }  // namespace
 
 bool is_rename(const SystemCall& call) { return !get_path_addresses(call).empty(); }
 
 bool is_rename_without_parent_component(pid_t thread_id, const SystemCall& call) {
   return is_rename(call) && std::ranges::all_of(get_path_addresses(call), [&](std::uint64_t address) {
-           const std::optional<std::filesystem::path> path = read_path(thread_id, address);
+           const std::optional<std::filesystem::path> path = read_caller_path(thread_id, address);
            return path && std::find(path->begin(), path->end(), "..") == path->end();
          });
 }

@@ -118,6 +118,19 @@ TEST_F(CreationTest, WatcherIsNotLeftWithAFileWhoseCreationFailed) {
   }
 }
 
+TEST_F(CreationTest, InotifyReportsOnlyACreateThatSucceeds) {
+  std::filesystem::create_directory(first_ / "watched");
+  const FileDescriptor watcher(::inotify_init1(IN_NONBLOCK));
+  ASSERT_GE(::inotify_add_watch(watcher.get(), (first_ / "watched").c_str(), IN_CREATE), 0);
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const std::string name = "watched/" + std::to_string(iteration);
+    const std::jthread other_creator([&] { try_open(second_ / name, O_CREAT | O_EXCL); });
+    const int error_number = std::async(std::launch::async, try_open, first_ / name, O_CREAT | O_EXCL).get();
+    std::array<char, sizeof(inotify_event) + NAME_MAX + 1> event{};
+    ASSERT_EQ(::read(watcher.get(), event.data(), event.size()) > 0, error_number == 0) << error_number;
+  }
+}
+
 TEST_F(CreationTest, ExactlyOneExclusiveCreateOnOneMountSucceeds) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const path file_path = first_ / std::to_string(iteration);

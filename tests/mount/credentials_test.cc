@@ -1,5 +1,9 @@
 // What the restricted client roles permit, through a mount and through the library.
+#include <linux/capability.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include "cluster/test_client.h"
 #include "mount/mount_test.h"
@@ -69,6 +73,71 @@ TEST_F(CredentialsTest, RootIsUnprivilegedOnARootSquashMount) {
   EXPECT_EQ(get_errno(::chown((mount_point / "new").c_str(), 0, 0)), EPERM);
   EXPECT_EQ(get_status(first_ / "new").st_uid, kSquashedId);
   EXPECT_EQ(get_status(first_ / "new").st_gid, kSquashedId);
+}
+
+TEST_F(CredentialsTest, AccessAndChdirTreatASquashedRootAsUnprivileged) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the test requires root";
+  for (const auto& [name, mode] : {std::pair("private", 0700), {"public", 0755}, {"public/public", 0777}}) {
+    std::filesystem::create_directory(first_ / name);
+    ASSERT_EQ(::chmod((first_ / name).c_str(), mode), 0);
+  }
+  ASSERT_EQ(::chmod(first_.c_str(), 0755), 0);
+  write_file(first_ / "public/file", "content", 0644);
+  std::filesystem::create_symlink("public", first_ / "link");
+  switch_role("root-squash-client");
+  const path mount_point = add_mount();
+  const auto try_access = [&](const char* name, int access_mask) {
+    return get_errno(::access((mount_point / name).c_str(), access_mask));
+  };
+  for (const char* name : {"", "public", "public/file", "link", "public/public/.."}) {
+    EXPECT_EQ(try_access(name, W_OK), EACCES) << name;
+    EXPECT_EQ(try_access(name, R_OK), 0) << name;
+  }
+  EXPECT_EQ(try_access("public/public", W_OK), 0);
+  EXPECT_EQ(try_access("public/missing", W_OK), ENOENT);
+  EXPECT_EQ(try_access("private", F_OK), 0);
+  EXPECT_EQ(try_access("private", X_OK), EACCES);
+  const FileDescriptor directory = open_file(mount_point / "public", O_PATH);
+  EXPECT_EQ(get_errno(::faccessat(directory.get(), ".", W_OK, AT_EACCESS)), EACCES);
+  EXPECT_EQ(get_errno(::faccessat(directory.get(), "public", W_OK, AT_EACCESS)), 0);
+
+  const FileDescriptor private_directory = open_file(mount_point / "private", O_PATH);
+  EXPECT_EQ(get_status(private_directory).st_mode, S_IFDIR | 0700);
+  EXPECT_EQ(call_as_user({}, [&] { return ::fchdir(private_directory.get()); }), EACCES);
+  EXPECT_EQ(call_as_user({}, [&] { return ::chdir((mount_point / "private").c_str()); }), EACCES);
+  EXPECT_EQ(call_as_user({}, [&] { return ::chdir((mount_point / "public").c_str()); }), 0);
+}
+
+TEST_F(CredentialsTest, ASquashedRootCannotUsePrivateFifosAndSockets) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the test requires root";
+  for (const auto& [name, mode] : {std::pair("fifo", S_IFIFO | 0600),
+                                   {"public-fifo", S_IFIFO | 0666},
+                                   {"socket", S_IFSOCK | 0600},
+                                   {"public-socket", S_IFSOCK | 0666}}) {
+    ASSERT_EQ(::mknod((first_ / name).c_str(), mode, 0), 0);
+    ASSERT_EQ(::chmod((first_ / name).c_str(), mode & ACCESSPERMS), 0);
+  }
+  switch_role("root-squash-client");
+  const path tracing_mount = add_mount();
+  path other_mount;
+  std::jthread([&] {
+    ASSERT_EQ(get_errno(::prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE)), 0);
+    other_mount = add_mount();
+  }).join();
+  const auto try_connect = [](const path& socket_path) {
+    const FileDescriptor node = open_file(socket_path, O_PATH);
+    sockaddr_un address{.sun_family = AF_UNIX};
+    fmt::format_to(&address.sun_path[0], "/proc/self/fd/{}", node.get());
+    const FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM, 0));
+    return get_errno(::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)));
+  };
+  for (const path& mount_point : {tracing_mount, other_mount}) {
+    EXPECT_EQ(try_open(mount_point / "fifo", O_RDONLY | O_NONBLOCK), EACCES);
+    EXPECT_EQ(try_open(mount_point / "public-fifo", O_RDWR), 0);
+    EXPECT_EQ(try_connect(mount_point / "socket"), EACCES);
+    EXPECT_EQ(try_connect(mount_point / "public-socket"), ECONNREFUSED);
+  }
+  EXPECT_EQ(get_status(tracing_mount / "fifo").st_mode, S_IFIFO | 0600);
 }
 
 TEST_F(CredentialsTest, ServersGiveRootNoFileOfARootSquashLibraryClient) {

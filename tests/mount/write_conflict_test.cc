@@ -115,25 +115,75 @@ TEST_P(PageCacheTest, StoresBesideTheDestinationOfACopyAreKept) {
   EXPECT_EQ(mapping.load_bytes(100, 7), "content");
 }
 
-// The source's lease holder is stopped, so the read waits while its destination page moves to another mount.
-TEST_P(PageCacheTest, ADirectReadFailsIfItsMappedBufferIsRemoved) {
-  if (::geteuid() != 0) GTEST_SKIP() << "the mount needs permission to trace the caller";
-  const path third = add_mount();
-  write_file(get_file_path(0), "-------");
-  write_file(third / "source", "content");
-  const Mapping buffer(open_file(get_file_path(0), O_RDWR), kPageSize);
-  const FileDescriptor source = open_file(first_ / "source", O_RDONLY | O_DIRECT);
-  const Mapping source_mapping(open_file(third / "source", O_RDWR), kPageSize);
-  source_mapping.store_bytes(0, "C");
-  buffer.store_bytes(0, "+");
-  ASSERT_EQ(::kill(get_mount_process(third), SIGSTOP), 0);
-  std::jthread reader([&] { EXPECT_EQ(get_errno(::read(source.get(), buffer.get_data(), 7)), EBUSY); });
-  std::this_thread::sleep_for(1s);
-  EXPECT_EQ(read_file(get_file_path(1)), "+------");
-  ASSERT_EQ(::kill(get_mount_process(third), SIGCONT), 0);
-  reader.join();
-  EXPECT_EQ(::read(source.get(), buffer.get_data(), 7), 7);
-  EXPECT_EQ(read_file(get_file_path(1)), "Content");
+class MappedBufferTest : public PageCacheTest {
+ protected:
+  using Reader = std::function<long(int descriptor, char* buffer)>;
+
+  static long read_contiguous(int descriptor, char* buffer) { return ::read(descriptor, buffer, 7); }
+  void move_page() const { EXPECT_EQ(read_file(get_file_path(1)), "+------"); }
+
+  // The source's lease holder is stopped, so the read waits while `disturb_buffer` runs.
+  void verify_read(const Reader& read_source, const std::function<void(const Mapping&)>& disturb_buffer,
+                   int expected_errno = EBUSY) {
+    if (::geteuid() != 0) GTEST_SKIP() << "the mount needs permission to trace the caller";
+    const path third = add_mount();
+    write_file(get_file_path(0), "-------");
+    write_file(third / "source", "content");
+    const Mapping buffer(open_file(get_file_path(0), O_RDWR), kPageSize);
+    const FileDescriptor source = open_file(first_ / "source", O_RDONLY | O_DIRECT);
+    const Mapping source_mapping(open_file(third / "source", O_RDWR), kPageSize);
+    source_mapping.store_bytes(0, "C");
+    buffer.store_bytes(0, "+");
+    ASSERT_EQ(::kill(get_mount_process(third), SIGSTOP), 0);
+    std::jthread reader(
+        [&] { EXPECT_EQ(get_errno(read_source(source.get(), buffer.get_data())), expected_errno); });
+    std::this_thread::sleep_for(1s);
+    disturb_buffer(buffer);
+    ASSERT_EQ(::kill(get_mount_process(third), SIGCONT), 0);
+    reader.join();
+    if (expected_errno != 0) {
+      EXPECT_EQ(read_source(source.get(), buffer.get_data()), 7);
+    }
+    EXPECT_EQ(read_file(get_file_path(1)), "Content");
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(PageCacheOption, MappedBufferTest, testing::Bool());
+
+TEST_P(MappedBufferTest, ADirectReadFailsIfItsMappedBufferIsRemoved) {
+  verify_read(read_contiguous, [&](const Mapping&) { move_page(); });
+}
+
+TEST_P(MappedBufferTest, AVectoredReadFailsIfItsMappedBufferIsRemoved) {
+  const auto read_vectored = [](int descriptor, void* buffer) {
+    const std::array<iovec, 2> parts{{{buffer, 3}, {static_cast<char*>(buffer) + 3, 4}}};
+    return ::readv(descriptor, parts.data(), parts.size());
+  };
+  verify_read(read_vectored, [&](const Mapping&) { move_page(); });
+}
+
+TEST_P(MappedBufferTest, ADirectReadFailsIfItsBufferIsMappedAgain) {
+  verify_read(read_contiguous, [&](const Mapping& buffer) {
+    move_page();
+    EXPECT_EQ(buffer.load_bytes(0, 1), "+");
+  });
+}
+
+TEST_P(MappedBufferTest, ADirectReadFailsIfMmapRemovesItsBuffer) {
+  verify_read(read_contiguous, [&](const Mapping&) {
+    const Mapping other(open_file(get_file_path(0), O_RDWR | O_APPEND), kPageSize, PROT_READ, MAP_PRIVATE);
+  });
+}
+
+TEST_P(MappedBufferTest, ADirectReadSucceedsIfAnotherPageIsMappedAgain) {
+  write_file(first_ / "other", "-");
+  const Mapping other(open_file(first_ / "other", O_RDWR), kPageSize);
+  other.store_bytes(0, "+");
+  const auto move_other_page = [&](const Mapping&) {
+    EXPECT_EQ(read_file(second_ / "other"), "+");
+    EXPECT_EQ(other.load_bytes(0, 1), "+");
+  };
+  verify_read(read_contiguous, move_other_page, /*expected_errno=*/0);
 }
 
 // These truncations fail, so the size only rises.

@@ -1,0 +1,90 @@
+#include "fuse/access_call.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "fuse/caller_memory.h"
+#include "fuse/thread_status.h"
+
+namespace shoal {
+namespace {
+
+int get_open_access(std::uint64_t flags) {
+  return ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | ((flags & O_ACCMODE) != O_RDONLY ? W_OK : 0);
+}
+
+}  // namespace
+
+std::optional<AccessCall> parse_access_call(const SystemCall& call) {
+  const auto get_integer = [&](std::size_t index) { return static_cast<int>(call.arguments.at(index)); };
+#ifdef SYS_access
+  if (call.number == SYS_access) return AccessCall{AT_FDCWD, call.arguments[0], get_integer(1)};
+#endif
+  if (call.number != SYS_faccessat && call.number != SYS_faccessat2) return std::nullopt;
+  return AccessCall{get_integer(0), call.arguments[1], get_integer(2),
+                    call.number == SYS_faccessat2 ? get_integer(3) : 0};
+}
+
+FileId find_access_target(pid_t thread_id, const AccessCall& call) {
+  const std::optional<std::filesystem::path> path = read_caller_path(thread_id, call.path_address);
+  if (!path) return {};
+  std::string start_name =
+      call.directory_descriptor == AT_FDCWD ? "cwd" : "fd/" + std::to_string(call.directory_descriptor);
+  open_how how{.flags = O_PATH | O_CLOEXEC};
+  if ((call.flags & AT_SYMLINK_NOFOLLOW) != 0) how.flags |= O_NOFOLLOW;
+  if (path->is_absolute()) {
+    start_name = "root";
+    how.resolve = RESOLVE_IN_ROOT;
+  }
+  const FileDescriptor start(
+      ::open(make_thread_file_path(thread_id, start_name).c_str(), O_PATH | O_CLOEXEC));
+  if (path->empty()) return get_file_id(start.get(), "");
+  const FileDescriptor target(
+      static_cast<int>(::syscall(SYS_openat2, start.get(), path->c_str(), &how, sizeof(how))));
+  return get_file_id(target.get(), "");
+}
+
+bool uses_io_uring(const SystemCall& call) {
+  return call.is_io_uring_worker || call.number == SYS_io_uring_enter;
+}
+
+int get_required_access(const SystemCall& call, std::uint32_t mode) {
+  const int max_access = get_max_unrequested_access(mode);
+  switch (call.number) {
+    case SYS_chdir:
+    case SYS_fchdir:
+    case SYS_chroot:
+      return S_ISDIR(mode) ? X_OK : 0;
+#ifdef SYS_open
+    case SYS_open:
+      return max_access & get_open_access(call.arguments[1]);
+    case SYS_creat:
+      return max_access & W_OK;
+#endif
+    case SYS_openat:
+      return max_access & get_open_access(call.arguments[2]);
+    case SYS_openat2:  // Another thread can have changed its flags, which are in memory.
+    case SYS_connect:
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+      return max_access;
+    default:
+      return 0;
+  }
+}
+
+int get_max_unrequested_access(std::uint32_t mode) {
+  if (S_ISSOCK(mode)) return W_OK;
+  return S_ISFIFO(mode) || S_ISCHR(mode) || S_ISBLK(mode) ? R_OK | W_OK : 0;
+}
+
+bool adds_event_watch(const SystemCall& call) {
+  return !call.is_io_uring_worker &&
+         (call.number == SYS_inotify_add_watch || call.number == SYS_fanotify_mark);
+}
+
+}  // namespace shoal

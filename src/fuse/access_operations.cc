@@ -1,0 +1,61 @@
+// A GETATTR can be the only sign of a system call; see access_call.h.
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "fuse/access_call.h"
+#include "fuse/file_system.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kCallDetectionTimeout = 1s;
+
+}  // namespace
+
+// The request does not tell the watched directory from the others on its path, so those count too.
+Task<> FileSystem::detect_event_watch(pid_t thread_id, NodeId node_id) {
+  NodeState* node = nodes_.find_state(node_id);
+  if (node == nullptr || node->may_have_event_watch ||
+      (node_id != FUSE_ROOT_ID && !S_ISDIR(node->sent_permissions.mode)))
+    co_return;
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kCallDetectionTimeout);
+  node = nodes_.find_state(node_id);
+  if (node != nullptr && (!call || adds_event_watch(*call))) node->may_have_event_watch = true;
+}
+
+Task<Status> FileSystem::check_squashed_call(const Request& request, NodeId node_id) {
+  const Caller& caller = request.get_caller();
+  const pid_t thread_id = request.get_thread_id();
+  SHOAL_CO_ASSIGN(const Attributes inode, map_missing_node(node_id, co_await get_permissions(node_id)));
+  if (!caller.needs_check(inode)) co_return {};
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kCallDetectionTimeout);
+  if (!call || uses_io_uring(*call)) {
+    const bool is_root = request.get_thread().uid == 0;
+    co_return check_access(caller, inode, is_root ? get_max_unrequested_access(inode.mode) : 0);
+  }
+  const std::optional<AccessCall> access = parse_access_call(*call);
+  const Status status =
+      check_access(caller, inode, access ? access->access_mask : get_required_access(*call, inode.mode));
+  if (status || !access || !S_ISDIR(inode.mode)) co_return status;
+  // The mask does not apply to a directory that the path only passes through.
+  const std::function<int()> compare_target = [thread_id, access = *access, inode_id = inode.inode_id,
+                                               device = kernel_.get_mount_point().device] {
+    const FileId target = find_access_target(thread_id, access);
+    // The kernel reports the inode number 0 until the root's first GETATTR.
+    return target.first == device && std::max<InodeId>(target.second, kRootInodeId) == inode_id ? 1 : 0;
+  };
+  const int match_count = co_await kernel_.call_as_application(compare_target);
+  co_return match_count != 0 ? status : Status();
+}
+
+Task<Status> FileSystem::check_and_get_attributes(Request& request, NodeId node_id) {
+  if ((node_id & kAliasBit) == 0 && !is_own_request(request) && !creations_.find(node_id)) {
+    request.enable_abandonment();
+    co_await detect_event_watch(request.get_thread_id(), node_id);
+    if (options_.squashes_root) SHOAL_CO_TRY(co_await check_squashed_call(request, node_id));
+  }
+  co_return co_await get_attributes(request, node_id);
+}
+
+}  // namespace shoal

@@ -1,0 +1,18 @@
+// Reads the arguments of a caller's system call from its memory. These functions can wait for a page of this
+// mount, so they must not run on its event loop.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+
+namespace shoal {
+
+// Returns the number of copied bytes. The copy ends at the first unmapped page.
+std::size_t read_caller_memory(pid_t thread_id, std::uint64_t address, std::span<std::byte> destination);
+std::optional<std::filesystem::path> read_caller_path(pid_t thread_id, std::uint64_t address);
+
+}  // namespace shoal
