@@ -47,18 +47,44 @@ The mount's threads opened the mount point by its path. When another mount cover
 system's file. They now check the device, search `mountinfo` if it differs, and never cross a mount. With `CAP_SYS_ADMIN` they walk a detached
 copy from `open_tree`, which `umount` does not count. The barrier above does not, to spare each append a change of the mount table. `close` waits for it.
 
+## Direct reads into a mapping
+
+Before it replies, the mount finds the buffer from the caller's system call, vectors included, and checks it in `pagemap`. It does so if it has
+removed a writable page in the last 30 s, or if a writeback arrived during the read. That writeback is the only sign that `fuse_file_mmap` has
+removed a page. A page that was mapped again looks present, but its READ during the direct read proves the removal. The check and the reply are not
+atomic, and after 8 checks that each overlapped a removal the mount replies. Delaying removals until reads end was rejected on paper: two mounts that
+read each other's pages would deadlock.
+
+## Calls that send only a GETATTR
+
+`access`, `chdir`, `inotify_add_watch` and the use of a FIFO or socket send only the GETATTR of their permission check. The mount identifies them in `/proc`.
+It knows only the system call numbers of its own architecture.
+
+Under root squash it repeats the check, and `fuse_permission` returns its error. For `access` to a directory, a thread resolves the caller's path, because
+the request does not say that it is for the last component. A FIFO or socket is refused to an unidentified root.
+
+A create in a watched directory commits before the reply to MKNOD, after which the kernel reports it. Doing so everywhere would cost two thirds of the
+creates ([directory-lock.md](directory-lock.md)). Finding the watches costs a read of `/proc` for each GETATTR of a directory. Publishes a second on one mount,
+in alternating runs of 1 s at a load average of 12 to 24:
+
+| Threads | Before | After |
+|---|---|---|
+| 1 | 239, 285, 319 | 245, 268, 333 |
+| 16 | 529, 526, 367 | 479, 485, 438 |
+
 ## What no daemon can make right or fail
 
 | Case | Evidence and attempts |
 |---|---|
 | The position after overlapping appends | `fuse_direct_io` adds the reply's length to the offset that it had. Failing the append would break every shared log |
-| A direct read into a mapping | `fuse_get_user_pages` pins the page, and `invalidate_complete_folio2` ignores pins. A read from another file system sends this mount no request. For its own READs, the mount checks the buffer in the caller's `pagemap` before it replies, if it has removed a writable page in the last 30 s. It does not decode vectors or asynchronous requests |
+| A direct read into a mapping | `fuse_get_user_pages` pins the page, and `invalidate_complete_folio2` ignores pins. A read from another file system sends this mount no request. A READ has no address, so an asynchronous or untraceable one looks like a read into private memory: a daemon could fail it only together with those. A page that is replaced between the pin and the request gives the same requests as one that is replaced before the call |
 | Locks on a directory | `fuse_dir_operations` has neither `flock` nor `lock`, so the `flock` system call and `vfs_lock_file` lock locally |
 | `/proc/locks` | `fuse_file_flock` records a lock only if the daemon implements none |
 | FIFOs and sockets | `fuse_init_inode` calls `init_special_inode`, so no OPEN is sent |
 | `getcwd` | The system call reads dentries with `prepend_path`, and calls no file system |
 | `EPERM` for a new owner | `fuse_do_setattr` calls `setattr_prepare` before any request |
-| `access`, `chdir` and FIFOs under root squash | With `default_permissions`, `fuse_permission` sends the GETATTR of a `stat`, and no ACCESS. Telling them apart through `/proc` was not tried |
+| `access` and `chdir` of a squashed root that the mount may not trace | With `default_permissions`, `fuse_permission` sends the GETATTR of a `stat`, and no ACCESS. Failing that would fail every walk through a directory that is not writable |
+| A read reports a mapping's writeback error | A failed WRITE calls `mapping_set_error`. Since 6.6, `fuse_direct_io` returns the result of `filemap_write_and_wait_range`, which includes that error, before any request. A daemon avoids it only by acknowledging the failed WRITE. `sync_file_range`, which sends no request, would then report lost stores as written. Rejected on paper |
 
 ## What a daemon could do, at too high a cost
 
@@ -67,4 +93,4 @@ copy from `open_tree`, which `umount` does not count. The barrier above does not
 | `syncfs` | `fuse_sync_fs` returns unless `fc->sync_fs` is set, which 6.1 and 6.12 do only for virtiofs. Linux 7.3 has protocol 7.46, and `FUSE_HAS_SYNCFS` comes with 7.47. With the mount stopped, `syncfs` returned in 0.2 ms even with a dirty page, so a sentinel page cannot delay it. Only giving up write buffering would be right: writes of 4 KiB then reach 1.4 to 2.2 MB/s, against 120 to 134 |
 | The position after an append on five mounts or more | `fuse_direct_write_iter` sends nothing before it takes the offset. On paper, watching all of 1,000 appenders costs 999 notifications for each append. `FOPEN_NONSEEKABLE` would make `lseek` fail, but also under a lock, where it is exact |
 | The old size on a cut-off mount with an `O_APPEND` descriptor | Reads and `generic_write_checks_count` use one size. Raising it gives appends a wrong position, and failing those would fail logs in every outage. A watchdog that holds the inode's lock meanwhile was not tried |
-| `inotify` events of a create that fails or loses a race | `vfs_create` reports it after MKNOD. Committing before that reply would serialize the creates in a directory |
+| The library and a writable mapping in one process | Reproduced at the first write with `MALLOC_MMAP_THRESHOLD_=0`, and not in 4,700 writes without it. Kernel stacks show `fuse_file_mmap` waiting in `invalidate_inode_pages2_range` under `mmap_lock`, and the library's event loop waiting in `munmap`. The locked page waits for the library's lease. The write fails with `EIO` after 12 s. Repeating a fenced write could apply bytes twice. A leader that holds the lease for the library would be right, and was not built |

@@ -67,6 +67,10 @@ in the request queue. A writeback that still comes late is refused with `EIO`.
 
 `holetest -w` on 8 MiB, the core of xfstests generic/346, took 8.8 s and found 3 errors with 0.2.1. It now takes 9.9 s and finds none.
 
+A read-only client could renew a lease and never release it. The leader now refuses its renewals once it has blocked one request for
+12 s, so the rule for silent holders fences it. Fencing it at once would need a new argument for its cached pages. The limit does not
+apply to other roles: a write that waits for a failed set would get `EIO` instead of a delay.
+
 ## Cached reads by default: built, and withdrawn
 
 The first version read through the page cache with every `O_RDONLY` descriptor. It was coherent, but the promise checker found reads

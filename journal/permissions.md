@@ -89,4 +89,3 @@ cannot parse `FUSE_SETXATTR_EXT`. The mount reads both from the raw request.
 | Case | Source | Attempts |
 |---|---|---|
 | `flock` and `fcntl` locks on a directory are local | `fuse_dir_operations` has neither `flock` nor `lock`, so the kernel locks the inode itself and sends nothing | Refusing OPENDIR ends listings. Polling `/proc/locks` finds a lock only after it was granted. Neither was built |
-| `access`, `chdir` and opening a FIFO succeed for a squashed root | With `default_permissions` the kernel sends no ACCESS, and capabilities override any mode | An error from GETATTR would break `stat` and walks too. An unmappable owner defeats capabilities, but for every user of the shared inode |

@@ -202,8 +202,8 @@ these calls succeeded. Probably each new leader restarted the wait for the dead 
 | 13 | A mount deadlocked, twice. The lookup that lowered a mapped file's size held the root's lock and waited for a page | Fixed in 8dba016 and b7a9251; not seen since |
 | 14 | `sendfile` on a descriptor of a killed or stopped mount kept returning old bytes and a false end of file | Fixed in b7a9251 and 75011a5; not seen since |
 | 15 | `rename` of a directory that other mounts hold open, and `..` from it, failed with `ESTALE`: about 1 rename in 50, also without a fault | Still seen with 2add1dd. Not seen in 350 renames on one machine after 2e6c0b6 and c404319 |
-| 16 | A `pread` of a file with mapped stores failed with `ENOSPC` on a full volume, once in four fills. Probably the kernel reported the stores' writeback error | Documented, and still reported. Also seen once with `EIO`, after a mount was fenced |
-| 17 | A process that used the library and a writable mapping of one file stalled for 12 s, and the library's write failed with `EIO`. Probably `mmap` held the address space's lock while it waited for a page of the library | Documented. The checker uses separate processes, and so no longer covers it |
+| 16 | A `pread` of a file with mapped stores failed with `ENOSPC` on a full volume, once in four fills. Probably the kernel reported the stores' writeback error | The kernel [forces it](kernel-limits.md), and the checker allows it. Also seen once with `EIO`, after a mount was fenced |
+| 17 | A process that used the library and a writable mapping of one file stalled for 12 s, and the library's write failed with `EIO`. Probably `mmap` held the address space's lock while it waited for a page of the library | [Confirmed](kernel-limits.md) and documented. The checker uses separate processes, and so no longer covers it |
 | 18 | During a write, a load on one mount returned the old word after a read elsewhere had returned the new one | Documented. P3 covers only calls that have returned, so the first rule was stricter than the promise. Such loads are checked against returned writes |
 
 | Machines | Code of | Faults | Calls | Violations |

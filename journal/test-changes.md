@@ -124,3 +124,26 @@ Added tests and renamed interfaces are not listed. No seed range changed, and ev
 | `5125452` | The promise checker no longer excuses `EIO` from a killed mount for a call that was pending for 45 s | Stricter |
 | `5125452` | It allows `ESTALE` after 20 s of isolation for an unlinked file, as for a replaced one | **Weaker, within the documented limit**, which covers both. No longer detected: `ESTALE` from a read that overlaps both an `unlink` of its path and 20 s of its client's isolation |
 | `5125452` | Reads of an open file stop after the first error | As strict: that error is recorded. The other new allowances apply only to new workloads |
+
+### From `5125452` to `7546595`, and the checker's mapping allowances
+
+Read by a model that had written none of these changes, nor the checker. Added tests are not listed. No seed, limit or timing changed.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `70c98e1` | Reads through held descriptors must be atomic, except `sendfile` on a mount. The workload no longer sets file times back | Stricter. The times served a rule by age that is gone. No workload calls `utimensat` now |
+| `8d37378` | The simulator's model of a kernel keeps a size for at least 0.7 s | Stricter: it checks the size for longer |
+| `aa4ba5d` | The two write bursts on a leased file buffer a large write, and one counts the requests | Stricter |
+| Up to `025acba` | A read-only client may not send `announce_move` | Stricter |
+| `7546595` | A comment is removed | No assertion changed |
+| `5125452` | A load may miss a write in progress that an earlier call has seen | **Weaker than the rule for reads, within P3,** which covers calls that have returned. It must still see those, and every store that was seen. Not detected: two loads that go backwards during one write |
+| `5125452` | After a kill, a call of a mapping workload may fail with `ENOTCONN` | **Right, but wider than needed.** It has no time limit and is not restricted to `SIGBUS`, so these workloads miss a later crash of that mount. The other workloads report one |
+| `b9ff8cf` | An `msync` after an isolation may fail with `EIO` | Right: only the first after a store that began before the isolation ended. As for buffered writes, it does not require 12 s of isolation |
+
+That model then made these changes, which no second reader has checked:
+
+| Change | Effect |
+|---|---|
+| A `pread` may fail with `ENOSPC` or `EIO` between a store and its `msync`, if that fails likewise on the same mount and file | **Weaker, as the kernel [forces](kernel-limits.md).** The `msync` must itself be allowed to fail. Not detected: a second such read in that interval |
+| The store before a late `msync` must be the same client's | Stricter |
+| `ADirectReadFailsIfItsMappedBufferIsRemoved` moves to a fixture that four new tests share | The same steps and assertions |
