@@ -17,6 +17,8 @@ constexpr Duration kExpiryPeriod = 1s;
 // After a longer pause of the leader, renewals have not been received.
 constexpr Duration kMaxPause = 5s;
 constexpr std::size_t kMaxUseCount = 262144;
+// Of all gaps together. With kMaxUseCount, it keeps an export below 8 MiB.
+constexpr std::size_t kMaxGapIntervalCount = kSlotCount;
 
 bool creates_openable_file(const pb::SetRequest& request) {
   return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
@@ -85,11 +87,29 @@ ConnectionId FileUseLog::find_connection(const FileUse& use) const {
 void FileUseLog::add_gap(SlotSet slots, std::optional<std::uint64_t> import_epoch) {
   gaps_.push_back(
       {std::move(slots), context_.loop.now(), context_.state.get_counters().last_id(), import_epoch});
+  merge_excess_gaps();
+}
+
+void FileUseLog::merge_excess_gaps() {
+  std::size_t interval_count = 0;
+  for (const Gap& gap : gaps_) interval_count += gap.slots.get_intervals().size();
+  if (interval_count > kMaxGapIntervalCount) mark_loss();
+}
+
+void FileUseLog::erase_slots(const SlotSet& slots) {
+  SlotSet other_slots;
+  Slot begin = 0;
+  for (const Interval& interval : slots.get_intervals())
+    other_slots.add({std::exchange(begin, interval.end), interval.begin});
+  other_slots.add({begin, kSlotCount});
+  for (Gap& gap : gaps_) gap.slots = gap.slots.intersect(other_slots);
+  std::erase_if(gaps_, [](const Gap& gap) { return gap.slots.empty(); });
+  std::erase_if(uses_, [&](const FileUse& use) { return slots.contains(get_slot(use.inode_id)); });
+  recent_uses_ = {};
 }
 
 void FileUseLog::mark_loss() {
-  gaps_.clear();
-  add_gap(kAllSlots, std::nullopt);
+  gaps_ = {Gap{kAllSlots, context_.loop.now(), context_.state.get_counters().last_id(), std::nullopt}};
 }
 
 void FileUseLog::handle_applied_command() {
@@ -104,6 +124,9 @@ void FileUseLog::handle_applied_command() {
         if (previous_owner != owner) acquired.add(part);
       });
     });
+    // The new gap, or the import that closes it, covers the records of an earlier ownership. Keeping them
+    // would double them at each return of the slots.
+    erase_slots(acquired);
     add_gap(acquired, state.get_slot_map().get_max_epoch(acquired));
   }
   slot_map_ = state.get_slot_map();

@@ -73,6 +73,9 @@ class FileUseLog {
   void import_uses(const pb::FileUses& uses, const SlotSet& slots, std::uint64_t epoch);
   void drop_excess_uses();
   void add_gap(SlotSet slots, std::optional<std::uint64_t> import_epoch);
+  void merge_excess_gaps();
+  // Removes the uses and the gaps of `slots`.
+  void erase_slots(const SlotSet& slots);
   // Notes that any use before now may be missing.
   void mark_loss();
   Task<> expire_uses();

@@ -1,8 +1,11 @@
 // A closed, unlinked file is freed within 10 s and an open one is kept, whichever leader recorded their uses.
+#include <set>
+
 #include "layout/protocol_limits.h"
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
 
 namespace shoal::simulation {
 namespace {
@@ -70,7 +73,57 @@ void run_removal_after_move(Simulation& simulation) {
   });
 }
 
-const DirectedScenarios kScenarios{{"removal-after-exit", run_removal_after_exit},
+// Slots leave set 2 and return several times. Their uses and gaps must not be counted again at each return.
+void run_removal_after_returning_moves(Simulation& simulation) {
+  constexpr int kRoundTripCount = 5;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2, kNeverWideningThreshold), kNoWorkers);
+  Cluster& cluster = test_bed.get_cluster();
+  Client& client = test_bed.get_client();
+  const Location location{create_unrecorded_directory_on_set(test_bed, 1), "open"};
+  const InodeId inode_id =
+      expect_value(simulation.run_task(client.create(location, {.content = Bytes(std::string("data"))})),
+                   "create")
+          .inode_id;
+  std::unique_ptr<OpenFile> open_file = client.open_file(inode_id);
+
+  bool holds_imports = false;
+  std::set<std::uint64_t> file_move_epochs;
+  PacketGate gate(simulation, [&](const SetPacket& packet) {
+    if (!packet.is_request(pb::SetRequest::kImportBatch)) return false;
+    const pb::FileUses& uses = packet.request.moved_file_uses();
+    if (uses.inode_ids().empty()) return holds_imports;
+    file_move_epochs.insert(packet.request.import_batch().move().epoch());
+    // Each owner adds at most one gap, and records a session's use of a file at most once a second.
+    const auto owner_count = std::ssize(file_move_epochs);
+    expect_true(
+        uses.gaps_size() <= owner_count && uses.inode_ids_size() <= owner_count + simulation.now() / 1s,
+        "a handoff has duplicates: gap_count={} use_count={} owner_count={}", uses.gaps_size(),
+        uses.inode_ids_size(), owner_count);
+    return holds_imports;
+  });
+  for (int round_index = 0; round_index < kRoundTripCount; ++round_index) {
+    holds_imports = true;
+    expect_value(simulation.run_task(cluster.drain_set(2)), "drain");
+    gate.expect_packet();
+    expect_value(simulation.run_task(cluster.drain_set(2, /*cancel=*/true)), "cancelling the drain");
+    holds_imports = false;
+    gate.send_packets(gate.take_packets());
+    cluster.wait_until_healthy();
+  }
+  gate.release();
+  expect_true(std::ssize(file_move_epochs) > kRoundTripCount, "the file moved {} times",
+              file_move_epochs.size());
+
+  expect_value(simulation.run_task(test_bed.connect_client("remover").client.unlink(location)), "unlink");
+  simulation.run_for(2 * kOrphanGracePeriod);
+  const Bytes content = expect_value(simulation.run_task(open_file->read(0, 4)), "reading an unlinked file");
+  expect_true(content.view() == "data", "an unlinked file has wrong content");
+  open_file = nullptr;
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"removal-after-returning-moves", run_removal_after_returning_moves},
+                                   {"removal-after-exit", run_removal_after_exit},
                                    {"removal-after-handover", run_removal_after_handover},
                                    {"removal-after-move", run_removal_after_move}};
 
