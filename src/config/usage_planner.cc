@@ -95,7 +95,12 @@ double UsagePlanner::compute_expected_bytes(const pb::PlannedMove& move) const {
     missing_bytes -= get_offered_bytes(other);
     incoming_count += other.slot_count();
   }
-  return get_offered_bytes(move) + missing_bytes * move.slot_count() / (incoming_count + move.slot_count());
+  const double expected_bytes =
+      get_offered_bytes(move) + missing_bytes * move.slot_count() / (incoming_count + move.slot_count());
+  const double source_excess = sets_.at(move.source_set_id()).excess_bytes;
+  if (source_excess >= 0) return expected_bytes;
+  // A source below its share must not end below the destination, or leveling would move the bytes back.
+  return std::min(expected_bytes, (source_excess - sets_.at(move.destination_set_id()).excess_bytes) / 2);
 }
 
 // Takes light slots in the order of select_slots, and heavy ones in place of the last of them. Returns fewer

@@ -140,6 +140,16 @@ TEST(UsagePlannerTest, DoesNotMoveASlotThatWouldMakeItsDestinationAsUneven) {
   EXPECT_TRUE(UsedVolume(std::vector(4, kGiB), usage).make_planner().plan_leveling_moves().empty());
 }
 
+// One slot of set 1 leaves every other set far below its share.
+TEST(UsagePlannerTest, RestoringSlotCountsDoesNotReturnALeveledSlot) {
+  SlotUsage usage(kSlotCount);
+  usage[7] = 98 * kMiB;
+  usage[kSlotCount / 2] = usage[kSlotCount / 2 + 7] = kMiB;
+  UsedVolume volume(std::vector(3, kGiB), usage);
+  EXPECT_DOUBLE_EQ(volume.run_leveling(), 0.01);
+  EXPECT_TRUE(volume.make_planner().plan_leveling_moves().empty());
+}
+
 TEST(UsagePlannerTest, DoesNotSplitALayoutThatHasTooManyIntervals) {
   UsedVolume volume(std::vector(10, kGiB), generate_usage(400'000, 1000, 1));
   EXPECT_FALSE(volume.make_planner().plan_leveling_moves().empty());
