@@ -22,6 +22,14 @@ bool is_in_service(const pb::ReplicaStatus& replica) {
          replica.role() == pb::ReplicaStatus::CANDIDATE || replica.role() == pb::ReplicaStatus::LEARNER;
 }
 
+bool is_listed(const RunningMembers& members, std::uint64_t member_id) {
+  return std::ranges::any_of(members, [&](const RunningMember& member) {
+    return std::ranges::any_of(member.replica.members(), [&](const pb::MemberStatus& listed) {
+      return listed.member().id() == member_id;
+    });
+  });
+}
+
 bool is_waiting(const RunningMembers& members) {
   return std::ranges::none_of(members, [](const auto& member) { return member.replica.has_leader(); }) &&
          std::ranges::any_of(members, [](const auto& member) {
@@ -78,6 +86,15 @@ Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std:
     if (const Result<pb::NodeStatus>& node = nodes[index]; node && is_in_service(node->replica()))
       members_by_group[node->replica().group_id()].push_back(
           {addresses[index], node->name(), node->replica()});
+  }
+  // A founder that no leader has reached does not know its group.
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const Result<pb::NodeStatus>& node = nodes[index];
+    if (!node || node->replica().role() != pb::ReplicaStatus::UNASSIGNED) continue;
+    for (auto& [group_id, members] : members_by_group) {
+      if (is_listed(members, node->replica().member_id()))
+        members.push_back({addresses[index], node->name(), node->replica()});
+    }
   }
   std::vector<WaitingGroup> groups;
   for (const auto& [group_id, members] : members_by_group) {

@@ -211,6 +211,8 @@ Task<> Election::request_vote(pb::RaftMember member, Round& round) {
 void Election::handle_vote_request(const wire::Envelope& envelope, ReplyPath path) {
   const wire::VoteRequest& request = envelope.vote_request();
   node_.rejoin.add_marks(request.marks());
+  if (!std::exchange(has_received_vote_request_, true) && node_.get_group_id() == 0)
+    node_.notify_status_change();
   const bool has_leader = node_.leader || (timer_.is_leader_presumed_alive() && !request.is_transfer());
   if (!has_leader && !request.is_pre_vote() && envelope.term() >= node_.get_term()) {
     if (request.is_transfer()) false_alarm_term_ = envelope.term() - 1;

@@ -32,6 +32,8 @@ class Election {
 
   [[nodiscard]] bool is_campaigning() const { return !campaign_.empty(); }
   [[nodiscard]] std::uint64_t get_election_count() const { return election_count_; }
+  // True once a candidate has asked this process for its vote.
+  [[nodiscard]] bool has_received_vote_request() const { return has_received_vote_request_; }
 
  private:
   struct Round;
@@ -49,6 +51,7 @@ class Election {
   Node& node_;
   ElectionTimer timer_;
   bool is_campaigning_enabled_ = true;
+  bool has_received_vote_request_ = false;
   int failed_campaign_count_ = 0;
   std::uint64_t election_count_ = 0;
   ConnectionId heartbeat_connection_id_ = 0;  // Of the last heartbeat.

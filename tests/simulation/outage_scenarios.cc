@@ -59,6 +59,36 @@ void run_power_loss_two_return(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A founder is down from before its set is founded until another founder is destroyed. Its disk therefore
+// belongs to no group, although the set needs its vote.
+void run_late_founder(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 1, 3));
+  Cluster& cluster = test_bed.get_cluster();
+  test_bed.run_burst(15);
+  NodeList spares = cluster.list_members(kNoSet);
+  std::erase_if(spares, [](const Node* node) { return node->is_config_server; });
+  Node& late_node = *simulation.get_random().choose_element(spares);
+  late_node.machine.lose_power();
+  expect_value(simulation.run_task(cluster.add_set_from_spares()), "growth");
+  while (!cluster.fetch_status().is_balanced()) {
+    expect_true(simulation.now() < 10min, "two founders did not get their slots");
+    simulation.run_for(100ms);
+  }
+  Cluster::destroy_node(choose_member(test_bed, 2));
+  simulation.run_for(3s);
+  cluster.start_node(late_node);
+  simulation.run_for(10s);
+  expect_true(late_node.get_replica_status().group_id() == kNoSet, "{} has joined set 2", late_node.name);
+  const pb::ClusterStatus status = cluster.fetch_status();
+  expect_true(std::ranges::any_of(status.sets(1).members(), &pb::MemberStatus::is_unproven),
+              "the status does not show the unproven member of set 2");
+  const std::vector<WaitingGroup> groups = simulation.run_task(cluster.confirm_disks());
+  expect_true(groups.size() == 1 && groups.front().confirmed_names == std::vector{late_node.name},
+              "the disk of {} was not confirmed", late_node.name);
+  expect_value(simulation.run_task(cluster.add_servers(0, 1)), "adding a spare");
+  test_bed.verify_convergence();
+}
+
 // Only the freeing of segments flushes the index, and every machine loses power soon after a pass.
 void run_power_loss_after_reclaim(Simulation& simulation) {
   ClusterOptions options = generate_options(simulation, 1);
@@ -431,6 +461,7 @@ void run_open_unlinked_file(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{{"destroyed-replicas", run_destroyed_replicas},
+                                   {"late-founder", run_late_founder},
                                    {"power-loss-two-return", run_power_loss_two_return},
                                    {"power-loss-after-reclaim", run_power_loss_after_reclaim},
                                    {"leader-without-majority", run_leader_without_majority},
