@@ -79,8 +79,8 @@ set, growing by 10%. Deviations are those of the worst set.
 
 | Sets, seeds | At first | After a growth without leveling | Bytes that leveling moves | After leveling | After the growth that follows | Growth moves, over the minimum | Intervals |
 |---|---|---|---|---|---|---|---|
-| 10, eight | 13% to 27% | 10% to 25% | 2.4% to 7.2% | 1.1% to 2.9% | 0.4% to 1.0% | 1.00 to 1.01 | 95 to 138 |
-| 133, two | 25%, 29% | 23%, 24% | 4.0%, 4.1% | 2.6%, 3.0% | 1.4% | 1.00 | 1,065, 1,103 |
+| 10, eight | 13% to 27% | 10% to 25% | 2.4% to 6.6% | 1.1% to 2.9% | 0.4% to 0.8% | 1.00 to 1.01 | 95 to 139 |
+| 133, two | 25%, 29% | 23%, 24% | 4.0%, 4.1% | 2.6%, 3.0% | 1.4% | 1.00 | 1,064, 1,103 |
 
 The price is that leveling moves data between old sets, outside any growth, and that the layout has four times the
 intervals (278 without it at 146 sets). A volume whose slots are uniform pays neither: it has no heavy slot, and its
