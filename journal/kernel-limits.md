@@ -18,7 +18,9 @@ Timings are from one 32-core machine at a load average of 60 to 90, with both ve
 | An append with an expected size, and a barrier (chosen) | No record is lost. Disjoint writers and later overwrites succeed |
 
 If the size differs, the write goes on only if the file extends beyond its range and has zeros there. An append can then be ordered before the
-other change. Zeros that a client wrote look like a hole, because the block map is not exact to the byte.
+other change. Appended zeros looked like a hole too, and 1,488 of 1,700 were overwritten. The block map is not exact to the byte. So the
+leader remembers by which ranges a watched file has grown without an append, and only those qualify. The first version counted a write lease
+holder's writes, and the simulator showed that these can be appends. Writes of 3 MiB overwrite nothing either, but can fail after their first request.
 
 A replaced size stays possible until a thread of the mount has acquired the inode's lock, under which the kernel takes the offset. It sets a
 default ACL, which `set_posix_acl` refuses for a regular file, under that lock and with no request. Beside another mount's `O_RDWR` descriptor, the
@@ -40,6 +42,52 @@ report the watchdog's size. The leader now waits 0.96 s. A message that arrives 
 The mount finds `truncate` in `/proc` at its permission check, and opens the file until the call has ended. That costs one read of `/proc` for
 each GETATTR of a closed file. Beside failing truncations and another mount's appends, 2 of about 60,000 sizes were old before, and none of 34,904 after.
 Those counts are too small to prove the fix. Raising a closed file's size before every reply was rejected on paper: a late raise would undo a truncation.
+
+A caller that the mount may not trace could be truncating after any GETATTR. Opening the file each time would cost a watch for each `stat`.
+The mount opens it only when another thread gets a different size within 5 s. With two truncating threads, a size was old after 192 appends before, and never in 1,000 after.
+
+## The position after an append on many mounts
+
+`fuse_direct_write_iter` sends nothing before it takes the offset, so every appending mount needs a watch. Skipping the mounts with an append in
+flight was rejected on paper: one may open a reader meanwhile. The appends within 50 µs for each watcher share a notification instead. That bounds
+a file's pushes at 20,000 a second. Appends of 100 bytes a second, in three alternating runs at a load average of 16 to 52:
+
+| Mounts that append, of those with the file open | Before | After |
+|---|---|---|
+| 4 of 4 | 1,105, 364, 412 | 2,359, 447, 450 |
+| 8 of 8 | 2,608, 700, 380 | 3,281, 669, 758 |
+| 32 of 32 | 4,715, 2,153, 818 | 4,017, 1,443, 1,794 |
+| 1 of 32 | 533, 167, 155 | 164, 79, 79 |
+
+Library sessions have no watches. In one run each, 1,000 of them appended 5,804 records a second before and 9,373 after, which is noise.
+
+## A stopped mount with an `O_APPEND` descriptor
+
+Reads and `generic_write_checks_count` use one size. Reads need it raised, which gives an append a wrong position.
+
+| Option | Result |
+|---|---|
+| Fail every append that has the raised size | Rejected on paper. Logs would fail in every outage |
+| Make the kernel restart the call | `fuse_dev_do_write` refuses `ERESTARTSYS` |
+| Keep a descriptor in the watchdog | Rejected on paper. `umount` would fail just after the last `close` |
+| Find a descriptor in `/proc`, and hold the inode's lock (chosen) | `vfs_removexattr` checks permissions under that lock, and so waits for a GETATTR |
+
+Appends that already wait for the lock get it before the watchdog. So its holder's reply waits until the size is right. The first version missed a
+correction in progress, and 25 appends failed in six outages of 3 s. Now none of 40,855 does, and every position is right.
+
+Three cases remain, with no proof that they must: a descriptor that the watchdog cannot find in time, `O_APPEND` from `fcntl`, and a delayed message.
+
+## `syncfs`
+
+| What `syncfs` waits for | Result |
+|---|---|
+| `sync_inodes_sb`, with a dirty sentinel page | Recent kernels mark FUSE with `SB_I_NO_DATA_INTEGRITY`, and only wake the flusher. With the mount stopped, `syncfs` returned in 0.2 ms |
+| `sync_blockdev` | A `fuse` mount has no block device |
+| `s_umount` | Not tried. The mount would have to hold it for writing while it buffers |
+| `fuse_sync_fs` with `fuseblk`, from Linux 6.18 | It works: after `syncfs` and `SIGKILL`, files had 1,000 of 1,000 bytes, against 20. Not adopted. It needs root and a loop device, and the mount table then shows `/dev/loopN` and `fuseblk.shoal` in place of the fstab line's source and `fuse.shoal` |
+| `fuse_sync_fs` with `FUSE_HAS_SYNCFS` of protocol 7.47 (chosen) | The mount requests it. Its value comes from patches on the FUSE mailing list. Linux 7.3 has 7.46, so only the `fuseblk` run has exercised the handler |
+
+Never buffering would be right on every kernel. Writes of 4 KiB then reach 1.4 to 2.2 MB/s, against 120 to 134.
 
 ## Calls through the mount point
 
@@ -90,7 +138,4 @@ in alternating runs of 1 s at a load average of 12 to 24:
 
 | Case | Evidence and attempts |
 |---|---|
-| `syncfs` | `fuse_sync_fs` returns unless `fc->sync_fs` is set, which 6.1 and 6.12 do only for virtiofs. Linux 7.3 has protocol 7.46, and `FUSE_HAS_SYNCFS` comes with 7.47. With the mount stopped, `syncfs` returned in 0.2 ms even with a dirty page, so a sentinel page cannot delay it. Only giving up write buffering would be right: writes of 4 KiB then reach 1.4 to 2.2 MB/s, against 120 to 134 |
-| The position after an append on five mounts or more | `fuse_direct_write_iter` sends nothing before it takes the offset. On paper, watching all of 1,000 appenders costs 999 notifications for each append. `FOPEN_NONSEEKABLE` would make `lseek` fail, but also under a lock, where it is exact |
-| The old size on a cut-off mount with an `O_APPEND` descriptor | Reads and `generic_write_checks_count` use one size. Raising it gives appends a wrong position, and failing those would fail logs in every outage. A watchdog that holds the inode's lock meanwhile was not tried |
 | The library and a writable mapping in one process | Reproduced at the first write with `MALLOC_MMAP_THRESHOLD_=0`, and not in 4,700 writes without it. Kernel stacks show `fuse_file_mmap` waiting in `invalidate_inode_pages2_range` under `mmap_lock`, and the library's event loop waiting in `munmap`. The locked page waits for the library's lease. The write fails with `EIO` after 12 s. Repeating a fenced write could apply bytes twice. A leader that holds the lease for the library would be right, and was not built |

@@ -23,7 +23,8 @@ A new leader does not know the unlogged watches. Their term is therefore 250 ms,
 2 s is listed in its inode. That wait would have stalled every publish that spans a handover. Other sessions' watches on a new,
 unchanged file are listed at once, so its creator's writes need not wait.
 
-Every appender of a shared log would notify every other. Append-only watches are refused beyond four, and a lock refreshes the size.
+Every appender of a shared log would notify every other. Refusing append-only watches beyond four gave wrong positions, so
+[appends share notifications](kernel-limits.md#the-position-after-an-append-on-many-mounts).
 
 `notify_store` of the last byte raises the size, but would overwrite a store. The mount passes a null buffer: the kernel raises the
 size and then fails the copy. No notification lowers the size, so an own thread looks the file up under a private name.
@@ -99,7 +100,7 @@ timeouts. `FileSystem::uses_direct_io` is the only place that chooses.
 ## A stopped or killed mount
 
 A stopped process cannot remove pages, so a watchdog process does when a watch expires. It also raises the size beyond any file's,
-which makes the kernel ask at the old end. It leaves the size alone beside an `O_APPEND` descriptor, whose position would be absurd.
+which makes the kernel ask at the old end. Beside an `O_APPEND` descriptor, whose position would be absurd, it first blocks appends.
 
 A thread that waits for a page lock cannot be killed, and keeps `/dev/fuse` open. Such threads hold only a clone of the device, and
 the watchdog fails the unread requests. It also removes the pages, or `sendfile` would go on succeeding. It costs 6 MB for each mount.

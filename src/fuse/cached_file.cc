@@ -10,8 +10,11 @@ namespace {
 constexpr Duration kRaiseRepeatDelay = 50ms;
 // A write's offset is computed at most this long before its request arrives.
 constexpr Duration kMaxOffsetAge = 5s;
+// After a reply, the next holder of the inode's lock reads the size within this time.
+constexpr Duration kLockHandoverTimeout = 100ms;
 
 bool is_read_write(int flags) { return (flags & O_ACCMODE) == O_RDWR; }
+bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 bool is_append(int flags) { return (flags & O_APPEND) != 0; }
 bool writes_at_offsets(int flags) { return !is_append(flags) && (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -35,16 +38,19 @@ void CachedFile::add_handle(NodeId node_id, int flags) {
   positional_write_handle_count_ += writes_at_offsets(flags) ? 1 : 0;
   read_write_handle_count_ += is_read_write(flags) ? 1 : 0;
   append_handle_count_ += is_append(flags) ? 1 : 0;
+  readable_handle_count_ += is_readable(flags) ? 1 : 0;
   kernel_file_.add_handle(node_id);
   lease_->set_cache(weak_from_this());
   delay_watchdog();
+  update_size_use();
 }
 
 void CachedFile::remove_handle(NodeId node_id, int flags) {
   positional_write_handle_count_ -= writes_at_offsets(flags) ? 1 : 0;
   append_handle_count_ -= is_append(flags) ? 1 : 0;
+  readable_handle_count_ -= is_readable(flags) ? 1 : 0;
   kernel_file_.remove_handle(node_id);
-  if (is_append(flags)) delay_watchdog();
+  update_size_use();
   if (is_read_write(flags) && --read_write_handle_count_ == 0) lease_->request_end();
   if (--handle_count_ == 0) client_.get_watches().stop_watch(inode_id_);
 }
@@ -83,10 +89,24 @@ void CachedFile::replace_size(std::uint64_t size) {
 }
 
 // A caller that has not applied its reply yet could take kUnknownFileSize for the size.
-// The position after an append comes from the kernel's size, so that size is better outdated than unknown.
 bool CachedFile::delay_watchdog() {
-  return kernel_file_.delay_watchdog(append_handle_count_ != 0 ? MonotonicTime::max()
-                                                               : kernel_.loop.now() + kMinSizeLifetime);
+  return kernel_file_.delay_watchdog(kernel_.loop.now() + kMinSizeLifetime);
+}
+
+void CachedFile::update_size_use() {
+  const SizeUse appending_use = readable_handle_count_ == 0 ? SizeUse::kAppends : SizeUse::kReadsAndAppends;
+  kernel_file_.set_size_use(inode_id_, append_handle_count_ == 0 ? SizeUse::kReads : appending_use);
+}
+
+Task<> CachedFile::restore_size_for_appends() {
+  const auto may_be_unknown = [&] {
+    return kernel_file_.delay_watchdog(kernel_.loop.now() + kLockHandoverTimeout) ||
+           (was_size_unknown_ && is_kernel_size_greater_);
+  };
+  while (append_handle_count_ != 0 && may_be_unknown()) {
+    request_synchronization();
+    co_await wait_until_applied();
+  }
 }
 
 void CachedFile::record_attributes(const Attributes& attributes) {

@@ -66,6 +66,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool is_unknown_offset(std::uint64_t offset) {
     return offset >= kUnknownFileSize && (was_size_unknown_ || delay_watchdog());
   }
+  // Call it before a reply whose caller holds the inode's lock, because an append may be the next to get it.
+  Task<> restore_size_for_appends();
 
   void add_attributes(const Attributes& attributes) override;
   Task<> wait_until_applied() override;
@@ -116,6 +118,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
   void repeat_raise_later();
   bool delay_watchdog();
+  void update_size_use();
   void request_synchronization();
   Task<> run_synchronizations();
   Task<> synchronize_once();
@@ -149,6 +152,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::size_t positional_write_handle_count_ = 0;
   std::size_t read_write_handle_count_ = 0;
   std::size_t append_handle_count_ = 0;
+  std::size_t readable_handle_count_ = 0;
 
   Attributes attributes_;  // The newest.
   std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content_;

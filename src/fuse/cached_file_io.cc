@@ -217,6 +217,11 @@ Task<> CachedFile::remove_written_pages(const KernelWrite& write) {
 }
 
 Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
+  if (write.is_append && append_handle_count_ != 0 && is_unknown_offset(write.offset)) {
+    // The append has overtaken the watchdog's lock, and its position would be wrong.
+    if (!write.is_in_page_cache) co_await restore_size_for_appends();
+    co_return ErrorCode::kBusy;
+  }
   const std::size_t length = write.content.size();
   const PageRange written_pages = get_kernel_pages(write.offset, length);
   const PageRange pages = write.is_append ? get_kernel_pages(std::min(write.offset, size_)) : written_pages;
@@ -239,6 +244,7 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
     SHOAL_CO_TRY(co_await file.write(offset, std::move(write.content)));
   }
   record_written_end(offset + length);
+  if (!write.is_in_page_cache) co_await restore_size_for_appends();
   if (offset == write.offset) co_return {};
   // The kernel has put the content in the wrong page, whose lock it may hold until the reply.
   if (cached_write) background_tasks_.spawn(remove_changed_pages(written_pages));
@@ -259,6 +265,7 @@ Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, st
   if (mode.zeroes_range) co_await remove_changed_pages(pages);
   SHOAL_CO_TRY(co_await file.allocate_range(offset, length, mode));
   if (!mode.keeps_size) record_written_end(offset + length);
+  co_await restore_size_for_appends();
   co_return {};
 }
 

@@ -175,9 +175,12 @@ Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, st
 }
 
 Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id) {
+  if (handle_id == kAllHandlesId) co_return map_missing_inode(co_await files_.sync_all_handles());
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
-  co_return co_await check_locks(*handle->inode);
+  const Status status = co_await check_locks(*handle->inode);
+  co_await handle->inode->cache->restore_size_for_appends();
+  co_return status;
 }
 
 }  // namespace shoal

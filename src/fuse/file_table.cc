@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kReplyHistoryCapacity = 4096;
 
+Task<Status> sync_handle(std::shared_ptr<OpenDescription> handle) { co_return co_await handle->file->sync(); }
+
 }  // namespace
 
 FileTable::FileTable(const KernelAccess& kernel, Client& client)
@@ -58,6 +60,15 @@ Task<Attributes> FileTable::prepare_reply(pid_t thread_id, Attributes attributes
 void FileTable::record_retained_size(InodeId inode_id, std::uint64_t size) {
   ReplyHistory& history = reply_histories_[inode_id];
   if (history.size != size) history.previous_size = size;
+}
+
+Task<Status> FileTable::sync_all_handles() {
+  std::vector<Task<Status>> syncs;
+  for (const auto& [handle_id, handle] : handles_) {
+    if (handle->is_writable) syncs.push_back(sync_handle(handle));
+  }
+  for (const Status& status : co_await await_all(kernel_.loop, std::move(syncs))) SHOAL_CO_TRY(status);
+  co_return {};
 }
 
 FileLocks& FileTable::get_locks(std::uint64_t handle_id) {

@@ -48,6 +48,8 @@ class FileTable {
   // The result is shared, because a killed caller's read may outlive its handle.
   std::shared_ptr<OpenDescription> get_handle(std::uint64_t handle_id) { return handles_.at(handle_id); }
   void remove_handle(std::uint64_t handle_id);
+  // Saves the buffered writes of every handle, and returns the first error.
+  Task<Status> sync_all_handles();
   FileLocks& get_locks(std::uint64_t handle_id);
 
   // Returns null unless the inode is open.

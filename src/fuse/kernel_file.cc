@@ -97,10 +97,18 @@ void KernelFile::set_expiry_time(MonotonicTime expiry_time) {
   for (const auto& [node_id, node] : nodes_) node.watchdog_entry->expiry_time = expiry_time;
 }
 
+void KernelFile::set_size_use(InodeId inode_id, SizeUse use) {
+  for (const auto& [node_id, node] : nodes_) {
+    node.watchdog_entry->inode_id = inode_id;
+    node.watchdog_entry->size_use = use;
+  }
+}
+
 bool KernelFile::delay_watchdog(MonotonicTime time) {
   bool has_begun = false;
   for (const auto& [node_id, node] : nodes_) {
-    node.watchdog_entry->earliest_raise_time = time;
+    node.watchdog_entry->earliest_raise_time =
+        std::max(time, node.watchdog_entry->earliest_raise_time.load());
     has_begun |= node.watchdog_entry->size_state != WatchdogEntry::SizeState::kUnchanged;
   }
   return has_begun;

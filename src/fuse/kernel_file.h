@@ -41,6 +41,7 @@ class KernelFile {
   void count_own_request() { ++own_request_count_; }
 
   void set_expiry_time(MonotonicTime expiry_time);
+  void set_size_use(InodeId inode_id, SizeUse use);
   // Keeps the watchdog from raising the size before `time`. Returns true if it has begun to.
   bool delay_watchdog(MonotonicTime time);
   // Returns true if the watchdog has raised the size since the last call.

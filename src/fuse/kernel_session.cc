@@ -16,10 +16,12 @@ constexpr std::uint64_t kAllowMmapWithDirectIo = std::uint64_t{1} << 36;
 // FUSE_NO_EXPORT_SUPPORT of Linux 6.9. A file handle holds a node id, which does not outlast the kernel's
 // inode.
 constexpr std::uint64_t kRefuseFileHandles = std::uint64_t{1} << 38;
+// FUSE_HAS_SYNCFS of protocol 7.47. The kernel offers it only to a mount with CAP_SYS_ADMIN.
+constexpr std::uint64_t kReceiveSyncfs = std::uint64_t{1} << 44;
 // FUSE_HANDLE_KILLPRIV_V2 leaves the clearing of setuid and setgid to the mount.
 // FUSE_SETXATTR_EXT tells whether setting an ACL clears setgid.
 constexpr std::uint64_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
-                                          kAllowMmapWithDirectIo | kRefuseFileHandles;
+                                          kAllowMmapWithDirectIo | kRefuseFileHandles | kReceiveSyncfs;
 constexpr int kSecondFlagsShift = 32;
 constexpr int kMaxRequestsPerIteration = 64;
 // Read-ahead can wait for a recall, whose writeback must not be queued behind it.
@@ -73,7 +75,7 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
   const int descriptor = fuse_session_fd(session_);
   SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
   SHOAL_CO_TRY(kernel_.attach_device(descriptor, mount_point));
-  SHOAL_CO_TRY(watchdog_.start_process(kernel_.get_device()));
+  SHOAL_CO_TRY(watchdog_.start_process(kernel_.get_device(), kernel_.get_mount_point().device));
   reply_writer_.emplace(loop_, descriptor);
   watch_ = loop_.watch_descriptor(descriptor, [this] { read_requests(); });
   co_return co_await initialized_.get_future();

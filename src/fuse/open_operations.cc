@@ -83,6 +83,7 @@ Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
     for (const auto& [owner_id, is_flock] : lock_owners)
       co_await handle->inode->locks->announce_release(make_whole_file_lock(owner_id, is_flock));
   }
+  co_await handle->inode->cache->restore_size_for_appends();
   co_await handle->inode->cache->wait_for_own_threads();
   co_return synced;
 }

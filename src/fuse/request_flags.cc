@@ -17,6 +17,15 @@ void remove_setxattr_extension(fuse_buf& request) {
   static_cast<fuse_in_header*>(request.mem)->len = request.size;
 }
 
+void convert_syncfs_to_fsync(fuse_buf& request) {
+  auto* header = static_cast<fuse_in_header*>(request.mem);
+  const fuse_fsync_in body{.fh = kAllHandlesId};
+  std::memcpy(header + 1, &body, sizeof(body));
+  request.size = sizeof(*header) + sizeof(body);
+  header->len = request.size;
+  header->opcode = FUSE_FSYNC;
+}
+
 }  // namespace
 
 RequestFlags extract_request_flags(fuse_buf& request) {
@@ -38,6 +47,8 @@ RequestFlags extract_request_flags(fuse_buf& request) {
     const auto* set = static_cast<const fuse_setxattr_in*>(body);
     flags.keeps_privilege_bits = (set->setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) == 0;
     remove_setxattr_extension(request);
+  } else if (header->opcode == FUSE_SYNCFS) {
+    convert_syncfs_to_fsync(request);
   }
   return flags;
 }

@@ -8,6 +8,9 @@
 
 namespace shoal {
 
+// No handle has this id.
+constexpr std::uint64_t kAllHandlesId = 0;
+
 struct RequestFlags {
   bool is_lookup = false;
   // The node of a WRITE from a system call, or 0.
@@ -16,7 +19,8 @@ struct RequestFlags {
   std::optional<bool> keeps_privilege_bits;
 };
 
-// Also converts a SETXATTR from the format of FUSE_SETXATTR_EXT to the one that libfuse reads.
+// Also converts a SETXATTR from the format of FUSE_SETXATTR_EXT to the one that libfuse reads, and a SYNCFS,
+// which libfuse does not know, to an FSYNC of kAllHandlesId.
 RequestFlags extract_request_flags(fuse_buf& request);
 
 }  // namespace shoal

@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <csignal>
 
+#include "fuse/append_blocker.h"
 #include "fuse/kernel_caller.h"
 #include "runtime/async.h"
 
@@ -17,6 +18,7 @@ namespace shoal {
 
 struct Watchdog::SharedMemory {
   pid_t mount_process_id;
+  dev_t file_system_device;
   std::atomic<std::size_t> entry_count;
   std::array<WatchdogEntry, std::size_t{1} << 22> entries;
 };
@@ -41,10 +43,13 @@ Task<> remove_pages(KernelCaller& kernel, std::uint64_t node_id) {
   return kernel.invalidate_pages(node_id, {{0, kUnknownFileSize}});
 }
 
-Task<> raise_size_if_due(EventLoop& loop, KernelCaller& kernel, WatchdogEntry& entry) {
+Task<> raise_size_if_due(EventLoop& loop, KernelCaller& kernel, AppendBlocker& blocker,
+                         WatchdogEntry& entry) {
   using enum WatchdogEntry::SizeState;
   const auto is_due = [&] {
-    return loop.now() >= std::max(entry.expiry_time.load(), entry.earliest_raise_time.load());
+    if (loop.now() < std::max(entry.expiry_time.load(), entry.earliest_raise_time.load())) return false;
+    const SizeUse use = entry.size_use;
+    return use == SizeUse::kReads || (blocker.try_block_appends(entry.inode_id) && use != SizeUse::kAppends);
   };
   if (entry.size_state != kUnchanged || !is_due()) co_return;
   entry.size_state = kRaising;
@@ -62,6 +67,7 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
     co_await remove_pages(kernel, memory.entries[index].node_id);
     removals[index].second = std::max(removals[index].second, expiry_time);
   };
+  AppendBlocker blocker(loop, kernel, memory.file_system_device);
   TaskScope tasks;
   while (true) {
     Duration delay = kMaxCheckPeriod;
@@ -76,9 +82,10 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
         delay = kMinCheckPeriod;
       } else if (removals[index].second == expiry_time) {
         // Before the removal, the greater size would expose the padding of the last page.
-        tasks.spawn(raise_size_if_due(loop, kernel, memory.entries[index]));
+        tasks.spawn(raise_size_if_due(loop, kernel, blocker, memory.entries[index]));
         const MonotonicTime raise_time = memory.entries[index].earliest_raise_time;
-        if (now < raise_time) delay = std::min(delay, raise_time - now);
+        if (memory.entries[index].size_state != WatchdogEntry::SizeState::kRaised)
+          delay = std::min(delay, raise_time - now);
       }
     }
     co_await sleep_for(loop, std::max(delay, kMinCheckPeriod));
@@ -140,7 +147,7 @@ Watchdog::~Watchdog() {
   if (memory_ != nullptr) ::munmap(memory_, sizeof(SharedMemory));
 }
 
-Status Watchdog::start_process(int device) {
+Status Watchdog::start_process(int device, dev_t file_system_device) {
   const FileDescriptor memory_file(::memfd_create("watchdog", MFD_CLOEXEC));
   std::array<int, 2> pipe_ends{};
   if (!memory_file || ::ftruncate(memory_file.get(), sizeof(SharedMemory)) != 0 ||
@@ -151,6 +158,7 @@ Status Watchdog::start_process(int device) {
   memory_ = map_memory(memory_file.get());
   if (memory_ == nullptr) return make_system_error(errno, "mapping the watchdog's memory");
   memory_->mount_process_id = ::getpid();
+  memory_->file_system_device = file_system_device;
 
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);

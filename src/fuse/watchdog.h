@@ -20,6 +20,10 @@ namespace shoal {
 
 constexpr std::uint64_t kUnknownFileSize = 2 * kMaxFileSize;
 
+// What the handles of a file need the kernel's size for. Appends must be blocked before it is raised; see
+// append_blocker.h.
+enum class SizeUse : std::uint8_t { kReads, kAppends, kReadsAndAppends };
+
 // One open node, in memory that both processes share.
 struct WatchdogEntry {
   enum class SizeState : std::uint8_t { kUnchanged, kRaising, kRaised };
@@ -30,6 +34,8 @@ struct WatchdogEntry {
   // reads size_state after it has set this.
   std::atomic<MonotonicTime> earliest_raise_time;
   std::atomic<SizeState> size_state;
+  std::atomic<InodeId> inode_id;
+  std::atomic<SizeUse> size_use;
 };
 
 class Watchdog {
@@ -44,7 +50,7 @@ class Watchdog {
   // Destroy it before the KernelCaller, and after every entry.
   ~Watchdog();
 
-  Status start_process(int device);
+  Status start_process(int device, dev_t file_system_device);
   // If millions of files are open, the watchdog does not see the entry.
   std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);
   // Call it when the mount stops reading requests. Descriptors can outlive the mount's handles from then on.

@@ -5,6 +5,8 @@
 
 #include <array>
 #include <atomic>
+#include <csignal>
+#include <set>
 
 #include "mount/page_cache_test.h"
 
@@ -67,6 +69,74 @@ TEST_F(MountTest, ThePositionAfterAnAppendIsItsEndOnManyMounts) {
     }
   }
   EXPECT_EQ(get_status(first_ / "log").st_size, files.size() * kRoundCount * (kBurstSize + 1) * 7);
+}
+
+TEST_P(PageCacheTest, AStoppedMountWithAppendDescriptorsUsesNoOldSize) {
+  using Check = std::function<void(const FileDescriptor&)>;
+  const Check check_append = [](const FileDescriptor& file) {
+    EXPECT_EQ(::write(file.get(), "+", 1), 1);
+    EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 7);
+  };
+  const Check check_sendfile = [](const FileDescriptor& file) {
+    EXPECT_EQ(read_with_sendfile(file, 3, 10), "new");
+  };
+  const Check check_asynchronous_read = [](const FileDescriptor& file) {
+    EXPECT_EQ(read_asynchronously(AsyncInterface::kAio, file, 3, 10), "new");
+  };
+  const std::vector<std::pair<int, Check>> cases{{O_WRONLY, check_append},
+                                                 {O_RDWR, check_append},
+                                                 {O_RDWR, check_sendfile},
+                                                 {O_RDWR | O_DIRECT, check_asynchronous_read}};
+  std::vector<FileDescriptor> files;
+  for (std::size_t index = 0; index < cases.size(); ++index) {
+    write_file(second_ / std::to_string(index), "old");
+    files.push_back(open_file(first_ / std::to_string(index), cases[index].first | O_APPEND));
+  }
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+  run_threads(cases.size(), [&](std::size_t index) {
+    write_at(open_file(second_ / std::to_string(index), O_WRONLY), 3, "new");
+  });
+  std::vector<std::jthread> threads;
+  threads.reserve(cases.size());
+  for (std::size_t index = 0; index < cases.size(); ++index)
+    threads.emplace_back(cases[index].second, std::cref(files[index]));
+  std::this_thread::sleep_for(500ms);
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
+}
+
+// The appends that wait for the inode's lock when the mount stops get it before the watchdog.
+// If it stops between its check of the size and a reply, the next append fails.
+TEST_P(PageCacheTest, QueuedAppendsKeepTheirPositionsWhileTheMountIsStopped) {
+  std::array<std::vector<off_t>, 4> positions;
+  std::atomic<bool> is_finished = false;
+  std::atomic<int> failure_count = 0;
+  run_threads(positions.size() + 1, [&](std::size_t index) {
+    if (index == positions.size()) {
+      for (int count = 0; count < 2; ++count) {
+        std::this_thread::sleep_for(700ms);
+        EXPECT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+        std::this_thread::sleep_for(3s);
+        EXPECT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
+      }
+      is_finished = true;
+    }
+    const FileDescriptor watched = open_file(get_file_path(1), O_CREAT | O_RDONLY);
+    const FileDescriptor file = open_file(get_file_path(0), O_RDWR | O_APPEND);
+    while (!is_finished) {
+      if (const int error_number = get_errno(::write(file.get(), "x", 1)); error_number != 0) {
+        ASSERT_EQ(error_number, EBUSY);
+        ASSERT_EQ(++failure_count, 1);
+        continue;
+      }
+      positions[index].push_back(::lseek(file.get(), 0, SEEK_CUR));
+      if (index % 2 == 0) ASSERT_EQ(get_errno(::fsync(file.get())), 0);
+    }
+  });
+  std::set<off_t> distinct_positions;
+  for (const std::vector<off_t>& values : positions) distinct_positions.insert(values.begin(), values.end());
+  const off_t size = get_status(get_file_path(1)).st_size;
+  ASSERT_EQ(std::ssize(distinct_positions), size);
+  EXPECT_EQ(distinct_positions.upper_bound(size), distinct_positions.end());
 }
 
 // These truncations fail, so the size only rises. They wait for each other after their permission checks.

@@ -1,0 +1,41 @@
+// Keeps appends from starting while the kernel's size of a file is outdated or unknown. For the watchdog.
+//
+// The kernel takes an append's position from its size, under the inode's lock. A thread holds that lock in a
+// call that waits for a GETATTR, which the mount answers only after it has corrected the size. A stopped
+// mount answers no lookup, so the thread reaches the file through a process's descriptor in /proc.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+
+#include "fuse/kernel_caller.h"
+#include "layout/placement.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class AppendBlocker {
+ public:
+  AppendBlocker(EventLoop& loop, KernelCaller& kernel, dev_t device)
+      : loop_(loop), kernel_(kernel), device_(device) {}
+
+  // Returns true if a thread holds the inode's lock or waits for it. Otherwise it begins an attempt, which
+  // fails if no process that it may trace has a descriptor of the file.
+  bool try_block_appends(InodeId inode_id);
+
+ private:
+  enum class State : std::uint8_t { kQueued, kAttempted, kBlocked };
+
+  Task<> run_searches();
+  Task<> hold_lock(InodeId inode_id, std::filesystem::path descriptor_path);
+
+  EventLoop& loop_;
+  KernelCaller& kernel_;
+  dev_t device_;
+  std::map<InodeId, State> states_;
+  TaskScope holders_;
+  TaskScope searcher_;
+};
+
+}  // namespace shoal
