@@ -64,7 +64,8 @@ A page was first kept for 1 ms after its fill. A test of contended counters then
 The page is now kept for as long as a release takes. That test is still too slow there, so the gain is not measured.
 
 Before Linux 6.16, writeback sends a copy, for which an invalidation does not wait. A `notify_retrieve` of no bytes serves as a barrier
-in the request queue. A writeback that still comes late is refused with `EIO`.
+in the request queue. A writeback that still comes late is refused with `EIO`. That barrier was too weak for a recall:
+see [page-cache-deadlocks.md](page-cache-deadlocks.md), which also has the whole wait-for graph.
 
 `holetest -w` on 8 MiB, the core of xfstests generic/346, took 8.8 s and found 3 errors with 0.2.1. It now takes 9.9 s and finds none.
 

@@ -8,6 +8,7 @@ namespace shoal {
 namespace {
 
 constexpr Duration kRaiseRepeatDelay = 50ms;
+constexpr Duration kBlockedRemovalTimeout = 1s;
 // A write's offset is computed at most this long before its request arrives.
 constexpr Duration kMaxOffsetAge = 5s;
 // After a reply, the next holder of the inode's lock reads the size within this time.
@@ -27,6 +28,7 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       lease_(client.get_page_lease(inode_id)),
       kernel_file_(kernel),
       former_sizes_(kernel.loop, kernel.caller),
+      probe_(kernel.caller),
       size_(history.size),
       is_kernel_size_smaller_(history.previous_size < history.size),
       is_kernel_size_greater_(history.previous_size > history.size),
@@ -105,7 +107,8 @@ Task<> CachedFile::restore_size_for_appends() {
   };
   while (append_handle_count_ != 0 && may_be_unknown()) {
     request_synchronization();
-    co_await wait_until_applied();
+    co_await wait_for_pass(/*may_block_removal=*/false);
+    co_await finish_deferred_lowering();
   }
 }
 
@@ -143,6 +146,7 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
   } else {
     add_attributes(attributes);
     co_await wait_until_applied();
+    co_await finish_deferred_lowering();
   }
   if (attributes.version < attributes_.version) attributes = attributes_;
   attributes.size = size_;
@@ -171,12 +175,23 @@ Task<> CachedFile::wait_until_applied() {
   while (finished_synchronization_count_ < count) co_await changed_.wait();
 }
 
+Task<> CachedFile::wait_for_pass(bool may_block_removal) {
+  const std::uint64_t count = requested_synchronization_count_;
+  const MonotonicTime deadline = kernel_.loop.now() + kBlockedRemovalTimeout;
+  while (attempted_synchronization_count_ < count) {
+    if (may_block_removal && is_removing_outdated_pages_ && kernel_.loop.now() >= deadline) break;
+    co_await changed_.wait_for(kBlockedRemovalTimeout);
+  }
+}
+
 Task<> CachedFile::run_synchronizations() {
   while (finished_synchronization_count_ != requested_synchronization_count_) {
     const std::uint64_t count = requested_synchronization_count_;
-    co_await synchronize_once();
-    finished_synchronization_count_ = count;
+    const bool is_finished = co_await synchronize_once();
+    attempted_synchronization_count_ = count;
+    if (is_finished) finished_synchronization_count_ = count;
     changed_.notify_all();
+    if (!is_finished) co_await sleep_for(kernel_.loop, kPollInterval);
   }
 }
 
@@ -204,23 +219,29 @@ Task<> CachedFile::lower_kernel_size() {
     // The watchdog has removed the last page, and the calls that wait must not see the former size.
     if (is_raised) replace_size(std::max(size_, attributes_.size));
   }
-  if (!is_kernel_size_greater_) co_return;
+  // The lookup could wait for a READ that waits for the append, and then zero the appended bytes.
+  if (!is_kernel_size_greater_ || has_activity(Activity::Type::kAppend, PageRanges(get_pages(0)))) co_return;
   const ActivityGuard removal = start_removal();
   size_correction_time_ = kernel_.loop.now();
+  is_starting_lookup_ = true;
   if (!has_activity(Activity::Type::kTruncation, PageRanges(get_pages(0))))
     co_await kernel_file_.lower_size(size_);
+  is_starting_lookup_ = false;
   is_kernel_size_greater_ = false;
   changed_.notify_all();
 }
 
-Task<> CachedFile::synchronize_once() {
+Task<> CachedFile::finish_deferred_lowering() {
+  while (is_kernel_size_greater_ && has_activity(Activity::Type::kAppend, PageRanges(get_pages(0))))
+    co_await changed_.wait();
+  if (!is_kernel_size_greater_) co_return;
+  request_synchronization();
+  co_await wait_for_pass(/*may_block_removal=*/false);
+}
+
+Task<bool> CachedFile::synchronize_once() {
   co_await lower_kernel_size();
-  while (attributes_.size > size_ && is_lowering_size()) {
-    // It may wait for the pages of the mount that waits for this synchronization.
-    fail_read_ahead_of_tail();
-    co_await sleep_for(kernel_.loop, kPollInterval);
-    co_await lower_kernel_size();
-  }
+  const bool defers_growth = attributes_.size > size_ && !prepare_growth();
   const std::uint64_t size = attributes_.size;
   const std::uint64_t truncation_count = truncation_count_;
   if (std::exchange(has_outdated_pages_, false) && has_filled_) {
@@ -228,9 +249,11 @@ Task<> CachedFile::synchronize_once() {
     const bool is_leased = lease_->is_writable() || !std::exchange(has_unleased_change_, false);
     const PageRanges unleased_pages =
         PageRanges(get_pages(0)) - (is_leased ? lease_->get_held_pages() : PageRanges());
+    is_removing_outdated_pages_ = true;
     co_await kernel_file_.remove_pages(unleased_pages);
+    is_removing_outdated_pages_ = false;
   }
-  if (size > size_ && truncation_count == truncation_count_) {
+  if (!defers_growth && size > size_ && truncation_count == truncation_count_) {
     replace_size(size);
     is_kernel_size_smaller_ = true;
     may_have_shrunk_ |= attributes_.size < size;
@@ -242,7 +265,8 @@ Task<> CachedFile::synchronize_once() {
     const ActivityGuard removal = start_removal();
     co_await kernel_file_.raise_size(size_);
   }
-  co_await former_sizes_.expire_sizes(kernel_file_.list_node_ids());
+  if (!is_kernel_size_greater_) co_await former_sizes_.expire_sizes(kernel_file_.list_node_ids());
+  co_return !defers_growth;
 }
 
 Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<Attributes>> truncation,
@@ -258,7 +282,7 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   size_ = attributes.size;
   record_attributes(attributes);
   add_attributes(attributes_);
-  co_await wait_until_applied();
+  co_await wait_for_pass(/*may_block_removal=*/!is_open);
   attributes.size = size_;
   truncation_reply_ = {thread_id, kernel_.loop.now()};
   record_unconditional_reply(is_open ? 0 : size_);

@@ -6,7 +6,9 @@
 // - While a handle allows a shared writable mapping, the kernel has only pages of the session's writable
 // lease.
 // - The kernel has no page that a change by this mount is modifying, unless that page shows the change.
-// The definitions are in cached_file.cc (attributes and size) and cached_file_io.cc (content).
+// - No pass of a synchronization waits for a READ that is waiting. A READ, and a change that delays READs,
+// wait only for a pass, never for wait_until_applied (journal/page-cache-deadlocks.md). The definitions are
+// in cached_file.cc (attributes and size) and cached_file_io.cc (content).
 #pragma once
 
 #include <list>
@@ -17,6 +19,7 @@
 #include "fuse/former_sizes.h"
 #include "fuse/kernel_file.h"
 #include "fuse/request.h"
+#include "fuse/writeback_probe.h"
 
 namespace shoal {
 
@@ -74,6 +77,9 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   void add_content(std::uint64_t version, Bytes content) override;
   void extend_watch(MonotonicTime expiry_time) override { kernel_file_.set_expiry_time(expiry_time); }
   Task<> remove_pages(PageRanges pages) override;
+  // For a request whose caller holds the inode's lock, or has waited for the earlier writeback of `pages`.
+  Task<> remove_accessed_pages(PageRanges pages);
+  [[nodiscard]] bool is_probing_thread(pid_t thread_id) const { return probe_.is_probing_thread(thread_id); }
   // Returns the attributes to send to `thread_id`, without suspending again.
   Task<Attributes> prepare_reply(pid_t thread_id, Attributes attributes);
   // For SETATTR and O_TRUNC, whose size the kernel applies even if it has been raised meanwhile.
@@ -95,7 +101,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
 
   // An operation in progress. Destroying the guard ends it.
   struct Activity {
-    enum class Type : std::uint8_t { kFill, kChange, kCachedWrite, kWriteback, kTruncation };
+    enum class Type : std::uint8_t { kFill, kChange, kAppend, kCachedWrite, kWriteback, kTruncation };
     std::uint64_t sequence;
     Type type;
     PageRange pages;
@@ -109,10 +115,15 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
 
   struct PendingFill {
     PageRange pages;
-    Request* request;  // Null once it has been failed.
+    Request* request;  // It is answered early if it is failed or abandoned, and then locks no page.
   };
 
+  // Returns the pages of the unanswered READs.
+  [[nodiscard]] PageRanges get_locked_pages() const;
   bool is_lowering_size();
+  // Returns false while a greater size would expose the zeros that a lowering of the size leaves in a page.
+  bool prepare_growth();
+  Task<> wait_until_growth_is_safe();
   // A READ of several pages is read-ahead, and the kernel repeats it for the page that it needs.
   void fail_read_ahead_of_tail();
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
@@ -121,9 +132,15 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   void update_size_use();
   void request_synchronization();
   Task<> run_synchronizations();
-  Task<> synchronize_once();
+  // Makes one pass. Returns false if it has deferred the growth of size_.
+  Task<bool> synchronize_once();
+  // Waits for a pass after the last request. `may_block_removal` says that the caller's request holds a
+  // page's lock or the file's writeback, so that the wait for the pass's removal of pages needs a timeout.
+  Task<> wait_for_pass(bool may_block_removal);
   Task<> fetch_size();
   Task<> lower_kernel_size();
+  // Waits for the append that defers the lowering, if there is one, and then for a pass.
+  Task<> finish_deferred_lowering();
   void record_attributes(const Attributes& attributes);
   void record_written_end(std::uint64_t end);
   // For a change that the kernel does not make under the inode's lock.
@@ -136,6 +153,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
                                   std::uint64_t max_sequence = UINT64_MAX) const;
   // Also waits for the writeback that the kernel has begun, and no longer associates with a page.
   Task<> wait_for_writeback(PageRanges pages);
+  // It misses writeback that another call holds back under the inode's lock without a pending request.
+  Task<> wait_for_sent_writeback(PageRanges pages);
   Task<> remove_changed_pages(PageRange pages);
   Task<> remove_written_pages(const KernelWrite& write);
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
@@ -148,6 +167,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::shared_ptr<PageLease> lease_;
   KernelFile kernel_file_;
   FormerSizes former_sizes_;
+  WritebackProbe probe_;
   std::size_t handle_count_ = 0;
   std::size_t positional_write_handle_count_ = 0;
   std::size_t read_write_handle_count_ = 0;
@@ -172,16 +192,23 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   bool is_kernel_size_smaller_;
   bool is_kernel_size_greater_;
   std::uint64_t requested_synchronization_count_ = 0;
+  std::uint64_t attempted_synchronization_count_ = 0;
   std::uint64_t finished_synchronization_count_ = 0;
+  bool is_starting_lookup_ = false;
+  bool is_removing_outdated_pages_ = false;
+  PageRanges zeroed_pages_;  // Filled while the size was being lowered.
 
   std::list<PendingFill> pending_fills_;
   std::list<Activity> activities_;
   std::uint64_t last_activity_sequence_ = 0;
+  std::uint64_t writeback_count_ = 0;
+  PageRange writable_pages_;  // Includes every page that a mapping can have modified.
   std::vector<std::pair<PageRange, Reply>> recent_fills_;
   Reply truncation_reply_;
   Notifier changed_;
   Timer raise_timer_;
   TaskScope background_tasks_;
+  TaskScope zeroed_page_removals_;
   TaskScope synchronizer_;
 };
 

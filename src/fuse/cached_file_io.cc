@@ -11,6 +11,8 @@ namespace {
 
 // A caller that stays runnable for this long after a reply is taken to have applied it.
 constexpr Duration kResumeTimeout = 50ms;
+// The probe's LOOKUP can wait for the lock of the root, whose holder can wait for this file.
+constexpr Duration kProbeTimeout = 5s;
 constexpr std::size_t kRecentFillCount = 64;
 
 // Returns the kernel's pages that hold a range. They can be larger than those of a lease.
@@ -63,20 +65,39 @@ bool CachedFile::may_be_unapplied(const Reply& reply, pid_t requesting_thread_id
          is_runnable(reply.thread_id);
 }
 
+PageRanges CachedFile::get_locked_pages() const {
+  PageRanges pages;
+  for (const PendingFill& fill : pending_fills_) {
+    if (!fill.request->is_answered()) pages += fill.pages;
+  }
+  return pages;
+}
+
 bool CachedFile::is_lowering_size() {
-  const PageRange tail = get_kernel_pages(size_);
-  const auto locks_tail = [&](const PendingFill& fill) {
-    return fill.request != nullptr && intersects(fill.pages, tail);
-  };
-  return kernel_file_.is_lowering_size(std::ranges::any_of(pending_fills_, locks_tail));
+  return kernel_file_.is_lowering_size(intersects(get_locked_pages(), get_kernel_pages(size_)));
 }
 
 void CachedFile::fail_read_ahead_of_tail() {
-  for (PendingFill& fill : pending_fills_) {
-    if (fill.request != nullptr && length(fill.pages) > length(get_kernel_pages(0, 1)) &&
+  for (const PendingFill& fill : pending_fills_) {
+    if (length(fill.pages) > length(get_kernel_pages(0, 1)) &&
         intersects(fill.pages, get_kernel_pages(size_)))
-      std::exchange(fill.request, nullptr)->send_reply(fuse_reply_err, EAGAIN);
+      fill.request->send_reply(fuse_reply_err, EAGAIN);
   }
+}
+
+bool CachedFile::prepare_growth() {
+  if (is_starting_lookup_) return false;
+  if (is_lowering_size()) {
+    // It may wait for the pages of the mount that waits for this growth.
+    fail_read_ahead_of_tail();
+    return false;
+  }
+  if (!zeroed_pages_.empty()) zeroed_page_removals_.spawn(remove_pages(std::exchange(zeroed_pages_, {})));
+  return zeroed_page_removals_.empty();
+}
+
+Task<> CachedFile::wait_until_growth_is_safe() {
+  while (!prepare_growth()) co_await sleep_for(kernel_.loop, kPollInterval);
 }
 
 Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
@@ -86,21 +107,19 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId nod
   has_filled_ = true;
   const auto fill = pending_fills_.insert(pending_fills_.end(), {pages, &request});
   const absl::Cleanup finish = [&] { pending_fills_.erase(fill); };
-  for (bool needs_lease = false; fill->request != nullptr;) {
+  for (bool needs_lease = false; !request.is_answered();) {
     node->record_missing_pages(pages);
     SHOAL_CO_TRY(co_await renew_watch());
     const Status status = co_await try_fill_pages(request, file, *node, pages, needs_lease);
-    if (status || fill->request == nullptr) break;
+    if (status || request.is_answered()) break;
     node->record_missing_pages(pages);
     needs_lease = status.code() == ErrorCode::kWouldBlock;
     if (needs_lease) continue;
     if (status.code() != ErrorCode::kStaleDataEpoch) co_return status;
     SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_.get_attributes(inode_id_));
     add_attributes(attributes);
-    const std::uint64_t count = requested_synchronization_count_;
-    while (finished_synchronization_count_ < count && (is_kernel_size_greater_ || !is_lowering_size()))
-      co_await changed_.wait();
-    if (finished_synchronization_count_ < count) co_await sleep_for(kernel_.loop, kPollInterval);
+    co_await wait_for_pass(/*may_block_removal=*/false);
+    co_await finish_deferred_lowering();
     while (may_be_unapplied(truncation_reply_, request.get_thread_id()))
       co_await sleep_for(kernel_.loop, kPollInterval);
   }
@@ -115,6 +134,7 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
          (allows_writable_mapping() && !lease_->is_writable())) {
     pin.reset();
     while (has_activity(Activity::Type::kChange, ranges)) co_await changed_.wait();
+    if (request.is_answered()) co_return {};
     if (!needs_lease && !allows_writable_mapping()) pin = lease_->try_start_unleased_access();
     if (pin) break;
     const auto purpose =
@@ -127,8 +147,11 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
     change = start_activity(Activity::Type::kChange, pages);
     co_await remove_changed_pages(pages);
   }
+  // Another READ may have locked the pages, and a removal must not wait for that one.
+  if (request.is_answered()) co_return {};
   const ActivityGuard fill = start_activity(Activity::Type::kFill, pages);
   node.add_pages(pages);
+  writable_pages_ = hull(writable_pages_, pages);
   Task<Result<Bytes>> read =
       small_content_ && pages.lower() < small_content_->second.size() && !allows_writable_mapping()
           ? make_ready_task(Result<Bytes>(small_content_->second.slice(pages.lower(), length(pages))))
@@ -141,7 +164,10 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
     if (is_kernel_size_greater_ || delay_watchdog() ||
         may_be_unapplied(truncation_reply_, request.get_thread_id()))
       co_return ErrorCode::kStaleDataEpoch;
-    if (is_lowering_size()) content = content.slice(0, size_ - std::min(size_, pages.lower()));
+    if (is_lowering_size()) {
+      content = content.slice(0, size_ - std::min(size_, pages.lower()));
+      zeroed_pages_ += pages & get_kernel_pages(size_);
+    }
   }
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   if (recent_fills_.size() == kRecentFillCount) recent_fills_.erase(recent_fills_.begin());
@@ -150,8 +176,9 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
   co_return {};
 }
 
-Task<> CachedFile::wait_for_writeback(PageRanges pages) {
+Task<> CachedFile::wait_for_sent_writeback(PageRanges pages) {
   const PageRanges all_pages(get_pages(0));
+  co_await kernel_.caller.wait_for_queued_requests();
   do {
     const std::uint64_t sequence = last_activity_sequence_;
     while (has_activity(Activity::Type::kWriteback, all_pages, sequence) ||
@@ -163,17 +190,50 @@ Task<> CachedFile::wait_for_writeback(PageRanges pages) {
   } while (has_activity(Activity::Type::kWriteback, pages));
 }
 
+Task<> CachedFile::wait_for_writeback(PageRanges pages) {
+  const PageRanges all_pages(get_pages(0));
+  std::optional<bool> is_confirmed;
+  const auto run_probe = [&]() -> Task<> {
+    is_confirmed =
+        co_await probe_.confirm_no_writeback(kernel_file_.list_node_ids(), pages & writable_pages_);
+    changed_.notify_all();
+  };
+  TaskScope probes;
+  std::optional<std::uint64_t> probed_writeback_count;
+  MonotonicTime deadline = kernel_.loop.now() + kProbeTimeout;
+  // The kernel releases a handle only after its writeback.
+  while (!is_confirmed && allows_writable_mapping() && intersects(pages, writable_pages_)) {
+    if (has_activity(Activity::Type::kWriteback, all_pages) ||
+        has_activity(Activity::Type::kTruncation, all_pages))
+      deadline = kernel_.loop.now() + kProbeTimeout;
+    if (kernel_.loop.now() >= deadline) break;
+    // A probe that has found writeback waits for the inode's lock, whose holder can wait for this removal.
+    if (!has_activity(Activity::Type::kWriteback, pages) &&
+        std::exchange(probed_writeback_count, writeback_count_) != writeback_count_)
+      probes.spawn(run_probe());
+    co_await changed_.wait_for(kResumeTimeout);
+  }
+  if (!is_confirmed.value_or(false)) co_await wait_for_sent_writeback(pages);
+}
+
 Task<> CachedFile::remove_pages(PageRanges pages) {
   const ActivityGuard removal = start_removal();
   co_await kernel_file_.remove_pages(pages);
   if (lease_->is_writable() && !kernel_.caller.waits_for_writeback()) co_await wait_for_writeback(pages);
 }
 
-Task<> CachedFile::remove_changed_pages(PageRange pages) { return remove_pages(PageRanges(pages)); }
+Task<> CachedFile::remove_accessed_pages(PageRanges pages) {
+  const ActivityGuard removal = start_removal();
+  co_await kernel_file_.remove_pages(pages);
+  if (lease_->is_writable() && !kernel_.caller.waits_for_writeback()) co_await wait_for_sent_writeback(pages);
+}
+
+Task<> CachedFile::remove_changed_pages(PageRange pages) { return remove_accessed_pages(PageRanges(pages)); }
 
 Task<Status> CachedFile::write_back(OpenFile& file, std::uint64_t offset, Bytes content) {
   const PageRange pages = get_pages(offset, content.size());
   const ActivityGuard writeback = start_activity(Activity::Type::kWriteback, pages);
+  ++writeback_count_;
   // A write through the page cache makes whole pages valid without a READ.
   const PageRanges unleased_pages = PageRanges(pages) - lease_->get_held_pages();
   if (!unleased_pages.empty() && !has_activity(Activity::Type::kCachedWrite, unleased_pages)) {
@@ -195,7 +255,7 @@ Task<> CachedFile::remove_written_pages(const KernelWrite& write) {
   const PageRanges last_pages(last_page);
   const std::shared_ptr<NodePages> node = kernel_file_.get_pages(write.node_id);
   const PageRange first_pages(pages.lower(), last_page.lower());
-  node->add_pages(first_pages);
+  for (const PageRange& unlocked : PageRanges(first_pages) - get_locked_pages()) node->add_pages(unlocked);
   if (!is_empty(first_pages)) co_await remove_changed_pages(first_pages);
   const auto is_being_filled = [&](const auto& fill) {
     return intersects(fill.first, last_page) && may_be_unapplied(fill.second, write.thread_id);
@@ -223,15 +283,19 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
     co_return ErrorCode::kBusy;
   }
   const std::size_t length = write.content.size();
+  if (!write.is_in_page_cache && (write.is_append || write.offset + length > size_))
+    co_await wait_until_growth_is_safe();
+  ActivityGuard append = write.is_append ? start_activity(Activity::Type::kAppend, get_pages(0)) : nullptr;
   const PageRange written_pages = get_kernel_pages(write.offset, length);
   const PageRange pages = write.is_append ? get_kernel_pages(std::min(write.offset, size_)) : written_pages;
   const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
   ActivityGuard cached_write;
   if (write.is_in_page_cache && write.offset + length <= kMaxFileSize) {
     cached_write = start_activity(Activity::Type::kCachedWrite, written_pages);
+    writable_pages_ = hull(writable_pages_, written_pages);
     co_await remove_written_pages(write);
     const PageRanges other_pages = PageRanges(pages) - written_pages;
-    if (write.is_append) co_await remove_pages(other_pages);
+    if (write.is_append) co_await remove_accessed_pages(other_pages);
   } else if (has_filled_) {
     co_await remove_changed_pages(pages);
   }
@@ -244,13 +308,14 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
     SHOAL_CO_TRY(co_await file.write(offset, std::move(write.content)));
   }
   record_written_end(offset + length);
+  append.reset();
   if (!write.is_in_page_cache) co_await restore_size_for_appends();
   if (offset == write.offset) co_return {};
   // The kernel has put the content in the wrong page, whose lock it may hold until the reply.
   if (cached_write) background_tasks_.spawn(remove_changed_pages(written_pages));
   is_kernel_size_smaller_ |= offset > write.offset;
   request_synchronization();
-  co_await wait_until_applied();
+  co_await wait_for_pass(/*may_block_removal=*/write.is_in_page_cache);
   // After the reply, the kernel raises its size to the end of its own range.
   is_kernel_size_greater_ |= offset < write.offset;
   size_correction_time_ = kernel_.loop.now();
@@ -259,6 +324,7 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
 
 Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
                                         AllocationMode mode) {
+  if (!mode.keeps_size && offset + length > size_) co_await wait_until_growth_is_safe();
   const PageRange pages = get_kernel_pages(offset, length);
   const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
   continuation_offset_.reset();

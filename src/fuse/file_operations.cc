@@ -79,7 +79,7 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   const absl::Cleanup finish = [&] { direct_reads_.erase(concurrent_requests); };
   // Such a kernel does not write back modified pages before a direct read.
   const PageRanges pages(get_pages(offset, length));
-  if (!can_map_direct_io_ && cache.allows_writable_mapping()) co_await cache.remove_pages(pages);
+  if (!can_map_direct_io_ && cache.allows_writable_mapping()) co_await cache.remove_accessed_pages(pages);
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
   if (concurrent_requests->has_writeback || has_removed_pages_since(start_time - kMaxPinAge))
     SHOAL_CO_TRY(

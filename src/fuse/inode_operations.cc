@@ -128,6 +128,13 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
       is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
   if (const std::shared_ptr<FileCreation> creation = creations_.find(node_id))
     known = creation->get_attributes();
+  if (const std::shared_ptr<CachedFile> cache =
+          is_own ? files_.find_cache(nodes_.get_inode_id(node_id)) : nullptr;
+      cache && cache->is_probing_thread(request.get_thread_id())) {
+    const auto [mode, uid, gid] = nodes_.find_state(node_id)->sent_permissions;
+    known = {.inode_id = nodes_.get_inode_id(node_id), .mode = mode, .uid = uid, .gid = gid};
+    kernel_.invalidate_attributes(node_id);  // The kernel then discards the reply.
+  }
   if (known) {
     reply_attributes(request, *known);
     co_return {};

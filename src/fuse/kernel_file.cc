@@ -38,7 +38,11 @@ void KernelFile::add_handle(NodeId node_id) {
 }
 
 void KernelFile::remove_handle(NodeId node_id) {
-  if (--nodes_.at(node_id).handle_count == 0) nodes_.erase(node_id);
+  Node& node = nodes_.at(node_id);
+  if (--node.handle_count != 0) return;
+  // The next open discards the pages. Its READs would block a removal that they cannot restart.
+  node.pages->record_missing_pages(shoal::get_pages(0));
+  nodes_.erase(node_id);
 }
 
 std::vector<NodeId> KernelFile::list_node_ids() const {

@@ -57,6 +57,13 @@ Task<Status> FileSystem::reply_open(Request& request, NodeId node_id, Attributes
 // If another mount has replaced or removed the file since the lookup, the open takes effect at the lookup:
 // servers keep an unlinked inode for a grace period, which the handle renews.
 Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) {
+  if (is_own_request(request)) {
+    fuse_file_info info = {};
+    info.fh = WritebackProbe::kHandleId;
+    info.direct_io = info.keep_cache = info.noflush = 1;
+    request.send_reply(fuse_reply_open, &info);
+    co_return {};
+  }
   SHOAL_CO_ASSIGN(const bool is_opened, co_await open_created_file(request, node_id, flags));
   if (is_opened) co_return {};
   // The kernel has just read the permissions, and checked them.
@@ -72,6 +79,7 @@ Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) 
 
 // Sent by every close, which releases the process's fcntl locks on the file, whichever handle set them.
 Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
+  if (info.fh == WritebackProbe::kHandleId) co_return {};
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   handle->lock_owners.erase(std::pair(info.lock_owner, false));
   const Status synced = handle->is_writable ? map_missing_inode(co_await handle->file->sync()) : Status();
@@ -92,7 +100,7 @@ Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
 Task<Status> FileSystem::release_file(Request& request, fuse_file_info info) {
   // The kernel ignores the result, and limits the number of background requests.
   request.send_reply(fuse_reply_err, 0);
-  co_await close_file_handle(info.fh);
+  if (info.fh != WritebackProbe::kHandleId) co_await close_file_handle(info.fh);
   co_return {};
 }
 

@@ -25,6 +25,7 @@ class Request {
 
   // For operations without side effects: replies EINTR if the caller is killed while the operation runs.
   void enable_abandonment();
+  [[nodiscard]] bool is_answered() const { return handle_ == nullptr; }
   // Returns true once the caller has received any signal.
   [[nodiscard]] bool is_interrupted() const {
     return handle_ == nullptr || fuse_req_interrupted(handle_) != 0;

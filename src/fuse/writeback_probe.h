@@ -1,0 +1,36 @@
+// Asks a kernel before Linux 6.16 whether it still has writeback of a file's pages.
+//
+// Such a kernel writes back a copy of a page, and an invalidation does not wait for the copy. A truncation,
+// fsync or close holds copies back, so no request shows them. But a direct read waits if its range has one.
+// An own thread makes that read with a null buffer, so it sends no READ.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "fuse/kernel_caller.h"
+#include "fuse/node_table.h"
+#include "layout/page_ranges.h"
+
+namespace shoal {
+
+class WritebackProbe {
+ public:
+  // The mount answers the probe's OPEN with direct I/O and this handle, which is in no FileTable.
+  static constexpr std::uint64_t kHandleId = UINT64_MAX - 1;
+
+  explicit WritebackProbe(KernelCaller& kernel) : kernel_(kernel) {}
+
+  // Returns true if the nodes have no writeback of `pages`, and false if one cannot be opened.
+  // If there is writeback, it waits for the inode's lock, so the caller must be able to cancel it.
+  Task<bool> confirm_no_writeback(std::vector<NodeId> node_ids, PageRanges pages);
+  // The GETATTR of such a thread must neither wait nor change the kernel's attributes.
+  [[nodiscard]] bool is_probing_thread(pid_t thread_id) const;
+
+ private:
+  KernelCaller& kernel_;
+  std::vector<std::weak_ptr<std::atomic<pid_t>>> thread_ids_;
+};
+
+}  // namespace shoal
