@@ -69,3 +69,10 @@ lookup is blocked for 5 s, only the first option applies.
 ## Results
 
 On Linux 7.3 at a load average of 50 to 90, 40 runs of each variant passed, 16 at a time and a third of them on 2 cores. They took 6 to 14 s.
+
+## Long loads in the promise checker
+
+On 2 cores with faults, a `mapped-store` load was pending for 46 s. Other loads of that page on that mount finished meanwhile, so it
+looks like starvation. The period includes two outages, the 12 s until a killed mount was fenced, and 9 s of its own mount's isolation.
+With the remedies above, the same run passed and its longest call took 26 s. Two causes are suspected and not confirmed.
+`wait_for_conflicts` keeps the order of waiters for only 200 ms. A filled page is kept for at most 50 ms, even if its thread has not run.
