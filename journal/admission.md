@@ -116,6 +116,14 @@ The benchmark was not changed. Renewals do not matter here: there are 0.2 to 0.6
 With `--memory 64MiB` the leader's read threads are also active in a burst. The log's cache of 16 MiB is no larger than the entries in
 flight, so a slower follower is probably served from the disk. That was not changed.
 
+## On an idle machine
+
+The miss is not an effect of other work. On an idle 32-core machine with a disk, 1,500 clients wrote 224 and 265 files a second, and
+16 clients 315 and 366: 71% and 72%. The rate of 16 clients is the roofline, since the set then does the same work without any queue.
+0.2.1 had 308, 362 and 323 with 16 clients. Two runs with 12,000 clients verified every file, with no election and at most 396 MiB, and
+missed the target too; their rates were not kept. In a third run the host withheld 245 s of CPU time, and one client process got no
+layout within its 15 s.
+
 ## A rebuild in a burst
 
 A follower was killed while 1,500 clients wrote 10,000 files of 1 MiB, at 324 a second. The spare copied 1.9 GB in 6 s. It then

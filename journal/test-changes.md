@@ -147,3 +147,7 @@ That model then made these changes, which no second reader has checked:
 | A `pread` may fail with `ENOSPC` or `EIO` between a store and its `msync`, if that fails likewise on the same mount and file | **Weaker, as the kernel [forces](kernel-limits.md).** The `msync` must itself be allowed to fail. Not detected: a second such read in that interval |
 | The store before a late `msync` must be the same client's | Stricter |
 | `ADirectReadFailsIfItsMappedBufferIsRemoved` moves to a fixture that four new tests share | The same steps and assertions |
+
+A third reader checked the audit's own changes: the current form of `finish_widening` in two tests, the refusal of `announce_move`, and the
+allowance for a `pread` between a store and its failed `msync`. The first two are as strict as before. The last accepts one more error, only
+where that `msync` is itself allowed to fail.
