@@ -151,3 +151,8 @@ That model then made these changes, which no second reader has checked:
 A third reader checked the audit's own changes: the current form of `finish_widening` in two tests, the refusal of `announce_move`, and the
 allowance for a `pread` between a store and its failed `msync`. The first two are as strict as before. The last accepts one more error, only
 where that `msync` is itself allowed to fail.
+
+A second reader checked the one `EBUSY` that `QueuedAppendsKeepTheirPositionsWhileTheMountIsStopped` has allowed since `853e871` added it.
+It is justified: `SIGSTOP` can fall between `restore_size_for_appends` and the reply, and `docs/posix.md` states the error. The failed append
+writes nothing, which the final size checks. It restores the size before its reply, so each stop causes at most one failure. With two stops
+the limit is thus stricter than the design, and could rarely fail a correct mount. Not detected: another cause of a single `EBUSY`.
