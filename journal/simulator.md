@@ -33,9 +33,21 @@ The budget is 1 million configurations; exceeding it fails the seed.
 | The same, over 100,000 seeds | 2 of 100,000 |
 | No repeated writes; an unsynced write takes effect during its call or never; a lookahead after 20,000 states | Those two in under 0.3 s each; then 2 of 100,000 on a later build |
 | A chunk write that a fence discarded wholly leaves no state | Those two in 2.4 and 3.2 s |
+| The lookahead considers what a late write overwrites, and which offsets an append can reach | Seed 404225, undecided on 58808f9 after 27 s, passes in 0.6 s |
 
 The lookahead drops a state if a later read needs a byte, or a later `stat` a size, that the state lacks and no remaining
 operation can supply.
+
+Seed 404225 has a file with six indeterminate writes and four indeterminate appends. Only its final read shows that an
+indeterminate write at offset 15 preceded a write at offset 17, which replaced part of it. The search tries such a write last,
+and the lookahead kept those states, because that write or an append could still supply the missing bytes. The history is
+linearizable: with ten times the budget, the unchanged search passes in 25 s. Two rules now drop those states:
+
+- An indeterminate append supplies a byte only if the size is at most that offset, or a remaining truncation can make it so.
+- A write does not supply a byte of the first chunk if it replaces another byte of the same read that nothing can restore.
+  Later chunks are exempt, since a fence can split a write there.
+
+The rules were measured only together. They only drop states, so they accept no history that the model rejects.
 
 ## Bugs that it found
 

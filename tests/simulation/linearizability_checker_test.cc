@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "simulation/lookahead.h"
+
 namespace shoal::simulation {
 namespace {
 
@@ -168,6 +170,46 @@ TEST_F(LinearizabilityTest, DecidesHistoryWithManyOrdersThatOnlyTheLastReadTells
   EXPECT_TRUE(is_linearizable());
   read(39, 1, "a");
   EXPECT_THAT(check_linearizability(history_, true).code(), kIo);
+}
+
+// Only the last read shows that the indeterminate write precedes the write of "c". The indeterminate appends
+// contain every byte of that read, and their orders exceed the search budget.
+TEST_F(LinearizabilityTest, DecidesHistoryWithPartlyOverwrittenIndeterminateWrite) {
+  run({.type = kWrite, .inode_id = kFileId, .content = "xx"});
+  run({.type = kWrite, .inode_id = kFileId, .content = "ab"}, kTimeout);
+  run({.type = kWrite, .inode_id = kFileId, .offset = 1, .content = "c"});
+  for (int index = 0; index < 100; ++index)
+    run({.type = kWrite, .inode_id = kFileId, .offset = 2, .content = "x"});
+  for (int index = 0; index < 10; ++index)
+    run({.type = kAppend, .inode_id = kFileId, .content = fmt::format("ac{}", index)}, kTimeout);
+  read(0, 2, "ac");
+  EXPECT_TRUE(is_linearizable());
+  read(0, 2, "ab");
+  EXPECT_EQ(check_linearizability(history_, true).code(), kIo);
+}
+
+TEST_F(LinearizabilityTest, LookaheadKeepsStateWhileAppendCanRestoreOverwrittenByte) {
+  const Operation& write = call({.type = kWrite, .inode_id = kFileId, .content = "ab"});
+  const Operation& truncation = call({.type = kTruncate, .inode_id = kFileId, .offset = 1});
+  const Operation& append = call({.type = kAppend, .inode_id = kFileId, .content = "c"});
+  read(0, 2, "ac");
+  ASSERT_TRUE(history_.assign_created_inode_ids());
+  ReferenceFileSystem file_system;
+  file_system.apply(history_.get_operations().front());
+  ReferenceInode& inode = file_system.get_inode(kFileId);
+  inode.content.write(0, "xc");
+  inode.size = 2;
+  const Lookahead lookahead(history_.get_operations());
+  const auto is_dead_end = [&](const std::vector<const Operation*>& unfinished) {
+    return lookahead.is_dead_end(file_system, /*called_count=*/4, unfinished);
+  };
+  EXPECT_FALSE(is_dead_end({&write, &truncation, &append}));
+  EXPECT_TRUE(is_dead_end({&write, &append}));
+  EXPECT_TRUE(is_dead_end({&write, &truncation}));
+  inode.content = {};
+  inode.content.write(0, "a");
+  inode.size = 1;
+  EXPECT_FALSE(is_dead_end({&append}));
 }
 
 TEST_F(LinearizabilityTest, RejectsOldBytesAfterTruncateAndExtend) {

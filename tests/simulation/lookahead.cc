@@ -3,8 +3,26 @@
 #include <algorithm>
 
 namespace shoal::simulation {
+namespace {
 
 using enum OperationType;
+
+bool has_unknown_offset(const Operation& mutation) {
+  return mutation.type == kAppend && mutation.is_indeterminate();
+}
+
+}  // namespace
+
+void Lookahead::MutationSet::add_mutation(const std::deque<Operation>& operations, std::size_t index) {
+  members.push_back(&operations[index]);
+  min_called_count = index + 1;
+}
+
+bool Lookahead::MutationSet::has_pending(std::size_t called_count,
+                                         std::span<const Operation* const> unfinished) const {
+  return called_count < min_called_count ||
+         std::ranges::find_first_of(unfinished, members) != unfinished.end();
+}
 
 Lookahead::Lookahead(const std::deque<Operation>& operations) : inode_id_(operations.front().inode_id) {
   for (std::size_t index = 0; index < operations.size(); ++index) {
@@ -27,9 +45,12 @@ void Lookahead::add_requirement(const std::deque<Operation>& operations, Require
   const std::uint64_t return_order = operations[requirement.observer_index].return_order;
   for (std::size_t index = 0; index < operations.size() && operations[index].call_order < return_order;
        ++index) {
-    if (!requirement.can_be_met_by(operations[index])) continue;
-    requirement.mutations.push_back(&operations[index]);
-    requirement.min_called_count = index + 1;
+    const Operation& operation = operations[index];
+    if (operation.type == kTruncate && operation.offset <= requirement.offset)
+      requirement.truncations.add_mutation(operations, index);
+    if (!requirement.can_be_met_by(operation)) continue;
+    (has_unknown_offset(operation) ? requirement.appends : requirement.mutations)
+        .add_mutation(operations, index);
   }
   requirements_.push_back(std::move(requirement));
 }
@@ -43,20 +64,41 @@ bool Lookahead::Requirement::is_met_by(const ReferenceInode& inode) const {
 bool Lookahead::Requirement::can_be_met_by(const Operation& mutation) const {
   if (mutation.type == kTruncate) return byte.value_or('\0') == '\0' && mutation.offset <= offset;
   if (!byte || !mutation.is_mutation()) return false;
-  if (mutation.type == kAppend && mutation.is_indeterminate())
-    return mutation.content.find(*byte) != std::string::npos;
+  if (has_unknown_offset(mutation)) return mutation.content.find(*byte) != std::string::npos;
   return offset - mutation.offset < mutation.content.size() &&
          mutation.content[offset - mutation.offset] == *byte;
+}
+
+bool Lookahead::Requirement::conflicts_with(const Requirement& other, const Operation& mutation) const {
+  // In a later chunk, a fence can split a write into several steps.
+  if (other.observer_index != observer_index || std::max(offset, other.offset) >= kChunkSize) return false;
+  return other.byte.value_or('\0') != '\0' && other.offset - mutation.offset < mutation.content.size() &&
+         !other.can_be_met_by(mutation);
 }
 
 bool Lookahead::is_dead_end(const ReferenceFileSystem& file_system, std::size_t called_count,
                             std::span<const Operation* const> unfinished) const {
   const ReferenceInode* inode = file_system.find_inode(inode_id_);
-  return inode != nullptr && std::ranges::any_of(requirements_, [&](const Requirement& requirement) {
-           return requirement.min_called_count <= called_count &&
-                  called_count <= requirement.observer_index && !requirement.is_met_by(*inode) &&
-                  std::ranges::find_first_of(unfinished, requirement.mutations) == unfinished.end();
-         });
+  if (inode == nullptr) return false;
+  const auto can_append = [&](const Requirement& requirement) {
+    return requirement.appends.has_pending(called_count, unfinished) &&
+           (inode->size <= requirement.offset ||
+            requirement.truncations.has_pending(called_count, unfinished));
+  };
+  const auto has_permanent_conflict = [&](const Requirement& requirement, const Operation& mutation) {
+    return std::ranges::any_of(requirements_, [&](const Requirement& other) {
+      return requirement.conflicts_with(other, mutation) &&
+             !other.mutations.has_pending(called_count, unfinished) && !can_append(other);
+    });
+  };
+  return std::ranges::any_of(requirements_, [&](const Requirement& requirement) {
+    if (called_count < requirement.mutations.min_called_count || called_count > requirement.observer_index ||
+        requirement.is_met_by(*inode) || can_append(requirement))
+      return false;
+    return std::ranges::all_of(requirement.mutations.members, [&](const Operation* mutation) {
+      return std::ranges::count(unfinished, mutation) == 0 || has_permanent_conflict(requirement, *mutation);
+    });
+  });
 }
 
 }  // namespace shoal::simulation
