@@ -40,6 +40,7 @@ std::function<LoopUsage()> make_usage_sampler(const Node& node, EventLoop& loop)
 Task<> stop_server(Node& node, Callback on_stopped) {
   co_await (node.is_config_server ? node.config_server->prepare_to_stop()
                                   : node.storage_server->prepare_to_stop());
+  node.record_set_id();
   node.machine.exit_process();
   on_stopped();
 }
@@ -75,6 +76,10 @@ pb::NodeStatus Node::get_status() const {
 
 pb::ReplicaStatus Node::get_replica_status() const {
   return is_config_server ? pb::ReplicaStatus() : get_status().replica();
+}
+
+SetId Node::get_set_id() const {
+  return machine.is_running() ? get_replica_status().group_id() : recorded_set_id;
 }
 
 Cluster::Cluster(Simulation& simulation, ClusterOptions options)
@@ -176,7 +181,10 @@ Status Cluster::open_server(Node& node) {
     options.replica = options_.replica;
     options.replica.host_memory = node.machine.get_host_memory();
     options.replica.sample_loop_usage = make_usage_sampler(node, process.get_loop());
-    options.on_fatal_error = [this, &node](const Error& error) { handle_fatal_error(node, error); };
+    options.on_fatal_error = [this, &node](const Error& error) {
+      node.record_set_id();
+      handle_fatal_error(node, error);
+    };
     SHOAL_ASSIGN(auto opened,
                  Server::open(process.get_loop(), process.get_disk(), process.get_index_factory(),
                               process.get_transport(), std::move(options)));

@@ -42,6 +42,10 @@ struct Node {
   [[nodiscard]] pb::NodeStatus get_status() const;
   // Empty for a configuration server, and while no process runs.
   [[nodiscard]] pb::ReplicaStatus get_replica_status() const;
+  // While no process runs, returns the value that record_set_id saved. kNoSet outside replica sets.
+  [[nodiscard]] SetId get_set_id() const;
+  // Call it before the process ends.
+  void record_set_id() { recorded_set_id = get_set_id(); }
 
   Machine& machine;
   std::string name;
@@ -54,6 +58,7 @@ struct Node {
   // It may be refused for its name or data directory, and is then not started again.
   bool is_misconfigured = false;
   std::string refusal;
+  SetId recorded_set_id = kNoSet;
   // Valid while the machine runs.
   StorageServer* storage_server = nullptr;
   ConfigServer* config_server = nullptr;

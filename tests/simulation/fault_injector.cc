@@ -147,7 +147,7 @@ void FaultInjector::inject_node_fault(FaultType fault, Node& node) {
 }
 
 void FaultInjector::inject_disk_damage(FaultType fault, Node& node) {
-  if (!claim_damage(node)) return;
+  if ((!node.is_config_server && !node.machine.is_running()) || !claim_damage(node)) return;
   logger_.info("  on {}", node.name);
   simulator::DiskImage& image = node.machine.get_disk_image();
   if (fault == kRestoredCopy || fault == kRestoredSnapshot)
@@ -171,7 +171,7 @@ void FaultInjector::inject_disk_damage(FaultType fault, Node& node) {
 }
 
 bool FaultInjector::claim_damage(Node& node) {
-  const SetId set_id = node.get_replica_status().group_id();
+  const SetId set_id = node.get_set_id();
   if (!node.is_config_server && set_id == kNoSet) return false;
   return damaged_nodes_.emplace(set_id, &node).first->second == &node;
 }
@@ -210,6 +210,8 @@ void FaultInjector::save_disk(Node& node) {
 
 // The host has kept running, has rebooted, or is the one that the disk left.
 void FaultInjector::restore_disk(Node& node, bool keeps_identity) {
+  // The node may have joined another set since save_disk. A spare has no data to lose.
+  if (node.get_set_id() != kNoSet && !claim_damage(node)) return;
   logger_.info("{} gets its saved disk", node.name);
   SavedDisk& saved = saved_disks_.at(node.name);
   node.machine.crash();
@@ -326,6 +328,7 @@ Machine& FaultInjector::choose_machine() {
 
 void FaultInjector::end_process(Node& node, bool loses_power) {
   logger_.info("{} {}", node.name, loses_power ? "loses power" : "crashes");
+  node.record_set_id();
   loses_power ? node.machine.lose_power() : node.machine.crash();
   schedule_recovery([this, &node] { restart_node(node); });
 }

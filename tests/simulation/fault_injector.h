@@ -64,6 +64,11 @@ class FaultInjector {
   // Ends every fault, and supplies spares for the destroyed servers. Advances the simulation.
   void end_all_faults();
 
+  void save_disk(Node& node);
+  // These two have no effect if another server has lost data in the group that `node` belongs to now.
+  void restore_disk(Node& node, bool keeps_identity);
+  void inject_disk_damage(FaultType fault, Node& node);
+
  private:
   struct SavedDisk {
     simulator::DiskImage image;
@@ -73,7 +78,6 @@ class FaultInjector {
 
   void inject_fault(FaultType fault);
   void inject_node_fault(FaultType fault, Node& node);
-  void inject_disk_damage(FaultType fault, Node& node);
   Task<Status> run_configuration_change(FaultType fault);
   Task<Status> change_configuration(FaultType fault);
   std::optional<Duration> disturb_packet(const SetPacket& packet);
@@ -95,8 +99,6 @@ class FaultInjector {
   void degrade_network();
   void roll_back_disk(Node& node, bool keeps_identity);
   void roll_back_beside_lagging_member(Node& node, bool keeps_identity);
-  void save_disk(Node& node);
-  void restore_disk(Node& node, bool keeps_identity);
   void make_segment_unreadable(Node& node);
   Task<Status> confirm_disks_periodically();
   void fill_disk(Node& node);
