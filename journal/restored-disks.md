@@ -31,6 +31,6 @@ damaged server for each set when it saved a disk, and not when it restored it.
 ## Result
 
 Seed 404230 now skips that restore, so its passing proves nothing. `restore-in-another-set` and `restore-in-damaged-set` request
-the two faults in either order. Without the check, each fails 40 of 40 seeds with an operation that never returns.
+the two faults in either order. Without the check, each fails 40 of 40 seeds, 34 and 33 of them with an operation that never returns.
 
 The change narrows a fault test, and no second reader has checked it.
