@@ -11,7 +11,7 @@ A pass is one run of `synchronize_once`. Growth is its raising of the size. The 
 
 | Waiter | Holds | Waits for |
 |---|---|---|
-| READ into the page cache | Its pages' locks | An overlapping local change; its own mount's recall; a page lease; a pass, if the size is wrong |
+| READ into the page cache | Its pages' locks | An overlapping local change; its own mount's recall; a page lease; an extending local change and a pass, if the size is wrong |
 | WRITE or FALLOCATE | The inode's lock; a cached write's last page; overlapping READs | Safe growth, before it delays READs; a removal; a page lease; watchers; a pass |
 | Truncation | The inode's lock; all writeback; overlapping READs | A page lease; watchers; a pass |
 | Writeback | The page's lock, if an invalidation began it | Watchers |
@@ -20,7 +20,7 @@ A pass is one run of `synchronize_once`. Growth is its raising of the size. The 
 | Lookup that lowers the size | Safe growth | The locks of the tail |
 | Pass | The next pass | The servers; a removal of unleased pages; own threads, only until they sleep or time out |
 | Growth | Nothing | That lookup; a removal of the pages that it may have zeroed |
-| LOOKUP, GETATTR, OPEN and a watcher's acknowledgement | A directory's lock, for LOOKUP | A pass and growth |
+| LOOKUP, GETATTR, OPEN and a watcher's acknowledgement | A directory's lock, for LOOKUP | A pass and growth. LOOKUP and GETATTR also wait for an extending local change that defers a lowering |
 | Page lease | No pin | The holder's recall, or its fencing |
 | Recall, or the end of a lease | READs of those pages | Pins; a removal |
 | Pin of a change | The recall | The commit; every watcher's acknowledgement or expiry |
@@ -49,7 +49,43 @@ mount's state showed cycle 4: a READ that waited although its mount held every p
 | Release the pin at the commit | It would work, but the writer learns of the commit only with the watchers' acknowledgements. It needs a new message |
 
 That zeroing could also hit this mount's own append. The size is now not lowered during an append, and an extending direct write
-first waits for a lowering. A lowering that begins during a positional write is still not covered.
+first waits for a lowering.
+
+## A positional write beside a lowering
+
+`verify_writes_beside_truncations` writes 100 bytes at the size to which another mount is truncating, beside stores to that page.
+It confirmed that acknowledged bytes became zeros. A run has 60 rounds. On Linux 7.3, with 8 cores and a load average of 20 to 45:
+
+| Version | Failed runs, direct write | Failed runs, cached write |
+|---|---|---|
+| Only appends defer the lowering | 11 of 11, within 6 rounds | 3 of 3 |
+| Every WRITE or FALLOCATE that ends beyond the new size defers it | 4 of 8 | 8 of 8 |
+| Also, the lookup must stay blocked for 50 ms (chosen) | 0 of 12; 1 of 32 on 2 cores | 12 of 12 |
+
+The deferral adds only waits that an append already causes. A watcher's acknowledgement does not wait for the deferred lowering.
+
+The second cause was the rule that a sleeping lookup has passed the tail, unless a READ locks it. In three traces, the page was zeroed
+after that rule had let the write begin. Writeback and removals lock the page too. Writeback of the tail now counts as a lock, and every
+check for 50 ms must find the lookup asleep. That is a timing assumption, not a proof. It was not measured without the deferral.
+
+| Option | Why not, on paper |
+|---|---|
+| Wait until the lookup ends | It goes on to invalidate every page, so cycle 6 would include every READ |
+| Suppress that invalidation with `FUSE_EXPLICIT_INVAL_DATA` | Not tried. It is thought to exclude `FUSE_AUTO_INVAL_DATA`, which cached reads need |
+
+**Direct writes still lose data, by a third cause.** In a trace, the lookup had ended before the write. Without the other mount's truncation,
+13 of 69 runs on 2 busy cores failed. A READ is probably answered before the writer applies the new size, and writeback then zeroes the page
+beyond the old size. That may also explain the three traces above, and may affect appends. With a raise of the size before the READ's reply,
+1 of 49 runs with the truncation still failed.
+
+**Cached writes still lose data.** `DISABLED_ACachedWriteIsKeptBesideAnotherMountsTruncation/1` reproduces it. In 8 failed runs, 6 WRITEs
+already began with a zero when they arrived. So the lookup zeroes the page between the kernel's copy and the request, and no wait in the
+handler can help. The other two were probably zeroed later, since a cached write does not wait for a lowering.
+
+| Option for cached writes | Obstacle, on paper |
+|---|---|
+| Lower the size with a SETATTR, under the inode's lock | A new cycle: READ → lowering → the inode's lock → cached write → the page's lock → READ |
+| Fail a cached WRITE beyond the size of a recent lowering with `EBUSY` | Intact writes would fail too. It needs a barrier to know when the risk has ended |
 
 ## Writeback before Linux 6.16
 

@@ -209,6 +209,10 @@ Task<> CachedFile::fetch_size() {
   record_attributes(*attributes);
 }
 
+bool CachedFile::is_extending_file() const {
+  return has_activity(Activity::Type::kExtension, PageRanges(PageRange(size_, UINT64_MAX)));
+}
+
 Task<> CachedFile::lower_kernel_size() {
   if (std::exchange(may_have_shrunk_, false)) co_await fetch_size();
   if (delay_watchdog()) {
@@ -219,8 +223,8 @@ Task<> CachedFile::lower_kernel_size() {
     // The watchdog has removed the last page, and the calls that wait must not see the former size.
     if (is_raised) replace_size(std::max(size_, attributes_.size));
   }
-  // The lookup could wait for a READ that waits for the append, and then zero the appended bytes.
-  if (!is_kernel_size_greater_ || has_activity(Activity::Type::kAppend, PageRanges(get_pages(0)))) co_return;
+  // The lookup could wait for a READ that waits for the change, and then zero the new bytes.
+  if (!is_kernel_size_greater_ || is_extending_file()) co_return;
   const ActivityGuard removal = start_removal();
   size_correction_time_ = kernel_.loop.now();
   is_starting_lookup_ = true;
@@ -232,8 +236,7 @@ Task<> CachedFile::lower_kernel_size() {
 }
 
 Task<> CachedFile::finish_deferred_lowering() {
-  while (is_kernel_size_greater_ && has_activity(Activity::Type::kAppend, PageRanges(get_pages(0))))
-    co_await changed_.wait();
+  while (is_kernel_size_greater_ && is_extending_file()) co_await changed_.wait();
   if (!is_kernel_size_greater_) co_return;
   request_synchronization();
   co_await wait_for_pass(/*may_block_removal=*/false);

@@ -101,7 +101,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
 
   // An operation in progress. Destroying the guard ends it.
   struct Activity {
-    enum class Type : std::uint8_t { kFill, kChange, kAppend, kCachedWrite, kWriteback, kTruncation };
+    // kExtension is a WRITE or FALLOCATE that extends a shorter file. Its range is exact to the byte.
+    enum class Type : std::uint8_t { kFill, kChange, kExtension, kCachedWrite, kWriteback, kTruncation };
     std::uint64_t sequence;
     Type type;
     PageRange pages;
@@ -139,7 +140,9 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<> wait_for_pass(bool may_block_removal);
   Task<> fetch_size();
   Task<> lower_kernel_size();
-  // Waits for the append that defers the lowering, if there is one, and then for a pass.
+  // True while a change by this mount may raise size_.
+  [[nodiscard]] bool is_extending_file() const;
+  // Waits for the changes that defer the lowering, if there are any, and then for a pass.
   Task<> finish_deferred_lowering();
   void record_attributes(const Attributes& attributes);
   void record_written_end(std::uint64_t end);

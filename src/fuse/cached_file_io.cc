@@ -74,7 +74,9 @@ PageRanges CachedFile::get_locked_pages() const {
 }
 
 bool CachedFile::is_lowering_size() {
-  return kernel_file_.is_lowering_size(intersects(get_locked_pages(), get_kernel_pages(size_)));
+  const PageRange tail = get_kernel_pages(size_);
+  return kernel_file_.is_lowering_size(intersects(get_locked_pages(), tail) ||
+                                       has_activity(Activity::Type::kWriteback, PageRanges(tail)));
 }
 
 void CachedFile::fail_read_ahead_of_tail() {
@@ -285,7 +287,9 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
   const std::size_t length = write.content.size();
   if (!write.is_in_page_cache && (write.is_append || write.offset + length > size_))
     co_await wait_until_growth_is_safe();
-  ActivityGuard append = write.is_append ? start_activity(Activity::Type::kAppend, get_pages(0)) : nullptr;
+  ActivityGuard extension =
+      start_activity(Activity::Type::kExtension,
+                     write.is_append ? get_pages(0) : PageRange(write.offset, write.offset + length));
   const PageRange written_pages = get_kernel_pages(write.offset, length);
   const PageRange pages = write.is_append ? get_kernel_pages(std::min(write.offset, size_)) : written_pages;
   const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
@@ -308,11 +312,12 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
     SHOAL_CO_TRY(co_await file.write(offset, std::move(write.content)));
   }
   record_written_end(offset + length);
-  append.reset();
+  extension.reset();
   if (!write.is_in_page_cache) co_await restore_size_for_appends();
-  if (offset == write.offset) co_return {};
+  // The pass below also makes a lowering that this write has deferred.
+  if (offset == write.offset && (write.is_append || !is_kernel_size_greater_)) co_return {};
   // The kernel has put the content in the wrong page, whose lock it may hold until the reply.
-  if (cached_write) background_tasks_.spawn(remove_changed_pages(written_pages));
+  if (cached_write && offset != write.offset) background_tasks_.spawn(remove_changed_pages(written_pages));
   is_kernel_size_smaller_ |= offset > write.offset;
   request_synchronization();
   co_await wait_for_pass(/*may_block_removal=*/write.is_in_page_cache);
@@ -327,10 +332,14 @@ Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, st
   if (!mode.keeps_size && offset + length > size_) co_await wait_until_growth_is_safe();
   const PageRange pages = get_kernel_pages(offset, length);
   const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
+  ActivityGuard extension =
+      mode.keeps_size ? nullptr : start_activity(Activity::Type::kExtension, {offset, offset + length});
   continuation_offset_.reset();
   if (mode.zeroes_range) co_await remove_changed_pages(pages);
   SHOAL_CO_TRY(co_await file.allocate_range(offset, length, mode));
   if (!mode.keeps_size) record_written_end(offset + length);
+  extension.reset();
+  if (is_kernel_size_greater_) request_synchronization();
   co_await restore_size_for_appends();
   co_return {};
 }

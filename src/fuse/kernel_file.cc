@@ -16,6 +16,8 @@ namespace {
 constexpr int kMaxLookupCount = 8;
 constexpr Duration kWatchdogTimeout = 5s;
 constexpr Duration kLookupTimeout = 1s;
+// A page is locked for at most this long without a request that the mount has received.
+constexpr Duration kPageLockTimeout = 50ms;
 
 // Blocks. Returns EAGAIN if the kernel's size still exceeds `size` after a LOOKUP and a GETATTR.
 int refresh_size(const MountPoint& mount_point, NodeId node_id, std::uint64_t size) {
@@ -84,16 +86,22 @@ Task<> KernelFile::lower_size(std::uint64_t size) {
         return own_request_count_ >= final_count || kernel_.loop.now() >= deadline;
       };
       const std::optional<int> result = co_await kernel_.caller.call_until_blocked(look_up, is_answered);
-      if (!result) lookup_thread_ids_.push_back(thread_id);
+      if (!result) lookups_.push_back({thread_id, std::nullopt});
       if (result != EAGAIN) break;
     }
   }
 }
 
 bool KernelFile::is_lowering_size(bool has_locked_tail) {
-  std::erase_if(lookup_thread_ids_,
-                [&](const auto& id) { return *id == 0 || (!has_locked_tail && !is_runnable(*id)); });
-  return !lookup_thread_ids_.empty();
+  const MonotonicTime now = kernel_.loop.now();
+  for (Lookup& lookup : lookups_) {
+    const bool is_blocked = !has_locked_tail && !is_runnable(*lookup.thread_id);
+    lookup.block_time = is_blocked ? std::optional(lookup.block_time.value_or(now)) : std::nullopt;
+  }
+  std::erase_if(lookups_, [&](const Lookup& lookup) {
+    return *lookup.thread_id == 0 || now - lookup.block_time.value_or(now) >= kPageLockTimeout;
+  });
+  return !lookups_.empty();
 }
 
 void KernelFile::set_expiry_time(MonotonicTime expiry_time) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "fuse/node_pages.h"
 #include "fuse/watchdog.h"
@@ -36,7 +37,7 @@ class KernelFile {
   // and call count_own_request.
   Task<> lower_size(std::uint64_t size);
   // True while such a lookup may still zero or remove what lies beyond its size. `has_locked_tail` says
-  // whether it can be waiting for a page there; otherwise a sleeping lookup has passed that step.
+  // whether it can be waiting for a page there; otherwise a lookup that stays blocked has passed that step.
   bool is_lowering_size(bool has_locked_tail);
   void count_own_request() { ++own_request_count_; }
 
@@ -54,11 +55,16 @@ class KernelFile {
     std::size_t handle_count = 0;
   };
 
+  struct Lookup {
+    std::shared_ptr<std::atomic<pid_t>> thread_id;  // 0 once the lookup has ended.
+    std::optional<MonotonicTime> block_time;  // Since then, each check found it asleep and the tail unlocked.
+  };
+
   KernelAccess kernel_;
   std::map<NodeId, Node> nodes_;
   MonotonicTime expiry_time_ = MonotonicTime::max();
   std::uint64_t own_request_count_ = 0;
-  std::vector<std::shared_ptr<std::atomic<pid_t>>> lookup_thread_ids_;  // 0 once the lookup has ended.
+  std::vector<Lookup> lookups_;
 };
 
 }  // namespace shoal

@@ -120,6 +120,46 @@ TEST_P(PageCacheTest, StoresAreKeptWhileTheSizeRisesAndFalls) {
     EXPECT_EQ(get_counter(mapping, offset).load(), kRoundCount / 2);
 }
 
+// The kernel zeroes the last page beyond a lowered size, and then removes every page in ascending order.
+// The writeback of the first page gives a store time to modify the last one between those steps.
+void verify_writes_beside_truncations(const path& file_path, const path& other_path, int open_flags) {
+  constexpr off_t kTruncatedSize = kPageSize + 100;
+  const std::string record(100, 'x');
+  write_file(file_path, std::string(kTruncatedSize, '\0'));
+  const FileDescriptor file = open_file(file_path, open_flags);
+  const FileDescriptor other = open_file(other_path, O_RDWR | O_DIRECT);
+  const Mapping mapping(open_file(file_path, O_RDWR), 2 * kPageSize);
+  const auto store_until_stopped = [&](const std::stop_token& stop, std::size_t offset) {
+    while (!stop.stop_requested()) ++get_counter(mapping, offset);
+  };
+  for (int round = 0; round < 60; ++round) {
+    ASSERT_EQ(get_errno(::ftruncate(file.get(), kTruncatedSize + 1000)), 0);
+    {
+      const std::jthread first_page_thread(store_until_stopped, 0);
+      const std::jthread last_page_thread(store_until_stopped, kPageSize);
+      std::this_thread::sleep_for(10ms);
+      const std::jthread truncating_thread(
+          [&] { EXPECT_EQ(get_errno(::ftruncate(other.get(), kTruncatedSize)), 0); });
+      std::this_thread::sleep_for(round % 20 * 500us);
+      write_at(file, kTruncatedSize, record);
+      std::this_thread::sleep_for(10ms);
+    }
+    ASSERT_EQ(mapping.sync_pages(), 0);
+    // The result is empty if the truncation followed the write.
+    const std::string content = read_at(other, kTruncatedSize, kPageSize);
+    if (!content.empty()) ASSERT_EQ(content, record) << "round " << round;
+  }
+}
+
+TEST_P(PageCacheTest, ADirectWriteIsKeptBesideAnotherMountsTruncation) {
+  verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_WRONLY);
+}
+
+// Reproduces an open bug with the option page_cache (journal/page-cache-deadlocks.md).
+TEST_P(PageCacheTest, DISABLED_ACachedWriteIsKeptBesideAnotherMountsTruncation) {
+  verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_RDWR);
+}
+
 TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {
   write_file(first_ / "file", "----");
   const Mapping mapping(open_file(first_ / "file", O_RDWR), kPageSize);
