@@ -73,10 +73,10 @@ check for 50 ms must find the lookup asleep. That is a timing assumption, not a 
 | Wait until the lookup ends | It goes on to invalidate every page, so cycle 6 would include every READ |
 | Suppress that invalidation with `FUSE_EXPLICIT_INVAL_DATA` | Not tried. It is thought to exclude `FUSE_AUTO_INVAL_DATA`, which cached reads need |
 
-**Direct writes still lose data, by a third cause.** In a trace, the lookup had ended before the write. Without the other mount's truncation,
+**Direct writes had a third cause, and still rarely lose data.** In a trace, the lookup had ended before the write. Without the other mount's truncation,
 13 of 69 runs on 2 busy cores failed. A READ is probably answered before the writer applies the new size, and writeback then zeroes the page
 beyond the old size. That may also explain the three traces above, and may affect appends. With a raise of the size before the READ's reply,
-1 of 49 runs with the truncation still failed.
+which the mount now makes, 0 of 69 such runs failed. With the truncation, 1 of 49 still failed, for an unknown reason.
 
 **Cached writes still lose data.** `DISABLED_ACachedWriteIsKeptBesideAnotherMountsTruncation/1` reproduces it. In 8 failed runs, 6 WRITEs
 already began with a zero when they arrived. So the lookup zeroes the page between the kernel's copy and the request, and no wait in the

@@ -311,14 +311,18 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
   } else {
     SHOAL_CO_TRY(co_await file.write(offset, std::move(write.content)));
   }
+  // A READ can be answered before the caller applies the new size, and writeback zeroes a page beyond the
+  // size.
+  const bool needs_raise = offset > write.offset || (!write.is_in_page_cache && offset + length > size_ &&
+                                                     has_filled_ && allows_writable_mapping());
   record_written_end(offset + length);
   extension.reset();
   if (!write.is_in_page_cache) co_await restore_size_for_appends();
   // The pass below also makes a lowering that this write has deferred.
-  if (offset == write.offset && (write.is_append || !is_kernel_size_greater_)) co_return {};
+  if (offset == write.offset && !needs_raise && (write.is_append || !is_kernel_size_greater_)) co_return {};
   // The kernel has put the content in the wrong page, whose lock it may hold until the reply.
   if (cached_write && offset != write.offset) background_tasks_.spawn(remove_changed_pages(written_pages));
-  is_kernel_size_smaller_ |= offset > write.offset;
+  is_kernel_size_smaller_ |= needs_raise;
   request_synchronization();
   co_await wait_for_pass(/*may_block_removal=*/write.is_in_page_cache);
   // After the reply, the kernel raises its size to the end of its own range.

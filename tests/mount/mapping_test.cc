@@ -122,7 +122,8 @@ TEST_P(PageCacheTest, StoresAreKeptWhileTheSizeRisesAndFalls) {
 
 // The kernel zeroes the last page beyond a lowered size, and then removes every page in ascending order.
 // The writeback of the first page gives a store time to modify the last one between those steps.
-void verify_writes_beside_truncations(const path& file_path, const path& other_path, int open_flags) {
+void verify_writes_beside_truncations(const path& file_path, const path& other_path, int open_flags,
+                                      off_t removed_length = 1000) {
   constexpr off_t kTruncatedSize = kPageSize + 100;
   const std::string record(100, 'x');
   write_file(file_path, std::string(kTruncatedSize, '\0'));
@@ -133,13 +134,14 @@ void verify_writes_beside_truncations(const path& file_path, const path& other_p
     while (!stop.stop_requested()) ++get_counter(mapping, offset);
   };
   for (int round = 0; round < 60; ++round) {
-    ASSERT_EQ(get_errno(::ftruncate(file.get(), kTruncatedSize + 1000)), 0);
+    ASSERT_EQ(get_errno(::ftruncate(file.get(), kTruncatedSize + removed_length)), 0);
     {
       const std::jthread first_page_thread(store_until_stopped, 0);
       const std::jthread last_page_thread(store_until_stopped, kPageSize);
       std::this_thread::sleep_for(10ms);
-      const std::jthread truncating_thread(
-          [&] { EXPECT_EQ(get_errno(::ftruncate(other.get(), kTruncatedSize)), 0); });
+      const std::jthread truncating_thread([&] {
+        if (removed_length != 0) EXPECT_EQ(get_errno(::ftruncate(other.get(), kTruncatedSize)), 0);
+      });
       std::this_thread::sleep_for(round % 20 * 500us);
       write_at(file, kTruncatedSize, record);
       std::this_thread::sleep_for(10ms);
@@ -153,6 +155,10 @@ void verify_writes_beside_truncations(const path& file_path, const path& other_p
 
 TEST_P(PageCacheTest, ADirectWriteIsKeptBesideAnotherMountsTruncation) {
   verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_WRONLY);
+}
+
+TEST_P(PageCacheTest, AnExtendingDirectWriteIsKeptBesideStoresToItsPage) {
+  verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_WRONLY, /*removed_length=*/0);
 }
 
 // Reproduces an open bug with the option page_cache (journal/page-cache-deadlocks.md).
