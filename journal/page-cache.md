@@ -98,6 +98,9 @@ One of the two new requests is the kernel's permission check, and the other is t
 Cached reads pay only with attribute timeouts. To be atomic too, a change must wait for the reads in progress, as it would for those
 timeouts. `FileSystem::uses_direct_io` is the only place that chooses.
 
+Before Linux 6.6 the page cache was at first the default, because shared mappings need it there. A cached write beside another mount's
+truncation then lost data in 12 of 12 runs. Direct I/O is now the default on every kernel, as in 0.2.1, and such a mapping fails instead.
+
 ## A stopped or killed mount
 
 A stopped process cannot remove pages, so a watchdog process does when a watch expires. It also raises the size beyond any file's,

@@ -156,3 +156,7 @@ A second reader checked the one `EBUSY` that `QueuedAppendsKeepTheirPositionsWhi
 It is justified: `SIGSTOP` can fall between `restore_size_for_appends` and the reply, and `docs/posix.md` states the error. The failed append
 writes nothing, which the final size checks. It restores the size before its reply, so each stop causes at most one failure. With two stops
 the limit is thus stricter than the design, and could rarely fail a correct mount. Not detected: another cause of a single `EBUSY`.
+
+The fault injector no longer restores an old disk in a set that already has a damaged member. A second reader agreed: the fault model allows
+one, and the logs of seeds 1 to 400 are unchanged. Before Linux 6.6, the tests of shared mappings now pass `page_cache`, which was that kernel's
+default; their assertions are unchanged. No second reader has checked that.

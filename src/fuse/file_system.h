@@ -33,9 +33,9 @@ namespace shoal {
 
 struct FileSystemOptions {
   bool squashes_root = false;
-  // Every handle that can be mapped uses the page cache, as it must before Linux 6.6. It is off because reads
-  // and unaligned writes are then not atomic. Turn it on to reread open files from the cache
-  // (journal/page-cache.md).
+  // Every handle that can be mapped uses the page cache. It is off because reads and unaligned writes are
+  // then not atomic, and a write can be lost beside another client's truncation. Turn it on for shared
+  // mappings before Linux 6.6 (journal/page-cache.md).
   bool uses_page_cache = false;
 };
 
@@ -44,10 +44,7 @@ class FileSystem {
   FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
              FileSystemOptions options);
 
-  void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
-  [[nodiscard]] bool reads_through_page_cache() const {
-    return !can_map_direct_io_ || options_.uses_page_cache;
-  }
+  [[nodiscard]] bool reads_through_page_cache() const { return options_.uses_page_cache; }
 
   // Runs `operation` up to its first suspension. The reply is sent when it finishes.
   template <typename... Parameters, typename... Arguments>
@@ -217,7 +214,6 @@ class FileSystem {
   bool has_refused_create_ = false;  // Until then, only mknod(2) sends MKNOD.
   std::uint64_t last_directory_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
-  bool can_map_direct_io_ = false;
   bool is_closing_ = false;
   Notifier operation_finished_;
   TaskScope tasks_;

@@ -14,6 +14,7 @@ std::atomic_ref<std::uint64_t> get_counter(const Mapping& mapping, std::size_t o
 }
 
 TEST_P(PageCacheTest, AMappingShowsAnotherMountsWritesAndAppends) {
+  enable_shared_mappings();
   for (const int flags : {MAP_SHARED, MAP_PRIVATE}) {
     write_file(second_ / "file", "old");
     const FileDescriptor writer = open_file(second_ / "file", O_WRONLY);
@@ -27,6 +28,7 @@ TEST_P(PageCacheTest, AMappingShowsAnotherMountsWritesAndAppends) {
 }
 
 TEST_P(PageCacheTest, AStoreIsVisibleEverywhereWithoutMsync) {
+  enable_shared_mappings();
   constexpr std::size_t kSize = 3 << 20;
   write_file(first_ / "file", std::string(kSize, '-'));
   const FileDescriptor reader = open_file(add_mount() / "file", O_RDONLY);
@@ -47,6 +49,7 @@ TEST_P(PageCacheTest, AStoreIsVisibleEverywhereWithoutMsync) {
 }
 
 TEST_P(PageCacheTest, MountsThatFillDisjointRangesKeepEveryByte) {
+  enable_shared_mappings();
   constexpr std::size_t kThreadCount = 4;
   constexpr std::size_t kRangeSize = 1000;
   const std::string content = generate_content(1200 * kRangeSize, 1);
@@ -64,6 +67,7 @@ TEST_P(PageCacheTest, MountsThatFillDisjointRangesKeepEveryByte) {
 }
 
 TEST_P(PageCacheTest, AtomicIncrementsOnTwoMountsAreAllKept) {
+  enable_shared_mappings();
   constexpr std::size_t kIncrementCount = 1000;
   constexpr std::size_t kSize = 100 * kPageSize;
   write_file(get_file_path(0), std::string(kSize, '\0'));
@@ -82,6 +86,7 @@ TEST_P(PageCacheTest, AtomicIncrementsOnTwoMountsAreAllKept) {
 }
 
 TEST_P(PageCacheTest, WritesAndStoresToOnePageAreAllKept) {
+  enable_shared_mappings();
   constexpr std::size_t kWriteCount = 300;
   write_file(get_file_path(0), std::string(kPageSize, '\0'));
   const Mapping mapping(open_file(get_file_path(0), O_RDWR), kPageSize);
@@ -102,6 +107,7 @@ TEST_P(PageCacheTest, WritesAndStoresToOnePageAreAllKept) {
 }
 
 TEST_P(PageCacheTest, StoresAreKeptWhileTheSizeRisesAndFalls) {
+  enable_shared_mappings();
   constexpr std::size_t kSize = 64 * kPageSize;
   constexpr std::size_t kRoundCount = 96;
   write_file(get_file_path(0), std::string(kSize, '\0'));
@@ -154,19 +160,23 @@ void verify_writes_beside_truncations(const path& file_path, const path& other_p
 }
 
 TEST_P(PageCacheTest, ADirectWriteIsKeptBesideAnotherMountsTruncation) {
+  enable_shared_mappings();
   verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_WRONLY);
 }
 
 TEST_P(PageCacheTest, AnExtendingDirectWriteIsKeptBesideStoresToItsPage) {
+  enable_shared_mappings();
   verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_WRONLY, /*removed_length=*/0);
 }
 
 // Reproduces an open bug with the option page_cache (journal/page-cache-deadlocks.md).
 TEST_P(PageCacheTest, DISABLED_ACachedWriteIsKeptBesideAnotherMountsTruncation) {
+  enable_shared_mappings();
   verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_RDWR);
 }
 
 TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {
+  enable_shared_mappings();
   write_file(first_ / "file", "----");
   const Mapping mapping(open_file(first_ / "file", O_RDWR), kPageSize);
   mapping.store_bytes(0, "a");
@@ -180,6 +190,7 @@ TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {
 
 // The kill meets threads of the mount that wait in the kernel for its own replies.
 TEST_P(PageCacheTest, AMountThatIsKilledDuringRecallsEnds) {
+  enable_shared_mappings();
   write_file(get_file_path(0), std::string(kPageSize, '\0'));
   ChildProcess storing_process([&]() -> int {
     std::ignore = std::signal(SIGBUS, SIG_DFL);

@@ -1,7 +1,9 @@
 #include "mount/mount_test.h"
 
 #include <sys/mount.h>
+#include <sys/utsname.h>
 
+#include <cstring>
 #include <regex>
 
 #include "common/check.h"
@@ -46,10 +48,20 @@ path MountTest::add_mount(std::vector<std::string> options) {
   std::filesystem::create_directory(mount_point);
   options.insert(options.end(), {"--log-file", get_log_path(mount_point)});
   if (::geteuid() == 0) options.emplace_back("--allow-other");
+  if (needs_page_cache_) options.insert(options.end(), {"-o", "page_cache"});
   const CommandResult result = run_mount(mount_point, std::move(options));
   EXPECT_THAT(result, Succeeds());
   if (result.exit_code == 0) mount_points_.push_back(mount_point);
   return mount_point;
+}
+
+void MountTest::enable_shared_mappings() {
+  utsname system = {};
+  SHOAL_CHECK(::uname(&system) == 0);
+  needs_page_cache_ = ::strverscmp(system.release, "6.6") < 0;
+  if (!needs_page_cache_) return;
+  first_ = add_mount();
+  second_ = add_mount();
 }
 
 CommandResult MountTest::run_mount(const path& mount_point, std::vector<std::string> options) const {

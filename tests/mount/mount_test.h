@@ -20,6 +20,8 @@ class MountTest : public testing::Test {
 
   // Returns the mount point.
   path add_mount(std::vector<std::string> options = {});
+  // Before Linux 6.6, gives first_, second_ and all later mounts the option page_cache.
+  void enable_shared_mappings();
   [[nodiscard]] CommandResult run_mount(const path& mount_point, std::vector<std::string> options = {}) const;
   [[nodiscard]] static pid_t get_mount_process(const path& mount_point);
 
@@ -30,6 +32,7 @@ class MountTest : public testing::Test {
 
  private:
   std::vector<path> mount_points_;
+  bool needs_page_cache_ = false;
 };
 
 }  // namespace shoal::mount_test

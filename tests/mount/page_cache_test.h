@@ -1,5 +1,4 @@
-// The base of the tests of file content. With the parameter true, the mounts have the option page_cache, and
-// so treat files as they do before Linux 6.6.
+// The base of the tests of file content. With the parameter true, the mounts have the option page_cache.
 #pragma once
 
 #include <thread>

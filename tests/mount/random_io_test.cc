@@ -110,6 +110,7 @@ class RandomIo {
 };
 
 TEST_P(PageCacheTest, RandomOperationsOnTwoMountsMatchAModel) {
+  enable_shared_mappings();
   for (const std::size_t max_size : {10 * kPageSize, 400 * kPageSize}) {
     write_file(get_file_path(0), "");
     const std::array<OpenedFile, 2> files{{{get_file_path(0), max_size}, {get_file_path(1), max_size}}};

@@ -102,7 +102,10 @@ void check_shared_mapping(const path& writer_directory, const path& reader_direc
   ::munmap(mapping, kSize);
 }
 
-TEST_F(VisibilityTest, SharedMappingIsVisibleAfterMsync) { check_shared_mapping(first_, second_); }
+TEST_F(VisibilityTest, SharedMappingIsVisibleAfterMsync) {
+  enable_shared_mappings();
+  check_shared_mapping(first_, second_);
+}
 
 TEST_F(VisibilityTest, SharedMappingWorksThroughThePageCache) {
   check_shared_mapping(add_mount({"-o", "page_cache"}), second_);

@@ -102,6 +102,7 @@ TEST_P(PageCacheTest, AsynchronousWritersOfDisjointRangesAllSucceed) {
 }
 
 TEST_P(PageCacheTest, StoresBesideTheDestinationOfACopyAreKept) {
+  enable_shared_mappings();
   write_file(first_ / "source", "content");
   write_file(get_file_path(0), std::string(kPageSize, '\0'));
   const FileDescriptor source = open_file(first_ / "source", O_RDONLY);
@@ -151,10 +152,12 @@ class MappedBufferTest : public PageCacheTest {
 INSTANTIATE_TEST_SUITE_P(PageCacheOption, MappedBufferTest, testing::Bool());
 
 TEST_P(MappedBufferTest, ADirectReadFailsIfItsMappedBufferIsRemoved) {
+  enable_shared_mappings();
   verify_read(read_contiguous, [&](const Mapping&) { move_page(); });
 }
 
 TEST_P(MappedBufferTest, AVectoredReadFailsIfItsMappedBufferIsRemoved) {
+  enable_shared_mappings();
   const auto read_vectored = [](int descriptor, void* buffer) {
     const std::array<iovec, 2> parts{{{buffer, 3}, {static_cast<char*>(buffer) + 3, 4}}};
     return ::readv(descriptor, parts.data(), parts.size());
@@ -163,6 +166,7 @@ TEST_P(MappedBufferTest, AVectoredReadFailsIfItsMappedBufferIsRemoved) {
 }
 
 TEST_P(MappedBufferTest, ADirectReadFailsIfItsBufferIsMappedAgain) {
+  enable_shared_mappings();
   verify_read(read_contiguous, [&](const Mapping& buffer) {
     move_page();
     EXPECT_EQ(buffer.load_bytes(0, 1), "+");
@@ -170,12 +174,14 @@ TEST_P(MappedBufferTest, ADirectReadFailsIfItsBufferIsMappedAgain) {
 }
 
 TEST_P(MappedBufferTest, ADirectReadFailsIfMmapRemovesItsBuffer) {
+  enable_shared_mappings();
   verify_read(read_contiguous, [&](const Mapping&) {
     const Mapping other(open_file(get_file_path(0), O_RDWR | O_APPEND), kPageSize, PROT_READ, MAP_PRIVATE);
   });
 }
 
 TEST_P(MappedBufferTest, ADirectReadSucceedsIfAnotherPageIsMappedAgain) {
+  enable_shared_mappings();
   write_file(first_ / "other", "-");
   const Mapping other(open_file(first_ / "other", O_RDWR), kPageSize);
   other.store_bytes(0, "+");
