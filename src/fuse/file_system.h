@@ -44,6 +44,7 @@ class FileSystem {
   FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
              FileSystemOptions options);
 
+  void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
   [[nodiscard]] bool reads_through_page_cache() const { return options_.uses_page_cache; }
 
   // Runs `operation` up to its first suspension. The reply is sent when it finishes.
@@ -214,6 +215,7 @@ class FileSystem {
   bool has_refused_create_ = false;  // Until then, only mknod(2) sends MKNOD.
   std::uint64_t last_directory_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
+  bool can_map_direct_io_ = false;
   bool is_closing_ = false;
   Notifier operation_finished_;
   TaskScope tasks_;

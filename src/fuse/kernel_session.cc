@@ -98,6 +98,7 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   // A default ACL replaces the umask, so the kernel must not apply that.
   connection.want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   extra_init_flags_ = get_kernel_flags(buffer_) & kExtraInitFlags;
+  if ((extra_init_flags_ & kAllowMmapWithDirectIo) != 0) file_system_->allow_mapping_with_direct_io();
   // Otherwise the kernel would remove every page of a mapping whenever a writeback changes the modification
   // time.
   if (!file_system_->reads_through_page_cache()) connection.want &= ~FUSE_CAP_AUTO_INVAL_DATA;
