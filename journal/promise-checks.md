@@ -254,3 +254,16 @@ replicas returned, which includes about 1 s until the restart.
 
 On a24a035, the author of the last fix repeated the first 45 s of the 8-machine crash plan (four power losses, growth, no configuration store):
 1,025,285 calls, no violation, and a clean fsck. All 100,800 random seeds and the directed scenarios passed on it too.
+
+## The full plan on the last code
+
+The plan with 33 faults on one machine and 15 on eight found no violation on `58808f9` (5.9 million calls) or on `d2e60f2` (6.0 million).
+Each of three batches of 100,000 new simulator seeds still had one or two failures. Those of the first two are fixed or explained.
+
+Open after `d2e60f2`:
+
+- Seed 594,764, in `docs/testing.md`. The restored disk has a member id that the store has replaced. It is not diagnosed further.
+- On an emulated Linux 6.1, 192 mount tests passed and none failed. `QueuedAppendsKeepTheirPositionsWhileTheMountIsStopped/1` and
+  `StatNeverGoesBackwardsDuringATruncation/0` had not finished when the run ended after 6 minutes, and may hang. The two tests of random operations
+  take 13 minutes there, and last passed before the deadlock fixes.
+- xfstests generic/069 had not finished either. It took 121 s on `20e4089` and 486 s on `1d9c8d1`, on different machines.

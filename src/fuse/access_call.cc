@@ -42,8 +42,13 @@ FileId find_access_target(pid_t thread_id, const AccessCall& call) {
   const FileDescriptor start(
       ::open(make_thread_file_path(thread_id, start_name).c_str(), O_PATH | O_CLOEXEC));
   if (path->empty()) return get_file_id(start.get(), "");
-  const FileDescriptor target(
+  FileDescriptor target(
       static_cast<int>(::syscall(SYS_openat2, start.get(), path->c_str(), &how, sizeof(how))));
+  // RESOLVE_IN_ROOT refuses ".." during any rename on the host, so repeating it might never succeed. Without
+  // it, the result differs only for a caller with another root directory.
+  if (target.get() < 0 && errno == EAGAIN)
+    target =
+        FileDescriptor(::openat(start.get(), path->relative_path().c_str(), static_cast<int>(how.flags)));
   return get_file_id(target.get(), "");
 }
 

@@ -5,6 +5,9 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <array>
+#include <thread>
+
 #include "cluster/test_client.h"
 #include "mount/mount_test.h"
 #include "settings/client_settings.h"
@@ -89,6 +92,13 @@ TEST_F(CredentialsTest, AccessAndChdirTreatASquashedRootAsUnprivileged) {
   const auto try_access = [&](const char* name, int access_mask) {
     return get_errno(::access((mount_point / name).c_str(), access_mask));
   };
+  const TemporaryDirectory local_directory;
+  const std::jthread renamer([&](const std::stop_token& stop) {
+    const std::array names{local_directory.get_path() / "0", local_directory.get_path() / "1"};
+    write_file(names[0], "");
+    for (std::size_t index = 0; !stop.stop_requested(); index ^= 1U)
+      std::filesystem::rename(names[index], names[index ^ 1U]);
+  });
   for (const char* name : {"", "public", "public/file", "link", "public/public/.."}) {
     EXPECT_EQ(try_access(name, W_OK), EACCES) << name;
     EXPECT_EQ(try_access(name, R_OK), 0) << name;
