@@ -264,6 +264,7 @@ Open after `d2e60f2`:
 
 - Seed 594,764, in `docs/testing.md`. The restored disk has a member id that the store has replaced. It is not diagnosed further.
 - On an emulated Linux 6.1, 192 mount tests passed and none failed. `QueuedAppendsKeepTheirPositionsWhileTheMountIsStopped/1` and
-  `StatNeverGoesBackwardsDuringATruncation/0` had not finished when the run ended after 6 minutes, and may hang. The two tests of random operations
+  `StatNeverGoesBackwardsDuringATruncation/0` had not finished when the run ended after 6 minutes. Alone they passed in 32 s and 95 s, so they
+  may hang intermittently. The two tests of random operations
   take 13 minutes there, and last passed before the deadlock fixes.
 - xfstests generic/069 had not finished either. It took 121 s on `20e4089` and 486 s on `1d9c8d1`, on different machines.
