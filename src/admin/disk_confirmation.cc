@@ -87,7 +87,7 @@ Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std:
       members_by_group[node->replica().group_id()].push_back(
           {addresses[index], node->name(), node->replica()});
   }
-  // A founder that no leader has reached does not know its group.
+  // An initial member that no leader has reached does not know its group.
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const Result<pb::NodeStatus>& node = nodes[index];
     if (!node || node->replica().role() != pb::ReplicaStatus::UNASSIGNED) continue;

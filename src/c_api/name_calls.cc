@@ -29,10 +29,10 @@ extern "C" int shoal_publish(shoal_client* client, const char* path, const void*
     SHOAL_TRY(check_not_null({{"client", client}, {"path", path}}));
     SHOAL_TRY(check_buffer({"content", content}, length));
     SHOAL_ASSIGN(const RenameMode rename_mode, parse_rename_flags(flags));
-    const Publication publication{
+    const PublishRequest request{
         path, {static_cast<const char*>(content), length}, mode & ALLPERMS, rename_mode};
     return client->run_path_task(
-        [&](Volume& volume) { return publish_file(client->thread.get_loop(), volume, publication); });
+        [&](Volume& volume) { return publish_file(client->thread.get_loop(), volume, request); });
   });
 }
 

@@ -14,19 +14,19 @@ Task<Status> save_content(Client& client, InodeId inode_id, std::string_view con
 
 }  // namespace
 
-Task<Status> publish_file(EventLoop& loop, posix::Volume& volume, Publication publication) {
-  SHOAL_CO_ASSIGN(const posix::PathWalker walker, co_await volume.walk_to_parent(publication.path));
+Task<Status> publish_file(EventLoop& loop, posix::Volume& volume, PublishRequest request) {
+  SHOAL_CO_ASSIGN(const posix::PathWalker walker, co_await volume.walk_to_parent(request.path));
   if (!walker.has_name() || walker.has_trailing_slash()) co_return ErrorCode::kIsDirectory;
   Client& client = volume.get_client();
   const Caller& caller = volume.get_caller();
   const posix::Name destination = walker.get_name();
-  const bool is_small = publication.content.size() <= kChunkSize;
-  NewFile file{.mode = S_IFREG | publication.permissions};
+  const bool is_small = request.content.size() <= kChunkSize;
+  NewFile file{.mode = S_IFREG | request.permissions};
   if (is_small) {
-    file.content = Bytes(std::string(publication.content));
+    file.content = Bytes(std::string(request.content));
     file.is_left_closed = true;
     const Status created = to_status(co_await posix::create_inode(client, caller, destination, file));
-    if (created.code() != ErrorCode::kExists || publication.rename_mode == RenameMode::kNoReplace) {
+    if (created.code() != ErrorCode::kExists || request.rename_mode == RenameMode::kNoReplace) {
       co_return created;
     }
   }
@@ -36,9 +36,9 @@ Task<Status> publish_file(EventLoop& loop, posix::Volume& volume, Publication pu
   SHOAL_CO_ASSIGN(const Attributes inode,
                   co_await posix::create_inode(client, caller, temporary, std::move(file)));
   Status status;
-  if (!is_small) status = co_await save_content(client, inode.inode_id, publication.content);
+  if (!is_small) status = co_await save_content(client, inode.inode_id, request.content);
   if (status)
-    status = co_await posix::rename_entry(client, caller, temporary, destination, publication.rename_mode);
+    status = co_await posix::rename_entry(client, caller, temporary, destination, request.rename_mode);
   if (!status && status.code() != ErrorCode::kTimeout)
     static_cast<void>(co_await client.unlink(temporary.get_location()));
   co_return status;

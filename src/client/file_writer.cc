@@ -278,23 +278,23 @@ Task<std::vector<Status>> FileWriter::modify_later_chunks(const Modification& mo
 
 Task<Result<pb::Outcome>> FileWriter::publish_write(const Modification& modification,
                                                     const pb::StripeState& stripes) {
-  if (queued_publications_.empty() ||
-      queued_publications_.back()->stripes.data_epoch() != stripes.data_epoch()) {
-    queued_publications_.push_back(std::make_shared<Publication>(Publication{.stripes = stripes}));
+  if (queued_inode_updates_.empty() ||
+      queued_inode_updates_.back()->stripes.data_epoch() != stripes.data_epoch()) {
+    queued_inode_updates_.push_back(std::make_shared<InodeUpdate>(InodeUpdate{.stripes = stripes}));
   }
-  const std::shared_ptr<Publication> publication = queued_publications_.back();
-  if (modification.end > publication->last_write.end) publication->last_write = modification;
-  if (publisher_.empty()) publisher_.spawn(send_publications());
-  while (!publication->outcome) co_await publication_finished_.wait();
-  co_return *publication->outcome;
+  const std::shared_ptr<InodeUpdate> update = queued_inode_updates_.back();
+  if (modification.end > update->last_write.end) update->last_write = modification;
+  if (inode_update_sender_.empty()) inode_update_sender_.spawn(send_inode_updates());
+  while (!update->outcome) co_await inode_update_finished_.wait();
+  co_return *update->outcome;
 }
 
-Task<> FileWriter::send_publications() {
-  while (!queued_publications_.empty()) {
-    const std::shared_ptr<Publication> publication = std::move(queued_publications_.front());
-    queued_publications_.pop_front();
-    publication->outcome.emplace(co_await modify_inode(publication->last_write, &publication->stripes));
-    publication_finished_.notify_all();
+Task<> FileWriter::send_inode_updates() {
+  while (!queued_inode_updates_.empty()) {
+    const std::shared_ptr<InodeUpdate> update = std::move(queued_inode_updates_.front());
+    queued_inode_updates_.pop_front();
+    update->outcome.emplace(co_await modify_inode(update->last_write, &update->stripes));
+    inode_update_finished_.notify_all();
   }
 }
 

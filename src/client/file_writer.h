@@ -19,7 +19,7 @@ Status check_file_range(std::uint64_t offset, std::uint64_t length);
 class FileWriter {
  public:
   FileWriter(Session& session, InodeId inode_id)
-      : session_(session), inode_id_(inode_id), publication_finished_(session.get_loop()) {}
+      : session_(session), inode_id_(inode_id), inode_update_finished_(session.get_loop()) {}
 
   // Requests carry this write lease, and fail once it has been fenced. 0 for none.
   void set_lease_id(std::uint64_t lease_id);
@@ -49,7 +49,7 @@ class FileWriter {
   };
 
   // One WriteInode request that publishes several finished writes to later chunks, all of one data epoch.
-  struct Publication {
+  struct InodeUpdate {
     Modification last_write;  // The one with the greatest end.
     pb::StripeState stripes;
     std::optional<Result<pb::Outcome>> outcome;
@@ -76,7 +76,7 @@ class FileWriter {
                                   ChunkRange range);
   // Has the effect of modify_inode, in a request shared with other buffered writes.
   Task<Result<pb::Outcome>> publish_write(const Modification& modification, const pb::StripeState& stripes);
-  Task<> send_publications();
+  Task<> send_inode_updates();
   // Writes the part in the first chunk. With `stripes`, also publishes the writes to later chunks.
   Task<Result<pb::Outcome>> modify_inode(const Modification& modification, const pb::StripeState* stripes);
 
@@ -92,9 +92,9 @@ class FileWriter {
   // The [begin, end) of the lease's writes to later chunks that are in progress or have failed. A request
   // that may raise the size over one of them adds its blocks to the map.
   std::multiset<std::pair<std::uint64_t, std::uint64_t>> unpublished_ranges_;
-  std::deque<std::shared_ptr<Publication>> queued_publications_;  // Not sent yet.
-  Notifier publication_finished_;
-  TaskScope publisher_;
+  std::deque<std::shared_ptr<InodeUpdate>> queued_inode_updates_;  // Not sent yet.
+  Notifier inode_update_finished_;
+  TaskScope inode_update_sender_;
 };
 
 }  // namespace shoal

@@ -45,17 +45,17 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
     request.set_page_lease_id(lease->second.lock()->get_id());
   watches.add_interest(request);
   const MonotonicTime send_time = get_loop().now();
-  const std::uint32_t lane = retry_lanes_.acquire_lane(request, router.get_clock());
+  const std::uint32_t channel = retry_ids_.acquire_channel(request, router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
   watches.record_creation(reply.response.outcome(), send_time);
-  retry_lanes_.release_lane(lane, reply.get_code());
+  retry_ids_.release_channel(channel, reply.get_code());
   co_return reply;
 }
 
 Task<SetReply> Session::call_chunk_write(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
   const bool is_paced = has_bulk_content(payloads);
   const ChunkIndex chunk_index = request.write_chunk().chunk_index();
-  if (is_paced) co_await write_pacer_.admit_write(payloads.front().size());
+  if (is_paced) co_await write_pacer_.wait_for_send_time(payloads.front().size());
   const MonotonicTime send_time = get_loop().now();
   SetReply reply = co_await call_mutation(slot, std::move(request), std::move(payloads));
   if (is_paced && chunk_index >= kFirstStreamChunkIndex) {

@@ -20,7 +20,7 @@
 #include "client/write_pacer.h"
 #include "common/generation_cache.h"
 #include "routing/replica_reader.h"
-#include "routing/retry_lanes.h"
+#include "routing/retry_id_allocator.h"
 #include "routing/router.h"
 #include "routing/usage_fetcher.h"
 #include "runtime/async.h"
@@ -36,7 +36,7 @@ class Session {
   Session(Transport& transport, RouterOptions options);
 
   [[nodiscard]] EventLoop& get_loop() const { return router.get_loop(); }
-  std::uint64_t allocate_sequence() { return retry_lanes_.allocate_sequence(); }
+  std::uint64_t allocate_sequence() { return retry_ids_.allocate_sequence(); }
 
   // Sends a mutation with a retry id, so that it takes effect once.
   Task<SetReply> call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
@@ -107,7 +107,7 @@ class Session {
   Task<> answer_handle_poll(pb::HandlePoll poll);
   Task<> send_renewals(std::multimap<Slot, InodeId> inode_ids);
 
-  RetryLanes retry_lanes_{id};
+  RetryIdAllocator retry_ids_{id};
   GenerationCache<InodeId, DirectoryChange> wide_directories_;
   GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
   absl::btree_map<InodeId, std::size_t> handle_counts_;

@@ -17,12 +17,12 @@ constexpr Duration kReplyLifetime = 1s;
 
 }  // namespace
 
-Future<bool> WritePacer::admit_write(std::size_t size) {
-  const Promise<bool> admitted(loop_);
-  queue_.push_back({size, admitted});
+Future<bool> WritePacer::wait_for_send_time(std::size_t size) {
+  const Promise<bool> released(loop_);
+  queue_.push_back({size, released});
   if (loop_.now() - last_reply_time_ >= kReplyLifetime) interval_ = 0s;
-  admit_due_writes();
-  return admitted.get_future();
+  release_due_writes();
+  return released.get_future();
 }
 
 void WritePacer::record_reply(Duration latency, bool is_contended, std::size_t set_count) {
@@ -31,17 +31,17 @@ void WritePacer::record_reply(Duration latency, bool is_contended, std::size_t s
   const Duration target = is_contended ? std::min(paced_interval, kMaxInterval) : 0s;
   interval_ = (interval_ * (kAveragedSampleCount - 1) + target) / kAveragedSampleCount;
   last_reply_time_ = loop_.now();
-  admit_due_writes();
+  release_due_writes();
 }
 
-void WritePacer::admit_due_writes() {
+void WritePacer::release_due_writes() {
   for (const MonotonicTime now = loop_.now(); !queue_.empty(); queue_.pop_front()) {
     const Duration delay =
-        last_admission_time_ + Duration(interval_.count() * last_admitted_size_ / kMiB) - now;
-    if (delay > 0s) return timer_.start(delay, [this] { admit_due_writes(); });
-    last_admission_time_ = now;
-    last_admitted_size_ = queue_.front().size;
-    queue_.front().admitted.set_value(true);
+        last_release_time_ + Duration(interval_.count() * last_released_size_ / kMiB) - now;
+    if (delay > 0s) return timer_.start(delay, [this] { release_due_writes(); });
+    last_release_time_ = now;
+    last_released_size_ = queue_.front().size;
+    queue_.front().released.set_value(true);
   }
 }
 

@@ -17,24 +17,24 @@ class WritePacer {
  public:
   explicit WritePacer(EventLoop& loop) : loop_(loop), timer_(loop) {}
 
-  // Completes when a write of `size` bytes may be sent. Writes are admitted in call order.
-  Future<bool> admit_write(std::size_t size);
+  // Completes when a write of `size` bytes may be sent. Writes are released in call order.
+  Future<bool> wait_for_send_time(std::size_t size);
   // `is_contended` is from the reply, and `set_count` is the number of replica sets in the volume.
   void record_reply(Duration latency, bool is_contended, std::size_t set_count);
 
  private:
   struct QueuedWrite {
     std::size_t size;
-    Promise<bool> admitted;
+    Promise<bool> released;
   };
 
-  void admit_due_writes();
+  void release_due_writes();
 
   EventLoop& loop_;
   Duration interval_ = 0s;  // For one MiB.
   MonotonicTime last_reply_time_;
-  MonotonicTime last_admission_time_;
-  std::size_t last_admitted_size_ = 0;
+  MonotonicTime last_release_time_;
+  std::size_t last_released_size_ = 0;
   std::deque<QueuedWrite> queue_;
   Timer timer_;
 };

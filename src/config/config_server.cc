@@ -40,7 +40,7 @@ class ConfigNode {
     for (const Address& address : options_.config_addresses) transport_.prepare_address(address);
     for (const auto& [name, server] : store_.get_configuration().get_servers())
       transport_.prepare_address(server.address());
-    replica_.found_group_by_addresses(options_.config_addresses, options_.address);
+    replica_.bootstrap_group_by_addresses(options_.config_addresses, options_.address);
     node_service_.emplace(
         transport, replica_,
         NodeCallbacks{.get_status = [this] { return get_status(); },

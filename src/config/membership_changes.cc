@@ -32,7 +32,7 @@ bool is_replica_redundant(const ServerMonitor& monitor, const pb::SetRecord& set
                           const pb::Heartbeat& heartbeat) {
   if (heartbeat.replica().role() == pb::ReplicaStatus::DIVERGED) return false;
   if (is_removed(set)) return true;
-  // A set that still has its founders has no former members.
+  // A set that still has its initial members has no former members.
   if (set.membership_version() == 0 || !is_converged(set)) return false;
   const pb::Heartbeat* leader = monitor.find_leader(set.id());
   return leader != nullptr && leader->replica().converged_version() == set.membership_version() &&
@@ -204,8 +204,8 @@ pb::Assignment make_server_assignment(const ServerMonitor& monitor, const pb::He
   assignment.set_member_id(member_id);
   const pb::SetRecord* set = configuration.find_set_of_member(member_id);
   const pb::SetRecord* former_set = configuration.find_set(heartbeat.replica().group_id());
-  // An outdated heartbeat can make a founder of a removed set look like a spare. Its disk can join no other
-  // set.
+  // An outdated heartbeat can make an initial member of a removed set look like a spare. Its disk can join no
+  // other set.
   if (set != nullptr && (former_set == nullptr || !is_removed(*former_set))) {
     *assignment.mutable_set() = *set;
   } else if (former_set != nullptr) {

@@ -73,7 +73,7 @@ class Reconciler {
     }
   }
 
-  // True for a set that was removed, or whose servers all report that they never founded it.
+  // True for a set that was removed, or whose servers all report that they never bootstrapped it.
   [[nodiscard]] bool is_absent(const pb::ReplicaSet& replica_set) const {
     return std::ranges::all_of(replica_set.servers(), [&](const pb::ServerEndpoint& server) {
       const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(server.name());

@@ -47,7 +47,7 @@ void add_changed_records(Store& store, const ScanHistory& history, std::uint64_t
       make_key(Table::kChangeLog, next.change_id() + 1), get_prefix_end(make_key(Table::kChangeLog)),
       [&](std::string_view change_key, std::string_view key) {
         next.set_change_id(read_big_endian<std::uint64_t>(change_key, 1));
-        // The scan omits a retry record whose lane has since used another slot.
+        // The scan omits a retry record whose channel has since used another slot.
         const bool is_retry_record = get_table(key) == Table::kRetry;
         if ((is_retry_record || !history.has_sent(key, next.change_id())) && added_keys.emplace(key).second) {
           const std::optional<std::string> value = store.get(key);

@@ -71,7 +71,7 @@ void MoveState::purge_batch() {
   Store& store = store_.get_unlogged_store();
   std::vector<std::string> keys;
   const auto collect_key = [&keys](std::string_view key, std::string_view /*value*/) {
-    // A retry record also refuses its lane's earlier requests, which may concern slots that stay.
+    // A retry record also refuses its channel's earlier requests, which may concern slots that stay.
     if (get_table(key) != Table::kRetry) keys.emplace_back(key);
     return keys.size() < kPurgeBatchKeyCount;
   };

@@ -30,7 +30,7 @@ enum class Table : char {
   kRemovedNarrowEntry = 'm',  // As kRemovedEntry, in the directory's home slot
   kNarrowEntry = 'n',         // directory id, name hash, name -> Entry
   kOrphan = 'o',              // timestamp of the last unlink, inode id -> empty
-  kRetry = 'r',               // session id, lane -> RetryRecord
+  kRetry = 'r',               // session id, channel -> RetryRecord
   kIntent = 't',              // slot, transaction id, step index -> Intent
   kWideEntry = 'w',           // directory id, name hash, name -> Entry
   kTruncated = 'x',  // inode id -> empty while its chunks need work, or a removed inode's StripeState

@@ -12,10 +12,10 @@ namespace shoal {
 namespace {
 
 std::string make_retry_key(const pb::RetryId& retry_id) {
-  return make_key(Table::kRetry, retry_id.session_id(), retry_id.lane());
+  return make_key(Table::kRetry, retry_id.session_id(), retry_id.channel());
 }
 
-// Returns 0 if the lane has no record, and may do so if its record precedes `sequence`. Parses only the
+// Returns 0 if the channel has no record, and may do so if its record precedes `sequence`. Parses only the
 // varints that precede the outcome, which only a repeated request needs.
 std::uint64_t find_last_sequence(SetState& state, const std::string& key, std::uint64_t sequence) {
   const std::uint64_t* bound = state.retry_sequence_bounds.find(key);

@@ -1,4 +1,5 @@
-// Makes a repeated mutation take effect once. Each lane of a session has one record, of its latest request.
+// Makes a repeated mutation take effect once. Each channel of a session has one record, of its latest
+// request.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -12,7 +13,7 @@ namespace shoal {
 void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
               absl::FunctionRef<Status()> mutate);
 
-// True if run_once would not run `request`, because its lane has reached it.
+// True if run_once would not run `request`, because its channel has reached it.
 bool has_run(SetState& state, const pb::SetRequest& request);
 
 // Merges a record from another set. Its retention period starts again.

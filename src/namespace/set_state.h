@@ -62,7 +62,7 @@ class SetState {
   absl::btree_map<InodeId, pb::Widening> widening_directories;
 
   // By retry key: at least the sequence of that record, if it exists. It saves reads and changes no result. A
-  // set of a large cluster sees each lane too rarely for its record to stay in the store's write buffer.
+  // set of a large cluster sees each channel too rarely for its record to stay in the store's write buffer.
   GenerationCache<std::string, std::uint64_t> retry_sequence_bounds{kRetrySequenceCacheSize};
 
   // Hints for the leader. They are not saved, and replicas may differ in them.

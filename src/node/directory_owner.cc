@@ -35,7 +35,7 @@ pb::DirectoryOwner infer_owner(const pb::raft::Metadata& metadata, const pb::Loc
   }
   const pb::SetRecord& set = state.assignment().set();
   for (const auto* members :
-       {&set.members(), &set.departing_members(), &metadata.founding_membership().voters()}) {
+       {&set.members(), &set.departing_members(), &metadata.initial_membership().voters()}) {
     const auto member = std::ranges::find(*members, metadata.member_id(), &pb::RaftMember::id);
     if (member == members->end()) continue;
     owner.set_name(member->name());

@@ -5,7 +5,7 @@
 namespace shoal::raft {
 namespace {
 
-// These keep the founding membership and the marks within the engine's metadata record.
+// These keep the initial membership and the marks within the engine's metadata record.
 constexpr std::size_t kMaxMemberCount = 7;
 constexpr std::size_t kMaxNameAndAddressLength = 512;
 
@@ -36,10 +36,9 @@ Status validate_members(const std::vector<pb::RaftMember>& members) {
   return {};
 }
 
-void MembershipLog::reset(const wire::Membership& founding_membership) {
+void MembershipLog::reset(const wire::Membership& initial_membership) {
   const std::string& record = engine_.get_applied_position().record;
-  memberships_.assign(1,
-                      record.empty() ? founding_membership : *decode_body<wire::Membership>(Bytes(record)));
+  memberships_.assign(1, record.empty() ? initial_membership : *decode_body<wire::Membership>(Bytes(record)));
 }
 
 Task<Status> MembershipLog::scan_log() {

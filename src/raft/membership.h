@@ -41,7 +41,7 @@ inline VoterSwap get_voter_swap(const wire::Membership& membership) {
 
 // Voters first.
 std::vector<pb::RaftMember> list_members(const wire::Membership& membership);
-// Checks a list of founders or desired members.
+// Checks a list of initial members or desired members.
 Status validate_members(const std::vector<pb::RaftMember>& members);
 
 // The applied membership, followed by those of the entries that are not applied yet.
@@ -49,8 +49,8 @@ class MembershipLog {
  public:
   explicit MembershipLog(StorageEngine& engine) : engine_(engine) {}
 
-  // Starts again from the engine's applied record, or from `founding_membership` if it has none.
-  void reset(const wire::Membership& founding_membership);
+  // Starts again from the engine's applied record, or from `initial_membership` if it has none.
+  void reset(const wire::Membership& initial_membership);
   // Records the membership entries that the log holds after the applied index. Call it once, at startup.
   Task<Status> scan_log();
 

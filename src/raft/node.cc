@@ -52,7 +52,7 @@ void Node::start() {
   }
   const bool is_new_disk = metadata.get().boot_count() == 0;
   rejoin.start();
-  memberships.reset(metadata.get().founding_membership());
+  memberships.reset(metadata.get().initial_membership());
   state_machine.load_state();
   election.start(is_new_disk);
   transport.set_handler(Service::kRaft, [this](const Peer& peer, Message message, Responder responder) {

@@ -10,7 +10,7 @@ constexpr std::uint64_t kMinBulkBytes = 64 * kKiB;
 // The narrow window applies to the next few bulk entries after each urgent small entry.
 constexpr std::uint64_t kNarrowBulkWindowBytes = 2 * kMiB;
 constexpr std::uint64_t kWideBulkWindowBytes = 16 * kMiB;
-constexpr int kNarrowAdmissionCount = 8;
+constexpr int kNarrowWindowEntryCount = 8;
 
 }  // namespace
 
@@ -36,7 +36,7 @@ void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promis
     return;
   }
   pending_bytes_ += byte_count;
-  admit_proposal({std::move(promise), byte_count, std::move(entry), urgency});
+  append_or_queue_proposal({std::move(promise), byte_count, std::move(entry), urgency});
 }
 
 void Proposals::pause() {
@@ -47,20 +47,20 @@ void Proposals::pause() {
 
 void Proposals::resume() {
   is_paused_ = false;
-  admit_bulk_proposals();
-  for (Proposal& proposal : std::exchange(paused_, {})) admit_proposal(std::move(proposal));
+  append_bulk_proposals();
+  for (Proposal& proposal : std::exchange(paused_, {})) append_or_queue_proposal(std::move(proposal));
 }
 
-void Proposals::admit_proposal(Proposal proposal) {
+void Proposals::append_or_queue_proposal(Proposal proposal) {
   if (is_paused_) return paused_.push_back(std::move(proposal));
   const Urgency urgency = proposal.urgency;
   if (proposal.byte_count >= kMinBulkBytes) {
     queued_bulk_.push_back(std::move(proposal));
-    admit_bulk_proposals();
+    append_bulk_proposals();
     return;
   }
   append_proposal(std::move(proposal));
-  if (urgency == Urgency::kImmediate) narrow_admission_count_ = kNarrowAdmissionCount;
+  if (urgency == Urgency::kImmediate) narrow_window_entry_count_ = kNarrowWindowEntryCount;
   if (urgency != Urgency::kDeferred) {
     flush();
   } else if (!std::exchange(is_deferral_timer_running_, true)) {
@@ -88,11 +88,11 @@ void Proposals::append_proposal(Proposal proposal) {
   appended_.push_back(std::move(proposal));
 }
 
-void Proposals::admit_bulk_proposals() {
+void Proposals::append_bulk_proposals() {
   while (!is_paused_ && !queued_bulk_.empty() &&
          appended_bulk_bytes_ <
-             (narrow_admission_count_ > 0 ? kNarrowBulkWindowBytes : kWideBulkWindowBytes)) {
-    narrow_admission_count_ = std::max(narrow_admission_count_ - 1, 0);
+             (narrow_window_entry_count_ > 0 ? kNarrowBulkWindowBytes : kWideBulkWindowBytes)) {
+    narrow_window_entry_count_ = std::max(narrow_window_entry_count_ - 1, 0);
     appended_bulk_bytes_ += queued_bulk_.front().byte_count;
     append_proposal(std::move(queued_bulk_.front()));
     queued_bulk_.pop_front();
@@ -114,7 +114,7 @@ void Proposals::handle_applied_entry(LogIndex index, std::any result) {
   pending_bytes_ -= byte_count;
   if (byte_count < kMinBulkBytes) return;
   appended_bulk_bytes_ -= byte_count;
-  admit_bulk_proposals();
+  append_bulk_proposals();
 }
 
 void Proposals::fail_all() {

@@ -1,4 +1,4 @@
-// Admits the leader's proposals to the log and returns their results.
+// Appends the leader's proposals to the log and returns their results.
 //
 // Entries are released to the disk and to the followers once per loop iteration, which is the group commit.
 // Bulk entries wait for a window, so that only a few MiB are ever ahead of a small entry.
@@ -44,9 +44,9 @@ class Proposals {
   };
 
   LogIndex append_entry(std::shared_ptr<LogEntry> entry);
-  void admit_proposal(Proposal proposal);
+  void append_or_queue_proposal(Proposal proposal);
   void append_proposal(Proposal proposal);
-  void admit_bulk_proposals();
+  void append_bulk_proposals();
 
   Node& node_;
   LogIndex released_index_;
@@ -56,8 +56,8 @@ class Proposals {
   std::deque<Proposal> appended_;
   std::uint64_t pending_bytes_ = 0;  // Of all queues.
   std::uint64_t appended_bulk_bytes_ = 0;
-  // Admissions of bulk entries for which the narrow window still applies.
-  int narrow_admission_count_ = 0;
+  // The number of bulk entries for which the narrow window still applies.
+  int narrow_window_entry_count_ = 0;
   bool is_deferral_timer_running_ = false;
   Timer deferral_timer_;
   AppendScheduler append_scheduler_;

@@ -189,7 +189,7 @@ Task<Status> Rebuild::replace_state(CheckpointInstaller& installer, AppliedPosit
     node_.fail(status.error());
     co_return status;
   }
-  node_.memberships.reset(node_.metadata.get().founding_membership());
+  node_.memberships.reset(node_.metadata.get().initial_membership());
   node_.state_machine.load_state();
   node_.applier.resume();
   co_return Status();

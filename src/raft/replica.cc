@@ -1,6 +1,6 @@
 #include "raft/replica.h"
 
-#include "raft/founding.h"
+#include "raft/bootstrap.h"
 #include "raft/node.h"
 #include "raft/revival.h"
 #include "raft/status.h"
@@ -49,12 +49,12 @@ Task<std::uint64_t> Replica::get_member_id() {
 
 pb::ReplicaStatus Replica::get_status() const { return raft::collect_status(*node_); }
 
-Status Replica::found_group(std::uint64_t group_id, const std::vector<pb::RaftMember>& founders) {
-  return raft::found_group(*node_, group_id, founders);
+Status Replica::bootstrap_group(std::uint64_t group_id, const std::vector<pb::RaftMember>& initial_members) {
+  return raft::bootstrap_group(*node_, group_id, initial_members);
 }
 
-void Replica::found_group_by_addresses(std::vector<Address> addresses, const Address& own_address) {
-  node_->spawn(raft::found_group_by_addresses(*node_, std::move(addresses), own_address));
+void Replica::bootstrap_group_by_addresses(std::vector<Address> addresses, const Address& own_address) {
+  node_->spawn(raft::bootstrap_group_by_addresses(*node_, std::move(addresses), own_address));
 }
 
 void Replica::suggest_handover(std::uint64_t successor_id) {

@@ -43,16 +43,16 @@ class Replica final : public ReplicatedLog {
   Task<std::uint64_t> get_member_id();
   [[nodiscard]] pb::ReplicaStatus get_status() const;
 
-  // Founds group `group_id` (not 0). Calling it on one founder is enough; every call for a group must give
-  // the same founders. Has no effect on a member of that group. Fails with kInvalidArgument if this disk is
-  // not a founder or belongs to another group.
-  Status found_group(std::uint64_t group_id, const std::vector<pb::RaftMember>& founders);
-  // Founds a group, in the background, once all of `addresses` answer that they belong to no group. Call it
-  // at every start on every founder with the same list. Members are named by their addresses.
-  void found_group_by_addresses(std::vector<Address> addresses, const Address& own_address);
+  // Bootstraps group `group_id` (not 0). Calling it on one initial member is enough; every call for a group
+  // must give the same initial members. Has no effect on a member of that group. Fails with kInvalidArgument
+  // if this disk is not an initial member or belongs to another group.
+  Status bootstrap_group(std::uint64_t group_id, const std::vector<pb::RaftMember>& initial_members);
+  // Bootstraps a group, in the background, once all of `addresses` answer that they belong to no group. Call
+  // it at every start on every initial member with the same list. Members are named by their addresses.
+  void bootstrap_group_by_addresses(std::vector<Address> addresses, const Address& own_address);
 
   // Makes the group converge to `members`, one change at a time. Call it on any replicas, at any time: the
-  // leader logs and follows the greatest `version` that it has been given. Founding is version 0.
+  // leader logs and follows the greatest `version` that it has been given. Bootstrapping is version 0.
   void set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members);
 
   // Continues the group from this replica's log alone, with `members`: this replica and empty disks.

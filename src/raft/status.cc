@@ -53,7 +53,7 @@ pb::ReplicaStatus collect_status(const Node& node) {
   status.set_applied_index(node.applier.get_applied_index());
   status.set_is_rejoining(node.get_group_id() != 0 && node.rejoin.is_rejoining());
   status.set_is_rolled_back(node.metadata.get().is_rolled_back());
-  // A founder that no leader has reached is a voter, although its disk belongs to no group yet.
+  // An initial member that no leader has reached is a voter, although its disk belongs to no group yet.
   const bool needs_proof = node.get_group_id() != 0 || node.election.has_received_vote_request();
   status.set_is_unproven(needs_proof && node.rejoin.get_state() == wire::UNPROVEN);
   status.set_divergence(node.metadata.get().divergence());

@@ -72,11 +72,11 @@ Task<> AppendBatcher::process_batch(RequestBatch batch) {
   if (method == Method::kByClient) co_return co_await grant_epoch_to_client(first);
 
   RequestBatch selected;
-  absl::flat_hash_set<std::pair<std::uint64_t, std::uint32_t>> lanes;
+  absl::flat_hash_set<std::pair<std::uint64_t, std::uint32_t>> channels;
   std::uint64_t byte_count = 0;
   for (const std::shared_ptr<QueuedRequest>& item : batch) {
     const pb::SetRequest& request = item->request;
-    if (!lanes.emplace(request.retry_id().session_id(), request.retry_id().lane()).second) continue;
+    if (!channels.emplace(request.retry_id().session_id(), request.retry_id().channel()).second) continue;
     const auto offset = file_size ? std::optional(*file_size + byte_count) : std::nullopt;
     if (choose_method(request, item->payloads, offset) != method ||
         request.page_lease_id() != first.request.page_lease_id()) {
@@ -147,11 +147,11 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
   request.mutable_append()->set_length(content.size());
   // A pending append has failed, has exceeded its grace period, or began under an earlier leader.
   request.mutable_append()->set_cancelled_epoch(get_pending_epoch(inode_id));
-  const std::uint32_t lane = context_.retry_lanes.acquire_lane(request, context_.state.get_clock());
+  const std::uint32_t channel = context_.retry_ids.acquire_channel(request, context_.state.get_clock());
   pb::SetResponse response;
   co_await proposer_.propose(request, {}, response);
   const pb::Outcome& outcome = response.outcome();
-  context_.retry_lanes.release_lane(lane, get_error_code(outcome));
+  context_.retry_ids.release_channel(channel, get_error_code(outcome));
   if (get_error_code(outcome) != ErrorCode::kNeedsTransaction) co_return get_error_code(outcome);
 
   const pb::StripeState& stripes = outcome.attributes().stripes();

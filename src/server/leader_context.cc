@@ -60,9 +60,9 @@ Task<Status> LeaderContext::propose_for_slot(Slot slot, pb::SetCommand command, 
 
 Task<SetReply> LeaderContext::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
   router.observe_clock(state.get_clock());
-  const std::uint32_t lane = retry_lanes.acquire_lane(request, router.get_clock());
+  const std::uint32_t channel = retry_ids.acquire_channel(request, router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
-  retry_lanes.release_lane(lane, reply.get_code());
+  retry_ids.release_channel(channel, reply.get_code());
   co_return reply;
 }
 

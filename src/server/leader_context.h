@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "raft/replicated_log.h"
-#include "routing/retry_lanes.h"
+#include "routing/retry_id_allocator.h"
 #include "routing/router.h"
 #include "runtime/async.h"
 #include "server/request_deadlines.h"
@@ -41,7 +41,7 @@ struct LeaderContext {
   Router router;
   Notifier command_applied;
   RequestDeadlines deadlines{loop};
-  RetryLanes retry_lanes{loop.generate_random()};
+  RetryIdAllocator retry_ids{loop.generate_random()};
 };
 
 }  // namespace shoal

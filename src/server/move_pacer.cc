@@ -27,7 +27,7 @@ void MovePacer::set_rate_limit(std::uint64_t max_bytes_per_second) {
     sleep_interrupted_.notify_all();
 }
 
-bool MovePacer::try_admit_write(std::uint64_t byte_count) {
+bool MovePacer::try_reserve_bytes(std::uint64_t byte_count) {
   if (byte_count >= kMinBulkContentSize && written_bytes_ >= kMaxWrittenBytes &&
       loop_.now() < write_limit_expiry_)
     return false;
@@ -53,11 +53,11 @@ std::uint64_t MovePacer::get_batch_bytes(bool is_scanning) const {
 
 void MovePacer::finish_batch(bool is_scanning) {
   previous_written_bytes_ = std::exchange(written_bytes_, 0);
-  admit_all_writes();
+  remove_write_limit();
   if (!is_scanning || max_bytes_per_second_ == 0) write_limit_expiry_ = loop_.now() + kWriteLimitTimeout;
 }
 
-void MovePacer::admit_all_writes() {
+void MovePacer::remove_write_limit() {
   write_limit_expiry_ = loop_.now();
   period_ended_.notify_all();
 }

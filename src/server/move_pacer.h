@@ -21,7 +21,7 @@ class MovePacer {
   void count_request() { ++request_count_; }
 
   // For a write to the moving slots. If it returns false, await wait_for_period and repeat.
-  bool try_admit_write(std::uint64_t byte_count);
+  bool try_reserve_bytes(std::uint64_t byte_count);
   Task<> wait_for_period();
 
   // Starts the work that the next call of throttle refers to.
@@ -29,7 +29,7 @@ class MovePacer {
   [[nodiscard]] std::uint64_t get_batch_bytes(bool is_scanning) const;
   // Ends a period. Writes are limited in the next one, unless the rate limit is what delays the move.
   void finish_batch(bool is_scanning);
-  void admit_all_writes();
+  void remove_write_limit();
   // Sleeps after a batch of `byte_count` bytes, to keep to the share of time and the rate limit.
   Task<> throttle(std::uint64_t byte_count);
 

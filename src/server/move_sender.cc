@@ -67,11 +67,11 @@ Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request)
   co_return status;
 }
 
-bool MoveSender::try_admit_request(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
+bool MoveSender::try_reserve_write_budget(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
   if (!request.has_slot()) return true;
   pacer_.count_request();
   return payloads.empty() || !context_.moves.is_copying(request.slot()) ||
-         pacer_.try_admit_write(payloads.front().size());
+         pacer_.try_reserve_bytes(payloads.front().size());
 }
 
 Task<> MoveSender::run_outgoing_moves() {
@@ -147,7 +147,7 @@ Task<Status> MoveSender::hand_off(SlotSet slots) {
   if (co_await leases_.drain(std::move(slots))) co_return {};
   const Status status = co_await advance(pb::MOVE_PHASE_HANDED_OFF);
   leases_.resume_grants();
-  pacer_.admit_all_writes();
+  pacer_.remove_write_limit();
   co_return status;
 }
 

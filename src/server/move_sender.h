@@ -16,9 +16,9 @@ class MoveSender {
 
   // Starts the move if it is new, and waits briefly for its transfer.
   Task<Result<pb::MoveStatus>> run_move(const pb::SetRequest& request);
-  // Call for every request. If it returns false, await wait_for_admission and repeat.
-  bool try_admit_request(const pb::SetRequest& request, const std::vector<Bytes>& payloads);
-  Task<> wait_for_admission() { return pacer_.wait_for_period(); }
+  // Call for every request. If it returns false, await wait_for_write_budget and repeat.
+  bool try_reserve_write_budget(const pb::SetRequest& request, const std::vector<Bytes>& payloads);
+  Task<> wait_for_write_budget() { return pacer_.wait_for_period(); }
 
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return exported_bytes_; }
 

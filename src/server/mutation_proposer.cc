@@ -126,7 +126,7 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command, RecordQu
                                                pb::Outcome& layout_refusal) {
   command.clear_attachments();
   const pb::SetRequest& request = command.request();
-  SHOAL_CO_TRY(co_await gate_.admit(request, false, &lock_ticket));
+  SHOAL_CO_TRY(co_await gate_.wait_until_runnable(request, false, &lock_ticket));
   SHOAL_CO_TRY(check_directory_layouts(context_.state, request, layout_refusal));
   SHOAL_CO_TRY(check_inode_placement(context_, request));
   if (has_truncation_backlog(context_.state, request.set_attributes())) co_return ErrorCode::kUnavailable;

@@ -85,8 +85,8 @@ Task<Status> ReplacementBatcher::replace_entry(QueuedRequest& item, InodeId drop
 
 Task<Status> ReplacementBatcher::prepare_link_drop(QueuedRequest& item, pb::LinkDrop& drop) {
   pb::Transaction& transaction = *drop.mutable_transaction();
-  transaction.set_session_id(context_.retry_lanes.get_session_id());
-  transaction.set_sequence(context_.retry_lanes.allocate_sequence());
+  transaction.set_session_id(context_.retry_ids.get_session_id());
+  transaction.set_sequence(context_.retry_ids.allocate_sequence());
   transaction.set_decision_slot(item.request.slot());
   transaction.set_started_at(
       std::max(context_.state.get_clock(), context_.state.get_counters().retry_floor()));

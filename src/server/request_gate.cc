@@ -71,7 +71,8 @@ bool RequestGate::may_bypass(const pb::SetRequest& request, const Blocker& block
              nullptr;
 }
 
-Task<Status> RequestGate::admit(const pb::SetRequest& request, bool is_read, RecordQueues::Ticket* ticket) {
+Task<Status> RequestGate::wait_until_runnable(const pb::SetRequest& request, bool is_read,
+                                              RecordQueues::Ticket* ticket) {
   RecordQueues::Ticket own_ticket(queues_);
   if (ticket == nullptr) ticket = &own_ticket;
   std::optional<MonotonicTime> start_time;

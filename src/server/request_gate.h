@@ -23,7 +23,8 @@ class RequestGate {
   // request's transaction must give way to an older one, and with kUnavailable after a wait of a few seconds,
   // so that abandoned requests do not accumulate. A proposer keeps `ticket` until the request has been
   // applied.
-  Task<Status> admit(const pb::SetRequest& request, bool is_read, RecordQueues::Ticket* ticket = nullptr);
+  Task<Status> wait_until_runnable(const pb::SetRequest& request, bool is_read,
+                                   RecordQueues::Ticket* ticket = nullptr);
   RecordQueues::Ticket make_ticket() { return RecordQueues::Ticket(queues_); }
 
   // Proposes a Resolve request. A waiting Prepare follows it into the log, and so shares its sync.

@@ -47,7 +47,7 @@ void SetLeader::handle_applied_command() {
 
 Task<> SetLeader::handle_request(ConnectionId connection_id, pb::SetRequest& request,
                                  std::vector<Bytes> payloads, SetReply& reply) {
-  if (!move_sender_.try_admit_request(request, payloads))
+  if (!move_sender_.try_reserve_write_budget(request, payloads))
     return handle_delayed_request(connection_id, request, std::move(payloads), reply);
   return dispatch_request(connection_id, request, std::move(payloads), reply);
 }
@@ -96,7 +96,8 @@ Task<> SetLeader::dispatch_request(ConnectionId connection_id, pb::SetRequest& r
 
 Task<> SetLeader::handle_delayed_request(ConnectionId connection_id, pb::SetRequest& request,
                                          std::vector<Bytes> payloads, SetReply& reply) {
-  while (!move_sender_.try_admit_request(request, payloads)) co_await move_sender_.wait_for_admission();
+  while (!move_sender_.try_reserve_write_budget(request, payloads))
+    co_await move_sender_.wait_for_write_budget();
   co_await dispatch_request(connection_id, request, std::move(payloads), reply);
 }
 
@@ -152,9 +153,9 @@ Task<> SetLeader::handle_chunk_change(pb::SetRequest& request, std::vector<Bytes
   if (is_bulk) reply.response.set_is_contended(mutation_mix_.record_chunk_write(context_.loop.now()));
 }
 
-Task<Status> SetLeader::admit_read(const pb::SetRequest& request) {
+Task<Status> SetLeader::wait_until_readable(const pb::SetRequest& request) {
   while (true) {
-    SHOAL_CO_TRY(co_await gate_.admit(request, true));
+    SHOAL_CO_TRY(co_await gate_.wait_until_runnable(request, true));
     const auto leased_keys = find_lease_conflicts(context_.state, request);
     if (leased_keys.empty()) co_return {};
     SHOAL_CO_TRY(co_await leases_.remove_marks({leased_keys.begin(), leased_keys.end()}));
@@ -177,7 +178,7 @@ Task<Status> SetLeader::handle_read(ConnectionId connection_id, const pb::SetReq
     const bool may_try_lock = co_await lock_queues_.wait_for_turn(query);
     reply.response.set_may_try_lock(may_try_lock);
   }
-  SHOAL_CO_TRY(co_await admit_read(request));
+  SHOAL_CO_TRY(co_await wait_until_readable(request));
   if (request.has_renew_write_lease())
     co_return leases_.renew_write_lease(request.renew_write_lease(), connection_id);
   if (request.has_renew_page_lease())
@@ -243,7 +244,7 @@ Task<Status> SetLeader::raise_clock(Timestamp timestamp) {
 }
 
 Task<Status> SetLeader::handle_resolve(pb::SetRequest& request) {
-  SHOAL_CO_TRY(co_await gate_.admit(request, true));
+  SHOAL_CO_TRY(co_await gate_.wait_until_runnable(request, true));
   // The state is current and holds only committed entries, so a missing intent is durably resolved.
   auto& resolutions = *request.mutable_resolve()->mutable_resolutions();
   const auto resolved = std::ranges::remove_if(resolutions, [this](const pb::Resolution& resolution) {
@@ -265,12 +266,12 @@ Task<> SetLeader::handle_pin(pb::SetRequest& request, SetReply& reply) {
   garbage_collector_.renew_pin(request.pin_listing());
   const bool is_renewal = context_.state.pins.find_covering(ListingPins::get_pin_id(request.pin_listing()),
                                                             SlotSet(request.slots())) != nullptr;
-  return is_renewal ? reply_with_status(gate_.admit(request, true), reply)
+  return is_renewal ? reply_with_status(gate_.wait_until_runnable(request, true), reply)
                     : proposer_.propose(request, {}, reply.response);
 }
 
 Task<Status> SetLeader::handle_pull_entries(const pb::SetRequest& request, SetReply& reply) {
-  SHOAL_CO_TRY(co_await gate_.admit(request, false));
+  SHOAL_CO_TRY(co_await gate_.wait_until_runnable(request, false));
   co_return co_await widener_.pull_entries(request, reply.response);
 }
 

@@ -32,7 +32,7 @@ class SetLeader {
   Task<> handle_request(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
                         SetReply& reply);
   // Waits until no transaction and no lease blocks the read `request`.
-  Task<Status> admit_read(const pb::SetRequest& request);
+  Task<Status> wait_until_readable(const pb::SetRequest& request);
   void handle_applied_command();
   Task<bool> drain_leases() { return leases_.drain(kAllSlots); }
   void resume_lease_grants() { leases_.resume_grants(); }

@@ -195,7 +195,7 @@ class ReplicaSetService final : public SetService {
     if (request->has_renew_handles()) co_await defer_handle_renewal(transport_, *leader_, peer, *request);
     if (may_have_large_reply(*request)) {
       // A read must not hold budget while it waits for a lease or a transaction.
-      status = co_await leader_->admit_read(*request);
+      status = co_await leader_->wait_until_readable(*request);
       if (status) status = co_await admit_reply(peer, *request);
       if (!status) co_return send_refusal(context, *request, status);
     }

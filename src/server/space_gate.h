@@ -1,4 +1,4 @@
-// Admits a mutation that takes space only if it fits on every member. One that will fit once unlinked files
+// Accepts a mutation that takes space only if it fits on every member. One that will fit once unlinked files
 // are removed, or garbage is freed, waits for that.
 #pragma once
 

@@ -39,7 +39,7 @@ ReplicaOptions StorageNode::make_replica_options() {
   return options;
 }
 
-void StorageNode::follow_set(const pb::SetRecord& set, bool may_found) {
+void StorageNode::follow_set(const pb::SetRecord& set, bool may_bootstrap) {
   const std::vector<pb::RaftMember> members(set.members().begin(), set.members().end());
   const pb::ReplicaStatus status = replica_.get_status();
   if (status.group_id() == set.id()) {
@@ -48,10 +48,10 @@ void StorageNode::follow_set(const pb::SetRecord& set, bool may_found) {
                             {revival.revoked_members().begin(), revival.revoked_members().end()});
     }
     replica_.set_desired_members(set.membership_version(), members);
-  } else if (may_found && set.membership_version() == 0 && !set.is_initialized()) {
-    if (const Status founded = replica_.found_group(set.id(), members); !founded) {
-      transport_.get_loop().get_logger().error("cannot found set {}: {}", set.id(),
-                                               founded.error().to_string());
+  } else if (may_bootstrap && set.membership_version() == 0 && !set.is_initialized()) {
+    if (const Status bootstrapped = replica_.bootstrap_group(set.id(), members); !bootstrapped) {
+      transport_.get_loop().get_logger().error("cannot bootstrap set {}: {}", set.id(),
+                                               bootstrapped.error().to_string());
     }
   }
 }

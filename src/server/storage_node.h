@@ -27,8 +27,9 @@ class StorageNode {
   StorageNode(Transport& transport, std::unique_ptr<StorageEngine> engine, VolumeLayout& layout,
               const StorageServerOptions& options, StorageNodeCallbacks callbacks);
 
-  // Passes the desired members and the marks to the replica. With `may_found`, a founder founds its set.
-  void follow_set(const pb::SetRecord& set, bool may_found);
+  // Passes the desired members and the marks to the replica. With `may_bootstrap`, an initial member
+  // bootstraps its set.
+  void follow_set(const pb::SetRecord& set, bool may_bootstrap);
   void add_high_water_mark(const pb::HighWaterMark& mark) { replica_.add_high_water_mark(mark); }
   void suggest_handover(std::uint64_t successor_id) { replica_.suggest_handover(successor_id); }
   void set_reference_time(std::uint64_t wall_time_ns) { replica_.set_reference_time(wall_time_ns); }

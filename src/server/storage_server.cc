@@ -38,8 +38,8 @@ class RunningStorageServer final : public StorageServer {
                                        [this] { start_erasing(); }});
     const pb::Assignment& assignment = state_.assignment();
     if (assignment.has_set() && assignment.member_id() == node_->get_member_id()) {
-      // The disk may be an old copy, from before its set was founded.
-      node_->follow_set(assignment.set(), /*may_found=*/false);
+      // The disk may be an old copy, from before its set was bootstrapped.
+      node_->follow_set(assignment.set(), /*may_bootstrap=*/false);
     }
     return {};
   }
@@ -88,7 +88,7 @@ class RunningStorageServer final : public StorageServer {
 
   void follow_assignment(const pb::Assignment& assignment) {
     *state_.mutable_assignment() = assignment;
-    if (assignment.has_set()) node_->follow_set(assignment.set(), /*may_found=*/true);
+    if (assignment.has_set()) node_->follow_set(assignment.set(), /*may_bootstrap=*/true);
     if (assignment.is_revoked()) node_->revoke();
     if (assignment.must_erase()) start_erasing();
   }

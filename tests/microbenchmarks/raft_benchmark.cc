@@ -54,7 +54,7 @@ class Server final : public StateMachine {
   [[nodiscard]] bool is_leading() const { return is_leading_; }
 
   void start(const std::vector<Address>& addresses) {
-    replica_.found_group_by_addresses(addresses, address_);
+    replica_.bootstrap_group_by_addresses(addresses, address_);
     thread_ = std::jthread([this] { loop_.run(); });
   }
 

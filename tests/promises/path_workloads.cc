@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "promises/lane.h"
+#include "promises/workload_runner.h"
 #include "promises/workloads.h"
 
 namespace shoal::promises {

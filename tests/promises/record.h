@@ -68,7 +68,7 @@ struct Call {
   Duration end_time{};
   std::string client;
   std::string operation;
-  std::string object;  // RECORDER/WORKLOAD/LANE/GENERATION
+  std::string object;  // RECORDER/WORKLOAD/RUNNER/GENERATION
   std::string path;
   Version version = 0;
   int error_number = 0;

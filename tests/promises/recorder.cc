@@ -7,19 +7,19 @@
 #include <deque>
 #include <future>
 
-#include "promises/lane.h"
+#include "promises/workload_runner.h"
 
 namespace shoal::promises {
 namespace {
 
-constexpr std::size_t kWideningLaneCount = 6;
+constexpr std::size_t kWideningRunnerCount = 6;
 constexpr std::size_t kStripedSize = 3 * kMiB + 12345;
 constexpr Duration kPendingCallReportAge = 30s;
 
-// Lists the lanes of one recorder.
-class LanePlan {
+// Lists the runners of one recorder.
+class RunnerPlan {
  public:
-  LanePlan(std::string recorder_name, const LoadOptions& load, const ClientList& clients)
+  RunnerPlan(std::string recorder_name, const LoadOptions& load, const ClientList& clients)
       : recorder_name_(std::move(recorder_name)), load_(load) {
     if (load.uses_mappings) {
       add_mapping_workloads();
@@ -29,176 +29,179 @@ class LanePlan {
     add_widening_workloads();
     add_file_workloads();
     add_shared_file_workloads();
-    // A single caller that waits for a lock could not unlock it for another lane.
+    // A single caller that waits for a lock could not unlock it for another runner.
     if (!load.has_single_caller) add_lock_workloads();
     add_contended_workloads(clients);
     add_descriptor_workloads();
     if (geteuid() == 0) add_access_workloads();
   }
 
-  std::vector<LaneOptions> take_lanes() { return std::move(lanes_); }
+  std::vector<RunnerOptions> take_runners() { return std::move(runners_); }
 
  private:
   using Factory = std::function<ObjectPointer(const std::string& directory)>;
 
-  LaneOptions& add_lane(std::string_view workload, const Factory& make_object, unsigned interval_scale = 1) {
+  RunnerOptions& add_runner(std::string_view workload, const Factory& make_object,
+                            unsigned interval_scale = 1) {
     interval_scale *= load_.interval_scale;
-    return lanes_.emplace_back(LaneOptions{
-        .directory = fmt::format("{}/{}/{}", recorder_name_, workload, lanes_.size()),
+    return runners_.emplace_back(RunnerOptions{
+        .directory = fmt::format("{}/{}/{}", recorder_name_, workload, runners_.size()),
         .make_object = [=](const std::string& directory, std::size_t) { return make_object(directory); },
         .update_interval = 10ms * interval_scale,
         .observation_interval = 20ms * interval_scale});
   }
 
-  // One lane updates through random clients, and one through a fixed client.
-  void add_lane_pair(std::string_view workload, const Factory& make_object, unsigned interval_scale = 1) {
-    add_lane(workload, make_object, interval_scale);
-    add_lane(workload, make_object, interval_scale).updater_index = next_updater_index_++;
+  // One runner updates through random clients, and one through a fixed client.
+  void add_runner_pair(std::string_view workload, const Factory& make_object, unsigned interval_scale = 1) {
+    add_runner(workload, make_object, interval_scale);
+    add_runner(workload, make_object, interval_scale).updater_index = next_updater_index_++;
   }
 
-  // Clients may cache an object longer if it changes rarely, so a third lane pauses for seconds.
-  void add_cached_lanes(std::string_view workload, const Factory& make_object) {
-    add_lane_pair(workload, make_object);
-    LaneOptions& lane = add_lane(workload, make_object);
-    lane.updater_index = next_slow_updater_index_++;
-    lane.update_interval = 4s;
+  // Clients may cache an object longer if it changes rarely, so a third runner pauses for seconds.
+  void add_cached_runners(std::string_view workload, const Factory& make_object) {
+    add_runner_pair(workload, make_object);
+    RunnerOptions& runner = add_runner(workload, make_object);
+    runner.updater_index = next_slow_updater_index_++;
+    runner.update_interval = 4s;
   }
 
   // A client may buffer the writes to a file only while others leave it alone, so observations are rare.
-  void add_buffered_lanes(std::string_view workload, const Factory& make_object) {
+  void add_buffered_runners(std::string_view workload, const Factory& make_object) {
     for (const Duration observation_interval : {1s, 3s, 3s, 6s}) {
-      LaneOptions& lane = add_lane(workload, make_object);
-      lane.updater_index = next_updater_index_++;
-      lane.observation_interval = observation_interval;
+      RunnerOptions& runner = add_runner(workload, make_object);
+      runner.updater_index = next_updater_index_++;
+      runner.observation_interval = observation_interval;
     }
   }
 
   void add_name_workloads() {
     const std::string large = get_large_directory(recorder_name_);
-    add_cached_lanes("hot-name",
-                     [](auto directory) { return make_hot_name_object(directory, HotNameType::kFile); });
-    add_cached_lanes("hot-directory",
-                     [](auto directory) { return make_hot_name_object(directory, HotNameType::kDirectory); });
-    add_lane("hot-type",
-             [](auto directory) { return make_hot_name_object(directory, HotNameType::kAlternating); });
-    add_lane("hard-link", [](auto directory) { return make_hard_link_object(directory, directory); }, 2);
-    add_lane("hard-link-large", [=](auto directory) { return make_hard_link_object(directory, large); }, 2);
-    add_lane("symbolic-link", make_symbolic_link_object);
-    add_cached_lanes("rename-small",
-                     [](auto directory) { return make_rename_object(directory, {directory}, false, 1000); });
-    add_lane_pair(
+    add_cached_runners("hot-name",
+                       [](auto directory) { return make_hot_name_object(directory, HotNameType::kFile); });
+    add_cached_runners("hot-directory", [](auto directory) {
+      return make_hot_name_object(directory, HotNameType::kDirectory);
+    });
+    add_runner("hot-type",
+               [](auto directory) { return make_hot_name_object(directory, HotNameType::kAlternating); });
+    add_runner("hard-link", [](auto directory) { return make_hard_link_object(directory, directory); }, 2);
+    add_runner("hard-link-large", [=](auto directory) { return make_hard_link_object(directory, large); }, 2);
+    add_runner("symbolic-link", make_symbolic_link_object);
+    add_cached_runners("rename-small", [](auto directory) {
+      return make_rename_object(directory, {directory}, false, 1000);
+    });
+    add_runner_pair(
         "rename-large", [=](auto directory) { return make_rename_object(directory, {large}, false, 1000); },
         2);
-    add_lane(
+    add_runner(
         "rename-across",
         [=](auto directory) { return make_rename_object(directory, {directory, large}, false, 1000); }, 2);
-    add_lane(
+    add_runner(
         "rename-directory",
         [=](auto directory) { return make_rename_object(directory, {directory, large}, true, 1000); }, 2);
-    add_cached_lanes("rename-subdirectory",
-                     [](auto directory) { return make_rename_object(directory, {directory}, true, 1000); });
-    add_lane("publish-small", [](auto directory) { return make_publish_object(directory, directory, 20); });
-    // A listing of a wide directory orders only the changes of one client, so these lanes have a fixed one.
-    add_lane("publish-large", [=](auto directory) {
+    add_cached_runners("rename-subdirectory",
+                       [](auto directory) { return make_rename_object(directory, {directory}, true, 1000); });
+    add_runner("publish-small", [](auto directory) { return make_publish_object(directory, directory, 20); });
+    // A listing of a wide directory orders only the changes of one client, so these runners have a fixed one.
+    add_runner("publish-large", [=](auto directory) {
       return make_publish_object(directory, large, 1000);
     }).updater_index = next_updater_index_++;
   }
 
-  // The lanes share one directory for each generation, and together fill it to twice the threshold.
+  // The runners share one directory for each generation, and together fill it to twice the threshold.
   void add_widening_workloads() {
     const auto get_parent = [name = recorder_name_](std::size_t generation) {
       return fmt::format("{}/widening-{}", name, generation);
     };
-    const Version file_count = 2 * load_.widening_threshold / kWideningLaneCount + 1;
-    for (std::size_t index = 0; index <= kWideningLaneCount; ++index) {
-      const bool is_rename = index == kWideningLaneCount;
-      LaneOptions& lane = add_lane(is_rename ? "rename-widening" : "publish-widening", {});
-      lane.make_object = [=](const std::string& directory, std::size_t generation) {
+    const Version file_count = 2 * load_.widening_threshold / kWideningRunnerCount + 1;
+    for (std::size_t index = 0; index <= kWideningRunnerCount; ++index) {
+      const bool is_rename = index == kWideningRunnerCount;
+      RunnerOptions& runner = add_runner(is_rename ? "rename-widening" : "publish-widening", {});
+      runner.make_object = [=](const std::string& directory, std::size_t generation) {
         return is_rename ? make_rename_object(directory, {get_parent(generation)}, false, 2 * file_count)
                          : make_publish_object(directory, get_parent(generation), file_count);
       };
-      lane.get_shared_directory = get_parent;
-      lane.updater_index = next_updater_index_++;
-      lane.update_interval /= 5;
-      lane.has_idle_periods = false;
+      runner.get_shared_directory = get_parent;
+      runner.updater_index = next_updater_index_++;
+      runner.update_interval /= 5;
+      runner.has_idle_periods = false;
     }
   }
 
   void add_file_workloads() {
-    add_cached_lanes("replace", [](auto directory) { return make_replace_object(directory, 5000); });
-    add_cached_lanes("overwrite", [](auto directory) { return make_overwrite_object(directory, 3000); });
-    add_cached_lanes("append", [](auto directory) { return make_append_object(directory); });
-    add_buffered_lanes("overwrite-buffered",
-                       [](auto directory) { return make_overwrite_object(directory, 3000, 40); });
-    add_buffered_lanes("append-buffered", [](auto directory) { return make_append_object(directory, 40); });
-    add_cached_lanes("truncate", [](auto directory) { return make_truncate_object(directory, 1); });
-    add_cached_lanes("permissions", make_permissions_object);
+    add_cached_runners("replace", [](auto directory) { return make_replace_object(directory, 5000); });
+    add_cached_runners("overwrite", [](auto directory) { return make_overwrite_object(directory, 3000); });
+    add_cached_runners("append", [](auto directory) { return make_append_object(directory); });
+    add_buffered_runners("overwrite-buffered",
+                         [](auto directory) { return make_overwrite_object(directory, 3000, 40); });
+    add_buffered_runners("append-buffered", [](auto directory) { return make_append_object(directory, 40); });
+    add_cached_runners("truncate", [](auto directory) { return make_truncate_object(directory, 1); });
+    add_cached_runners("permissions", make_permissions_object);
     // Client 0 is a library client, if there is one.
-    add_lane("replace-atomic", [](auto directory) {
+    add_runner("replace-atomic", [](auto directory) {
       return make_atomic_replace_object(directory, 5000);
     }).updater_index = 0;
-    add_lane_pair("file-time", make_file_time_object, 4);
-    add_lane("rewrite", make_rewrite_object);
-    add_lane("extended-attribute", make_extended_attribute_object);
-    add_lane("hole", [](auto directory) { return make_hole_object(directory, 20'000); });
-    add_lane("hole-striped", [](auto directory) { return make_hole_object(directory, kStripedSize); }, 40);
-    add_lane(
+    add_runner_pair("file-time", make_file_time_object, 4);
+    add_runner("rewrite", make_rewrite_object);
+    add_runner("extended-attribute", make_extended_attribute_object);
+    add_runner("hole", [](auto directory) { return make_hole_object(directory, 20'000); });
+    add_runner("hole-striped", [](auto directory) { return make_hole_object(directory, kStripedSize); }, 40);
+    add_runner(
         "replace-striped", [](auto directory) { return make_replace_object(directory, kStripedSize); }, 40);
-    add_lane(
+    add_runner(
         "overwrite-striped", [](auto directory) { return make_overwrite_object(directory, kStripedSize); },
         40);
-    add_lane("truncate-striped", [](auto directory) { return make_truncate_object(directory, 1000); }, 40);
+    add_runner("truncate-striped", [](auto directory) { return make_truncate_object(directory, 1000); }, 40);
   }
 
-  // The lanes share one file for each generation. Two pairs share a chunk, and the last region spans two.
+  // The runners share one file for each generation. Two pairs share a chunk, and the last region spans two.
   void add_shared_file_workloads() {
     const auto get_parent = [name = recorder_name_](std::size_t generation) {
       return fmt::format("{}/shared-file-{}", name, generation);
     };
     for (const std::uint64_t offset : {std::uint64_t{0}, 1 * kMiB, 1 * kMiB + kRegionSize, 2 * kMiB + 1,
                                        3 * kMiB - kRegionSize, 4 * kMiB - kRegionSize / 2}) {
-      LaneOptions& lane = add_lane("region-striped", {}, 4);
-      const std::size_t writes_per_sync = lanes_.size() % 2 == 0 ? 1 : 5;
-      lane.make_object = [=](const std::string& directory, std::size_t generation) {
+      RunnerOptions& runner = add_runner("region-striped", {}, 4);
+      const std::size_t writes_per_sync = runners_.size() % 2 == 0 ? 1 : 5;
+      runner.make_object = [=](const std::string& directory, std::size_t generation) {
         return make_region_object(directory, get_parent(generation) + "/file", offset, writes_per_sync);
       };
-      lane.get_shared_directory = get_parent;
-      lane.updater_index = next_updater_index_++;
+      runner.get_shared_directory = get_parent;
+      runner.updater_index = next_updater_index_++;
     }
   }
 
   void add_descriptor_workloads() {
-    add_lane_pair("cached-overwrite", make_cached_overwrite_object, 10);
-    add_lane_pair("cached-append", make_cached_append_object, 10);
-    add_lane_pair("cached-truncate", make_cached_truncate_object, 10);
-    add_cached_lanes("moved-directory", make_moved_directory_object);
+    add_runner_pair("cached-overwrite", make_cached_overwrite_object, 10);
+    add_runner_pair("cached-append", make_cached_append_object, 10);
+    add_runner_pair("cached-truncate", make_cached_truncate_object, 10);
+    add_cached_runners("moved-directory", make_moved_directory_object);
     // A single caller would make no other call between an open and its delayed read.
     if (load_.has_single_caller) return;
-    add_lane_pair("unlinked", [](auto directory) { return make_unlinked_object(directory, 5000); }, 4);
-    add_lane(
+    add_runner_pair("unlinked", [](auto directory) { return make_unlinked_object(directory, 5000); }, 4);
+    add_runner(
         "unlinked-striped", [](auto directory) { return make_unlinked_object(directory, kStripedSize); }, 40);
   }
 
   void add_access_workloads() {
     for (const bool changes_directory : {false, true}) {
       for (const bool uses_acl : {false, true}) {
-        add_cached_lanes(uses_acl ? "access-acl" : "access-mode", [=](auto directory) {
+        add_cached_runners(uses_acl ? "access-acl" : "access-mode", [=](auto directory) {
           return make_access_object(directory, {changes_directory, uses_acl});
         });
       }
     }
   }
 
-  // The lanes share one file for each generation. Each of two pages has several writers.
-  void add_mapped_word_lanes(const std::string& workload, const std::vector<AccessMethod>& write_methods) {
+  // The runners share one file for each generation. Each of two pages has several writers.
+  void add_mapped_word_runners(const std::string& workload, const std::vector<AccessMethod>& write_methods) {
     const auto get_parent = [name = recorder_name_, workload](std::size_t generation) {
       return fmt::format("{}/{}-{}", name, workload, generation);
     };
     for (const std::uint64_t page_offset : {std::uint64_t{0}, 1 * kMiB}) {
       for (std::size_t index = 0; index < write_methods.size(); ++index) {
         const AccessMethod method = write_methods[index];
-        LaneOptions& lane = add_lane(workload, {}, 4);
-        lane.make_object = [=](const std::string& directory, std::size_t generation) {
+        RunnerOptions& runner = add_runner(workload, {}, 4);
+        runner.make_object = [=](const std::string& directory, std::size_t generation) {
           return make_mapped_word_object(directory,
                                          {.path = get_parent(generation) + "/file",
                                           .open_flags = method == AccessMethod::kMapping ? O_RDWR : O_WRONLY,
@@ -206,69 +209,70 @@ class LanePlan {
                                           .writes_per_sync = 10,
                                           .access_method = method});
         };
-        lane.get_shared_directory = get_parent;
+        runner.get_shared_directory = get_parent;
       }
     }
   }
 
   void add_mapping_workloads() {
-    add_mapped_word_lanes("mapped-read", {AccessMethod::kSystemCall, AccessMethod::kSystemCall});
-    add_mapped_word_lanes("mapped-store",
-                          {AccessMethod::kMapping, AccessMethod::kSystemCall, AccessMethod::kMapping});
+    add_mapped_word_runners("mapped-read", {AccessMethod::kSystemCall, AccessMethod::kSystemCall});
+    add_mapped_word_runners("mapped-store",
+                            {AccessMethod::kMapping, AccessMethod::kSystemCall, AccessMethod::kMapping});
     for (const std::uint64_t offset : {std::uint64_t{0}, 1 * kMiB})
-      add_lane(
+      add_runner(
           "mapped-counter", [=](auto directory) { return make_mapped_counter_object(directory, offset); }, 4);
   }
 
   void add_lock_workloads() {
     for (const LockKind kind : {LockKind::kFile, LockKind::kRange}) {
-      add_lane_pair(
+      add_runner_pair(
           kind == LockKind::kFile ? "lock-file" : "lock-range",
           [=](auto directory) { return make_lock_object(directory, kind, 0); }, 2);
-      add_lane(
+      add_runner(
           "lock-striped", [=](auto directory) { return make_lock_object(directory, kind, 1 * kMiB); }, 2);
     }
   }
 
   void add_contended_workloads(const ClientList& clients) {
     const std::string large = get_large_directory(recorder_name_);
-    add_lane("exclusive-create",
-             [&clients](auto directory) { return make_exclusive_create_object(directory, clients, 1); });
-    add_lane(
+    add_runner("exclusive-create",
+               [&clients](auto directory) { return make_exclusive_create_object(directory, clients, 1); });
+    add_runner(
         "exclusive-threads",
         [&clients](auto directory) { return make_exclusive_create_object(directory, clients, 4); }, 4);
-    add_lane(
+    add_runner(
         "exclusive-rename",
         [&clients, large](auto directory) { return make_exclusive_rename_object(directory, clients, large); },
         4);
-    add_lane(
+    add_runner(
         "contended-removal",
         [&clients, large](auto directory) {
           return make_contended_removal_object(directory, clients, large);
         },
         4);
-    add_lane(
+    add_runner(
         "contended-replace",
         [&clients](auto directory) { return make_contended_replace_object(directory, clients); }, 2);
-    add_lane("contended-rmdir",
-             [&clients](auto directory) { return make_contended_rmdir_object(directory, clients); });
-    const auto add_append_lane = [&](std::string_view workload, AppendOptions options,
-                                     unsigned interval_scale) {
-      add_lane(
+    add_runner("contended-rmdir",
+               [&clients](auto directory) { return make_contended_rmdir_object(directory, clients); });
+    const auto add_append_runner = [&](std::string_view workload, AppendOptions options,
+                                       unsigned interval_scale) {
+      add_runner(
           workload,
           [&clients, options](auto directory) {
             return make_contended_append_object(directory, clients, options);
           },
           interval_scale);
     };
-    add_append_lane("contended-append", {}, 1);
-    add_append_lane("contended-create", {.round_count = 1}, 2);
-    add_append_lane("append-striped", {.item_size = 30'001, .round_count = 25, .max_appender_count = 4}, 40);
+    add_append_runner("contended-append", {}, 1);
+    add_append_runner("contended-create", {.round_count = 1}, 2);
+    add_append_runner("append-striped", {.item_size = 30'001, .round_count = 25, .max_appender_count = 4},
+                      40);
   }
 
   std::string recorder_name_;
   LoadOptions load_;
-  std::vector<LaneOptions> lanes_;
+  std::vector<RunnerOptions> runners_;
   std::size_t next_updater_index_ = 0;
   std::size_t next_slow_updater_index_ = 0;
 };
@@ -322,13 +326,13 @@ Status run_workloads(const RecorderOptions& options, RecordWriter& record, const
   if (!options.load.uses_mappings) fill_large_directory(options, clients[0]);
 
   std::stop_source stop_source;
-  std::deque<Lane> lanes;
+  std::deque<WorkloadRunner> runners;
   std::vector<std::string> recorder_names = options.remote_names;
   recorder_names.push_back(options.name);
   for (const std::string& name : recorder_names) {
-    for (LaneOptions& lane : LanePlan(name, options.load, clients).take_lanes()) {
-      lane.is_remote = name != options.name;
-      lanes.emplace_back(std::move(lane), clients, stop_source.get_token());
+    for (RunnerOptions& runner : RunnerPlan(name, options.load, clients).take_runners()) {
+      runner.is_remote = name != options.name;
+      runners.emplace_back(std::move(runner), clients, stop_source.get_token());
     }
   }
   std::ofstream(options.record_path.string() + ".ready") << '\n';
@@ -336,12 +340,12 @@ Status run_workloads(const RecorderOptions& options, RecordWriter& record, const
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);
   stop_source.request_stop();
-  for (Lane& lane : lanes) lane.join_threads();
+  for (WorkloadRunner& runner : runners) runner.join_threads();
 
   SHOAL_ASSIGN(const RecordingClient verifier, connect_client(options, "verifier", record));
   std::vector<std::jthread> threads;
-  threads.reserve(lanes.size());
-  for (Lane& lane : lanes) threads.emplace_back([&] { lane.verify_objects(verifier); });
+  threads.reserve(runners.size());
+  for (WorkloadRunner& runner : runners) threads.emplace_back([&] { runner.verify_objects(verifier); });
   return {};
 }
 

@@ -9,7 +9,7 @@
 
 #include "promises/checker.h"
 #include "promises/data_directory.h"
-#include "promises/lane.h"
+#include "promises/workload_runner.h"
 #include "support/temporary_directory.h"
 
 namespace shoal::promises {

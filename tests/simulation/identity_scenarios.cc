@@ -76,7 +76,7 @@ void run_renamed_server(Simulation& simulation) {
   Node& node = choose_member(test_bed);
   NodeList peers = cluster.list_members(1);
   std::erase(peers, &node);
-  Cluster::erase_disk(node);  // A founder's metadata has its name.
+  Cluster::erase_disk(node);  // An initial member's metadata has its name.
   cluster.start_node(node);
   cluster.wait_until_healthy();
   test_bed.run_burst(15);

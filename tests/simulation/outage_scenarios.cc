@@ -59,9 +59,9 @@ void run_power_loss_two_return(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-// A founder is down from before its set is founded until another founder is destroyed. Its disk therefore
-// belongs to no group, although the set needs its vote.
-void run_late_founder(Simulation& simulation) {
+// An initial member is down from before its set is bootstrapped until another initial member is destroyed.
+// Its disk therefore belongs to no group, although the set needs its vote.
+void run_late_initial_member(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 1, 3));
   Cluster& cluster = test_bed.get_cluster();
   test_bed.run_burst(15);
@@ -71,7 +71,7 @@ void run_late_founder(Simulation& simulation) {
   late_node.machine.lose_power();
   expect_value(simulation.run_task(cluster.add_set_from_spares()), "growth");
   while (!cluster.fetch_status().is_balanced()) {
-    expect_true(simulation.now() < 10min, "two founders did not get their slots");
+    expect_true(simulation.now() < 10min, "two initial members did not get their slots");
     simulation.run_for(100ms);
   }
   Cluster::destroy_node(choose_member(test_bed, 2));
@@ -461,7 +461,7 @@ void run_open_unlinked_file(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{{"destroyed-replicas", run_destroyed_replicas},
-                                   {"late-founder", run_late_founder},
+                                   {"late-initial-member", run_late_initial_member},
                                    {"power-loss-two-return", run_power_loss_two_return},
                                    {"power-loss-after-reclaim", run_power_loss_after_reclaim},
                                    {"leader-without-majority", run_leader_without_majority},

@@ -41,7 +41,7 @@ struct StripedFile {
   ClientConnection writer;
 };
 
-// A write is visible and overwritten before its publication is refused.
+// A write is visible and overwritten before its inode update is refused.
 void run_overwritten_open_write(Simulation& simulation) {
   StripedFile file(simulation);
   PacketGate gate(simulation, [](const SetPacket& packet) {

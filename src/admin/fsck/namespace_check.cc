@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "admin/fsck/screening.h"
-#include "admin/fsck/tally.h"
+#include "admin/fsck/checksum_pass.h"
+#include "admin/fsck/reference_counter.h"
 #include "admin/fsck/volume_reader.h"
 #include "runtime/async.h"
 
@@ -48,18 +48,18 @@ bool has_common_handoff(const SetDescriptions& before, const SetDescriptions& af
 }
 
 Task<Result<Scan>> scan_objects(Router& router, std::uint32_t page_size, Selector is_selected) {
-  Tally tally(std::move(is_selected));
-  const auto tally_page = [&tally](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
-    for (const pb::Record& record : page) decode_record(record, tally);
+  ReferenceCounter counter(std::move(is_selected));
+  const auto count_references = [&counter](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
+    for (const pb::Record& record : page) decode_record(record, counter);
     co_return {};
   };
   SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
-  SHOAL_CO_TRY(co_await scan_volume(router, page_size, tally_page));
+  SHOAL_CO_TRY(co_await scan_volume(router, page_size, count_references));
   SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
   co_return Scan{
-      .findings = tally.get_findings(),
-      .oldest_intent_time = tally.get_oldest_intent_time(),
-      .is_snapshot = !tally.get_oldest_intent_time() && std::ranges::equal(before, after, is_unchanged),
+      .findings = counter.get_findings(),
+      .oldest_intent_time = counter.get_oldest_intent_time(),
+      .is_snapshot = !counter.get_oldest_intent_time() && std::ranges::equal(before, after, is_unchanged),
       .spans_handoff = has_common_handoff(before, after)};
 }
 
@@ -133,8 +133,8 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
 }  // namespace
 
 Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& report) {
-  SHOAL_CO_ASSIGN(const Buckets buckets, co_await screen_volume(router, options, report));
-  for (const auto& [begin, end] : buckets.group_suspects(options.max_tally_count)) {
+  SHOAL_CO_ASSIGN(const Buckets buckets, co_await run_checksum_pass(router, options, report));
+  for (const auto& [begin, end] : buckets.group_suspects(options.max_tracked_object_count)) {
     const auto is_selected = [&buckets, begin, end](const ObjectName& name) {
       const std::size_t index =
           std::visit([&buckets](auto value) { return buckets.find_index(value); }, name);

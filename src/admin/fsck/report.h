@@ -19,7 +19,7 @@ struct FsckOptions {
   // These three bound the memory of a check.
   std::uint32_t page_size = 4096;
   std::size_t bucket_count = std::size_t{1} << 20;
-  std::size_t max_tally_count = std::size_t{1} << 20;
+  std::size_t max_tracked_object_count = std::size_t{1} << 20;
 };
 
 enum class FaultKind : std::uint8_t {

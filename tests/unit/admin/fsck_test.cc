@@ -309,7 +309,8 @@ TEST_F(FsckTest, SplitsManySuspectsAcrossScansAndLimitsTheListedFaults) {
   constexpr std::size_t kFaultCount = FsckReport::kMaxListedFaultCount + 500;
   for (std::size_t index = 0; index < kFaultCount; ++index)
     volume.add_entry(wide_id, std::to_string(index), 5000 + index);
-  const FsckReport report = volume.run_fsck({.page_size = 500, .bucket_count = 256, .max_tally_count = 300});
+  const FsckReport report =
+      volume.run_fsck({.page_size = 500, .bucket_count = 256, .max_tracked_object_count = 300});
   EXPECT_EQ(report.fault_count, kFaultCount);
   EXPECT_EQ(report.faults.size(), FsckReport::kMaxListedFaultCount);
   EXPECT_GT(report.scan_count, kFaultCount / 300);

@@ -130,7 +130,7 @@ class PlanningTest : public testing::Test {
   std::uint64_t last_member_id_ = 0;
 };
 
-TEST_F(PlanningTest, MemberWhoseDiskFoundedARemovedSetMustErase) {
+TEST_F(PlanningTest, MemberWhoseDiskBootstrappedARemovedSetMustErase) {
   create_one_set();
   pb::ConfigurationChange change = configuration_.begin_change();
   *change.add_sets() = make_removed_set(2, change.version());

@@ -69,7 +69,7 @@ struct TestMove {
   std::uint64_t batch_count = 0;
 };
 
-TEST(Move, RequestThatRanAtTheSourceDoesNotRunAtADestinationThatKnowsAnEarlierOneOfItsLane) {
+TEST(Move, RequestThatRanAtTheSourceDoesNotRunAtADestinationThatKnowsAnEarlierOneOfItsChannel) {
   TestMove move;
   pb::SetRequest request = parse_request("retry_id { session_id: 7 sequence: 1 }");
   int run_count = 0;
@@ -176,7 +176,7 @@ TEST(Move, LateBatchesChangeNothingAndIdsAreNotReused) {
   const InodeId inode_id = move.source.create_file("file", "old");
   move.begin();
   move.finish();
-  // Sequence 1 of this lane has moved with the slot, so the first request is taken for its repetition.
+  // Sequence 1 of this channel has moved with the slot, so the first request is taken for its repetition.
   EXPECT_EQ(move.destination.create_file("file"), inode_id);
   move.destination.write_first_chunk(inode_id, 0, "new");
   for (const TestMove::Import& import : move.imports) move.send_import(import);

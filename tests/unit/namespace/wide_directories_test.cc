@@ -16,7 +16,7 @@ class WideningTest : public testing::Test {
 
   static pb::SetRequest make_create_request(std::string_view name, std::uint64_t sequence) {
     return parse_request(
-        fmt::format("retry_id {{ lane: 1 sequence: {} }} execute {{ steps {{ create_entry {{ name {{ "
+        fmt::format("retry_id {{ channel: 1 sequence: {} }} execute {{ steps {{ create_entry {{ name {{ "
                     "directory_id: 1 name: '{}' }} "
                     "inode {{ mode: 0100644 }} }} }} }}",
                     sequence, name));

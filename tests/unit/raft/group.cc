@@ -52,15 +52,15 @@ void Group::start_stopped_servers() {
   }
 }
 
-void Group::bootstrap_members(int founder_count) {
+void Group::bootstrap_members(int initial_member_count) {
   start_stopped_servers();
-  std::vector<pb::RaftMember> founders;
-  for (int index = 0; index < founder_count; ++index) {
+  std::vector<pb::RaftMember> initial_members;
+  for (int index = 0; index < initial_member_count; ++index) {
     simulation.run_task(servers[index].replica->get_member_id());
-    founders.push_back(servers[index].get_member());
+    initial_members.push_back(servers[index].get_member());
   }
-  for (int index = 0; index < founder_count; ++index) {
-    SHOAL_CHECK(servers[index].replica->found_group(kGroupId, founders));
+  for (int index = 0; index < initial_member_count; ++index) {
+    SHOAL_CHECK(servers[index].replica->bootstrap_group(kGroupId, initial_members));
   }
   SHOAL_CHECK(wait_until([this] { return is_healthy(); }));
 }

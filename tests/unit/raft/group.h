@@ -38,8 +38,9 @@ class Group {
   // For a restart after a power loss, while another member is absent.
   void start_and_confirm(Server& server);
   void start_stopped_servers();
-  // Starts every server, founds the group from the first `founder_count`, and waits until it is healthy.
-  void bootstrap_members(int founder_count);
+  // Starts every server, bootstraps the group from the first `initial_member_count`, and waits until it is
+  // healthy.
+  void bootstrap_members(int initial_member_count);
   static void erase_disk(Server& server);
   void set_desired_members(std::uint64_t version, const std::vector<Server*>& members);
 

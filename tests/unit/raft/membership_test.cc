@@ -143,32 +143,33 @@ TEST_F(MembershipTest, EmptyDiskAtTheSameAddressReplacesTheOldMember) {
   EXPECT_EQ(leader->get_status().role(), pb::ReplicaStatus::FOLLOWER);
 }
 
-TEST_F(MembershipTest, FoundingIsIdempotentAndRefusesOtherDisks) {
-  const std::vector founders{leader->get_member(), first_follower->get_member(),
-                             second_follower->get_member()};
-  EXPECT_TRUE(leader->replica->found_group(kGroupId, founders));
-  EXPECT_EQ(leader->replica->found_group(kGroupId + 1, founders).code(), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(spare.replica->found_group(kGroupId, founders).code(), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(spare.replica->found_group(kGroupId, {spare.get_member(), spare.get_member()}).code(),
+TEST_F(MembershipTest, BootstrapIsIdempotentAndRefusesOtherDisks) {
+  const std::vector initial_members{leader->get_member(), first_follower->get_member(),
+                                    second_follower->get_member()};
+  EXPECT_TRUE(leader->replica->bootstrap_group(kGroupId, initial_members));
+  EXPECT_EQ(leader->replica->bootstrap_group(kGroupId + 1, initial_members).code(),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(spare.replica->bootstrap_group(kGroupId, initial_members).code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(spare.replica->bootstrap_group(kGroupId, {spare.get_member(), spare.get_member()}).code(),
             ErrorCode::kInvalidArgument);
 }
 
-class FoundingByAddressTest : public testing::Test {
+class BootstrapByAddressTest : public testing::Test {
  protected:
-  FoundingByAddressTest() {
+  BootstrapByAddressTest() {
     group.replica_options.replace_empty_disks = true;
     group.on_start = [this](Server& server) {
       std::vector<Address> addresses;
       addresses.reserve(group.servers.size());
-      for (const Server& founder : group.servers) addresses.push_back(founder.get_address());
-      server.replica->found_group_by_addresses(addresses, server.get_address());
+      for (const Server& initial_member : group.servers) addresses.push_back(initial_member.get_address());
+      server.replica->bootstrap_group_by_addresses(addresses, server.get_address());
     };
   }
 
   Group group{1, 3};
 };
 
-TEST_F(FoundingByAddressTest, WaitsForEveryAddress) {
+TEST_F(BootstrapByAddressTest, WaitsForEveryAddress) {
   group.start(group.servers[0]);
   group.start(group.servers[1]);
   group.simulation.run_for(30s);
@@ -177,7 +178,7 @@ TEST_F(FoundingByAddressTest, WaitsForEveryAddress) {
   EXPECT_EQ(group.check_convergence(), "");
 }
 
-TEST_F(FoundingByAddressTest, WipedFounderJoinsTheExistingGroup) {
+TEST_F(BootstrapByAddressTest, WipedInitialMemberJoinsTheExistingGroup) {
   group.start_stopped_servers();
   group.write_commands(5);
   const std::uint64_t group_id = group.servers[0].get_status().group_id();
@@ -187,7 +188,7 @@ TEST_F(FoundingByAddressTest, WipedFounderJoinsTheExistingGroup) {
   EXPECT_EQ(group.servers[0].get_status().group_id(), group_id);
 }
 
-TEST_F(FoundingByAddressTest, TwoEmptyDisksNeverFormAGroup) {
+TEST_F(BootstrapByAddressTest, TwoEmptyDisksNeverFormAGroup) {
   group.start_stopped_servers();
   group.write_commands(5);
   Group::erase_disk(group.servers[0]);

@@ -12,8 +12,8 @@ class MovePacerTest : public ::testing::Test {
   static constexpr int kChunkCount = 40;
 
   Task<> write_chunk(int index) {
-    while (!pacer_.try_admit_write(kMiB)) co_await pacer_.wait_for_period();
-    admitted_indexes_.push_back(index);
+    while (!pacer_.try_reserve_bytes(kMiB)) co_await pacer_.wait_for_period();
+    written_indexes_.push_back(index);
   }
 
   void start_writes() {
@@ -24,7 +24,7 @@ class MovePacerTest : public ::testing::Test {
   simulator::Simulation simulation_{1};
   EventLoop& loop_ = simulation_.add_machine("source:1").start_process().get_loop();
   MovePacer pacer_{loop_};
-  std::vector<int> admitted_indexes_;
+  std::vector<int> written_indexes_;
   TaskScope tasks_;
 };
 
@@ -35,10 +35,10 @@ TEST_F(MovePacerTest, BatchesCopyTwiceWhatIsWrittenAndWritesKeepTheirOrder) {
     simulation_.run_for(50ms);
     pacer_.finish_batch(/*is_scanning=*/true);
     copied_bytes += pacer_.get_batch_bytes(/*is_scanning=*/true);
-    EXPECT_GE(copied_bytes, 2 * kMiB * admitted_indexes_.size());
+    EXPECT_GE(copied_bytes, 2 * kMiB * written_indexes_.size());
   }
-  EXPECT_EQ(admitted_indexes_.size(), kChunkCount);
-  EXPECT_TRUE(std::ranges::is_sorted(admitted_indexes_));
+  EXPECT_EQ(written_indexes_.size(), kChunkCount);
+  EXPECT_TRUE(std::ranges::is_sorted(written_indexes_));
   pacer_.finish_batch(/*is_scanning=*/true);
   EXPECT_EQ(pacer_.get_batch_bytes(/*is_scanning=*/true), MovePacer::kBatchBytes);
 }
@@ -46,16 +46,16 @@ TEST_F(MovePacerTest, BatchesCopyTwiceWhatIsWrittenAndWritesKeepTheirOrder) {
 TEST_F(MovePacerTest, StoppedMoveDelaysChunksForOneSecondAndSmallWritesNever) {
   start_writes();
   simulation_.run_for(900ms);
-  EXPECT_EQ(admitted_indexes_.size(), 4);
-  EXPECT_TRUE(pacer_.try_admit_write(4 * kKiB));
+  EXPECT_EQ(written_indexes_.size(), 4);
+  EXPECT_TRUE(pacer_.try_reserve_bytes(4 * kKiB));
   simulation_.run_for(200ms);
-  EXPECT_EQ(admitted_indexes_.size(), kChunkCount);
+  EXPECT_EQ(written_indexes_.size(), kChunkCount);
 }
 
 TEST_F(MovePacerTest, RateLimitedScanDelaysNoWriteAndKeepsItsBatchSize) {
   pacer_.set_rate_limit(10 * kMiB);
   start_writes();
-  EXPECT_EQ(admitted_indexes_.size(), kChunkCount);
+  EXPECT_EQ(written_indexes_.size(), kChunkCount);
   pacer_.finish_batch(/*is_scanning=*/true);
   EXPECT_EQ(pacer_.get_batch_bytes(/*is_scanning=*/true), kMiB);
 }

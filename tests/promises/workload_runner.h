@@ -18,7 +18,7 @@ namespace shoal::promises {
 // Creates `path` and its parents where they are missing.
 Status create_directories(const RecordingClient& client, const std::string& path);
 
-struct LaneOptions {
+struct RunnerOptions {
   std::string directory;  // Generation N is in the subdirectory N.
   std::function<ObjectPointer(const std::string& object_directory, std::size_t generation)> make_object;
   // A further directory that a generation needs, if any.
@@ -31,9 +31,9 @@ struct LaneOptions {
   bool is_remote = false;        // Another recorder makes the updates.
 };
 
-class Lane {
+class WorkloadRunner {
  public:
-  Lane(LaneOptions options, const ClientList& clients, std::stop_token stop_token);
+  WorkloadRunner(RunnerOptions options, const ClientList& clients, std::stop_token stop_token);
 
   // Waits for the threads, which end when the stop token is set.
   void join_threads() { threads_.clear(); }
@@ -50,7 +50,7 @@ class Lane {
   [[nodiscard]] const RecordingClient& choose_updater() const;
   [[nodiscard]] std::string get_object_directory(std::size_t generation) const;
 
-  LaneOptions options_;
+  RunnerOptions options_;
   const ClientList& clients_;
   std::stop_token stop_token_;
   std::mutex mutex_;

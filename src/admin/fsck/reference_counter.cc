@@ -1,4 +1,4 @@
-#include "admin/fsck/tally.h"
+#include "admin/fsck/reference_counter.h"
 
 #include <sys/stat.h>
 
@@ -17,17 +17,18 @@ void add_fault(Finding& finding, FaultKind kind, fmt::format_string<Arguments...
 
 }  // namespace
 
-Tally::Tally(std::function<bool(const ObjectName&)> is_selected) : is_selected_(std::move(is_selected)) {
+ReferenceCounter::ReferenceCounter(std::function<bool(const ObjectName&)> is_selected)
+    : is_selected_(std::move(is_selected)) {
   if (is_selected_(kRootInodeId)) inodes_.try_emplace(kRootInodeId);
 }
 
-void Tally::visit_inode(const pb::Attributes& attributes) {
+void ReferenceCounter::visit_inode(const pb::Attributes& attributes) {
   if (is_selected_(attributes.inode_id())) inodes_[attributes.inode_id()].attributes = attributes;
 }
 
-void Tally::visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry& entry) {
+void ReferenceCounter::visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry& entry) {
   if (is_selected_(key.directory_id)) {
-    InodeTally& directory = inodes_[key.directory_id];
+    InodeCounts& directory = inodes_[key.directory_id];
     ++(is_wide ? directory.wide_entry_count : directory.narrow_entry_count);
   }
   if (!is_selected_(entry.inode_id())) return;
@@ -41,35 +42,35 @@ void Tally::visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry&
   }
 }
 
-void Tally::visit_chunk(ChunkName chunk) {
+void ReferenceCounter::visit_chunk(ChunkName chunk) {
   if (is_selected_(chunk.inode_id)) inodes_[chunk.inode_id].chunk_indexes.add(chunk.index);
 }
 
-void Tally::visit_blob(BlobName blob, std::uint64_t size) {
+void ReferenceCounter::visit_blob(BlobName blob, std::uint64_t size) {
   if (is_selected_(blob)) blobs_[blob].size = size;
 }
 
-void Tally::visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) {
+void ReferenceCounter::visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) {
   if (!is_selected_(blob)) return;
-  BlobTally& tally = blobs_[blob];
-  ++tally.reference_count;
-  tally.referenced_end = std::max(tally.referenced_end, end);
-  tally.chunk = chunk;
+  BlobCounts& counts = blobs_[blob];
+  ++counts.reference_count;
+  counts.referenced_end = std::max(counts.referenced_end, end);
+  counts.chunk = chunk;
 }
 
-void Tally::visit_orphan(InodeId inode_id) {
+void ReferenceCounter::visit_orphan(InodeId inode_id) {
   if (is_selected_(inode_id)) inodes_[inode_id].has_orphan_record = true;
 }
 
-void Tally::visit_intent(const pb::Intent& intent) {
+void ReferenceCounter::visit_intent(const pb::Intent& intent) {
   oldest_intent_time_ = std::min(oldest_intent_time_.value_or(UINT64_MAX), intent.prepared_at());
 }
 
-void Tally::visit_aborted_widening(const pb::Widening& widening) {
+void ReferenceCounter::visit_aborted_widening(const pb::Widening& widening) {
   oldest_intent_time_ = std::min(oldest_intent_time_.value_or(UINT64_MAX), widening.first_aborted_at());
 }
 
-absl::btree_map<ObjectName, Finding> Tally::get_findings() const {
+absl::btree_map<ObjectName, Finding> ReferenceCounter::get_findings() const {
   absl::btree_map<ObjectName, Finding> findings;
   for (const auto& [inode_id, inode] : inodes_) {
     if (Finding finding = evaluate_inode(inode_id, inode); finding != Finding())
@@ -82,7 +83,7 @@ absl::btree_map<ObjectName, Finding> Tally::get_findings() const {
   return findings;
 }
 
-Finding Tally::evaluate_inode(InodeId inode_id, const InodeTally& inode) {
+Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& inode) {
   Finding finding;
   check_references(inode_id, inode, finding);
   check_entries(inode_id, inode, finding);
@@ -104,7 +105,7 @@ Finding Tally::evaluate_inode(InodeId inode_id, const InodeTally& inode) {
   return finding;
 }
 
-void Tally::check_references(InodeId inode_id, const InodeTally& inode, Finding& finding) {
+void ReferenceCounter::check_references(InodeId inode_id, const InodeCounts& inode, Finding& finding) {
   for (const Reference& reference : inode.references) {
     const auto add_entry_fault = [&](FaultKind kind, std::string_view problem) {
       add_fault(finding, kind, "entry \"{}\" of directory {} (created_at={}) names inode {}, {}",
@@ -130,7 +131,7 @@ void Tally::check_references(InodeId inode_id, const InodeTally& inode, Finding&
             inode.references.size(), expected_count, inode.attributes->change_time());
 }
 
-void Tally::check_entries(InodeId inode_id, const InodeTally& inode, Finding& finding) {
+void ReferenceCounter::check_entries(InodeId inode_id, const InodeCounts& inode, Finding& finding) {
   if (!inode.attributes || !inode.attributes->has_directory() || inode.attributes->link_count() == 0) {
     if (const std::uint64_t count = inode.narrow_entry_count + inode.wide_entry_count; count > 0) {
       add_fault(finding, FaultKind::kMissingDirectory, "{} entries belong to directory {}, which is missing",
@@ -152,7 +153,7 @@ void Tally::check_entries(InodeId inode_id, const InodeTally& inode, Finding& fi
   }
 }
 
-Finding Tally::evaluate_blob(BlobName name, const BlobTally& blob) {
+Finding ReferenceCounter::evaluate_blob(BlobName name, const BlobCounts& blob) {
   Finding finding;
   if (blob.reference_count != 1) {
     add_fault(finding, FaultKind::kBlobReferenceCount, "blob {} of slot {} is referenced by {} chunks",

@@ -8,6 +8,6 @@
 
 namespace shoal::fsck {
 
-Task<Result<Buckets>> screen_volume(Router& router, const FsckOptions& options, FsckReport& report);
+Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, FsckReport& report);
 
 }  // namespace shoal::fsck

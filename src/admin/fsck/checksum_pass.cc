@@ -1,4 +1,4 @@
-#include "admin/fsck/screening.h"
+#include "admin/fsck/checksum_pass.h"
 
 #include <sys/stat.h>
 
@@ -24,9 +24,9 @@ struct Requirement {
   }
 };
 
-class PageScreen final : public RecordVisitor {
+class PageChecker final : public RecordVisitor {
  public:
-  PageScreen(Buckets& buckets, FsckReport& report) : buckets_(buckets), report_(report) {}
+  PageChecker(Buckets& buckets, FsckReport& report) : buckets_(buckets), report_(report) {}
 
   void visit_inode(const pb::Attributes& attributes) override {
     const InodeId id = attributes.inode_id();
@@ -128,26 +128,26 @@ void check_id_counters(const std::map<SetId, std::uint64_t>& max_counters,
 
 }  // namespace
 
-Task<Result<Buckets>> screen_volume(Router& router, const FsckOptions& options, FsckReport& report) {
+Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, FsckReport& report) {
   Buckets buckets(options.bucket_count);
   buckets.add_fact(buckets.find_index(kRootInodeId), 1, {kRoot});
-  AncestorCheck ancestor_check(router, options.max_tally_count, report);
+  AncestorCheck ancestor_check(router, options.max_tracked_object_count, report);
   std::map<SetId, std::uint64_t> max_counters;
-  const auto screen_page = [&](SetId set_id, const RecordPage& page) -> Task<Status> {
-    PageScreen screen(buckets, report);
+  const auto check_page = [&](SetId set_id, const RecordPage& page) -> Task<Status> {
+    PageChecker checker(buckets, report);
     for (const pb::Record& record : page) {
-      if (const std::optional<Fault> fault = decode_record(record, screen)) {
+      if (const std::optional<Fault> fault = decode_record(record, checker)) {
         report.add_fault({fault->kind, fmt::format("replica set {}: {}", set_id, fault->message)});
       }
     }
-    max_counters[set_id] = std::max(max_counters[set_id], screen.get_max_counter());
-    for (const InodeId parent_id : screen.get_parent_ids()) {
+    max_counters[set_id] = std::max(max_counters[set_id], checker.get_max_counter());
+    for (const InodeId parent_id : checker.get_parent_ids()) {
       SHOAL_CO_TRY(co_await ancestor_check.check_ancestors(parent_id));
     }
-    co_return co_await screen.check_requirements(router);
+    co_return co_await checker.check_requirements(router);
   };
   ++report.scan_count;
-  SHOAL_CO_TRY(co_await scan_volume(router, options.page_size, screen_page));
+  SHOAL_CO_TRY(co_await scan_volume(router, options.page_size, check_page));
   SHOAL_CO_ASSIGN(const SetDescriptions descriptions, co_await describe_sets(router));
   report.set_count = descriptions.size();
   check_id_counters(max_counters, descriptions, report);

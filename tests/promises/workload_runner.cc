@@ -1,4 +1,4 @@
-#include "promises/lane.h"
+#include "promises/workload_runner.h"
 
 #include <condition_variable>
 
@@ -26,18 +26,18 @@ Status create_directories(const RecordingClient& client, const std::string& path
   });
 }
 
-Lane::Lane(LaneOptions options, const ClientList& clients, std::stop_token stop_token)
+WorkloadRunner::WorkloadRunner(RunnerOptions options, const ClientList& clients, std::stop_token stop_token)
     : options_(std::move(options)), clients_(clients), stop_token_(std::move(stop_token)) {
   threads_.emplace_back([this] { options_.is_remote ? follow_remote_updater() : run_updater(); });
   for (const RecordingClient& client : clients) threads_.emplace_back([&] { run_observer(client); });
 }
 
-void Lane::verify_objects(const RecordingClient& client) {
+void WorkloadRunner::verify_objects(const RecordingClient& client) {
   if (options_.is_remote) return;
   for (const ObjectPointer& object : objects_) object->verify(client);
 }
 
-void Lane::run_updater() {
+void WorkloadRunner::run_updater() {
   for (std::size_t generation = 0; !stop_token_.stop_requested(); std::this_thread::sleep_for(200ms)) {
     const auto& get_shared_directory = options_.get_shared_directory;
     if (get_shared_directory && !create_directories(choose_updater(), get_shared_directory(generation)))
@@ -46,7 +46,7 @@ void Lane::run_updater() {
   }
 }
 
-void Lane::update_object(std::size_t generation) {
+void WorkloadRunner::update_object(std::size_t generation) {
   TestObject& object = add_object(generation);
   for (Version version = 1; version <= object.get_final_version() && !stop_token_.stop_requested();
        ++version) {
@@ -58,7 +58,7 @@ void Lane::update_object(std::size_t generation) {
   static_cast<void>(object.finish_updates());
 }
 
-void Lane::follow_remote_updater() {
+void WorkloadRunner::follow_remote_updater() {
   for (std::size_t generation = 0; !stop_token_.stop_requested(); std::this_thread::sleep_for(200ms)) {
     const std::string directory = get_object_directory(generation);
     static_cast<void>(choose_updater().record_change(
@@ -70,29 +70,29 @@ void Lane::follow_remote_updater() {
   }
 }
 
-void Lane::run_observer(const RecordingClient& client) {
+void WorkloadRunner::run_observer(const RecordingClient& client) {
   while (!stop_token_.stop_requested()) {
     if (TestObject* object = choose_object()) object->observe(client);
     sleep_randomly(options_.observation_interval, stop_token_);
   }
 }
 
-TestObject& Lane::add_object(std::size_t generation) {
+TestObject& WorkloadRunner::add_object(std::size_t generation) {
   const std::scoped_lock lock(mutex_);
   return *objects_.emplace_back(options_.make_object(get_object_directory(generation), generation));
 }
 
-TestObject* Lane::choose_object() {
+TestObject* WorkloadRunner::choose_object() {
   const std::scoped_lock lock(mutex_);
   if (objects_.empty()) return nullptr;
   return (generate_random(20) == 0 ? objects_[generate_random(objects_.size())] : objects_.back()).get();
 }
 
-const RecordingClient& Lane::choose_updater() const {
+const RecordingClient& WorkloadRunner::choose_updater() const {
   return clients_[options_.updater_index.value_or(generate_random(clients_.size())) % clients_.size()];
 }
 
-std::string Lane::get_object_directory(std::size_t generation) const {
+std::string WorkloadRunner::get_object_directory(std::size_t generation) const {
   return fmt::format("{}/{}", options_.directory, generation);
 }
 

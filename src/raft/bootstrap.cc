@@ -1,4 +1,4 @@
-#include "raft/founding.h"
+#include "raft/bootstrap.h"
 
 #include "raft/node.h"
 
@@ -21,41 +21,45 @@ Task<Result<pb::RaftMember>> identify_empty_disk(Node& node, Address address) {
 
 }  // namespace
 
-Status found_group(Node& node, std::uint64_t group_id, const std::vector<pb::RaftMember>& founders) {
+Status bootstrap_group(Node& node, std::uint64_t group_id,
+                       const std::vector<pb::RaftMember>& initial_members) {
   if (group_id != 0 && group_id == node.get_group_id()) return {};
-  SHOAL_TRY(validate_members(founders));
-  if (group_id == 0 || node.get_group_id() != 0 || find_member(founders, node.get_id()) == nullptr) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "not a founder with an empty disk: group_id={} member_id={:x} current_group_id={}",
-                      group_id, node.get_id(), node.get_group_id());
+  SHOAL_TRY(validate_members(initial_members));
+  if (group_id == 0 || node.get_group_id() != 0 || find_member(initial_members, node.get_id()) == nullptr) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "not an initial member with an empty disk: group_id={} member_id={:x} current_group_id={}", group_id,
+        node.get_id(), node.get_group_id());
   }
   wire::Metadata& metadata = node.metadata.edit();
   metadata.set_group_id(group_id);
-  wire::Membership& membership = *metadata.mutable_founding_membership();
-  membership.mutable_voters()->Assign(founders.begin(), founders.end());
+  wire::Membership& membership = *metadata.mutable_initial_membership();
+  membership.mutable_voters()->Assign(initial_members.begin(), initial_members.end());
   *membership.mutable_desired_members() = membership.voters();
   node.metadata.save();
   node.memberships.reset(membership);
-  node.loop.get_logger().info("raft: founded a group: group_id={} voter_count={}", group_id, founders.size());
+  node.loop.get_logger().info("raft: bootstrapped a group: group_id={} voter_count={}", group_id,
+                              initial_members.size());
   node.election.campaign_soon();
   node.notify_status_change();
   return {};
 }
 
-Task<> found_group_by_addresses(Node& node, std::vector<Address> addresses, Address own_address) {
+Task<> bootstrap_group_by_addresses(Node& node, std::vector<Address> addresses, Address own_address) {
   std::ranges::sort(addresses);
   if (addresses.empty() || addresses.front() != own_address) co_return;
   for (Backoff backoff(node.loop, 20ms, 500ms); node.get_group_id() == 0; co_await backoff.wait()) {
     std::vector<Task<Result<pb::RaftMember>>> probes;
     probes.reserve(addresses.size());
     for (const Address& address : addresses) probes.push_back(identify_empty_disk(node, address));
-    std::vector<pb::RaftMember> founders;
-    for (const Result<pb::RaftMember>& founder : co_await await_all(node.loop, std::move(probes))) {
-      if (founder.code() == ErrorCode::kExists) co_return;
-      if (founder) founders.push_back(*founder);
+    std::vector<pb::RaftMember> initial_members;
+    for (const Result<pb::RaftMember>& initial_member : co_await await_all(node.loop, std::move(probes))) {
+      if (initial_member.code() == ErrorCode::kExists) co_return;
+      if (initial_member) initial_members.push_back(*initial_member);
     }
-    if (founders.size() != addresses.size() || node.get_group_id() != 0) continue;
-    if (const Status status = found_group(node, node.loop.generate_random() | 1U, founders); !status) {
+    if (initial_members.size() != addresses.size() || node.get_group_id() != 0) continue;
+    if (const Status status = bootstrap_group(node, node.loop.generate_random() | 1U, initial_members);
+        !status) {
       node.fail(status.error());
     }
     co_return;

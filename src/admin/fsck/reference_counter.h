@@ -23,9 +23,9 @@ struct Finding {
   friend bool operator==(const Finding&, const Finding&) = default;
 };
 
-class Tally final : public RecordVisitor {
+class ReferenceCounter final : public RecordVisitor {
  public:
-  explicit Tally(std::function<bool(const ObjectName&)> is_selected);
+  explicit ReferenceCounter(std::function<bool(const ObjectName&)> is_selected);
 
   void visit_inode(const pb::Attributes& attributes) override;
   void visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry& entry) override;
@@ -51,7 +51,7 @@ class Tally final : public RecordVisitor {
     friend auto operator<=>(const Reference&, const Reference&) = default;
   };
 
-  struct InodeTally {
+  struct InodeCounts {
     std::optional<pb::Attributes> attributes;
     std::vector<Reference> references;
     std::uint64_t narrow_entry_count = 0;
@@ -60,21 +60,21 @@ class Tally final : public RecordVisitor {
     bool has_orphan_record = false;
   };
 
-  struct BlobTally {
+  struct BlobCounts {
     std::optional<std::uint64_t> size;
     std::uint32_t reference_count = 0;
     std::uint64_t referenced_end = 0;
     ChunkName chunk;
   };
 
-  static Finding evaluate_inode(InodeId inode_id, const InodeTally& inode);
-  static void check_references(InodeId inode_id, const InodeTally& inode, Finding& finding);
-  static void check_entries(InodeId inode_id, const InodeTally& inode, Finding& finding);
-  static Finding evaluate_blob(BlobName name, const BlobTally& blob);
+  static Finding evaluate_inode(InodeId inode_id, const InodeCounts& inode);
+  static void check_references(InodeId inode_id, const InodeCounts& inode, Finding& finding);
+  static void check_entries(InodeId inode_id, const InodeCounts& inode, Finding& finding);
+  static Finding evaluate_blob(BlobName name, const BlobCounts& blob);
 
   std::function<bool(const ObjectName&)> is_selected_;
-  absl::btree_map<InodeId, InodeTally> inodes_;
-  absl::btree_map<BlobName, BlobTally> blobs_;
+  absl::btree_map<InodeId, InodeCounts> inodes_;
+  absl::btree_map<BlobName, BlobCounts> blobs_;
   std::optional<Timestamp> oldest_intent_time_;
 };
 
