@@ -46,36 +46,6 @@ bool is_frozen(SetState& state, const pb::Step& step) {
 
 }  // namespace
 
-LockList get_locks(const SetState& state, const pb::SetRequest& request) {
-  switch (request.operation_case()) {
-    case pb::SetRequest::kLookup:
-      // A lock on the directory may be that of its creation.
-      return {{make_entry_key(request.lookup()), false},
-              {make_inode_key(request.lookup().directory_id()), false}};
-    case pb::SetRequest::kGetAttributes:
-      return {{make_inode_key(request.get_attributes()), true}};
-    case pb::SetRequest::kGetPermissions:
-      return {{make_inode_key(request.get_permissions()), false}};
-    case pb::SetRequest::kGetInode:
-      return {{make_inode_key(request.get_inode()), false}};
-    case pb::SetRequest::kListNarrowDirectory:
-      return {{make_inode_key(request.list_narrow_directory()), true}};
-    case pb::SetRequest::kFetchDirectory: {
-      const InodeId directory_id = request.fetch_directory().directory_id();
-      return {{make_inode_key(directory_id), find_running_attempt(state, directory_id).has_value()}};
-    }
-    case pb::SetRequest::kSetAttributes:
-      return {{make_inode_key(request.set_attributes().inode_id()), true}};
-    case pb::SetRequest::kSetExtendedAttribute:
-      return {{make_inode_key(request.set_extended_attribute().inode_id()), false}};
-    default: {
-      LockList locks;
-      for (const pb::Step* step : get_steps(request)) append_step_locks(*step, locks);
-      return locks;
-    }
-  }
-}
-
 const pb::Transaction* find_transaction(const pb::SetRequest& request) {
   if (request.has_prepare()) return &request.prepare().transaction();
   return request.execute().has_transaction() ? &request.execute().transaction() : nullptr;
@@ -88,22 +58,23 @@ absl::InlinedVector<const pb::Step*, 2> get_steps(const pb::SetRequest& request)
   return steps;
 }
 
-std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& request) {
+bool uses_frozen_directory(SetState& state, const pb::SetRequest& request) {
   for (const pb::Step* step : get_steps(request)) {
-    if (is_frozen(state, *step)) return Blocker{};
+    const bool is_step_frozen = is_frozen(state, *step);
+    if (is_step_frozen) return true;
   }
-  if (state.transactions.get_intents().empty()) return std::nullopt;
+  return false;
+}
 
-  if (request.has_list_wide_directory() || request.has_detach_directory()) {
-    const bool is_listing = request.has_list_wide_directory();
-    const pb::ListWideDirectory& listing = request.list_wide_directory();
-    const pb::Transaction* holder = state.transactions.find_entry_lock(
-        is_listing ? listing.listing().directory_id() : request.detach_directory(), SlotSet(request.slots()),
-        is_listing ? listing.timestamp() : UINT64_MAX);
+std::optional<Blocker> find_blocking_intent(SetState& state, const pb::SetRequest& request,
+                                            const ReadSet& reads) {
+  if (const std::optional<EntryRangeLock>& range = reads.entry_range_lock) {
+    const pb::Transaction* holder =
+        state.transactions.find_entry_lock(range->directory_id, SlotSet(request.slots()), range->timestamp);
     return holder != nullptr ? std::optional(Blocker{.transaction = holder}) : std::nullopt;
   }
   const pb::Transaction* requester = find_transaction(request);
-  for (const Lock& lock : get_locks(state, request)) {
+  for (const Lock& lock : reads.locks) {
     const pb::Transaction* holder = state.transactions.find_conflict(
         lock, requester != nullptr ? get_transaction_id(*requester) : TransactionId());
     if (holder != nullptr && !may_share_lock(state, request.prepare().step(), lock))

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "namespace/read_set.h"
 #include "namespace/set_state.h"
 
 namespace shoal {
@@ -14,13 +15,14 @@ struct Blocker {
   std::optional<Lock> lock;  // The one of the request's locks that conflicts.
 };
 
-// An exclusive lock on a directory's inode also conflicts with the intents on its narrow entries.
-LockList get_locks(const SetState& state, const pb::SetRequest& request);
+// True if a step of `request` must wait for the widening of its directory.
+bool uses_frozen_directory(SetState& state, const pb::SetRequest& request);
 
 inline bool is_link_step(const pb::Step& step) { return step.has_add_link() || step.has_drop_link(); }
 
 // Prepared link steps do not block one another while no order of them can reach a limit of the link count.
-std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& request);
+std::optional<Blocker> find_blocking_intent(SetState& state, const pb::SetRequest& request,
+                                            const ReadSet& reads);
 
 // Returns the transaction that `request` is part of, or null.
 const pb::Transaction* find_transaction(const pb::SetRequest& request);

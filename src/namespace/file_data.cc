@@ -32,11 +32,6 @@ void apply_truncations(SetState& state, Slot slot, pb::Chunk& chunk, ChunkIndex 
   chunk.set_data_epoch(std::max(chunk.data_epoch(), stripes.data_epoch()));
 }
 
-// The record whose epoch holds for every chunk of the file in `slot`. No later chunk has index 0.
-std::string make_slot_epoch_key(Slot slot, InodeId inode_id) {
-  return make_key(Table::kChunk, to_key_field(slot), inode_id, ChunkIndex{0});
-}
-
 std::uint64_t get_slot_epoch(SetState& state, Slot slot, InodeId inode_id) {
   return get_record<pb::Chunk>(state.store, make_slot_epoch_key(slot, inode_id))
       .value_or(pb::Chunk())

@@ -8,10 +8,6 @@
 namespace shoal {
 namespace {
 
-std::string make_locks_key(InodeId inode_id, std::uint64_t session_id) {
-  return make_key(Table::kFileLocks, inode_id, session_id);
-}
-
 Error make_expiry_error(InodeId inode_id) {
   return make_error(ErrorCode::kLockExpired, "the locks on inode {} have expired", inode_id);
 }

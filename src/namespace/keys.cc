@@ -49,6 +49,24 @@ std::string make_chunk_key(InodeId inode_id, ChunkIndex chunk_index) {
   return make_key(Table::kChunk, to_key_field(get_chunk_slot(inode_id, chunk_index)), inode_id, chunk_index);
 }
 
+std::string make_locks_key(InodeId inode_id, std::uint64_t session_id) {
+  return make_key(Table::kFileLocks, inode_id, session_id);
+}
+
+std::string make_slot_epoch_key(Slot slot, InodeId inode_id) {
+  return make_key(Table::kChunk, to_key_field(slot), inode_id, ChunkIndex{0});
+}
+
+std::string make_detach_time_key(InodeId directory_id) {
+  // Directories share detach times, so that removed directories leave no records.
+  constexpr std::uint64_t kDetachBucketCount = 4093;
+  return make_key(Table::kDetachTime, static_cast<std::uint16_t>(directory_id % kDetachBucketCount));
+}
+
+std::string make_retry_key(std::uint64_t session_id, std::uint32_t channel) {
+  return make_key(Table::kRetry, session_id, channel);
+}
+
 std::string make_blob_key(Slot slot, std::uint64_t blob_id) {
   return make_key(Table::kBlob, to_key_field(slot), blob_id);
 }

@@ -91,6 +91,11 @@ std::string make_entry_key(Table table, const EntryKeyParts& parts);
 std::string make_entry_key(const pb::EntryName& name);
 std::string make_removed_entry_key(const pb::EntryName& name, Timestamp removed_at);
 std::string make_chunk_key(InodeId inode_id, ChunkIndex chunk_index);
+// The record whose epoch holds for every chunk of the file in `slot`. No later chunk has index 0.
+std::string make_slot_epoch_key(Slot slot, InodeId inode_id);
+std::string make_locks_key(InodeId inode_id, std::uint64_t session_id);
+std::string make_detach_time_key(InodeId directory_id);
+std::string make_retry_key(std::uint64_t session_id, std::uint32_t channel);
 std::string make_blob_key(Slot slot, std::uint64_t blob_id);
 std::string make_decision_key(Slot slot, TransactionId transaction_id);
 // Without the step index, which follows as 32 bits.

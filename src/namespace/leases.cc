@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/safety_rule.h"
+#include "layout/file_lock_rules.h"
 #include "layout/lease_names.h"
 #include "namespace/blockers.h"
 #include "namespace/file_data.h"
@@ -11,49 +12,6 @@
 
 namespace shoal {
 namespace {
-
-// How a request uses one inode.
-struct InodeAccess {
-  InodeId inode_id = 0;
-  bool uses_content = false;  // Including the size and the modification time.
-  bool changes_attributes = false;
-  bool changes_permissions = false;
-};
-
-InodeAccess get_inode_access(const pb::SetRequest& request) {
-  switch (request.operation_case()) {
-    case pb::SetRequest::kGetAttributes:
-      return {.inode_id = request.get_attributes(), .uses_content = true};
-    case pb::SetRequest::kListDataRanges:
-      return {.inode_id = request.list_data_ranges().inode_id(), .uses_content = true};
-    case pb::SetRequest::kReadChunk:
-      return {.inode_id = request.read_chunk().inode_id(),
-              .uses_content = request.read_chunk().chunk_index() == 0};
-    case pb::SetRequest::kWriteInode:
-      return {request.write_inode().inode_id(), true, true};
-    case pb::SetRequest::kAppend:
-      return {request.append().inode_id(), true, true};
-    case pb::SetRequest::kReserveChunks:
-      return {request.reserve_chunks().inode_id(), true, true};
-    case pb::SetRequest::kChangePageLease: {
-      const pb::ChangePageLease& change = request.change_page_lease();
-      const bool changes_attributes = change.action() == pb::ChangePageLease::START_WRITABLE ||
-                                      change.action() == pb::ChangePageLease::END ||
-                                      !change.fenced_lease_ids().empty();
-      return {change.inode_id(), true, changes_attributes};
-    }
-    case pb::SetRequest::kSetExtendedAttribute:
-      return {.inode_id = request.set_extended_attribute().inode_id(), .changes_attributes = true};
-    case pb::SetRequest::kSetAttributes: {
-      const pb::SetAttributes& changes = request.set_attributes();
-      return {changes.inode_id(), true, true,
-              changes.has_permissions() || changes.has_uid() || changes.has_gid() ||
-                  changes.has_access_acl() || changes.has_default_acl()};
-    }
-    default:
-      return {};
-  }
-}
 
 bool is_conflicting(const pb::LeaseMark& mark, const InodeAccess& access, std::uint64_t write_lease_id) {
   if (is_write_mark(mark)) return access.uses_content && mark.marked_at() != write_lease_id;
@@ -81,26 +39,20 @@ std::string make_directory_attributes_key(InodeId directory_id) {
                         {.directory_id = directory_id, .name = kDirectoryAttributesName});
 }
 
-absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
-                                                         const pb::SetRequest& request) {
+absl::InlinedVector<std::string, 2> find_conflicting_marks(const SetState& state,
+                                                           const pb::SetRequest& request,
+                                                           const ReadSet& reads) {
   absl::InlinedVector<std::string, 2> keys;
   if (state.leases.size() == 0) return keys;
-  InodeAccess access = get_inode_access(request);
+  const InodeAccess access = reads.inode_access.value_or(InodeAccess());
   for (const pb::Step* step : get_steps(request)) {
     add_directory_conflict(state, find_changed_directory(*step), keys);
-    if (step->has_add_link() || step->has_drop_link()) {
-      access = {.inode_id = step->has_add_link() ? step->add_link() : step->drop_link(),
-                .changes_attributes = true};
-    } else if (step->has_remove_directory() || step->set_parent().recalls_permissions()) {
-      access = {
-          .inode_id = find_changed_directory(*step), .changes_attributes = true, .changes_permissions = true};
-    } else if (step->has_remove_entry() || step->insert_entry().replace()) {
+    if (step->has_remove_entry() || step->insert_entry().replace()) {
       std::string key = make_entry_key(*find_entry_name(*step));
       if (state.leases.find(key) != nullptr) keys.push_back(std::move(key));
     }
   }
-  if (request.has_set_attributes() || request.has_set_extended_attribute())
-    add_directory_conflict(state, access.inode_id, keys);
+  if (access.may_change_directory) add_directory_conflict(state, access.inode_id, keys);
   if (access.inode_id != 0) {
     std::string key = make_inode_key(access.inode_id);
     const pb::LeaseMark* mark = state.leases.find(key);
@@ -155,7 +107,7 @@ bool holds_write_lease(const SetState& state, InodeId inode_id, std::uint64_t le
 
 Status check_write_lease(const SetState& state, const pb::SetRequest& request) {
   if (request.write_lease_id() == 0 || (!request.has_write_inode() && !request.has_reserve_chunks()) ||
-      holds_write_lease(state, get_inode_access(request).inode_id, request.write_lease_id())) {
+      holds_write_lease(state, find_written_inode(request), request.write_lease_id())) {
     return {};
   }
   return Error{ErrorCode::kIo,

@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "namespace/read_set.h"
 #include "namespace/set_state.h"
 
 namespace shoal {
@@ -13,8 +14,9 @@ namespace shoal {
 std::string make_directory_attributes_key(InodeId directory_id);
 
 // Returns the keys whose leases must end before `request` runs.
-absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
-                                                         const pb::SetRequest& request);
+absl::InlinedVector<std::string, 2> find_conflicting_marks(const SetState& state,
+                                                           const pb::SetRequest& request,
+                                                           const ReadSet& reads);
 
 // Marks a record for read leases, or lengthens the term of its mark.
 void mark_record(SetState& state, const pb::MarkRecord& request);

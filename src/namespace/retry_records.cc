@@ -11,10 +11,6 @@
 namespace shoal {
 namespace {
 
-std::string make_retry_key(const pb::RetryId& retry_id) {
-  return make_key(Table::kRetry, retry_id.session_id(), retry_id.channel());
-}
-
 // Returns 0 if the channel has no record, and may do so if its record precedes `sequence`. Parses only the
 // varints that precede the outcome, which only a repeated request needs.
 std::uint64_t find_last_sequence(SetState& state, const std::string& key, std::uint64_t sequence) {
@@ -38,13 +34,14 @@ std::uint64_t find_last_sequence(SetState& state, const std::string& key, std::u
 
 bool has_run(SetState& state, const pb::SetRequest& request) {
   const pb::RetryId& retry_id = request.retry_id();
-  return find_last_sequence(state, make_retry_key(retry_id), retry_id.sequence()) >= retry_id.sequence();
+  return find_last_sequence(state, make_retry_key(retry_id.session_id(), retry_id.channel()),
+                            retry_id.sequence()) >= retry_id.sequence();
 }
 
 void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
               absl::FunctionRef<Status()> mutate) {
   const pb::RetryId& retry_id = request.retry_id();
-  const std::string key = make_retry_key(retry_id);
+  const std::string key = make_retry_key(retry_id.session_id(), retry_id.channel());
   const std::uint64_t last_sequence = find_last_sequence(state, key, retry_id.sequence());
   if (last_sequence == retry_id.sequence() && is_enforced(SafetyRule::kCheckRetryRecord)) {
     outcome = get_record<pb::RetryRecord>(state.store, key).value_or(pb::RetryRecord()).outcome();

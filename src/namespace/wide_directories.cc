@@ -9,13 +9,6 @@
 namespace shoal {
 namespace {
 
-// Directories share detach times, so that removed directories leave no records.
-constexpr std::uint64_t kDetachBucketCount = 4093;
-
-std::string make_detach_time_key(InodeId directory_id) {
-  return make_key(Table::kDetachTime, static_cast<std::uint16_t>(directory_id % kDetachBucketCount));
-}
-
 // Refuses the attachments and copies of the directory that this set has already requested.
 void fence_pending_fetches(SetState& state, InodeId directory_id) {
   state.store.put(make_detach_time_key(directory_id), encode_integer(state.get_clock()));

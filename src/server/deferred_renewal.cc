@@ -10,7 +10,8 @@ Task<> repeat_renewal(EventLoop& loop, SetLeader& leader, ConnectionId connectio
                       Promise<bool> is_due) {
   while (true) {
     SetReply reply;
-    co_await leader.handle_request(connection_id, request, {}, reply);
+    LeaderCall call{connection_id, request, {}, reply};
+    co_await leader.handle_request(call);
     if (!reply.get_status()) co_return is_due.set_value(true);
     co_await sleep_for(loop, kHandleRenewalPeriod);
   }

@@ -8,8 +8,9 @@
 #include "namespace/retry_records.h"
 #include "namespace/stripe_state.h"
 #include "routing/chunk_content.h"
+#include "server/conflicts.h"
 #include "server/placement_check.h"
-#include "server/read_operations.h"
+#include "server/record_reads.h"
 
 namespace shoal {
 namespace {

@@ -7,6 +7,7 @@
 
 #include "common/safety_rule.h"
 #include "namespace/steps.h"
+#include "server/conflicts.h"
 
 namespace shoal {
 namespace {
@@ -123,7 +124,8 @@ void RequestGate::choose_queue(const pb::SetRequest& request, const std::optiona
     return ticket.join_queue(make_queue_key(*blocker->lock), context_.get_priority(request), sharing);
   if (queues_.empty() || ticket.find_key() != nullptr) return;
   // A lock that has just been released goes to its waiters first.
-  for (const Lock& lock : get_locks(context_.state, request)) {
+  const ReadSet reads = get_read_set(context_.state, request);
+  for (const Lock& lock : reads.locks) {
     if (std::string key = make_queue_key(lock); queues_.contains(key))
       return ticket.join_queue(std::move(key), context_.get_priority(request), sharing);
   }

@@ -17,9 +17,4 @@ Status decode_request(const Bytes& bytes, pb::SetRequest& request);
 Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads, Role role,
                         Timestamp wall_time);
 
-// True for the mutations of one slot, which take effect once.
-bool needs_retry_id(const pb::SetRequest& request);
-// Returns the slot of an operation on one slot.
-std::optional<Slot> find_operation_slot(const pb::SetRequest& request);
-
 }  // namespace shoal

@@ -24,67 +24,47 @@
 
 namespace shoal {
 
+// One validated request in progress. Everything that it refers to outlives the task that serves it.
+struct LeaderCall {
+  ConnectionId connection_id = 0;
+  pb::SetRequest& request;
+  std::vector<Bytes> payloads;
+  SetReply& reply;  // Empty at first.
+};
+
+// The parts are public for the `serve` functions of the operations. A part gets the others that it needs from
+// its constructor.
 class SetLeader {
  public:
   SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout);
 
-  // Requires a validated `request` and an empty `reply`, which outlive the task.
-  Task<> handle_request(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
-                        SetReply& reply);
+  Task<> handle_request(LeaderCall& call);
   // Waits until no transaction and no lease blocks the read `request`.
   Task<Status> wait_until_readable(const pb::SetRequest& request);
   void handle_applied_command();
-  Task<bool> drain_leases() { return leases_.drain(kAllSlots); }
-  void resume_lease_grants() { leases_.resume_grants(); }
-  [[nodiscard]] const PageLeaseManager& get_page_leases() const { return page_leases_; }
-  FileUseLog& get_file_uses() { return file_uses_; }
 
-  [[nodiscard]] std::uint64_t get_leader_token() const { return proposer_.get_leader_token(); }
-  [[nodiscard]] const RequestDeadlines& get_deadlines() const { return context_.deadlines; }
-  [[nodiscard]] std::uint64_t get_exported_bytes() const { return move_sender_.get_exported_bytes(); }
-
- private:
-  Task<> dispatch_request(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
-                          SetReply& reply);
-  Task<> handle_delayed_request(ConnectionId connection_id, pb::SetRequest& request,
-                                std::vector<Bytes> payloads, SetReply& reply);
-  Task<> handle_mutation(ConnectionId connection_id, pb::SetRequest& request, std::vector<Bytes> payloads,
-                         SetReply& reply);
-  Task<> handle_page_lease_change(ConnectionId connection_id, pb::SetRequest& request, SetReply& reply);
-  Task<> handle_chunk_change(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply);
-  Task<Status> handle_run_move(const pb::SetRequest& request, SetReply& reply);
-  Task<> handle_import(pb::SetRequest& request, std::vector<Bytes> payloads, SetReply& reply);
-  Task<> handle_touch(pb::SetRequest& request, SetReply& reply);
-  Task<> handle_pin(pb::SetRequest& request, SetReply& reply);
-  Task<Status> handle_pull_entries(const pb::SetRequest& request, SetReply& reply);
-  Task<Status> handle_read(ConnectionId connection_id, const pb::SetRequest& request, SetReply& reply);
-  Task<> wait_for_announced_releases(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock);
-  void update_lock_queue(const pb::FindLockConflict& query);
-  Task<Status> handle_resolve(pb::SetRequest& request);
-  Task<Status> raise_clock(Timestamp timestamp);
-
-  LeaderContext context_;
-  RequestGate gate_;
-  LeaseManager leases_;
-  MoveAnnouncer move_announcer_;
-  GarbageCollector garbage_collector_;
-  LockExpirer lock_expirer_{context_};
-  ChunkCollector chunk_collector_;
-  FileUseLog file_uses_;
-  ClosedFileCollector closed_files_;
-  UsageReporter usage_reporter_{context_, closed_files_};
-  SpaceGate space_gate_{context_, closed_files_, usage_reporter_};
-  MutationProposer proposer_;
-  StripeGate stripe_gate_{context_};
-  AppendBatcher appends_{context_, proposer_, stripe_gate_};
-  ReplacementBatcher replacements_{context_, proposer_};
-  FileWatchManager file_watches_;
-  PageLeaseManager page_leases_;
-  DirectoryWidener widener_;
-  DirectoryTimeReporter directory_times_;
-  MutationMix mutation_mix_;
-  LockQueues lock_queues_;
-  MoveSender move_sender_;
+  LeaderContext context;
+  RequestGate gate;
+  LeaseManager leases;
+  MoveAnnouncer move_announcer;
+  GarbageCollector garbage_collector;
+  LockExpirer lock_expirer{context};
+  ChunkCollector chunk_collector;
+  FileUseLog file_uses;
+  ClosedFileCollector closed_files;
+  UsageReporter usage_reporter{context, closed_files};
+  SpaceGate space_gate{context, closed_files, usage_reporter};
+  MutationProposer proposer;
+  StripeGate stripe_gate{context};
+  AppendBatcher appends{context, proposer, stripe_gate};
+  ReplacementBatcher replacements{context, proposer};
+  FileWatchManager file_watches;
+  PageLeaseManager page_leases;
+  DirectoryWidener widener;
+  DirectoryTimeReporter directory_times;
+  MutationMix mutation_mix;
+  LockQueues lock_queues;
+  MoveSender move_sender;
 };
 
 }  // namespace shoal

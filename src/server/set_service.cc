@@ -7,7 +7,8 @@
 #include "rpc/message_codec.h"
 #include "server/arena_message.h"
 #include "server/deferred_renewal.h"
-#include "server/read_operations.h"
+#include "server/operation.h"
+#include "server/record_reads.h"
 #include "server/reply_size.h"
 #include "server/request_validation.h"
 #include "server/set_leader.h"
@@ -75,7 +76,7 @@ class ReplicaSetService final : public SetService {
 
   void stop_leading() override {
     request_tasks_.cancel_all();
-    if (leader_) exported_bytes_ += leader_->get_exported_bytes();
+    if (leader_) exported_bytes_ += leader_->move_sender.get_exported_bytes();
     if (leader_ && is_handing_over_) send_file_uses(*leader_);
     leader_.reset();
   }
@@ -93,13 +94,13 @@ class ReplicaSetService final : public SetService {
   }
 
   void cancel_handover() override {
-    if (std::exchange(is_handing_over_, false) && leader_) leader_->resume_lease_grants();
+    if (std::exchange(is_handing_over_, false) && leader_) leader_->leases.resume_grants();
   }
 
   [[nodiscard]] SetStatistics get_statistics() const override {
     SetStatistics statistics{
         .stale_layout_count = stale_layout_count_,
-        .exported_bytes = exported_bytes_ + (leader_ ? leader_->get_exported_bytes() : 0)};
+        .exported_bytes = exported_bytes_ + (leader_ ? leader_->move_sender.get_exported_bytes() : 0)};
     for (const auto& [field_number, count] : request_counts_) {
       const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(field_number);
       statistics.request_counts[field->name()] = count;
@@ -125,7 +126,7 @@ class ReplicaSetService final : public SetService {
   }
 
   Task<> drain_leases(Promise<bool> finished) {
-    while (is_handing_over_ && co_await leader_->drain_leases())
+    while (is_handing_over_ && co_await leader_->leases.drain(kAllSlots))
       co_await sleep_for(transport_.get_loop(), 1ms);
     finished.set_value(true);
   }
@@ -135,7 +136,7 @@ class ReplicaSetService final : public SetService {
     const SetId set_id = machine_.get_state().get_set_id();
     const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
     std::optional<pb::FileUses> uses =
-        leader.get_file_uses().export_uses(machine_.get_state().get_owned_slots(), set_id);
+        leader.file_uses.export_uses(machine_.get_state().get_owned_slots(), set_id);
     if (replica_set == nullptr || !uses) return;
     uses->set_term(leader_term_);
     pb::SetRequest request;
@@ -159,7 +160,7 @@ class ReplicaSetService final : public SetService {
   // The leader of a term in between may have served uses that are missing.
   void import_predecessor_uses() {
     if (leader_ && predecessor_uses_ && predecessor_uses_->term() + 1 == leader_term_)
-      leader_->get_file_uses().import_predecessor_uses(*predecessor_uses_);
+      leader_->file_uses.import_predecessor_uses(*predecessor_uses_);
   }
 
   void learn_destination() {
@@ -179,7 +180,7 @@ class ReplicaSetService final : public SetService {
       co_await leading_started_.wait_for(request->ping().is_long_poll() ? kLongPollDuration : kMaxProbeWait);
     if (status) status = check_recipient(*request);
     if (status && leader_ && peer.role == Role::kReadOnlyClient)
-      status = leader_->get_page_leases().check_read_only_request(*request);
+      status = leader_->page_leases.check_read_only_request(*request);
     if (!status) co_return send_refusal(context, *request, status);
 
     request->clear_volume_id();
@@ -200,7 +201,8 @@ class ReplicaSetService final : public SetService {
       if (!status) co_return send_refusal(context, *request, status);
     }
     SetReply reply;
-    co_await leader_->handle_request(peer.connection_id, *request, std::move(message.payloads), reply);
+    LeaderCall call{peer.connection_id, *request, std::move(message.payloads), reply};
+    co_await leader_->handle_request(call);
     send_reply(context, reply);
     request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
   }
@@ -219,10 +221,10 @@ class ReplicaSetService final : public SetService {
   // Fails unless this replica can serve `request` now.
   Status check_recipient(const pb::SetRequest& request) {
     if (!is_for_this_set(request) || log_.has_diverged()) return ErrorCode::kNotLeader;
-    if (request.has_read_blobs() || request.has_transfer_file_uses()) return {};
+    if (find_operation(request)->serve == nullptr) return {};
     if (!leader_) return ErrorCode::kNotLeader;
     if (!machine_.get_state().is_initialized() && request.has_import_batch()) return ErrorCode::kUnavailable;
-    return leader_->get_deadlines().check_deadline(request);
+    return leader_->context.deadlines.check_deadline(request);
   }
 
   void send_refusal(ReplyContext& context, const pb::SetRequest& request, const Status& status) {
@@ -252,8 +254,8 @@ class ReplicaSetService final : public SetService {
 
   void send_reply(ReplyContext& context, SetReply& reply) {
     pb::SetResponse& response = reply.response;
-    if (leader_) response.set_leader_token(leader_->get_leader_token());
-    if (leader_) *response.mutable_leader_time() = leader_->get_deadlines().get_time();
+    if (leader_) response.set_leader_token(leader_->proposer.get_leader_token());
+    if (leader_) *response.mutable_leader_time() = leader_->context.deadlines.get_time();
     response.set_clock(machine_.get_state().get_clock());
     if (reply.get_code() == ErrorCode::kStaleLayout) {
       ++stale_layout_count_;

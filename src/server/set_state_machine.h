@@ -9,6 +9,7 @@
 #include "migration/move_state.h"
 #include "namespace/inode_counting_store.h"
 #include "namespace/set_state.h"
+#include "server/operation.h"
 
 namespace shoal {
 
@@ -26,9 +27,7 @@ class SetStateMachine {
   [[nodiscard]] const MoveState& get_moves() const { return moves_; }
 
  private:
-  Status apply_maintenance(const pb::SetCommand& command);
-  Status apply_mutation(const pb::SetCommand& command, std::uint32_t payload_size, pb::Outcome& outcome);
-  Status apply_idempotent_request(const pb::SetRequest& request, pb::SetResponse& response);
+  Status apply_mutation(const ApplyContext& context);
 
   InodeCountingStore counting_store_;
   ChangeLoggingStore store_;

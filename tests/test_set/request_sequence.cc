@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "namespace/records.h"
-#include "server/request_validation.h"
+#include "server/operation.h"
 #include "test_set/test_set.h"
 
 namespace shoal {
@@ -112,7 +112,8 @@ class RequestSequence {
     fill_field(request, choose_bool() ? type.FindFieldByNumber(choose_element(kFrequentOperations))
                                       : choose_field(*type.FindOneofByName("operation")));
     if (request.has_execute() && choose_bool()) request.mutable_execute()->clear_transaction();
-    if (!find_operation_slot(request) && request.operation_case() < pb::SetRequest::kPing) {
+    const Operation& operation = *find_operation(request);
+    if (operation.slot_scope == SlotScope::kSlotList || operation.slot_scope == SlotScope::kSlotOrSlotList) {
       *request.mutable_slots() = kAllSlots.to_slot_list();
     }
     request.set_clock(choose_integer("clock"));
@@ -123,7 +124,7 @@ class RequestSequence {
     const SetReply reply = set_.call(request, std::move(payloads));
     const InodeId inode_id = reply.response.outcome().attributes().inode_id();
     if (std::ranges::count(inode_ids_, inode_id) == 0) inode_ids_.push_back(inode_id);
-    return reply.get_status() && needs_retry_id(request);
+    return reply.get_status() && operation.needs_retry_id;
   }
 
   void run_background_work() {

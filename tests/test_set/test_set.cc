@@ -3,7 +3,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "routing/chunk_content.h"
-#include "server/read_operations.h"
+#include "server/record_reads.h"
 #include "server/request_validation.h"
 
 namespace shoal {
@@ -35,16 +35,19 @@ TestSet::TestSet(SetId set_id, std::uint32_t widening_threshold) : machine_(set_
 }
 
 SetReply TestSet::call(pb::SetRequest request, std::vector<Bytes> payloads, Role role) {
-  if (const std::optional<Slot> slot = find_operation_slot(request)) request.set_slot(*slot);
+  const Operation* operation = find_operation(request);
+  if (operation == nullptr) return make_reply(validate_request(request, payloads, role, kWallTime));
+  if (operation->get_slot != nullptr) request.set_slot(operation->get_slot(request));
   if (request.slot_epoch() == 0) request.set_slot_epoch(UINT64_MAX);
-  if (needs_retry_id(request) && !request.has_retry_id()) {
+  if (operation->needs_retry_id && !request.has_retry_id()) {
     request.mutable_retry_id()->set_sequence(++last_sequence_);
     request.mutable_retry_id()->set_started_at(get_state().get_clock());
   }
   if (const Status status = validate_request(request, payloads, role, kWallTime); !status) {
     return make_reply(status);
   }
-  if (SetReply reply = read(request); reply.get_code() != ErrorCode::kUnsupported) return reply;
+  if (const Status ownership = get_state().check_ownership(request); !ownership) return make_reply(ownership);
+  if (operation->read != nullptr || request.has_read_chunk()) return read(request);
   pb::SetCommand command;
   command.set_grants_write_lease(request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
                                  (request.has_write_inode() || request.has_append()));
@@ -54,12 +57,11 @@ SetReply TestSet::call(pb::SetRequest request, std::vector<Bytes> payloads, Role
 }
 
 SetReply TestSet::read(const pb::SetRequest& request) {
-  if (const Status ownership = get_state().check_ownership(request); !ownership) return make_reply(ownership);
   SetReply reply;
   if (request.has_read_chunk()) {
     TaskScope().spawn(store_chunk_reply(get_state(), request.read_chunk(), reply));
   } else {
-    const Status status = read_state(get_state(), get_moves(), request, reply.response);
+    const Status status = find_operation(request)->read(request, {get_state(), get_moves(), reply.response});
     set_status(*reply.response.mutable_outcome(), status);
   }
   return reply;

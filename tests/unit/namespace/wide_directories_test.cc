@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "namespace/blockers.h"
+#include "server/conflicts.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

@@ -1,0 +1,24 @@
+// Checks a request's read set against intents and leases. It is computed only if something can conflict.
+#pragma once
+
+#include "namespace/blockers.h"
+#include "namespace/leases.h"
+#include "server/operation.h"
+
+namespace shoal {
+
+inline std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& request) {
+  const bool is_frozen = uses_frozen_directory(state, request);
+  if (is_frozen) return Blocker{};
+  if (state.transactions.get_intents().empty()) return std::nullopt;
+  return find_blocking_intent(state, request, get_read_set(state, request));
+}
+
+// Returns the keys whose leases must end before `request` runs.
+inline absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
+                                                                const pb::SetRequest& request) {
+  if (state.leases.size() == 0) return {};
+  return find_conflicting_marks(state, request, get_read_set(state, request));
+}
+
+}  // namespace shoal

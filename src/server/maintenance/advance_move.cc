@@ -1,0 +1,25 @@
+// Enters the next phase of the outgoing move, or removes one batch of the source's copy.
+#include "server/operation_list.h"
+
+namespace shoal {
+namespace {
+
+void add_reads(const pb::SetCommand& /*command*/, ReadSet& reads) {
+  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog)};
+  for (const Table table : kSlotTables) reads.add_prefix(make_key(table));
+}
+
+Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
+  context.moves.advance(command.advance_move());
+  return {};
+}
+
+}  // namespace
+
+constinit const MaintenanceOperation kAdvanceMoveOperation{
+    .operation_case = pb::SetCommand::kAdvanceMove,
+    .add_reads = add_reads,
+    .apply = apply_command,
+};
+
+}  // namespace shoal

@@ -1,0 +1,23 @@
+// Freezes a narrow directory for an attempt at widening.
+#include "namespace/wide_directories.h"
+#include "server/operation_list.h"
+
+namespace shoal {
+namespace {
+
+void add_reads(const pb::SetCommand& command, ReadSet& reads) { reads.add_inode(command.begin_widening()); }
+
+Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
+  begin_widening(context.state, command.begin_widening());
+  return {};
+}
+
+}  // namespace
+
+constinit const MaintenanceOperation kBeginWideningOperation{
+    .operation_case = pb::SetCommand::kBeginWidening,
+    .add_reads = add_reads,
+    .apply = apply_command,
+};
+
+}  // namespace shoal

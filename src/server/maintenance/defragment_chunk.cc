@@ -1,0 +1,27 @@
+// Replaces a chunk's extents with the payload, unless they have changed.
+#include "namespace/file_data.h"
+#include "server/operation_list.h"
+
+namespace shoal {
+namespace {
+
+void add_reads(const pb::SetCommand& command, ReadSet& reads) {
+  const pb::DefragmentChunk& chunk = command.defragment_chunk();
+  reads.keys.push_back(chunk.chunk_index() == 0 ? make_inode_key(chunk.inode_id())
+                                                : make_chunk_key(chunk.inode_id(), chunk.chunk_index()));
+}
+
+Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
+  defragment_chunk(context.state, command.defragment_chunk());
+  return {};
+}
+
+}  // namespace
+
+constinit const MaintenanceOperation kDefragmentChunkOperation{
+    .operation_case = pb::SetCommand::kDefragmentChunk,
+    .add_reads = add_reads,
+    .apply = apply_command,
+};
+
+}  // namespace shoal

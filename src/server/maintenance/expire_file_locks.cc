@@ -1,0 +1,30 @@
+// Ends the advisory locks that were not renewed, and fences their writes.
+#include "namespace/file_locks.h"
+#include "server/operation_list.h"
+
+namespace shoal {
+namespace {
+
+void add_reads(const pb::SetCommand& command, ReadSet& reads) {
+  for (const std::string& key : command.expire_file_locks().keys()) {
+    const auto inode_id = read_big_endian<InodeId>(key, 1);
+    reads.keys.push_back(key);
+    reads.add_inode(inode_id);
+    reads.add_block_map(inode_id);
+  }
+}
+
+Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
+  expire_file_locks(context.state, command.expire_file_locks());
+  return {};
+}
+
+}  // namespace
+
+constinit const MaintenanceOperation kExpireFileLocksOperation{
+    .operation_case = pb::SetCommand::kExpireFileLocks,
+    .add_reads = add_reads,
+    .apply = apply_command,
+};
+
+}  // namespace shoal

@@ -1,0 +1,26 @@
+// Ends the write lease of a holder that does not answer.
+#include "namespace/leases.h"
+#include "server/operation_list.h"
+
+namespace shoal {
+namespace {
+
+void add_reads(const pb::SetCommand& command, ReadSet& reads) {
+  reads.add_inode(command.fence_write_lease().inode_id());
+  reads.add_block_map(command.fence_write_lease().inode_id());
+}
+
+Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
+  fence_write_lease(context.state, command.fence_write_lease());
+  return {};
+}
+
+}  // namespace
+
+constinit const MaintenanceOperation kFenceWriteLeaseOperation{
+    .operation_case = pb::SetCommand::kFenceWriteLease,
+    .add_reads = add_reads,
+    .apply = apply_command,
+};
+
+}  // namespace shoal

@@ -1,0 +1,20 @@
+// Marks a record for read leases.
+#include "namespace/leases.h"
+#include "server/operation_list.h"
+
+namespace shoal {
+namespace {
+
+Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
+  mark_record(context.state, command.mark_record());
+  return {};
+}
+
+}  // namespace
+
+constinit const MaintenanceOperation kMarkRecordOperation{
+    .operation_case = pb::SetCommand::kMarkRecord,
+    .apply = apply_command,
+};
+
+}  // namespace shoal

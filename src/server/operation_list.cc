@@ -1,0 +1,74 @@
+#include "server/operation_list.h"
+
+#include <array>
+
+namespace shoal {
+
+std::span<const Operation* const> list_operations() {
+  static constexpr std::array kOperations{
+      &kAcknowledgeRecallOperation,
+      &kAnnounceMoveOperation,
+      &kAppendOperation,
+      &kChangePageLeaseOperation,
+      &kCheckUndecidedOperation,
+      &kDescribeDirectoryShareOperation,
+      &kDescribeSetOperation,
+      &kDetachDirectoryOperation,
+      &kExecuteOperation,
+      &kFetchDirectoryOperation,
+      &kFindLockConflictOperation,
+      &kGetAttributesOperation,
+      &kGetInodeOperation,
+      &kGetManyAttributesOperation,
+      &kGetPermissionsOperation,
+      &kGetUsageOperation,
+      &kImportBatchOperation,
+      &kInitializeSetOperation,
+      &kListDataRangesOperation,
+      &kListNarrowDirectoryOperation,
+      &kListWatcherOperation,
+      &kListWideDirectoryOperation,
+      &kLookupOperation,
+      &kPinListingOperation,
+      &kPingOperation,
+      &kPrepareOperation,
+      &kPullEntriesOperation,
+      &kReadBlobsOperation,
+      &kReadChunkOperation,
+      &kRecoverTransactionOperation,
+      &kReleaseWriteLeaseOperation,
+      &kRenewHandlesOperation,
+      &kRenewPageLeaseOperation,
+      &kRenewWriteLeaseOperation,
+      &kReportClosedFilesOperation,
+      &kReserveChunksOperation,
+      &kResolveOperation,
+      &kRunMoveOperation,
+      &kScanRecordsOperation,
+      &kScanUsageOperation,
+      &kSetAttributesOperation,
+      &kSetExtendedAttributeOperation,
+      &kSetFileLocksOperation,
+      &kTouchDirectoriesOperation,
+      &kTransferFileUsesOperation,
+      &kTrimChunksOperation,
+      &kUnpinListingOperation,
+      &kWriteChunkOperation,
+      &kWriteInodeOperation,
+  };
+  return kOperations;
+}
+
+std::span<const MaintenanceOperation* const> list_maintenance_operations() {
+  static constexpr std::array kOperations{
+      &kAbortWideningOperation,       &kAdvanceMoveOperation,      &kBeginWideningOperation,
+      &kCollectGarbageOperation,      &kCountInodesOperation,      &kDefragmentChunkOperation,
+      &kExpireFileLocksOperation,     &kExpireOpenWritesOperation, &kFenceWriteLeaseOperation,
+      &kFinishTruncationOperation,    &kFinishWideningOperation,   &kInstallEntriesOperation,
+      &kMarkRecordOperation,          &kRaiseClockOperation,       &kRecordSilencesOperation,
+      &kRemoveNarrowEntriesOperation,
+  };
+  return kOperations;
+}
+
+}  // namespace shoal

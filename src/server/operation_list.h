@@ -1,0 +1,75 @@
+// Declares every descriptor. Each is defined in the file that has the name of its field.
+#pragma once
+
+#include "server/operation.h"
+
+namespace shoal {
+
+extern const Operation kAcknowledgeRecallOperation;
+extern const Operation kAnnounceMoveOperation;
+extern const Operation kAppendOperation;
+extern const Operation kChangePageLeaseOperation;
+extern const Operation kCheckUndecidedOperation;
+extern const Operation kDescribeDirectoryShareOperation;
+extern const Operation kDescribeSetOperation;
+extern const Operation kDetachDirectoryOperation;
+extern const Operation kExecuteOperation;
+extern const Operation kFetchDirectoryOperation;
+extern const Operation kFindLockConflictOperation;
+extern const Operation kGetAttributesOperation;
+extern const Operation kGetInodeOperation;
+extern const Operation kGetManyAttributesOperation;
+extern const Operation kGetPermissionsOperation;
+extern const Operation kGetUsageOperation;
+extern const Operation kImportBatchOperation;
+extern const Operation kInitializeSetOperation;
+extern const Operation kListDataRangesOperation;
+extern const Operation kListNarrowDirectoryOperation;
+extern const Operation kListWatcherOperation;
+extern const Operation kListWideDirectoryOperation;
+extern const Operation kLookupOperation;
+extern const Operation kPinListingOperation;
+extern const Operation kPingOperation;
+extern const Operation kPrepareOperation;
+extern const Operation kPullEntriesOperation;
+extern const Operation kReadBlobsOperation;
+extern const Operation kReadChunkOperation;
+extern const Operation kRecoverTransactionOperation;
+extern const Operation kReleaseWriteLeaseOperation;
+extern const Operation kRenewHandlesOperation;
+extern const Operation kRenewPageLeaseOperation;
+extern const Operation kRenewWriteLeaseOperation;
+extern const Operation kReportClosedFilesOperation;
+extern const Operation kReserveChunksOperation;
+extern const Operation kResolveOperation;
+extern const Operation kRunMoveOperation;
+extern const Operation kScanRecordsOperation;
+extern const Operation kScanUsageOperation;
+extern const Operation kSetAttributesOperation;
+extern const Operation kSetExtendedAttributeOperation;
+extern const Operation kSetFileLocksOperation;
+extern const Operation kTouchDirectoriesOperation;
+extern const Operation kTransferFileUsesOperation;
+extern const Operation kTrimChunksOperation;
+extern const Operation kUnpinListingOperation;
+extern const Operation kWriteChunkOperation;
+extern const Operation kWriteInodeOperation;
+
+extern const MaintenanceOperation kAbortWideningOperation;
+extern const MaintenanceOperation kAdvanceMoveOperation;
+extern const MaintenanceOperation kBeginWideningOperation;
+extern const MaintenanceOperation kCollectGarbageOperation;
+extern const MaintenanceOperation kCountInodesOperation;
+extern const MaintenanceOperation kDefragmentChunkOperation;
+extern const MaintenanceOperation kExpireFileLocksOperation;
+extern const MaintenanceOperation kExpireOpenWritesOperation;
+extern const MaintenanceOperation kFenceWriteLeaseOperation;
+extern const MaintenanceOperation kFinishTruncationOperation;
+extern const MaintenanceOperation kFinishWideningOperation;
+extern const MaintenanceOperation kInstallEntriesOperation;
+extern const MaintenanceOperation kMarkRecordOperation;
+extern const MaintenanceOperation kRaiseClockOperation;
+extern const MaintenanceOperation kRecordSilencesOperation;
+extern const MaintenanceOperation kRemoveNarrowEntriesOperation;
+
+}  // namespace shoal

@@ -1,0 +1,24 @@
+// Confirms that the sender has handled recalls, file changes or directory moves.
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  leader.leases.acknowledge_recall(call.request);
+  leader.file_watches.acknowledge_change(call.request);
+  leader.move_announcer.acknowledge_move(call.request.session_id(), call.request.acknowledge_recall());
+  co_return {};
+}
+
+}  // namespace
+
+constinit const Operation kAcknowledgeRecallOperation{
+    .operation_case = pb::SetRequest::kAcknowledgeRecall,
+    .roles = kReaderRoles,
+    .slot_scope = SlotScope::kSlotOrSlotList,
+    .serve = serve_request,
+};
+
+}  // namespace shoal

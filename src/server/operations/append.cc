@@ -1,0 +1,55 @@
+// Appends the payload to a file, or grants a data epoch for a longer append.
+#include "namespace/file_data.h"
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Task<> propose_append(SetLeader& leader, LeaderCall& call, Urgency /*urgency*/) {
+  return leader.appends.propose_append(call.request, std::move(call.payloads), call.reply.response);
+}
+
+Slot get_request_slot(const pb::SetRequest& request) { return get_slot(request.append().inode_id()); }
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  const std::uint64_t length = request.append().length();
+  SHOAL_TRY(validate_file_size(length));
+  SHOAL_TRY(require(length != 0, "an append has length=0"));
+  return validate_limit("length", length, kMaxReservedBytes);
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  reads.inode_access = {
+      .inode_id = request.append().inode_id(), .uses_content = true, .changes_attributes = true};
+  reads.add_block_map(request.append().inode_id());
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  if (context.command.has_staged_append()) {
+    return publish_append(context.state, request.append(), context.command.staged_append(),
+                          context.payload_size, context.outcome);
+  }
+  return append_to_file(context.state, request.append(), context.payload_size, context.outcome);
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  return run_mutation(leader, call, propose_append, Urgency::kImmediate);
+}
+
+}  // namespace
+
+constinit const Operation kAppendOperation{
+    .operation_case = pb::SetRequest::kAppend,
+    .roles = kWriterRoles,
+    .get_slot = get_request_slot,
+    .needs_retry_id = true,
+    .size_class = SizeClass::kContent,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .apply = apply_request,
+    .serve = serve_request,
+};
+
+}  // namespace shoal

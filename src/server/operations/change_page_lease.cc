@@ -1,0 +1,59 @@
+// Starts or ends a page lease, or changes the pages that it holds.
+#include "layout/file_cache_rules.h"
+#include "namespace/page_leases.h"
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+bool is_read_only(const pb::SetRequest& request) {
+  return request.change_page_lease().action() != pb::ChangePageLease::START_WRITABLE;
+}
+
+Slot get_request_slot(const pb::SetRequest& request) {
+  return get_slot(request.change_page_lease().inode_id());
+}
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  return validate_limit("page_bound_count", request.change_page_lease().bounds_size(), kMaxPageBoundCount);
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  const pb::ChangePageLease& change = request.change_page_lease();
+  const bool fences_leases = !change.fenced_lease_ids().empty();
+  reads.inode_access = {.inode_id = change.inode_id(),
+                        .uses_content = true,
+                        .changes_attributes = change.action() == pb::ChangePageLease::START_WRITABLE ||
+                                              change.action() == pb::ChangePageLease::END || fences_leases};
+  if (fences_leases) reads.add_block_map(change.inode_id());
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  return change_page_lease(context.state, request, context.outcome);
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  co_await leader.page_leases.change_lease(call.connection_id, call.request, call.reply.response);
+  pb::Outcome& outcome = *call.reply.response.mutable_outcome();
+  if (leader.file_watches.finish_mutation(call.request, call.connection_id, outcome))
+    co_await leader.file_watches.notify_watchers(call.request, outcome);
+  co_return {};
+}
+
+}  // namespace
+
+constinit const Operation kChangePageLeaseOperation{
+    .operation_case = pb::SetRequest::kChangePageLease,
+    .roles = kWriterRoles,
+    .is_read_only = is_read_only,
+    .get_slot = get_request_slot,
+    .needs_retry_id = true,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .apply = apply_request,
+    .serve = serve_request,
+};
+
+}  // namespace shoal

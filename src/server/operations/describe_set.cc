@@ -1,0 +1,28 @@
+// Returns the set's identity, counters and outgoing move.
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Status read_state(const pb::SetRequest& /*request*/, const ReadContext& context) {
+  pb::SetDescription& description = *context.response.mutable_description();
+  *description.mutable_identity() = context.state.get_identity();
+  *description.mutable_counters() = context.state.get_counters();
+  if (context.moves.get_outgoing()) *description.mutable_outgoing_move() = *context.moves.get_outgoing();
+  description.set_intent_count(context.state.transactions.get_intents().size());
+  description.set_decision_count(context.state.transactions.get_decisions().size());
+  return {};
+}
+
+}  // namespace
+
+constinit const Operation kDescribeSetOperation{
+    .operation_case = pb::SetRequest::kDescribeSet,
+    .roles = kAdministratorRoles,
+    .slot_scope = SlotScope::kSet,
+    .read = read_state,
+    .serve = serve_read,
+};
+
+}  // namespace shoal

@@ -1,0 +1,47 @@
+// Returns a directory's attributes to another set, and one page of its entries while it is widening.
+#include "namespace/inodes.h"
+#include "namespace/wide_directories.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Status fetch_directory(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response) {
+  SHOAL_ASSIGN(pb::Inode directory, get_directory(state, request.directory_id()));
+  if (const std::optional<std::uint32_t> attempt_index =
+          find_running_attempt(state, request.directory_id())) {
+    response.set_widening_attempt_index(*attempt_index);
+    export_entries(state, request, response);
+  }
+  *response.mutable_outcome()->mutable_attributes() = std::move(*directory.mutable_attributes());
+  return {};
+}
+
+Slot get_request_slot(const pb::SetRequest& request) {
+  return get_slot(request.fetch_directory().directory_id());
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& state, ReadSet& reads) {
+  const InodeId directory_id = request.fetch_directory().directory_id();
+  reads.locks.push_back({.key = make_inode_key(directory_id),
+                         .is_exclusive = find_running_attempt(state, directory_id).has_value()});
+  reads.add_prefix(make_key(Table::kNarrowEntry, directory_id));
+}
+
+Status read_state(const pb::SetRequest& request, const ReadContext& context) {
+  return fetch_directory(context.state, request.fetch_directory(), context.response);
+}
+
+}  // namespace
+
+constinit const Operation kFetchDirectoryOperation{
+    .operation_case = pb::SetRequest::kFetchDirectory,
+    .roles = kServerRoles,
+    .get_slot = get_request_slot,
+    .add_reads = add_reads,
+    .read = read_state,
+    .serve = serve_read,
+};
+
+}  // namespace shoal

@@ -1,0 +1,53 @@
+// Returns the attributes of those inodes that can be read without waiting.
+#include "layout/protocol_limits.h"
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/record_reads.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kMaxReplyBytes = 4 * kMiB;
+constexpr std::size_t kMaxBatchedAclSize = 128;
+
+// The attributes of a striped file can take kilobytes. A client asks separately for those that are omitted.
+void read_many_attributes(SetState& state, const pb::InodeList& inodes, pb::SetResponse& response) {
+  std::size_t byte_count = 0;
+  for (const InodeId inode_id : inodes.inode_ids()) {
+    std::optional<pb::Attributes> attributes = find_settled_attributes(state, inode_id);
+    if (!attributes ||
+        attributes->access_acl().size() + attributes->default_acl().size() > kMaxBatchedAclSize)
+      continue;
+    byte_count += attributes->ByteSizeLong();
+    if (byte_count > kMaxReplyBytes) return;
+    *response.add_many_attributes() = *std::move(attributes);
+  }
+}
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  return validate_items(request, request.get_many_attributes().inode_ids(), get_slot);
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  for (const InodeId inode_id : request.get_many_attributes().inode_ids()) reads.add_inode(inode_id);
+}
+
+Status read_state(const pb::SetRequest& request, const ReadContext& context) {
+  read_many_attributes(context.state, request.get_many_attributes(), context.response);
+  return {};
+}
+
+}  // namespace
+
+constinit const Operation kGetManyAttributesOperation{
+    .operation_case = pb::SetRequest::kGetManyAttributes,
+    .roles = kReaderRoles,
+    .slot_scope = SlotScope::kSlotList,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .read = read_state,
+    .serve = serve_read,
+};
+
+}  // namespace shoal

@@ -1,0 +1,30 @@
+// Returns an inode's attributes, of which only the mode, the owner and the ACLs are current.
+#include "server/operation_list.h"
+#include "server/record_reads.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Slot get_request_slot(const pb::SetRequest& request) { return get_slot(request.get_permissions()); }
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  reads.locks.push_back({.key = make_inode_key(request.get_permissions()), .is_exclusive = false});
+}
+
+Status read_state(const pb::SetRequest& request, const ReadContext& context) {
+  return read_attributes(context.state, request.get_permissions(), *context.response.mutable_outcome());
+}
+
+}  // namespace
+
+constinit const Operation kGetPermissionsOperation{
+    .operation_case = pb::SetRequest::kGetPermissions,
+    .roles = kReaderRoles,
+    .get_slot = get_request_slot,
+    .add_reads = add_reads,
+    .read = read_state,
+    .serve = serve_read,
+};
+
+}  // namespace shoal

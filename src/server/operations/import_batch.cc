@@ -1,0 +1,59 @@
+// Stores one batch of records of a move to this set.
+#include <algorithm>
+
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& context) {
+  const auto blob_count = std::ranges::count_if(
+      request.import_batch().records(),
+      [](const pb::Record& record) { return record.has_value() && is_blob_key(record.key()); });
+  SHOAL_TRY(require(blob_count == std::ssize(context.payloads),
+                    "an import needs one payload for each blob: blob_count={} payload_count={}", blob_count,
+                    context.payloads.size()));
+  return validate_file_uses(request.moved_file_uses());
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  const pb::ImportBatch& batch = request.import_batch();
+  reads.keys.push_back(make_key(Table::kImport, batch.move().epoch(), batch.move().source_set_id()));
+  for (const pb::Record& record : batch.records()) {
+    const Table table = get_table(record.key());
+    if (table == Table::kRetry || table == Table::kInode) reads.keys.push_back(record.key());
+  }
+  if (batch.has_handoff()) reads.add_mirrored_tables();
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  SHOAL_ASSIGN(*context.response.mutable_move_status(), context.moves.import_batch(request.import_batch()));
+  return {};
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  std::optional<pb::FileUses> uses;
+  if (call.request.has_moved_file_uses()) uses = call.request.moved_file_uses();
+  call.request.clear_moved_file_uses();
+  SHOAL_CO_TRY(co_await serve_proposal(leader, call));
+  if (uses && call.reply.response.move_status().transferred())
+    leader.file_uses.import_moved_uses(*uses, call.request.import_batch().move());
+  co_return {};
+}
+
+}  // namespace
+
+constinit const Operation kImportBatchOperation{
+    .operation_case = pb::SetRequest::kImportBatch,
+    .roles = kServerRoles,
+    .slot_scope = SlotScope::kSet,
+    .size_class = SizeClass::kServerTransfer,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .apply = apply_request,
+    .serve = serve_request,
+};
+
+}  // namespace shoal

@@ -1,0 +1,35 @@
+// Returns all entries of a narrow directory, or a timestamp at which to list it in pages.
+#include "namespace/inodes.h"
+#include "namespace/listing.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Slot get_request_slot(const pb::SetRequest& request) { return get_slot(request.list_narrow_directory()); }
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  reads.locks.push_back({.key = make_inode_key(request.list_narrow_directory()), .is_exclusive = true});
+  reads.add_prefix(make_key(Table::kNarrowEntry, request.list_narrow_directory()));
+}
+
+Status read_state(const pb::SetRequest& request, const ReadContext& context) {
+  SHOAL_ASSIGN(const pb::Inode directory, get_directory(context.state, request.list_narrow_directory()));
+  if (directory.attributes().directory().spread() == pb::SPREAD_WIDE) return ErrorCode::kDirectoryIsWide;
+  list_narrow_entries(context.state, directory.attributes(), *context.response.mutable_listing_page());
+  return {};
+}
+
+}  // namespace
+
+constinit const Operation kListNarrowDirectoryOperation{
+    .operation_case = pb::SetRequest::kListNarrowDirectory,
+    .roles = kReaderRoles,
+    .get_slot = get_request_slot,
+    .add_reads = add_reads,
+    .read = read_state,
+    .serve = serve_read,
+};
+
+}  // namespace shoal

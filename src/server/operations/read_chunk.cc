@@ -1,0 +1,45 @@
+// Returns a range of a chunk, or the blobs that hold it.
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/record_reads.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Slot get_request_slot(const pb::SetRequest& request) {
+  return get_chunk_slot(request.read_chunk().inode_id(), request.read_chunk().chunk_index());
+}
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  return validate_chunk_range(request.read_chunk().offset(), request.read_chunk().length());
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  const pb::ReadChunk& read = request.read_chunk();
+  if (read.chunk_index() == 0) {
+    reads.inode_access = {.inode_id = read.inode_id(), .uses_content = true};
+  } else {
+    reads.keys.push_back(make_chunk_key(read.inode_id(), read.chunk_index()));
+  }
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  const pb::ReadChunk& read = call.request.read_chunk();
+  if (read.fence_epoch() != 0) SHOAL_CO_TRY(co_await leader.chunk_collector.apply_fence(read));
+  SHOAL_CO_TRY(co_await begin_read(leader, call));
+  co_return co_await read_chunk(leader.context.state, read, call.reply);
+}
+
+}  // namespace
+
+constinit const Operation kReadChunkOperation{
+    .operation_case = pb::SetRequest::kReadChunk,
+    .roles = kReaderRoles,
+    .get_slot = get_request_slot,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .serve = serve_request,
+};
+
+}  // namespace shoal

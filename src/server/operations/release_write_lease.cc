@@ -1,0 +1,35 @@
+// Ends a write lease.
+#include "namespace/leases.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Slot get_request_slot(const pb::SetRequest& request) {
+  return get_slot(request.release_write_lease().inode_id());
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  if (!request.release_write_lease().fences_chunks()) return;
+  reads.add_inode(request.release_write_lease().inode_id());
+  reads.add_block_map(request.release_write_lease().inode_id());
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  release_write_lease(context.state, request.release_write_lease());
+  return {};
+}
+
+}  // namespace
+
+constinit const Operation kReleaseWriteLeaseOperation{
+    .operation_case = pb::SetRequest::kReleaseWriteLease,
+    .roles = kWriterRoles,
+    .get_slot = get_request_slot,
+    .add_reads = add_reads,
+    .apply = apply_request,
+    .serve = serve_proposal,
+};
+
+}  // namespace shoal

@@ -1,0 +1,39 @@
+// Starts or continues a move of slots from this set.
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  return validate_slot_list(request.run_move().move().slots());
+}
+
+void add_reads(const pb::SetRequest& /*request*/, const SetState& /*state*/, ReadSet& reads) {
+  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog)};
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  return context.moves.begin(request.run_move().move());
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  SHOAL_CO_ASSIGN(pb::MoveStatus status, co_await leader.move_sender.run_move(call.request));
+  *call.reply.response.mutable_move_status() = std::move(status);
+  co_return {};
+}
+
+}  // namespace
+
+constinit const Operation kRunMoveOperation{
+    .operation_case = pb::SetRequest::kRunMove,
+    .roles = kServerRoles,
+    .slot_scope = SlotScope::kSet,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .apply = apply_request,
+    .serve = serve_request,
+};
+
+}  // namespace shoal

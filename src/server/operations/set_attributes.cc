@@ -1,0 +1,56 @@
+// Changes an inode's permissions, owner, size or times.
+#include "namespace/inodes.h"
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Status squash_root(pb::SetRequest& request) {
+  const pb::SetAttributes& changes = request.set_attributes();
+  if ((changes.has_uid() && changes.uid() == 0) || (changes.has_gid() && changes.gid() == 0)) {
+    return Error{ErrorCode::kNotPermitted, "the client's credential cannot give a file to root"};
+  }
+  return {};
+}
+
+Slot get_request_slot(const pb::SetRequest& request) { return get_slot(request.set_attributes().inode_id()); }
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  SHOAL_TRY(validate_file_size(request.set_attributes().size()));
+  return validate_acl_sizes(request.set_attributes());
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  const pb::SetAttributes& changes = request.set_attributes();
+  reads.locks.push_back({.key = make_inode_key(changes.inode_id()), .is_exclusive = true});
+  reads.inode_access = {.inode_id = changes.inode_id(),
+                        .uses_content = true,
+                        .changes_attributes = true,
+                        .changes_permissions = changes.has_permissions() || changes.has_uid() ||
+                                               changes.has_gid() || changes.has_access_acl() ||
+                                               changes.has_default_acl(),
+                        .may_change_directory = true};
+  if (changes.has_size()) reads.add_block_map(changes.inode_id());
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  return set_attributes(context.state, request.set_attributes(), context.outcome);
+}
+
+}  // namespace
+
+constinit const Operation kSetAttributesOperation{
+    .operation_case = pb::SetRequest::kSetAttributes,
+    .roles = kWriterRoles,
+    .squash_root = squash_root,
+    .get_slot = get_request_slot,
+    .needs_retry_id = true,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .apply = apply_request,
+    .serve = serve_mutation,
+};
+
+}  // namespace shoal

@@ -1,0 +1,62 @@
+// Replaces or renews a session's advisory locks on one inode. Read-only clients take shared locks.
+#include "layout/file_lock_rules.h"
+#include "namespace/file_locks.h"
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Task<> propose_lock_change(SetLeader& leader, LeaderCall& call, Urgency urgency) {
+  const pb::SetFileLocks& change = call.request.set_file_locks();
+  const std::uint64_t session_id = call.request.retry_id().session_id();
+  if (change.has_acquired())
+    co_await wait_for_announced_releases(leader, change.inode_id(), session_id, change.acquired());
+  co_await propose_mutation(leader, call, urgency);
+  if (change.has_acquired() && call.reply.get_status())
+    leader.lock_queues.record_grant(change.inode_id(), session_id, change.acquired());
+  leader.lock_queues.wake_waiters(change.inode_id());
+}
+
+bool is_read_only(const pb::SetRequest& request) {
+  return !has_exclusive_lock(request.set_file_locks().locks());
+}
+
+Slot get_request_slot(const pb::SetRequest& request) { return get_slot(request.set_file_locks().inode_id()); }
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  return validate_limit("lock_count", request.set_file_locks().locks_size(), kMaxFileLockCount);
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  const InodeId inode_id = request.set_file_locks().inode_id();
+  reads.keys.push_back(make_locks_key(inode_id, request.retry_id().session_id()));
+  if (!request.set_file_locks().has_acquired()) return;
+  reads.add_inode(inode_id);
+  reads.add_prefix(make_key(Table::kFileLocks, inode_id));
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  return set_file_locks(context.state, request.set_file_locks(), request.retry_id());
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  return run_mutation(leader, call, propose_lock_change, Urgency::kImmediate);
+}
+
+}  // namespace
+
+constinit const Operation kSetFileLocksOperation{
+    .operation_case = pb::SetRequest::kSetFileLocks,
+    .roles = kWriterRoles,
+    .is_read_only = is_read_only,
+    .get_slot = get_request_slot,
+    .needs_retry_id = true,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .apply = apply_request,
+    .serve = serve_request,
+};
+
+}  // namespace shoal

@@ -1,0 +1,44 @@
+// Raises the modification times of wide directories whose entries another set has changed.
+#include "namespace/wide_directories.h"
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  return validate_items(request, request.touch_directories().times(),
+                        [](const pb::DirectoryTime& item) { return get_slot(item.directory_id()); });
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  for (const pb::DirectoryTime& time : request.touch_directories().times())
+    reads.add_inode(time.directory_id());
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  touch_directories(context.state, request.touch_directories());
+  return {};
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  SHOAL_CO_TRY(co_await serve_deferred_proposal(leader, call));
+  for (const pb::DirectoryTime& time : call.request.touch_directories().times())
+    leader.leases.invalidate_directory_times(time.directory_id());
+  co_return {};
+}
+
+}  // namespace
+
+constinit const Operation kTouchDirectoriesOperation{
+    .operation_case = pb::SetRequest::kTouchDirectories,
+    .roles = kServerRoles,
+    .slot_scope = SlotScope::kSlotList,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .apply = apply_request,
+    .serve = serve_request,
+};
+
+}  // namespace shoal

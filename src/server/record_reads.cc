@@ -1,0 +1,82 @@
+#include "server/record_reads.h"
+
+#include <algorithm>
+
+#include "namespace/file_data.h"
+#include "namespace/inodes.h"
+
+namespace shoal {
+
+std::optional<pb::Attributes> find_settled_attributes(SetState& state, InodeId inode_id) {
+  if (!state.owns(get_slot(inode_id)) ||
+      state.transactions.find_conflict({make_inode_key(inode_id), true}) != nullptr) {
+    return std::nullopt;
+  }
+  const pb::LeaseMark* mark = state.leases.find(make_inode_key(inode_id));
+  if (mark != nullptr && is_write_mark(*mark)) return std::nullopt;
+  Result<pb::Inode> inode = get_inode(state, inode_id);
+  if (!inode) return std::nullopt;
+  return std::move(*inode->mutable_attributes());
+}
+
+Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) {
+  SHOAL_ASSIGN(pb::Inode inode, get_inode(state, inode_id));
+  *outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
+  if (state.transactions.find_conflict({make_inode_key(inode_id), true}) == nullptr) return {};
+  // An intent whose decision cannot be fetched may have committed, so it counts as a change of its directory.
+  for (const auto& [key, intent] : state.transactions.get_intents()) {
+    const pb::EntryName* name = find_entry_name(intent.step());
+    if (name != nullptr && name->directory_id() == inode_id)
+      update_modification_time(state, *outcome.mutable_attributes(), intent.prepared_at());
+  }
+  return {};
+}
+
+Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply& reply) {
+  std::optional<pb::Chunk> chunk;
+  if (request.chunk_index() == 0) {
+    SHOAL_CO_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
+    *reply.response.mutable_outcome()->mutable_attributes() = std::move(*inode.mutable_attributes());
+    chunk = std::move(*inode.mutable_first_chunk());
+  } else {
+    chunk = find_chunk(state, request.inode_id(), request.chunk_index());
+  }
+  if (!chunk) co_return {};
+  reply.response.set_chunk_epoch(chunk->data_epoch());
+
+  pb::BlobRangeList blobs;
+  std::uint32_t byte_count = 0;
+  for (const pb::Extent& extent : chunk->extents()) {
+    const std::uint32_t begin = std::max(extent.offset(), request.offset());
+    const std::uint32_t end =
+        std::min(extent.offset() + extent.length(), request.offset() + request.length());
+    if (begin >= end) continue;
+    reply.response.add_payload_offsets(begin);
+    pb::BlobRange& range = *blobs.add_ranges();
+    range.set_slot(get_chunk_slot(request.inode_id(), request.chunk_index()));
+    range.set_blob_id(extent.blob_id());
+    range.set_offset(extent.blob_offset() + begin - extent.offset());
+    range.set_length(end - begin);
+    byte_count += end - begin;
+  }
+  if (!request.returns_blob_ranges() || byte_count < request.min_referenced_bytes())
+    co_return co_await read_blobs(state.store, blobs, reply.payloads);
+  *reply.response.mutable_blob_ranges() = std::move(blobs);
+  co_return {};
+}
+
+Task<Status> read_blobs(Store& store, const pb::BlobRangeList& blobs, std::vector<Bytes>& payloads) {
+  // All reads start before the first suspension, so they see one version of a chunk.
+  std::vector<Future<Result<Bytes>>> reads;
+  for (const pb::BlobRange& range : blobs.ranges()) {
+    reads.push_back(
+        store.read_blob(make_blob_key(range.slot(), range.blob_id()), range.offset(), range.length()));
+  }
+  for (Future<Result<Bytes>>& read : reads) {
+    SHOAL_CO_ASSIGN(Bytes content, co_await read);
+    payloads.push_back(std::move(content));
+  }
+  co_return {};
+}
+
+}  // namespace shoal

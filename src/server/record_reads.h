@@ -1,0 +1,18 @@
+// Reads of attributes and content that several operations share. The caller has waited until nothing blocks
+// the request, and has not suspended since.
+#pragma once
+
+#include "namespace/set_state.h"
+#include "routing/router.h"
+
+namespace shoal {
+
+// Returns the attributes unless reading them would have to wait or go to another set.
+std::optional<pb::Attributes> find_settled_attributes(SetState& state, InodeId inode_id);
+Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome);
+
+Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply& reply);
+// Appends one payload for each range. Blobs are immutable, so any member may call it.
+Task<Status> read_blobs(Store& store, const pb::BlobRangeList& blobs, std::vector<Bytes>& payloads);
+
+}  // namespace shoal

@@ -1,0 +1,87 @@
+#include "server/serving.h"
+
+#include "layout/file_lock_rules.h"
+#include "namespace/file_locks.h"
+#include "server/operation.h"
+
+namespace shoal {
+
+Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
+  SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
+  if (call.request.has_watch_interest())
+    leader.file_watches.grant_watches(call.request, call.connection_id, call.reply.response);
+  co_return {};
+}
+
+Task<Status> serve_read(SetLeader& leader, LeaderCall& call) {
+  const pb::SetRequest& request = call.request;
+  pb::SetResponse& response = call.reply.response;
+  SHOAL_CO_TRY(co_await begin_read(leader, call));
+  SHOAL_CO_TRY(
+      find_operation(request)->read(request, {leader.context.state, leader.context.moves, response}));
+  leader.file_uses.record_reply(call.connection_id, request, response);
+  if (request.watches_moves() && response.outcome().attributes().has_directory())
+    leader.move_announcer.add_watch(request.get_attributes(), request.session_id(), call.connection_id);
+  if (request.lease_interest() != pb::LEASE_INTEREST_NONE)
+    leader.leases.grant_read_lease(request, call.connection_id, response);
+  co_return {};
+}
+
+Task<Status> serve_proposal(SetLeader& leader, LeaderCall& call) {
+  co_await leader.proposer.propose(call.request, std::move(call.payloads), call.reply.response);
+  co_return {};
+}
+
+Task<Status> serve_deferred_proposal(SetLeader& leader, LeaderCall& call) {
+  co_await leader.proposer.propose(call.request, std::move(call.payloads), call.reply.response,
+                                   Urgency::kDeferred);
+  co_return {};
+}
+
+Task<> propose_mutation(SetLeader& leader, LeaderCall& call, Urgency urgency) {
+  RecordQueues::Ticket ticket = leader.stripe_gate.make_ticket();
+  if (const std::optional<StripeAccess> access = find_stripe_access(call.request, call.payloads))
+    co_await leader.stripe_gate.wait_for_access(find_written_inode(call.request), *access, ticket);
+  co_await leader.proposer.propose(call.request, std::move(call.payloads), call.reply.response, urgency);
+}
+
+Task<Status> run_mutation(SetLeader& leader, LeaderCall& call, ProposeFunction propose, Urgency urgency) {
+  pb::SetRequest& request = call.request;
+  pb::SetResponse& response = call.reply.response;
+  DirectoryWidener::PendingInsertion insertion(leader.widener, request);
+  if (insertion.is_contended()) co_await insertion.wait_for_freeze();
+  if (urgency != Urgency::kStreaming && !has_bulk_content(call.payloads))
+    leader.mutation_mix.record_small_mutation(leader.context.loop.now());
+  leader.file_watches.prepare_mutation(request);
+
+  co_await propose(leader, call, urgency);
+
+  leader.file_uses.record_reply(call.connection_id, request, response);
+  if (const pb::Outcome& outcome = response.outcome(); outcome.write_lease_id() != 0) {
+    pb::WriteLease lease;
+    lease.set_inode_id(outcome.attributes().inode_id());
+    lease.set_lease_id(outcome.write_lease_id());
+    static_cast<void>(leader.leases.renew_write_lease(lease, call.connection_id));
+  }
+  if (leader.file_watches.finish_mutation(request, call.connection_id, *response.mutable_outcome()))
+    co_await leader.file_watches.notify_watchers(request, *response.mutable_outcome());
+  co_return {};
+}
+
+Task<Status> serve_mutation(SetLeader& leader, LeaderCall& call) {
+  return run_mutation(leader, call, propose_mutation, Urgency::kImmediate);
+}
+
+Task<> wait_for_announced_releases(SetLeader& leader, InodeId inode_id, std::uint64_t session_id,
+                                   const pb::FileLock& lock) {
+  LeaderContext& context = leader.context;
+  const MonotonicTime latest_deadline = context.loop.now() + LockQueues::kReleaseTimeout;
+  while (const auto conflict = find_lock_conflict(context.state, inode_id, session_id, lock)) {
+    const MonotonicTime deadline =
+        std::min(leader.lock_queues.get_release_deadline(inode_id, *conflict), latest_deadline);
+    if (deadline <= context.loop.now()) break;
+    co_await context.command_applied.wait_for(deadline - context.loop.now());
+  }
+}
+
+}  // namespace shoal
