@@ -100,6 +100,7 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
 | 9e88025 | 69683 | A write of 15 bytes across the 2 MiB boundary of a 70-byte file timed out during a set outage. Its client's next read showed a larger size, which no other operation explains. After another unfinished write and a truncation beyond both, the last 9 bytes were present and the first 6 were zeros | A trace showed that the write was buffered under another handle's lease and saved as one run for each chunk. The first timed out, and `fsync` reported that. Writes are atomic only within a chunk, so no promise broke. The history had not marked this write as unsynced ([test-changes.md](test-changes.md)). Publishing the runs in order was not built: it would serialize a stream's commits |
 | 1d9c8d1 | 349534 | A handoff of one slot had 37 MB, nearly all of it gaps of the file use log. A source kept the uses and gaps that it had exported, and imported them again when the slot returned, so each round trip multiplied them. The slot kept returning because the move that restores the slot counts undid each leveling move between two sets below their share | Both fixed. An acquisition erases the older records of its slots, and the gaps have a bound. With only that change, the seed has the same trace up to the former abort, and passes after 50 moves. Erasing at the export was rejected, since a handoff batch can be built again. A source below its share now gives at most half of its lead: in the unit test, leveling moves 1% of the bytes, not 16% |
 | 1d9c8d1 | 383933 | A founder of set 4 lost power before the founding, and returned after the leader was destroyed. The set rightly waited for a confirmation. But that disk belonged to no group, so the status gave no cause and `confirm-disks` skipped it | Fixed. Such a disk is reported as unproven once a candidate asks for its vote, and is confirmed with the group that lists it. Counting its vote without a confirmation was rejected: it may be a snapshot from before the founding |
+| d2e60f2 | 594764 | A configuration server got back a disk that had been replaced, with a damaged index. It started without a membership, so it sent no pre-vote, which was the only way to learn of a removal. The leader saw the removed id at a member's address and ignored it. The store ran on two members for good | Fixed: the leader sends that disk a removal notice, and it erases itself and joins as a new member. A copy from before the disk's first leader message had the same fault, and also ignored notices. Adding the old id again was rejected: the peers have dropped the marks that could refute its proof |
 
 The directed scenarios passed 48 seeds each on 88cd2a6, and all 68 passed 256 seeds each on 1db9e36, as did 1,024 seeds of
 `corrupt-requests`. On 4315d69, with those fixes, 100,800 random seeds and 112 seeds of each directed scenario passed.

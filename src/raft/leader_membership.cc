@@ -44,13 +44,13 @@ void Leader::handle_other_disk(MemberId member_id, const wire::Envelope& reply) 
   if (reply.group_id() != 0 && reply.group_id() != node_.get_group_id()) return;
   wire::Membership membership = node_.memberships.get_latest();
   pb::RaftMember* desired = find_member(*membership.mutable_desired_members(), member_id);
-  if (desired == nullptr || is_removed(membership, new_id) ||
-      find_member(membership.desired_members(), new_id) != nullptr) {
-    return;
-  }
+  if (desired == nullptr || find_member(membership.desired_members(), new_id) != nullptr) return;
+  desired->set_id(new_id);
+  // A removed disk that knows no current member cannot learn of its removal from a pre-vote.
+  if (is_removed(membership, new_id))
+    return node_.messenger.send(*desired, Channel::kHeartbeat, node_.create_removal_notice());
   node_.loop.get_logger().warn("raft: {} has a new disk: old_id={:x} new_id={:x}", desired->name(), member_id,
                                new_id);
-  desired->set_id(new_id);
   append_membership(std::move(membership));
 }
 

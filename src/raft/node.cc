@@ -99,6 +99,8 @@ bool Node::is_addressed_by(const wire::Envelope& envelope) const {
   if (envelope.recipient_id() != get_id() || envelope.sender_id() == 0 || envelope.group_id() == 0)
     return false;
   if (get_group_id() != 0) return envelope.group_id() == get_group_id();
+  // Without replace_empty_disks, the owner may have promised this empty disk to another group.
+  if (envelope.has_removal_notice()) return options.replace_empty_disks;
   return envelope.has_append() || envelope.has_heartbeat() || envelope.has_vote_request();
 }
 
