@@ -56,8 +56,9 @@ add_shoal_module(c_api shoal_posix shoal_settings)
 add_shoal_module(bench shoal_client shoal_settings nlohmann_json::nlohmann_json)
 add_shoal_module(cli shoal_admin shoal_bench shoal_config shoal_fuse shoal_metrics shoal_server CLI11::CLI11)
 
+set_source_files_properties(src/common/version.cc PROPERTIES COMPILE_DEFINITIONS SHOAL_VERSION="${PROJECT_VERSION}")
+
 add_executable(shoal src/cli/main.cc)
-target_compile_definitions(shoal PRIVATE SHOAL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(shoal PRIVATE shoal_cli shoal_warnings)
 # Faster than glibc's allocator and than mimalloc (journal/cpu.md). A sanitizer needs its own allocator.
 if(NOT SHOAL_SANITIZER)

@@ -3,13 +3,14 @@
 
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "common/version.h"
 #include "fuse/watchdog.h"
 
 namespace shoal {
 namespace {
 
 void add_commands(CLI::App& application) {
-  application.set_version_flag("--version", "shoal " SHOAL_VERSION);
+  application.set_version_flag("--version", fmt::format("shoal {}", get_release_version()));
   set_examples(application, {"shoal cluster up /tmp/shoal", "shoal status --config /tmp/shoal/admin.toml",
                              "shoal mount --help"});
   // Nodes and local clusters.
