@@ -41,6 +41,7 @@ enum class ErrorCode : std::uint8_t {
   kSymlinkLoop = 40,
   kBadHandle = 41,
   kBusy = 42,
+  kEvicted = 50,  // Final for a session. A mutation may have taken effect before the eviction.
 
   // Refusals after which the same request is sent again.
   kUnavailable = 64,  // The outcome of a mutation is unknown.

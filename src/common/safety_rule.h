@@ -41,6 +41,9 @@ enum class SafetyRule : std::uint8_t {
   kRecallDirectoryAttributes,
   kVerifyCheckedInode,
   kRefuseExpiredRequest,
+  kRefuseEvictedMutation,
+  kMoveEvictions,
+  kWaitOutEvictedCaches,
 };
 
 inline SafetyRule disabled_safety_rule = SafetyRule::kNone;

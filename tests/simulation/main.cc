@@ -44,6 +44,9 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"CheckDirectoryLayout", kCheckDirectoryLayout},
           {"CheckDirectoryOwner", kCheckDirectoryOwner},
           {"MoveIdCounter", kMoveIdCounter},
+          {"RefuseEvictedMutation", kRefuseEvictedMutation},
+          {"MoveEvictions", kMoveEvictions},
+          {"WaitOutEvictedCaches", kWaitOutEvictedCaches},
           {"LockAncestors", kLockAncestors},
           {"FenceChunkBeforeRead", kFenceChunkBeforeRead}};
 }
