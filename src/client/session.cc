@@ -36,8 +36,7 @@ Session::Session(Transport& transport, RouterOptions options)
 }
 
 Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
-  // The data epoch fences the write of a later chunk, whose content is too large to send twice.
-  if (!request.has_write_chunk()) request.mutable_deadline();
+  request.mutable_deadline();
   request.set_clears_privilege_bits(!request.has_set_attributes() &&
                                     unprivileged_writes.contains(find_written_inode(request)));
   request.set_holds_file_locks(locked_inodes.contains(find_written_inode(request)));

@@ -16,6 +16,11 @@ class LeaderClocks {
     samples_[set_id] = {time.leader_id(), Duration(time.time_ns()), received_at};
   }
 
+  [[nodiscard]] bool has_reply_since(SetId set_id, MonotonicTime time) const {
+    const auto sample = samples_.find(set_id);
+    return sample != samples_.end() && sample->second.received_at >= time;
+  }
+
   // Sets `result` to a time that the leader's clock reaches no later than this process's reaches `time`.
   void convert_time(SetId set_id, MonotonicTime time, pb::LeaderTime& result) {
     const Sample& sample = samples_[set_id];

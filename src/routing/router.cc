@@ -29,9 +29,10 @@ Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& 
 }
 
 // Other requests wait for these, while they hold admission budget: for a lease holder's writes, and for a
-// move.
+// move. A ping can precede such a write.
 bool is_independent(const pb::SetRequest& request) {
-  return request.write_lease_id() != 0 || request.has_write_chunk() || request.has_import_batch();
+  return request.write_lease_id() != 0 || request.has_write_chunk() || request.has_import_batch() ||
+         request.has_ping();
 }
 
 // Such a refusal is no sign of overload.
@@ -92,6 +93,14 @@ bool Router::is_for_removed_set(const pb::SetRequest& request) const {
 
 Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads) {
   const MonotonicTime start_time = loop_.now();
+  // A refusal of the deadline would make the client send the content twice.
+  if (request.has_deadline() && request.has_write_chunk() && has_bulk_content(payloads) &&
+      !leader_clocks_.has_reply_since(find_owner(request.slot()), start_time - options_.request_timeout)) {
+    pb::SetRequest ping;
+    ping.mutable_ping();
+    *ping.mutable_slots() = SlotSet({request.slot(), request.slot() + 1}).to_slot_list();
+    static_cast<void>(co_await call(std::move(ping), {}));
+  }
   const Channel channel = choose_channel(request, payloads);
   Duration attempt_timeout = kFirstAttemptTimeout;
   Backoff backoff(loop_, 1ms, 100ms);
@@ -112,6 +121,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
                                   *request.mutable_deadline());
 
     SetReply reply;
+    reply.send_time = loop_.now();
     ++statistics_.request_count;
     Message message = encode_message(request, payloads);
     message.is_independent = is_independent(request);

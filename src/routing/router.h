@@ -23,6 +23,7 @@ namespace shoal {
 struct SetReply {
   pb::SetResponse response;
   std::vector<Bytes> payloads;
+  MonotonicTime send_time;  // Of the attempt that this answers.
 
   [[nodiscard]] ErrorCode get_code() const { return get_error_code(response.outcome()); }
   [[nodiscard]] Status get_status() const { return to_status(response.outcome()); }

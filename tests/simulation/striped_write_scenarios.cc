@@ -93,6 +93,26 @@ void run_late_buffered_write(Simulation& simulation) {
   file.test_bed.verify_convergence();
 }
 
+// A chunk write arrives after its call has timed out, and after another client's write has returned.
+void run_chunk_write_after_timeout(Simulation& simulation) {
+  StripedFile file(simulation);
+  const ClientConnection sender = file.test_bed.connect_client("sender", 2s);
+  // The sender learns the clock of the chunk's leader, so only the time can make that refuse the write.
+  file.test_bed.wait_for_return(file.test_bed.start_operation(sender, file.make_write("1")));
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(Request::kWriteChunk); });
+  const Operation& write = file.test_bed.start_operation(sender, file.make_write("late"));
+  gate.expect_packet();
+  simulation.run_for(2s);
+  expect_true(write.is_indeterminate(), "expected ETIMEDOUT: {}", write.describe());
+  gate.open();
+  file.test_bed.expect_success(file.make_write("new"));
+  gate.release();
+  simulation.run_for(1s);
+  file.expect_content("new00000");
+  file.test_bed.verify_convergence();
+}
+
 // A chunk is written after its file was removed, and every leader forgets that before it has checked.
 void run_chunk_after_removal(Simulation& simulation) {
   StripedFile file(simulation);
@@ -135,6 +155,7 @@ void run_huge_sparse_file(Simulation& simulation) {
 const DirectedScenarios kScenarios{{"overwritten-open-write", run_overwritten_open_write},
                                    {"truncated-open-write", run_truncated_open_write},
                                    {"late-buffered-write", run_late_buffered_write},
+                                   {"chunk-write-after-timeout", run_chunk_write_after_timeout},
                                    {"chunk-after-removal", run_chunk_after_removal},
                                    {"huge-sparse-file", run_huge_sparse_file}};
 
