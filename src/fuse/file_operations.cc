@@ -1,9 +1,7 @@
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include "client/file_status.h"
 #include "fuse/file_system.h"
-#include "fuse/read_buffer.h"
 #include "fuse/system_call.h"
 
 namespace shoal {
@@ -11,10 +9,6 @@ namespace {
 
 // The submitter of an asynchronous call may never go to sleep.
 constexpr Duration kCallDetectionTimeout = 20ms;
-constexpr Duration kReadDetectionTimeout = 200us;
-// The kernel pins the first page of a READ's buffer at most this long before it sends the request.
-constexpr Duration kMaxPinAge = 30s;
-constexpr int kMaxBufferCheckCount = 8;
 
 // For a READ or WRITE. The kernel names a lock owner only if it bypasses the page cache.
 bool is_direct_io(const fuse_file_info& info) { return info.lock_owner != 0; }
@@ -38,27 +32,9 @@ Task<Status> FileSystem::validate_cache(Request& request, NodeId node_id, std::u
   co_return co_await get_attributes(request, node_id);
 }
 
-bool FileSystem::has_removed_pages_since(MonotonicTime time) const {
-  const PageRemovals& removals = kernel_.get_page_removals();
-  return removals.running_count != 0 || removals.last_end_time >= time;
-}
-
-Task<Status> FileSystem::verify_read_buffer(pid_t thread_id, std::uint64_t offset, std::uint64_t length,
-                                            const ConcurrentPageRequests& concurrent_requests) {
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kReadDetectionTimeout);
-  if (!call) co_return {};
-  for (int index = 0; index < kMaxBufferCheckCount; ++index) {
-    const std::function<int()> check_buffer =
-        [read = DirectRead{thread_id, *call, offset, length, concurrent_requests},
-         device = kernel_.get_mount_point().device] {
-          return static_cast<int>(check_read_buffer(read, device));
-        };
-    const MonotonicTime check_time = loop_.now();
-    const auto state = static_cast<BufferState>(co_await kernel_.call(check_buffer));
-    if (state == BufferState::kRemoved) co_return ErrorCode::kBusy;
-    if (state == BufferState::kUnaffected || !has_removed_pages_since(check_time)) break;
-  }
-  co_return {};
+void FileSystem::record_cached_pages(OpenInode& inode) {
+  if (inode.cache->allows_writable_mapping())
+    inode.mapping_registration = read_buffers_.register_mapped_file();
 }
 
 Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::uint64_t offset,
@@ -67,23 +43,17 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   CachedFile& cache = *handle->inode->cache;
   if (!is_direct_io(info)) {
-    if (cache.allows_writable_mapping()) {
-      for (ConcurrentPageRequests& requests : direct_reads_)
-        requests.filled_pages[handle->inode->permissions.inode_id] += get_pages(offset, length);
-    }
-    co_return map_missing_inode(
-        co_await cache.fill_pages(request, *handle->file, handle->node_id, offset, length));
+    const Status status = co_await cache.fill_pages(request, *handle->file, handle->node_id, offset, length);
+    record_cached_pages(*handle->inode);
+    co_return map_missing_inode(status);
   }
-  const MonotonicTime start_time = loop_.now();
-  const auto concurrent_requests = direct_reads_.emplace(direct_reads_.end());
-  const absl::Cleanup finish = [&] { direct_reads_.erase(concurrent_requests); };
   // Such a kernel does not write back modified pages before a direct read.
   const PageRanges pages(get_pages(offset, length));
   if (!can_map_direct_io_ && cache.allows_writable_mapping()) co_await cache.remove_accessed_pages(pages);
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
-  if (concurrent_requests->has_writeback || has_removed_pages_since(start_time - kMaxPinAge))
-    SHOAL_CO_TRY(
-        co_await verify_read_buffer(request.get_thread_id(), offset, content.size(), *concurrent_requests));
+  if (request.is_answered()) co_return {};
+  const DirectRead read{request.get_thread_id(), handle->inode->permissions.inode_id, offset, content};
+  SHOAL_CO_TRY(co_await read_buffers_.store_if_mapped(read));
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   co_return {};
 }
@@ -123,7 +93,7 @@ Task<Status> FileSystem::write_content(const Caller& caller, OpenDescription& ha
 Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, std::uint64_t offset,
                                     Bytes content) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  for (ConcurrentPageRequests& requests : direct_reads_) requests.has_writeback = true;
+  read_buffers_.record_writeback();
   SHOAL_CO_TRY(map_missing_inode(co_await handle->inode->cache->write_back(*handle->file, offset, content)));
   request.send_reply(fuse_reply_write, content.size());
   co_return {};
@@ -139,6 +109,7 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
                     .content = std::move(content),
                     .is_append = (info.flags & O_APPEND) != 0,
                     .is_in_page_cache = !is_direct_io(info)};
+  if (write.is_in_page_cache) record_cached_pages(*handle->inode);
   write.is_ambiguous = !write.is_append && handle->inode->cache->record_write_request(offset, length);
   const bool may_append =
       write.is_append || write.is_ambiguous || handle->inode->cache->is_unknown_offset(offset);

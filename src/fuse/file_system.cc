@@ -41,6 +41,7 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
       permissions_(loop, kernel, own_request_clock_, nodes_),
       mover_(loop, client, kernel, own_request_clock_, nodes_),
       files_({loop, kernel, watchdog}, client),
+      read_buffers_(loop, kernel),
       creations_(loop),
       create_conflicts_(loop),
       truncations_(loop),

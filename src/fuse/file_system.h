@@ -6,7 +6,6 @@
 // The definitions are in the *_operations.cc files.
 #pragma once
 
-#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -46,6 +45,7 @@ class FileSystem {
 
   void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
   [[nodiscard]] bool reads_through_page_cache() const { return options_.uses_page_cache; }
+  [[nodiscard]] bool has_mapped_files() const { return read_buffers_.has_mapped_files(); }
 
   // Runs `operation` up to its first suspension. The reply is sent when it finishes.
   template <typename... Parameters, typename... Arguments>
@@ -185,10 +185,7 @@ class FileSystem {
   Task<Result<fuse_file_info>> add_file_handle(Request& request, NodeId node_id, Attributes permissions,
                                                int flags);
   Task<Status> reply_open(Request& request, NodeId node_id, Attributes permissions, int flags);
-  [[nodiscard]] bool has_removed_pages_since(MonotonicTime time) const;
-  // Fails with kBusy if the content of a direct READ would be lost; see read_buffer.h.
-  Task<Status> verify_read_buffer(pid_t thread_id, std::uint64_t offset, std::uint64_t length,
-                                  const ConcurrentPageRequests& concurrent_requests);
+  void record_cached_pages(OpenInode& inode);
   // The kernel does not pass RWF_APPEND on, and takes the offset from a size that may be outdated.
   Task<Status> identify_and_write(const Caller& caller, OpenDescription& handle, KernelWrite write);
   Task<Status> write_content(const Caller& caller, OpenDescription& handle, KernelWrite write);
@@ -206,7 +203,7 @@ class FileSystem {
   DirectoryMover mover_;
   GenerationCache<NodeId, MonotonicTime> directory_change_times_{1024};  // When a change was last seen.
   FileTable files_;
-  std::list<ConcurrentPageRequests> direct_reads_;  // One item for each that is in progress.
+  ReadBufferWriter read_buffers_;
   FileCreations creations_;
   absl::flat_hash_map<NodeLocation, NodeId> retracted_creations_;
   CreateConflicts create_conflicts_;

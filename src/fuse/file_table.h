@@ -12,6 +12,7 @@
 #include "common/generation_cache.h"
 #include "fuse/append_queue.h"
 #include "fuse/cached_file.h"
+#include "fuse/read_buffer.h"
 
 namespace shoal {
 
@@ -23,6 +24,7 @@ struct OpenInode {
   Attributes permissions;
   std::unique_ptr<FileLocks> locks;  // Null until the first lock request.
   std::shared_ptr<CachedFile> cache;
+  ReadBufferWriter::Registration mapping_registration;
   AppendQueue appends;
   std::size_t handle_count = 0;
 };

@@ -134,7 +134,9 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   }
   const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
   if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
-  return reply_writer_->write_reply(parts, loop_.get_spin_duration());
+  // A writeback must not overtake the reply to a READ; see read_buffer.h.
+  const bool is_urgent = reply_writer_->is_last_request_read() && file_system_->has_mapped_files();
+  return reply_writer_->write_reply(parts, is_urgent ? 0s : loop_.get_spin_duration());
 }
 
 }  // namespace shoal

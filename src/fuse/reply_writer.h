@@ -25,6 +25,7 @@ class ReplyWriter {
 
   // Call it before the request is handled.
   void record_request(const fuse_in_header& header);
+  [[nodiscard]] bool is_last_request_read() const { return last_caller_request_.opcode == FUSE_READ; }
   // Returns as writev does; a reply that is passed to the thread counts as written. `spin_duration` is the
   // event loop's current one. If it is 0, the thread is not used.
   ssize_t write_reply(std::span<const iovec> parts, Duration spin_duration);

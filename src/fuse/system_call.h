@@ -18,6 +18,7 @@ struct SystemCall {
   // Such a thread shows the last call of the thread that started it.
   bool is_io_uring_worker = false;
 
+  bool operator==(const SystemCall&) const = default;
   // True for pwritev2 with RWF_APPEND.
   [[nodiscard]] bool is_appending_write() const;
   // True for the calls that write, and whose arguments show whether they append.

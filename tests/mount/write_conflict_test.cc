@@ -124,8 +124,7 @@ class MappedBufferTest : public PageCacheTest {
   void move_page() const { EXPECT_EQ(read_file(get_file_path(1)), "+------"); }
 
   // The source's lease holder is stopped, so the read waits while `disturb_buffer` runs.
-  void verify_read(const Reader& read_source, const std::function<void(const Mapping&)>& disturb_buffer,
-                   int expected_errno = EBUSY) {
+  void verify_read(const Reader& read_source, const std::function<void(const Mapping&)>& disturb_buffer) {
     if (::geteuid() != 0) GTEST_SKIP() << "the mount needs permission to trace the caller";
     const path third = add_mount();
     write_file(get_file_path(0), "-------");
@@ -136,27 +135,24 @@ class MappedBufferTest : public PageCacheTest {
     source_mapping.store_bytes(0, "C");
     buffer.store_bytes(0, "+");
     ASSERT_EQ(::kill(get_mount_process(third), SIGSTOP), 0);
-    std::jthread reader(
-        [&] { EXPECT_EQ(get_errno(read_source(source.get(), buffer.get_data())), expected_errno); });
+    std::jthread reader([&] { EXPECT_EQ(read_source(source.get(), buffer.get_data()), 7); });
     std::this_thread::sleep_for(1s);
     disturb_buffer(buffer);
     ASSERT_EQ(::kill(get_mount_process(third), SIGCONT), 0);
     reader.join();
-    if (expected_errno != 0) {
-      EXPECT_EQ(read_source(source.get(), buffer.get_data()), 7);
-    }
+    EXPECT_EQ(buffer.load_bytes(0, 7), "Content");
     EXPECT_EQ(read_file(get_file_path(1)), "Content");
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(PageCacheOption, MappedBufferTest, testing::Bool());
 
-TEST_P(MappedBufferTest, ADirectReadFailsIfItsMappedBufferIsRemoved) {
+TEST_P(MappedBufferTest, ADirectReadIsKeptIfItsMappedBufferIsRemoved) {
   enable_shared_mappings();
   verify_read(read_contiguous, [&](const Mapping&) { move_page(); });
 }
 
-TEST_P(MappedBufferTest, AVectoredReadFailsIfItsMappedBufferIsRemoved) {
+TEST_P(MappedBufferTest, AVectoredReadIsKeptIfItsMappedBufferIsRemoved) {
   enable_shared_mappings();
   const auto read_vectored = [](int descriptor, void* buffer) {
     const std::array<iovec, 2> parts{{{buffer, 3}, {static_cast<char*>(buffer) + 3, 4}}};
@@ -165,7 +161,7 @@ TEST_P(MappedBufferTest, AVectoredReadFailsIfItsMappedBufferIsRemoved) {
   verify_read(read_vectored, [&](const Mapping&) { move_page(); });
 }
 
-TEST_P(MappedBufferTest, ADirectReadFailsIfItsBufferIsMappedAgain) {
+TEST_P(MappedBufferTest, ADirectReadIsKeptIfItsBufferIsMappedAgain) {
   enable_shared_mappings();
   verify_read(read_contiguous, [&](const Mapping& buffer) {
     move_page();
@@ -173,7 +169,7 @@ TEST_P(MappedBufferTest, ADirectReadFailsIfItsBufferIsMappedAgain) {
   });
 }
 
-TEST_P(MappedBufferTest, ADirectReadFailsIfMmapRemovesItsBuffer) {
+TEST_P(MappedBufferTest, ADirectReadIsKeptIfMmapRemovesItsBuffer) {
   enable_shared_mappings();
   verify_read(read_contiguous, [&](const Mapping&) {
     const Mapping other(open_file(get_file_path(0), O_RDWR | O_APPEND), kPageSize, PROT_READ, MAP_PRIVATE);
@@ -189,7 +185,36 @@ TEST_P(MappedBufferTest, ADirectReadSucceedsIfAnotherPageIsMappedAgain) {
     EXPECT_EQ(read_file(second_ / "other"), "+");
     EXPECT_EQ(other.load_bytes(0, 1), "+");
   };
-  verify_read(read_contiguous, move_other_page, /*expected_errno=*/0);
+  verify_read(read_contiguous, move_other_page);
+}
+
+// The pages are removed at any point between their pin and the reply, and another thread maps them again.
+TEST_P(MappedBufferTest, DirectReadsAreKeptWhileTheirBufferIsReplacedContinuously) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the mount needs permission to trace the caller";
+  enable_shared_mappings();
+  constexpr int kReadCount = 1000;
+  constexpr off_t kLength = 8;
+  constexpr std::size_t kBufferOffset = kPageSize - 3;
+  std::string content;
+  for (int index = 0; index < kReadCount; ++index) content += fmt::format("{0:<4}{0:>4}", index);
+  write_file(first_ / "source", content);
+  write_file(get_file_path(0), std::string(2 * kPageSize, '-'));
+  const FileDescriptor source = open_file(first_ / "source", O_RDONLY | O_DIRECT);
+  const FileDescriptor direct_file = open_file(get_file_path(0), O_RDWR | O_APPEND);
+  const Mapping buffer(open_file(get_file_path(0), O_RDWR), 2 * kPageSize);
+  const std::jthread remover([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      const Mapping other(direct_file, kPageSize, PROT_READ, MAP_PRIVATE);
+      ASSERT_EQ(buffer.load_bytes(0, 1) + buffer.load_bytes(2 * kPageSize - 1, 1), "--");
+    }
+  });
+  for (int index = 0; index < kReadCount; ++index) {
+    const long result = ::pread(source.get(), buffer.get_data() + kBufferOffset, kLength, index * kLength);
+    if (get_errno(result) == EBUSY) continue;
+    ASSERT_EQ(result, kLength);
+    ASSERT_EQ(buffer.load_bytes(kBufferOffset - 1, kLength + 2),
+              "-" + content.substr(index * kLength, kLength) + "-");
+  }
 }
 
 // These truncations fail, so the size only rises.
