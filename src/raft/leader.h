@@ -25,6 +25,8 @@ class Leader {
   Future<Status> confirm_term() { return heartbeats_.confirm_term(); }
   void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise);
   void flush_deferred() { proposals_.flush(); }
+  // See Replica::propose_desired_members.
+  Status propose_desired_members(const std::vector<pb::RaftMember>& members);
 
   // Holds new proposals back, and steps down in favour of `successor_id`, or of any voter for 0, once that
   // has the whole log. Resumes if it has not within election_timeout. Returns false if no voter is available.

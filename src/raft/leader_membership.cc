@@ -37,6 +37,15 @@ void Leader::converge_membership() {
   }
 }
 
+Status Leader::propose_desired_members(const std::vector<pb::RaftMember>& members) {
+  if (!can_change_membership()) return ErrorCode::kUnavailable;
+  wire::Membership membership = node_.memberships.get_latest();
+  membership.set_desired_version(membership.desired_version() + 1);
+  membership.mutable_desired_members()->Assign(members.begin(), members.end());
+  append_membership(std::move(membership));
+  return {};
+}
+
 void Leader::handle_other_disk(MemberId member_id, const wire::Envelope& reply) {
   const MemberId new_id = reply.sender_id();
   if (!node_.options.replace_empty_disks || !can_change_membership() || new_id == 0) return;

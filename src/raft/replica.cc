@@ -76,6 +76,19 @@ void Replica::set_desired_members(std::uint64_t version, std::vector<pb::RaftMem
   node_->memberships.set_desired_members(version, std::move(members));
 }
 
+Status Replica::propose_desired_members(const std::vector<pb::RaftMember>& members) {
+  SHOAL_TRY(raft::validate_members(members));
+  raft::Leader* leader = find_leader(*node_);
+  return leader == nullptr ? Status(ErrorCode::kNotLeader) : leader->propose_desired_members(members);
+}
+
+DesiredMembers Replica::get_desired_members() const {
+  const auto& latest = node_->memberships.get_latest();
+  return {.members = {latest.desired_members().begin(), latest.desired_members().end()},
+          .version = latest.desired_version(),
+          .is_converged = node_->memberships.get_applied().converged_version() == latest.desired_version()};
+}
+
 void Replica::revive_group(std::uint64_t version, std::vector<pb::RaftMember> members,
                            std::vector<pb::RaftMember> revoked_members) {
   node_->spawn(raft::revive_group(*node_, version, std::move(members), std::move(revoked_members)));

@@ -23,6 +23,13 @@ namespace raft {
 class Node;
 }
 
+// The members to which a group converges, according to one replica's log.
+struct DesiredMembers {
+  std::vector<pb::RaftMember> members;
+  std::uint64_t version = 0;
+  bool is_converged = false;  // They have become the committed voters.
+};
+
 class Replica final : public ReplicatedLog {
  public:
   // `engine` must be open.
@@ -54,6 +61,10 @@ class Replica final : public ReplicatedLog {
   // Makes the group converge to `members`, one change at a time. Call it on any replicas, at any time: the
   // leader logs and follows the greatest `version` that it has been given. Bootstrapping is version 0.
   void set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members);
+  // For a group without an owner that calls set_desired_members: appends `members` to the log under the next
+  // version. Fails with kNotLeader, or with kUnavailable while another membership entry is uncommitted.
+  Status propose_desired_members(const std::vector<pb::RaftMember>& members);
+  [[nodiscard]] DesiredMembers get_desired_members() const;
 
   // Continues the group from this replica's log alone, with `members`: this replica and empty disks.
   // Committed entries that the log lacks are lost. Call it on one replica only, and repeat it until the group
