@@ -8,6 +8,7 @@
 
 #include "runtime/async.h"
 #include "storage/storage_engine.h"
+#include "storage/sync_latencies.h"
 
 namespace shoal::storage {
 
@@ -35,6 +36,7 @@ struct EngineContext {
   const StorageOptions options;
   StorageCallbacks callbacks;
   StorageStatistics statistics;
+  SyncLatencies sync_latencies;
   DiskCapacity capacity;
   // The garbage of all segments whose cleaning has started, and of those whose cleaning has ended.
   std::uint64_t started_cleaning_bytes = 0;

@@ -86,10 +86,9 @@ Task<Result<StateBatch>> Generation::read_batch(std::shared_ptr<IndexReader> sna
     Result<Bytes> blob = co_await blob_reader_.repair_blob(record.key, *record.location);
     // A rebuild waits for a silent peer. Otherwise the damage could replace the only intact copy.
     if (blob.code() == ErrorCode::kUnavailable && content == BatchContent::kBlobs) co_return blob.error();
-    if (!blob) continue;
+    if (!blob || content == BatchContent::kBlobsFromDisk) continue;
     record.content = *std::move(blob);
     record.is_damaged = false;
-    ++batch->repaired_count;
   }
   co_return batch;
 }

@@ -77,6 +77,11 @@ Future<Status> GenerationManager::save_metadata(std::string metadata) {
   return save_superblock();
 }
 
+Future<Status> GenerationManager::save_scrub_record(pb::ScrubRecord record) {
+  *superblock_.content.mutable_scrub() = std::move(record);
+  return save_superblock();
+}
+
 void GenerationManager::clear_data_loss() {
   if (!superblock_.content.has_data_loss()) return;
   superblock_.content.clear_has_data_loss();

@@ -20,6 +20,8 @@ class GenerationManager {
   void clear_data_loss();
   Task<Result<std::unique_ptr<CheckpointInstaller>>> create_installer();
 
+  Future<Status> save_scrub_record(pb::ScrubRecord record);
+
   // Removes the obsolete generations that nothing refers to. One call at a time.
   Task<> remove_obsolete_generations();
 

@@ -164,8 +164,12 @@ Task<> SegmentedLog::write_frames() {
 Task<Result<Frame>> SegmentedLog::write_frame(Frame frame) {
   const auto shared_frame = std::make_shared<Frame>(std::move(frame));
   while (true) {
+    const MonotonicTime start_time = context_.loop.now();
     const Status status = co_await start_write(shared_frame);
-    if (status) co_return std::move(*shared_frame);
+    if (status) {
+      context_.sync_latencies.add_sample(start_time, context_.loop.now());
+      co_return std::move(*shared_frame);
+    }
     if (status.code() != ErrorCode::kNoSpace) co_return status.error();
     co_await sleep_for(context_.loop, kNoSpaceRetryDelay);
   }

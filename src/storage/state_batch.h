@@ -20,13 +20,12 @@ struct StateBatch {
   std::vector<StateRecord> records;
   std::optional<std::string> next_key;  // Absent at the end.
   std::uint64_t byte_count = 0;
-  std::uint64_t repaired_count = 0;
 };
 
 enum class BatchContent : std::uint8_t {
   kLocations,      // Blobs are not read.
   kBlobs,          // Small blobs may come from the page cache.
-  kBlobsFromDisk,  // For verifying the disk.
+  kBlobsFromDisk,  // For verifying the disk: is_damaged stays true after a repair.
 };
 
 // Reads the keys of the Store from `first_key` on. Fails only if the index does. Blocks.

@@ -6,6 +6,7 @@
 #include "storage/engine_startup.h"
 #include "storage/generation_manager.h"
 #include "storage/index_keys.h"
+#include "storage/scrubber.h"
 #include "storage/space_monitor.h"
 
 namespace shoal {
@@ -24,7 +25,7 @@ class Engine final : public StorageEngine {
                  measure_capacity(context_.disk, context_.options, get_statistics().segment_bytes));
     update_usage();
     tasks_.spawn(run_ticks());
-    if (context_.options.scrub_bytes_per_second > 0) tasks_.spawn(run_background_scrub());
+    if (context_.options.scrub_bytes_per_second > 0) tasks_.spawn(scrubber_.run_background_passes());
     return {};
   }
 
@@ -94,7 +95,7 @@ class Engine final : public StorageEngine {
   [[nodiscard]] const RecoveryReport& get_recovery_report() const override { return report_; }
 
   void clear_data_loss() override {
-    report_.has_data_loss = false;
+    if (std::exchange(report_.has_data_loss, false)) scrubber_.record_recovery();
     generations_.clear_data_loss();
   }
 
@@ -152,7 +153,8 @@ class Engine final : public StorageEngine {
 
   Task<Status> flush_applied_state() override {
     const std::shared_ptr<Generation> generation = generations_.get_current();
-    co_return co_await generation->flush_applied_state();
+    SHOAL_CO_TRY(co_await generation->flush_applied_state());
+    co_return co_await scrubber_.save_record();
   }
 
   std::unique_ptr<Checkpoint> create_checkpoint() override {
@@ -171,7 +173,11 @@ class Engine final : public StorageEngine {
     co_return co_await generation->get_blob_reader().read_from_disk(location, 0, location.size);
   }
 
-  Task<Result<ScrubReport>> scrub() override { return scrub_state(context_, generations_.get_current(), 0); }
+  Task<Result<ScrubReport>> scrub() override { return scrubber_.run_requested_pass(); }
+  [[nodiscard]] pb::ScrubStatus get_scrub_status() const override { return scrubber_.get_status(); }
+  [[nodiscard]] pb::SyncLatency get_sync_latency() const override {
+    return context_.sync_latencies.get_status(context_.loop.now());
+  }
 
   [[nodiscard]] StorageSpace get_space() const override {
     UsageTotals usage = get_state().get_catalog().get_totals();
@@ -259,23 +265,15 @@ class Engine final : public StorageEngine {
       update_usage();
       if (context_.has_failed) co_return;
       get_generation().handle_tick(retention_);
+      scrubber_.handle_tick();
       if (cleanup_task_.empty()) cleanup_task_.spawn(generations_.remove_obsolete_generations());
-    }
-  }
-
-  Task<> run_background_scrub() {
-    while (!context_.has_failed) {
-      // The jitter keeps the servers that share a disk from scrubbing together.
-      const Duration interval = context_.options.scrub_interval;
-      co_await sleep_for(context_.loop, interval / 2 + generate_jitter(context_.loop, interval));
-      static_cast<void>(co_await scrub_state(context_, generations_.get_current(),
-                                             context_.options.scrub_bytes_per_second));
     }
   }
 
   EngineContext context_;
   RecoveryReport report_;
   GenerationManager generations_;
+  Scrubber scrubber_{context_, generations_};
   LogRetention retention_;
   std::uint64_t write_checksum_ = 0;
   TaskScope cleanup_task_;

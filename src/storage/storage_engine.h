@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/raft.pb.h"
 #include "runtime/disk.h"
 #include "runtime/task.h"
 #include "storage/log_entry.h"
@@ -177,7 +178,8 @@ class StorageEngine : public Store {
   virtual void finish_entry() = 0;
   // Of the Store writes of the last applied entry, in any order. Covers blobs by their content checksums.
   [[nodiscard]] virtual std::uint64_t get_write_checksum() const = 0;
-  // Makes the applied state durable, so that the next start replays nothing. For a planned stop.
+  // Makes the applied state and the scrub position durable, so that the next start repeats nothing. For a
+  // planned stop.
   virtual Task<Status> flush_applied_state() = 0;
 
   // Rebuild. The checkpoint is at the current applied index; create it between entries.
@@ -187,12 +189,14 @@ class StorageEngine : public Store {
 
   // Returns the whole blob of `key` for a peer's repair, without repairing it from a peer.
   virtual Task<Result<Bytes>> read_local_blob(std::string key) = 0;
-  // Verifies the index and every blob at full speed, and repairs damaged blobs.
+  // Verifies the index and every blob at full speed, and repairs damaged blobs durably.
   virtual Task<Result<ScrubReport>> scrub() = 0;
 
   // Follows applied entries at once, and the index and other programs within reclaim_interval.
   [[nodiscard]] virtual StorageSpace get_space() const = 0;
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
+  [[nodiscard]] virtual pb::ScrubStatus get_scrub_status() const = 0;
+  [[nodiscard]] virtual pb::SyncLatency get_sync_latency() const = 0;
 };
 
 // Opens or creates the engine in `disk`, blocking on its I/O. The arguments must outlive the engine, and

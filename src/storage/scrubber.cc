@@ -1,0 +1,164 @@
+#include "storage/scrubber.h"
+
+namespace shoal::storage {
+namespace {
+
+constexpr std::uint64_t kBatchBytes = 4 * kMiB;
+// The rate limit counts a read as at least this large, which limits the rate of small reads.
+constexpr std::uint64_t kMinBytesPerRead = 16 * kKiB;
+// Bounds the work that a crash repeats. A save delays the log by two syncs.
+constexpr Duration kSaveInterval = 10s;
+// The superblock has a fixed size. A prefix sorts before its key, so resuming at it skips nothing.
+constexpr std::size_t kMaxSavedKeySize = 512;
+
+struct ScrubbedBatch {
+  std::optional<std::string> next_key;  // Absent at the end.
+  std::uint64_t cost_bytes = 0;
+};
+
+// Adds the results to `report`.
+Task<Result<ScrubbedBatch>> scrub_batch(EngineContext& context, std::shared_ptr<Generation> generation,
+                                        std::string first_key, ScrubReport& report) {
+  AppliedState& state = generation->get_state();
+  const ReadPin pin = state.get_pins().acquire_pin();
+  SHOAL_CO_ASSIGN(StateBatch batch,
+                  co_await generation->read_batch(state.create_snapshot(), std::move(first_key), kBatchBytes,
+                                                  BatchContent::kBlobsFromDisk));
+  std::uint64_t blob_count = 0;
+  for (const StateRecord& record : batch.records) {
+    if (!record.location) continue;
+    ++blob_count;
+    // As in StorageStatistics::blob_bytes, against which the progress is measured.
+    const std::uint64_t size = record.location->is_inline() ? 0 : record.location->size;
+    report.blob_bytes += size;
+    context.statistics.scrubbed_bytes += size;
+    if (!record.is_damaged) continue;
+    // A repair moves the blob. A removal or a replacement during the repair also ends the damage.
+    const bool has_moved = state.get_index().find(record.key) != encode_location(*record.location);
+    ++(has_moved ? report.repaired_count : report.unrepairable_count);
+  }
+  report.blob_count += blob_count;
+  co_return ScrubbedBatch{std::move(batch.next_key),
+                          std::max(batch.byte_count, blob_count * kMinBytesPerRead)};
+}
+
+}  // namespace
+
+Scrubber::Scrubber(EngineContext& context, GenerationManager& generations)
+    : context_(context), generations_(generations), record_(generations.get_superblock().scrub()) {}
+
+Task<> Scrubber::run_background_passes() {
+  // The owner sets StorageCallbacks::fetch_blob after the engine has started.
+  co_await sleep_for(context_.loop, context_.options.reclaim_interval);
+  while (!context_.has_failed) {
+    if (!record_.has_pass()) {
+      const std::uint64_t pass_count = record_.pass_count();
+      co_await sleep_for(context_.loop, choose_pause());
+      if (pass_count != record_.pass_count()) continue;
+    }
+    co_await run_background_batch();
+  }
+}
+
+// The time before a restart counts, so that frequent restarts do not prevent the next pass.
+Duration Scrubber::choose_pause() const {
+  // The jitter keeps the servers that share a disk from scrubbing together.
+  const Duration interval = context_.options.scrub_interval;
+  const Duration pause = interval / 2 + generate_jitter(context_.loop, interval);
+  if (record_.pass_count() == 0) return pause;
+  const Duration elapsed(context_.loop.get_wall_time_ns() - record_.last_pass_time());
+  return pause - std::clamp(elapsed, Duration::zero(), pause);
+}
+
+Task<> Scrubber::run_background_batch() {
+  ScrubReport report;
+  const Result<ScrubbedBatch> batch =
+      co_await scrub_batch(context_, generations_.get_current(), record_.mutable_pass()->next_key(), report);
+  if (!batch || !record_.has_pass()) co_return;
+  pb::ScrubRecord::Pass& pass = *record_.mutable_pass();
+  pass.set_verified_bytes(pass.verified_bytes() + report.blob_bytes);
+  pass.set_unrepairable_count(pass.unrepairable_count() + report.unrepairable_count);
+  if (const std::optional<std::string>& next_key = batch->next_key) {
+    pass.set_next_key(*next_key);
+  } else {
+    finish_pass(pass.unrepairable_count());
+  }
+  co_await sleep_for(context_.loop,
+                     Duration(1s) * batch->cost_bytes / context_.options.scrub_bytes_per_second);
+}
+
+Task<Result<ScrubReport>> Scrubber::run_requested_pass() {
+  const auto report = std::make_shared<ScrubReport>();
+  requested_report_ = report;
+  for (std::optional<std::string> next_key = ""; next_key;) {
+    SHOAL_CO_ASSIGN(ScrubbedBatch batch,
+                    co_await scrub_batch(context_, generations_.get_current(), *next_key, *report));
+    next_key = std::move(batch.next_key);
+  }
+  finish_pass(report->unrepairable_count);
+  SHOAL_CO_TRY(co_await save_record());
+  co_return *report;
+}
+
+void Scrubber::finish_pass(std::uint64_t unrepairable_count) {
+  record_.clear_pass();
+  record_.set_pass_count(record_.pass_count() + 1);
+  record_.set_last_pass_time(context_.loop.get_wall_time_ns());
+  record_.set_unrepairable_count(unrepairable_count);
+}
+
+void Scrubber::record_recovery() {
+  record_.set_recovery_count(record_.recovery_count() + 1);
+  record_.set_last_repair_time(context_.loop.get_wall_time_ns());
+}
+
+void Scrubber::count_repairs() {
+  const std::uint64_t repair_count = context_.statistics.repair_count - recorded_repair_count_;
+  if (repair_count == 0) return;
+  recorded_repair_count_ += repair_count;
+  record_.set_repaired_count(record_.repaired_count() + repair_count);
+  record_.set_last_repair_time(context_.loop.get_wall_time_ns());
+}
+
+void Scrubber::handle_tick() {
+  count_repairs();
+  if (context_.loop.now() < next_save_time_ || !save_task_.empty()) return;
+  next_save_time_ = context_.loop.now() + kSaveInterval;
+  save_task_.spawn(save_record());
+}
+
+Task<Status> Scrubber::save_record() {
+  count_repairs();
+  pb::ScrubRecord record = record_;
+  if (record.pass().next_key().size() > kMaxSavedKeySize)
+    record.mutable_pass()->mutable_next_key()->resize(kMaxSavedKeySize);
+  if (const std::uint64_t repair_count = recorded_repair_count_; repair_count != flushed_repair_count_) {
+    const std::shared_ptr<Generation> generation = generations_.get_current();
+    SHOAL_CO_TRY(co_await generation->flush_applied_state());
+    flushed_repair_count_ = repair_count;
+  }
+  if (record.SerializeAsString() == generations_.get_superblock().scrub().SerializeAsString()) co_return {};
+  co_return co_await generations_.save_scrub_record(std::move(record));
+}
+
+pb::ScrubStatus Scrubber::get_status() const {
+  pb::ScrubStatus status;
+  const std::shared_ptr<const ScrubReport> requested = requested_report_.lock();
+  status.set_is_running(requested || (record_.has_pass() && context_.options.scrub_bytes_per_second > 0));
+  status.set_total_bytes(generations_.get_current()->get_state().get_catalog().get_totals().live_bytes);
+  // Verified blobs may have been removed since.
+  status.set_verified_bytes(
+      std::min(requested ? requested->blob_bytes : record_.pass().verified_bytes(), status.total_bytes()));
+  status.set_read_bytes(context_.statistics.scrubbed_bytes);
+  status.set_pass_count(record_.pass_count());
+  status.set_last_pass_time(record_.last_pass_time());
+  status.set_unrepairable_count(std::max(record_.unrepairable_count(), record_.pass().unrepairable_count()));
+  const std::uint64_t new_repair_count = context_.statistics.repair_count - recorded_repair_count_;
+  status.set_repaired_count(record_.repaired_count() + new_repair_count);
+  status.set_recovery_count(record_.recovery_count());
+  status.set_last_repair_time(new_repair_count > 0 ? context_.loop.get_wall_time_ns()
+                                                   : record_.last_repair_time());
+  return status;
+}
+
+}  // namespace shoal::storage
