@@ -12,6 +12,7 @@ Task<Status> open_connection(shoal_client& handle, TlsContext tls_context, const
                              Caller identity, Duration timeout) {
   auto connection = std::make_unique<Connection>(handle.thread.get_loop(), std::move(tls_context), settings,
                                                  std::move(identity));
+  connection->client.describe_process();
   SHOAL_CO_TRY(co_await connection->client.connect(timeout));
   handle.connection = std::move(connection);
   co_return {};

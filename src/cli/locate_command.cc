@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "admin/file_locator.h"
+#include "admin/layout_discovery.h"
 #include "cli/admin_command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -56,12 +57,9 @@ void print_location_text(const Json& description) {
 }
 
 Task<Status> show_location(const AdminContext& context, std::string path) {
-  VolumeLayout layout;
-  if (context.settings.servers.empty()) {
-    SHOAL_CO_ASSIGN(layout, co_await context.client.fetch_layout());
-  }
+  SHOAL_CO_ASSIGN(VolumeLayout layout, co_await discover_layout(context.client, context.settings.servers,
+                                                                context.request_timeout));
   Router router(context.client.get_transport(), layout, {context.settings.servers, context.request_timeout});
-  SHOAL_CO_TRY(co_await router.fetch_layout(context.request_timeout));
   const Result<FileLocation> location = co_await locate_file(router, path);
   if (std::error_code ignored;
       location.code() == ErrorCode::kNotFound && std::filesystem::exists(path, ignored)) {

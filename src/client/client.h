@@ -70,6 +70,14 @@ class Client {
   // Fetches the layout from a seed server. Call it first.
   Task<Status> connect(Duration timeout);
 
+  // For `shoal clients` and `shoal top`: later requests name this process and its user.
+  void describe_process(const std::string& mount_point = {});
+  // Requests count towards the user whose call has started last.
+  void set_caller_uid(std::uint32_t uid);
+  // Keeps the client listed while it is idle. Runs until it is cancelled.
+  Task<> send_presence_pings();
+  [[nodiscard]] std::uint64_t get_id() const;
+
   Task<Result<Attributes>> lookup(Location location);
   // As lookup, for a component of a path: under leases, a directory costs no request.
   Task<Result<Resolved>> resolve(Location location);

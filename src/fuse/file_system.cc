@@ -62,6 +62,8 @@ Task<> FileSystem::close_all_files() {
 
 Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
   const fuse_ctx& context = *fuse_req_ctx(handle);
+  // A request without a thread, such as RELEASE, names no user.
+  if (context.pid != 0 || context.uid != 0) client_.set_caller_uid(context.uid);
   if (!flags.is_lookup) lookup_history_.record_other_request({context.pid, context.uid});
   return {loop_, handle, make_caller(context, flags, options_.squashes_root)};
 }

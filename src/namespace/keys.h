@@ -36,15 +36,16 @@ enum class Table : char {
   kTruncated = 'x',  // inode id -> empty while its chunks need work, or a removed inode's StripeState
 
   // Records that belong to the set.
-  kAttachment = 'A',    // directory id -> timestamp of attaching
-  kCounters = 'C',      // -> SetCounters
-  kDetachTime = 'F',    // bucket of the directory id -> timestamp of the last detach
-  kImport = 'I',        // move epoch, source set id -> ImportProgress
-  kIdentity = 'M',      // -> SetIdentity
-  kInodeCount = 'N',    // -> InodeCount
-  kOutgoingMove = 'O',  // -> OutgoingMove
-  kListingPin = 'P',    // directory id, listing id -> ListingPin
-  kChangeLog = 'Y',     // change id -> key; without a change id -> the last change id
+  kAttachment = 'A',     // directory id -> timestamp of attaching
+  kCounters = 'C',       // -> SetCounters
+  kEvictedClient = 'E',  // client id -> empty
+  kDetachTime = 'F',     // bucket of the directory id -> timestamp of the last detach
+  kImport = 'I',         // move epoch, source set id -> ImportProgress
+  kIdentity = 'M',       // -> SetIdentity
+  kInodeCount = 'N',     // -> InodeCount
+  kOutgoingMove = 'O',   // -> OutgoingMove
+  kListingPin = 'P',     // directory id, listing id -> ListingPin
+  kChangeLog = 'Y',      // change id -> key; without a change id -> the last change id
 };
 
 // In key order.

@@ -106,7 +106,12 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
   Backoff backoff(loop_, 1ms, 100ms);
   Backoff overload_backoff(loop_, kFirstOverloadDelay, kMaxOverloadDelay);
   bool has_only_bound_copies = request.has_retry_id();
+  if (caller_uid_ && !request.has_resolve()) request.set_caller_uid(*caller_uid_);
   for (int refusal_count = 0;;) {
+    if (eviction_) {
+      co_await sleep_for(loop_, 1ms);  // Callers rely on a suspension.
+      co_return make_reply(*eviction_);
+    }
     const Duration remaining_time = start_time + options_.request_timeout - loop_.now();
     if (remaining_time <= 0s) {
       co_return make_reply(make_error(ErrorCode::kTimeout, "replica set {} did not answer within {} s{}",
@@ -122,6 +127,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
 
     SetReply reply;
     reply.send_time = loop_.now();
+    description_sender_.prepare_attempt(request, reply.send_time);
     ++statistics_.request_count;
     Message message = encode_message(request, payloads);
     message.is_independent = is_independent(request);
@@ -129,6 +135,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
         co_await locator_.call_leader(request.set_id(), channel, std::move(message), attempt_timeout,
                                       remaining_time, reply.response, reply.payloads);
     observe_clock(reply.response.clock());
+    description_sender_.record_attempt(request, reply.response, reply.send_time);
     leader_tokens_[request.set_id()] = reply.response.leader_token();
     if (reply.response.has_leader_time())
       leader_clocks_.record_reply(request.set_id(), reply.response.leader_time(), loop_.now());
@@ -143,6 +150,10 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
               make_error(ErrorCode::kNotFound, "replica set {} was removed", request.set_id()));
         }
         continue;
+      case ErrorCode::kEvicted:
+        if (!std::exchange(eviction_, reply.get_status().error()))
+          loop_.get_logger().error("{}", eviction_->to_string());
+        co_return reply;
       case ErrorCode::kStaleLayout:
         ++statistics_.stale_layout_count;
         break;

@@ -7,12 +7,14 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "layout/outcome.h"
 #include "layout/protocol_limits.h"
 #include "layout/volume_layout.h"
 #include "proto/set_service.pb.h"
+#include "routing/description_sender.h"
 #include "routing/leader_clocks.h"
 #include "routing/leader_locator.h"
 #include "rpc/transport.h"
@@ -104,6 +106,11 @@ class Router {
   [[nodiscard]] const RouterStatistics& get_statistics() const { return statistics_; }
   // Names the session in reads, so that servers know which sessions may have a file open.
   void set_session_id(std::uint64_t session_id) { session_id_ = session_id; }
+  void set_client_description(pb::ClientDescription description) {
+    description_sender_.set_description(std::move(description));
+  }
+  // Servers count the calls that start from now on towards this user.
+  void set_caller_uid(std::uint32_t uid) { caller_uid_ = uid; }
   void enable_standby_connections() { locator_.enable_standby_connections(); }
 
   [[nodiscard]] const RouterOptions& get_options() const { return options_; }
@@ -124,6 +131,11 @@ class Router {
   RouterStatistics statistics_;
   Timestamp clock_ = 0;
   std::uint64_t session_id_ = 0;
+  std::optional<std::uint32_t> caller_uid_;
+  DescriptionSender description_sender_;
+  // Once it is set, nothing more is sent. A request that was refused with it may have been committed by an
+  // earlier attempt, so its transaction must be left to the servers.
+  std::optional<Error> eviction_;
   absl::flat_hash_map<SetId, std::uint64_t> leader_tokens_;  // Of each set's last reply.
   LeaderClocks leader_clocks_;
   LeaderLocator locator_;

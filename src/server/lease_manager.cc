@@ -28,7 +28,7 @@ namespace {
 // delays their removal by at most one term. The term doubles as a record stays in use.
 constexpr Duration kFirstTerm = 300ms;
 constexpr Duration kMaxFileTerm = 600ms;
-constexpr Duration kMaxDirectoryTerm = 2400ms;
+constexpr Duration kMaxDirectoryTerm = LeaseManager::kMaxReadLeaseTerm;
 constexpr int kAgePerTerm = 25;
 // A holder asks again for a lease that it still uses, which tells the leader which marks it can remove.
 constexpr int kTermsPerLifetime = 16;
@@ -204,6 +204,18 @@ void LeaseManager::invalidate_directory_times(InodeId directory_id) {
     sessions_.queue_recall(recall);
     sessions_.push_recall(recall);
   }
+}
+
+absl::flat_hash_map<std::uint64_t, std::uint32_t> LeaseManager::count_read_leases() const {
+  const MonotonicTime now = context_.loop.now();
+  absl::flat_hash_map<std::uint64_t, std::uint32_t> counts;
+  for (const auto& [key, holders] : holders_) {
+    for (const auto& [session_id, holder] : holders.by_session) {
+      if (now < holder.lifetime_end && now < sessions_.get_renewal_time(session_id) + holder.term)
+        ++counts[session_id];
+    }
+  }
+  return counts;
 }
 
 MonotonicTime LeaseManager::get_inherited_expiry(const pb::LeaseMark& mark) const {

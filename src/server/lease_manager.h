@@ -2,6 +2,8 @@
 // See namespace/lease_marks.h for the logged part. Keys are those of the leased entries and inodes.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <memory>
 #include <string>
@@ -19,6 +21,9 @@ class LeaseManager {
   struct Revocation;
   using RevocationList = std::vector<std::shared_ptr<Revocation>>;
 
+  // No read lease is valid for longer after its holder's last renewal.
+  static constexpr Duration kMaxReadLeaseTerm = 2400ms;
+
   LeaseManager(LeaderContext& context, Transport& transport);
 
   void handle_applied_command();
@@ -30,6 +35,8 @@ class LeaseManager {
   void acknowledge_recall(const pb::SetRequest& request);
   // Makes the holders read a wide directory's times again. Nothing waits for them: those times may lag.
   void invalidate_directory_times(InodeId directory_id);
+  // Returns the number of valid read leases, by session id.
+  [[nodiscard]] absl::flat_hash_map<std::uint64_t, std::uint32_t> count_read_leases() const;
 
   // False if the file was recently in use by several clients.
   bool may_grant_write_lease(InodeId inode_id);
