@@ -141,11 +141,14 @@ class LibraryTarget final : public Target {
 
   std::vector<std::unique_ptr<FileSystem>> create_clients(AsioEventLoop& loop, std::size_t /*first_index*/,
                                                           std::size_t count) const override {
+    TcpTransportOptions transport_options;
+    // Thousands of transports in one process would each start a thread for every poll.
+    if (options_.separate_connections) transport_options.credential_poll_interval = 0s;
     std::shared_ptr<Transport> transport;
     std::vector<std::unique_ptr<FileSystem>> clients(count);
     for (std::unique_ptr<FileSystem>& client : clients) {
       if (!transport || options_.separate_connections)
-        transport = std::make_shared<TcpTransport>(loop, tls_context_);
+        transport = std::make_shared<TcpTransport>(loop, tls_context_, transport_options);
       client = std::make_unique<LibraryFileSystem>(transport, settings_, options_.create_with_content);
     }
     return clients;

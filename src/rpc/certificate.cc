@@ -1,11 +1,16 @@
 #include "rpc/certificate.h"
 
+#include <fmt/ranges.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
 #include <array>
+#include <ctime>
+#include <span>
+
+#include "rpc/credential_identity.h"
 
 namespace shoal {
 namespace {
@@ -13,9 +18,10 @@ namespace {
 using Bio = std::unique_ptr<BIO, OpenSslDeleter<BIO_free>>;
 using Extension = std::unique_ptr<X509_EXTENSION, OpenSslDeleter<X509_EXTENSION_free>>;
 
-// Certificates do not expire, so that no clock error can stop a cluster.
+// Only a client's certificate can expire, so that no clock error can stop a cluster.
 constexpr const char* kNotBefore = "20000101000000Z";
 constexpr const char* kNotAfter = "99991231235959Z";
+constexpr int kNoExpiryYear = 9999;
 
 std::uint64_t generate_secure_random() {
   std::uint64_t value = 0;
@@ -23,9 +29,9 @@ std::uint64_t generate_secure_random() {
   return value;
 }
 
-std::string get_subject_field(const X509& certificate, int field_id) {
+std::string get_name_field(X509_NAME* name, int field_id) {
   std::array<char, 65> text{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), field_id, text.data(), text.size());
+  X509_NAME_get_text_by_NID(name, field_id, text.data(), text.size());
   return text.data();
 }
 
@@ -42,7 +48,8 @@ bool add_extension(X509& certificate, int extension_id, const char* value) {
 
 // Creates a key and its certificate, which is a self-signed authority if `authority` is null.
 Result<CertificateChain> create_chain(std::string_view organization, std::string_view common_name,
-                                      const CertificateChain* authority) {
+                                      const CertificateChain* authority, std::string_view unit = {},
+                                      std::int64_t expiry_time = 0) {
   CertificateChain chain{.key = PrivateKey(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
   X509* certificate = chain.certificates.emplace_back(X509_new()).get();
   const CertificateChain& issuer = authority != nullptr ? *authority : chain;
@@ -51,7 +58,9 @@ Result<CertificateChain> create_chain(std::string_view organization, std::string
       ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_secure_random()) == 1 &&
       ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), kNotBefore) == 1 &&
       ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kNotAfter) == 1 &&
+      (expiry_time == 0 || ASN1_TIME_set(X509_getm_notAfter(certificate), expiry_time) != nullptr) &&
       add_subject_field(*certificate, NID_organizationName, organization) &&
+      (unit.empty() || add_subject_field(*certificate, NID_organizationalUnitName, unit)) &&
       add_subject_field(*certificate, NID_commonName, common_name) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificates.front().get())) == 1 &&
       X509_set_pubkey(certificate, chain.key.get()) == 1 &&
@@ -95,10 +104,12 @@ Result<CertificateChain> create_authority_chain() {
   return create_chain(fmt::format("shoalfs-{:016x}", generate_secure_random()), "authority", nullptr);
 }
 
-Result<CertificateChain> issue_chain(const CertificateChain& authority, std::string_view common_name) {
+Result<CertificateChain> issue_chain(const CertificateChain& authority, const CredentialIdentity& identity) {
   const X509& authority_certificate = *authority.certificates.front();
-  const std::string organization = get_organization(authority_certificate);
-  SHOAL_ASSIGN(CertificateChain chain, create_chain(organization, common_name, &authority));
+  const std::string organization =
+      get_name_field(X509_get_subject_name(&authority_certificate), NID_organizationName);
+  SHOAL_ASSIGN(CertificateChain chain, create_chain(organization, get_role_name(identity.role), &authority,
+                                                    identity.name, identity.expiry_time));
   chain.certificates.emplace_back(X509_dup(&authority_certificate));
   return chain;
 }
@@ -133,12 +144,26 @@ Result<std::string> encode_chain(const CertificateChain& chain) {
   return std::string(text, size);
 }
 
-std::string get_organization(const X509& certificate) {
-  return get_subject_field(certificate, NID_organizationName);
-}
-
-std::string get_common_name(const X509& certificate) {
-  return get_subject_field(certificate, NID_commonName);
+Result<CredentialIdentity> parse_identity(const X509& certificate) {
+  X509_NAME* subject = X509_get_subject_name(&certificate);
+  // Verification checks the issuer's name. The subject could state any organization.
+  CredentialIdentity identity{
+      .name = get_name_field(subject, NID_organizationalUnitName),
+      .authority = get_name_field(X509_get_issuer_name(&certificate), NID_organizationName)};
+  SHOAL_ASSIGN(identity.role, parse_role(get_name_field(subject, NID_commonName)));
+  if (identity.name.empty()) {
+    const ASN1_INTEGER* serial = X509_get0_serialNumber(&certificate);
+    const std::span bytes(ASN1_STRING_get0_data(serial), ASN1_STRING_length(serial));
+    identity.name = fmt::format("{}-{:02x}", get_role_name(identity.role), fmt::join(bytes, ""));
+  }
+  SHOAL_TRY(validate_credential_name(identity.name));
+  SHOAL_TRY(validate_credential_name(identity.authority));
+  std::tm not_after{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &not_after) != 1)
+    return make_openssl_error(ErrorCode::kInvalidArgument, "malformed expiry time");
+  if (is_client_role(identity.role) && not_after.tm_year + 1900 < kNoExpiryYear)
+    identity.expiry_time = ::timegm(&not_after);
+  return identity;
 }
 
 }  // namespace shoal

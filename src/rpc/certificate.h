@@ -1,5 +1,5 @@
 // X.509 certificates and private keys, as owning OpenSSL handles.
-// A certificate's subject is O=shoalfs-<cluster id>, CN=<common name>.
+// A certificate's subject is O=<authority name>, OU=<credential name>, CN=<role>. The OU is optional.
 #pragma once
 
 #include <openssl/evp.h>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "rpc/transport.h"
 
 namespace shoal {
 
@@ -32,13 +33,14 @@ struct CertificateChain {
 Error make_openssl_error(ErrorCode code, std::string_view context);
 
 Result<CertificateChain> create_authority_chain();
-Result<CertificateChain> issue_chain(const CertificateChain& authority, std::string_view common_name);
+// Ignores identity.authority. The name may be empty.
+Result<CertificateChain> issue_chain(const CertificateChain& authority, const CredentialIdentity& identity);
 
 // Checks the invariant. Errors never quote `pem`.
 Result<CertificateChain> decode_chain(std::string_view pem, std::size_t certificate_count);
 Result<std::string> encode_chain(const CertificateChain& chain);
 
-std::string get_common_name(const X509& certificate);
-std::string get_organization(const X509& certificate);
+// A certificate without a name is named "<role>-<serial number>".
+Result<CredentialIdentity> parse_identity(const X509& certificate);
 
 }  // namespace shoal

@@ -1,7 +1,11 @@
 #include "rpc/connection.h"
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+
+#include "rpc/message_codec.h"
+#include "rpc/revocation_list.h"
 
 namespace shoal {
 namespace {
@@ -9,6 +13,16 @@ namespace {
 // Frees an idle connection whose peer has vanished. It is long, because the kernel also applies it while the
 // peer has paused reading.
 constexpr Duration kEstablishedSilenceTimeout = 2min;
+
+// The wall clock may be stepped, which timers do not follow.
+constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
+
+// Replies that are sent in this time tell a refused peer the outcome of its last requests.
+constexpr Duration kRefusalDrainDuration = 500ms;
+
+Frame make_notice_frame(const pb::CredentialNotice& notice, std::uint64_t call_id = 0) {
+  return {FrameKind::kOneWay, Service::kCredentialNotice, call_id, encode_message(notice)};
+}
 
 // A peer refuses another wire version by closing the connection.
 Error make_closure_error(bool is_before_first_frame) {
@@ -59,6 +73,7 @@ void Connection::set_read_enabled(bool enabled) {
 }
 
 void Connection::close() {
+  if (is_established()) context_.established_connections.erase(this);
   state_ = State::kClosed;
   observer_ = nullptr;
   setup_timer_.cancel();
@@ -128,13 +143,63 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
   set_silence_timeout(socket_, kEstablishedSilenceTimeout);
   state_ = State::kEstablished;
   setup_timer_.cancel();
+  context_.established_connections.insert(this);
+  if (const Status status = check_peer_credential(); !status) {
+    send_queue_ = {};
+    return refuse_peer(status.error());
+  }
   if (const std::optional<SessionTicket> ticket = session_->issue_ticket()) {
-    send_queue_.append_frame(
-        {FrameKind::kOneWay, Service::kTicket, 0, {.body = Bytes(encode_ticket(*ticket))}});
+    pb::CredentialNotice notice;
+    notice.mutable_ticket()->set_identity(ticket->identity);
+    notice.mutable_ticket()->set_key(ticket->key);
+    send_queue_.append_frame(make_notice_frame(notice));
   }
   if (!send_queue_.empty()) schedule_flush();
-  observer_->handle_established(session_->get_peer_role());
+  observer_->handle_established(get_peer_credential().role);
   if (const Status status = receive_ciphertext(step.input); !status) fail(status.error());
+}
+
+Status Connection::check_peer_credential() {
+  const CredentialIdentity& credential = get_peer_credential();
+  if (context_.revocations) SHOAL_TRY(context_.revocations->check_credential(credential));
+  if (credential.expiry_time == 0) return {};
+  const std::chrono::seconds remaining_time(credential.expiry_time -
+                                            Duration(context_.loop.get_wall_time_ns()) / 1s);
+  if (remaining_time <= 0s) {
+    return make_error(ErrorCode::kAccessDenied, "credential {} expired at {}", credential.name,
+                      format_expiry_time(credential.expiry_time));
+  }
+  setup_timer_.start(std::min(remaining_time, kMaxExpiryCheckInterval),
+                     [this] { shared_from_this()->recheck_peer_credential(); });
+  return {};
+}
+
+void Connection::recheck_peer_credential() {
+  if (!is_established() || is_peer_refused_) return;
+  const Status status = check_peer_credential();
+  if (status) return;
+  // Not kAccessDenied, because calls in flight may take effect.
+  if (!session_->is_accepting()) return fail({ErrorCode::kUnavailable, status.error().message});
+  is_peer_refused_ = true;
+  setup_timer_.start(kRefusalDrainDuration,
+                     [this, status] { shared_from_this()->refuse_peer(status.error()); });
+}
+
+// A TLS alert could not name the credential or the reason.
+void Connection::refuse_peer(const Error& reason) {
+  if (!session_->is_accepting())
+    return fail(make_error(reason.code, "refused the server: {}", reason.message));
+  pb::CredentialNotice notice;
+  notice.set_refusal(reason.message);
+  send_queue_.append_frame(make_notice_frame(notice, max_request_call_id_));
+  if (std::string ciphertext = unsent_ciphertext_; encrypt_batch(ciphertext))
+    static_cast<void>(write_socket(ciphertext));
+  fail(reason);
+}
+
+void Connection::store_ticket(std::string identity, std::string key) {
+  if (session_->get_context() == context_.tls_context)
+    context_.session_ticket = {std::move(identity), std::move(key), get_peer_credential()};
 }
 
 void Connection::handle_readable() {
@@ -176,10 +241,12 @@ Status Connection::receive_ciphertext(std::string_view ciphertext) {
 }
 
 Status Connection::receive_plaintext(std::string_view plaintext) {
-  while (!plaintext.empty() && !is_closed()) {
+  while (!plaintext.empty() && !is_closed() && !is_peer_refused_) {
     SHOAL_ASSIGN(std::optional<Frame> frame, parser_.parse_frame(plaintext));
     if (!frame) continue;
     has_received_frame_ = true;
+    if (frame->kind == FrameKind::kRequest)
+      max_request_call_id_ = std::max(max_request_call_id_, frame->call_id);
     observer_->handle_frame(*std::move(frame));
   }
   return {};

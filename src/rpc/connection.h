@@ -49,6 +49,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // From now on, reads and writes share the time that the context's IoSchedulers allow.
   void limit_io_time() { is_io_time_limited_ = true; }
 
+  // If the peer's credential has been revoked or has expired, ignores its further frames and ends the
+  // connection.
+  void recheck_peer_credential();
+  // Keeps a ticket from the peer for later connections, unless this side's credential has changed since the
+  // handshake.
+  void store_ticket(std::string identity, std::string key);
+
   // Discards unsent frames. The observer is not called again.
   void close();
   // Closes the connection and reports `error` to the observer, unless it is already closed.
@@ -56,6 +63,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   [[nodiscard]] bool is_established() const { return state_ == State::kEstablished; }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
+  // Requires an established connection.
+  [[nodiscard]] const CredentialIdentity& get_peer_credential() const {
+    return session_->get_peer_credential();
+  }
   [[nodiscard]] std::size_t get_unsent_size() const { return send_queue_.size() + unsent_ciphertext_.size(); }
   [[nodiscard]] bool is_receiving_message() const { return parser_.is_within_message(); }
   // True while a message is partly received, or more than a TLS record is on its way to the peer.
@@ -73,6 +84,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void wait_for_handshake();
   void start_handshake_step(std::string_view input);
   void finish_handshake_step(HandshakeStep& step);
+  // Also schedules the next check of a credential that expires.
+  Status check_peer_credential();
+  void refuse_peer(const Error& reason);
 
   void handle_readable();
   void run_postponed_read();
@@ -91,6 +105,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   State state_ = State::kConnecting;
   bool is_flush_scheduled_ = false;  // Deferred, or waiting until the socket is writable.
   bool has_received_frame_ = false;
+  bool is_peer_refused_ = false;
+  std::uint64_t max_request_call_id_ = 0;  // Of the requests that the observer has received.
   bool is_read_enabled_ = true;
   bool is_io_time_limited_ = false;
   bool is_read_postponed_ = false;

@@ -79,6 +79,11 @@ void InboundLink::send_signal(const AdmissionSignal& signal) {
 
 void InboundLink::fail(const Error& error) { connection_->shared_from_this()->fail(error); }
 
+std::optional<ConnectionInfo> InboundLink::describe_connection() const {
+  if (!connection_->is_established()) return std::nullopt;
+  return ConnectionInfo{remote_address_, connection_->get_peer_credential()};
+}
+
 void InboundLink::handle_handshake_request() { owner_.request_handshake(peer_.connection_id); }
 
 void InboundLink::handle_established(Role peer_role) {

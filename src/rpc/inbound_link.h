@@ -32,6 +32,8 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   void send_signal(const AdmissionSignal& signal);
   // Closes the connection, and has the owner remove this link.
   void fail(const Error& error);
+  // Returns no value unless the connection is established.
+  [[nodiscard]] std::optional<ConnectionInfo> describe_connection() const;
 
  private:
   class PendingResponse;

@@ -24,6 +24,23 @@ void Listener::push(ConnectionId connection_id, Service service, Message message
   if (position != links_.end()) position->second->push(service, std::move(message));
 }
 
+void Listener::push_to_all(Service service, const Message& message) {
+  for (const auto& [connection_id, link] : links_) link->push(service, message);
+}
+
+std::optional<ConnectionInfo> Listener::describe_connection(ConnectionId connection_id) const {
+  const auto position = links_.find(connection_id);
+  return position == links_.end() ? std::nullopt : position->second->describe_connection();
+}
+
+std::vector<ConnectionInfo> Listener::list_connections() const {
+  std::vector<ConnectionInfo> connections;
+  for (const auto& [connection_id, link] : links_) {
+    if (auto connection = link->describe_connection()) connections.push_back(*std::move(connection));
+  }
+  return connections;
+}
+
 void Listener::admit_reply(const Peer& peer, std::size_t size, Promise<bool> is_admitted) {
   if (!links_.contains(peer.connection_id)) return is_admitted.set_value(false);
   admission_->admit_reply(peer, size, std::move(is_admitted));

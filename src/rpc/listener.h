@@ -16,6 +16,9 @@ class Listener final : private InboundLinkOwner, private AdmissionControllerOwne
   Listener(TransportContext& context, FileDescriptor socket);
 
   void push(ConnectionId connection_id, Service service, Message message);
+  void push_to_all(Service service, const Message& message);
+  [[nodiscard]] std::optional<ConnectionInfo> describe_connection(ConnectionId connection_id) const;
+  [[nodiscard]] std::vector<ConnectionInfo> list_connections() const;
   void admit_reply(const Peer& peer, std::size_t size, Promise<bool> is_admitted);
   bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due);
   [[nodiscard]] AdmissionStatistics get_admission_statistics() const { return admission_->get_statistics(); }

@@ -1,20 +1,35 @@
 #include "rpc/outbound_link.h"
 
+#include <algorithm>
+
+#include "proto/credentials.pb.h"
+#include "rpc/message_codec.h"
+
 namespace shoal {
 namespace {
 
 // Thousands of connections may wait at one server. So the time between answered probes grows with the time
 // that the calls have waited, up to this many keepalive intervals.
 constexpr int kMaxChecksPerProbe = 16;
+// Thousands of clients may share a revoked credential, and their handshakes must not delay those of others.
+constexpr Duration kMinRefusalDelay = 100ms;
+constexpr Duration kMaxRefusalDelay = 10s;
+constexpr Duration kIdleWaitTimeout = 2s;
+constexpr Duration kIdlePollInterval = 20ms;
+// Exceeds Raft's heartbeat intervals. Two followers that lose their leader's connection together elect
+// another.
+constexpr Duration kHeartbeatReconnectInterval = 500ms;
 
 }  // namespace
 
-OutboundLink::OutboundLink(TransportContext& context, Address address)
+OutboundLink::OutboundLink(TransportContext& context, Address address, Channel channel)
     : context_(context),
       address_(std::move(address)),
+      channel_(channel),
       admission_(context.loop, *this),
       calls_(context.loop, address_, [this](std::uint64_t call_id) { admission_.cancel_call(call_id); }),
       connect_timer_(context.loop),
+      reconnect_timer_(context.loop),
       liveness_timer_(context.loop) {}
 
 OutboundLink::~OutboundLink() {
@@ -49,6 +64,39 @@ void OutboundLink::handle_signal(const Frame& frame) {
   if (!status) connection_->fail(status.error());
 }
 
+void OutboundLink::handle_notice(const Frame& frame) {
+  const auto notice = decode_body<pb::CredentialNotice>(frame.message.body);
+  if (!notice) return connection_->fail(notice.error());
+  if (notice->has_ticket()) {
+    connection_->store_ticket(notice->ticket().identity(), notice->ticket().key());
+  } else if (notice->has_reconnect_window_ms()) {
+    schedule_reconnect(notice->reconnect_window_ms() * 1ms);
+  } else if (notice->has_refusal()) {
+    calls_.fail_calls_through(frame.call_id,
+                              make_error(ErrorCode::kUnavailable, "{}: {}", address_, notice->refusal()));
+    connection_->fail({ErrorCode::kAccessDenied, notice->refusal()});
+  }
+}
+
+void OutboundLink::schedule_reconnect(Duration window) {
+  refusal_ = {};
+  if (!connection_) return;
+  reconnect_timer_.start(generate_jitter(context_.loop, window),
+                         [this] { reconnect_when_idle(context_.loop.now() + kIdleWaitTimeout); });
+}
+
+void OutboundLink::reconnect_when_idle(MonotonicTime deadline) {
+  const MonotonicTime now = context_.loop.now();
+  // Clients and servers repeat an interrupted call. An administrator's command would fail.
+  const bool may_interrupt = now >= deadline && context_.tls_context.get_role() != Role::kAdministrator;
+  const bool is_heartbeat = channel_ == Channel::kHeartbeat;
+  if ((!is_idle() && !may_interrupt) || (is_heartbeat && now < context_.next_heartbeat_reconnect_time))
+    return reconnect_timer_.start(kIdlePollInterval, [this, deadline] { reconnect_when_idle(deadline); });
+  if (is_heartbeat) context_.next_heartbeat_reconnect_time = now + kHeartbeatReconnectInterval;
+  connection_->shared_from_this()->fail({ErrorCode::kUnavailable, "reconnecting after a credential change"});
+  prepare_connection();  // Servers report a credential as in use only while it has a connection.
+}
+
 void OutboundLink::send(Service service, Message message) {
   const Status status = check_can_send(message);
   if (status) return send_frame({FrameKind::kOneWay, service, 0, std::move(message)});
@@ -79,6 +127,7 @@ void OutboundLink::send_frame(const Frame& frame) {
 
 void OutboundLink::resolve_and_connect() {
   const std::shared_ptr<Connection> connection = connection_;
+  if (context_.loop.now() < refusal_.retry_time) return connection->fail(refusal_.error);
   const Result<HostAndPort> address = parse_address(address_);
   if (!address) return connection->fail(address.error());
   if (const auto numeric_address = parse_numeric_address(*address))
@@ -121,10 +170,7 @@ void OutboundLink::handle_frame(Frame frame) {
                                                      "{}: service {} is not running or dropped the request",
                                                      address_, static_cast<int>(frame.service)));
     case FrameKind::kOneWay:
-      if (frame.service == Service::kTicket) {
-        context_.session_ticket = decode_ticket(frame.message.body.view());
-        return;
-      }
+      if (frame.service == Service::kCredentialNotice) return handle_notice(frame);
       return context_.dispatch_message(frame.service, Peer(peer_), std::move(frame.message), nullptr);
     case FrameKind::kRequest:
       return connection_->fail({ErrorCode::kUnavailable, "received a request on an outbound connection"});
@@ -153,7 +199,14 @@ void OutboundLink::handle_failure(const Error& error) {
     next_connect_time_ = context_.loop.now() + context_.options.reconnect_delay;
     ++failed_connect_count_;
   }
+  if (error.code != ErrorCode::kAccessDenied) {
+    refusal_ = {};
+  } else if (const MonotonicTime now = context_.loop.now(); now >= refusal_.retry_time) {
+    refusal_ = {error, now + refusal_.next_delay,
+                std::clamp(2 * refusal_.next_delay, kMinRefusalDelay, kMaxRefusalDelay)};
+  }
   connection_.reset();
+  reconnect_timer_.cancel();
   is_waiting_for_address_ = false;
   peer_ = {};
   liveness_ = {};

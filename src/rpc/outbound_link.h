@@ -12,13 +12,16 @@ namespace shoal {
 
 class OutboundLink final : private ConnectionObserver, private AdmissionClientOwner {
  public:
-  OutboundLink(TransportContext& context, Address address);
+  OutboundLink(TransportContext& context, Address address, Channel channel);
   ~OutboundLink() override;
 
   void start_call(Channel channel, Service service, Message request, Duration timeout,
                   Promise<Result<Message>> reply);
   void send(Service service, Message message);
   void prepare_connection();
+  // Has the connection replaced at a random time within `window`, because the credential of either side has
+  // changed.
+  void schedule_reconnect(Duration window);
   [[nodiscard]] bool is_established() const { return peer_.connection_id != 0; }
   // True if it is not established, and an attempt to connect has failed within about a second.
   [[nodiscard]] bool has_failed_to_connect() const {
@@ -42,6 +45,8 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
 
   void complete_call(std::uint64_t call_id, Result<Message> result);
   void handle_signal(const Frame& frame);
+  void handle_notice(const Frame& frame);
+  void reconnect_when_idle(MonotonicTime deadline);
   Status check_can_send(const Message& message) const;
   void send_frame(const Frame& frame);
   void resolve_and_connect();
@@ -51,6 +56,7 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
 
   TransportContext& context_;
   const Address address_;
+  const Channel channel_;
   bool is_bulk_ = false;  // A call on kBulk or kStream has started since the link last had no calls.
   AdmissionClient admission_;
   PendingCalls calls_;
@@ -64,6 +70,15 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
   bool is_resolving_ = false;             // A lookup may outlast several connection attempts.
   bool is_waiting_for_address_ = false;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // A posted result can outlive the link.
+
+  Timer reconnect_timer_;  // Runs only while there is a connection.
+
+  // Until `retry_time`, connection attempts fail with `error` without a handshake.
+  struct Refusal {
+    Error error;
+    MonotonicTime retry_time;
+    Duration next_delay{0};
+  } refusal_;
 
   struct Liveness {
     bool is_check_scheduled = false;

@@ -56,6 +56,13 @@ void PendingCalls::fail_all_calls(const Error& error) {
   for (const auto& [call_id, call] : std::exchange(calls_, {})) call.reply.set_value(error);
 }
 
+void PendingCalls::fail_calls_through(std::uint64_t max_call_id, const Error& error) {
+  absl::erase_if(calls_, [&](const auto& entry) {
+    if (entry.first <= max_call_id) entry.second.reply.set_value(error);
+    return entry.first <= max_call_id;
+  });
+}
+
 void PendingCalls::remove_expired_calls() {
   const MonotonicTime current_time = loop_.now();
   MonotonicTime earliest_deadline = MonotonicTime::max();

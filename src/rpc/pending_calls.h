@@ -21,6 +21,7 @@ class PendingCalls {
   // Has no effect if the call has timed out.
   void complete_call(std::uint64_t call_id, Result<Message> result);
   void fail_all_calls(const Error& error);
+  void fail_calls_through(std::uint64_t max_call_id, const Error& error);
   // Restarts the timeouts of the calls that may be waiting behind other messages.
   void record_progress() { progress_time_ = loop_.now(); }
   // As in AdmissionClientOwner.

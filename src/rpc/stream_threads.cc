@@ -18,16 +18,24 @@ class StreamThreads::Worker {
 
   explicit Worker(const TransportContext& context)
       : thread_("stream", std::make_shared<spdlog::logger>(context.loop.get_logger())) {
-    thread_.get_loop().post_from_other_thread([this, &context] {
-      thread_.get_loop().set_spin_options({.max_duration = 0s});
-      transport_.emplace(thread_.get_loop(), context.tls_context, context.options, context.resolver);
-    });
+    thread_.get_loop().post_from_other_thread(
+        [this, &context, tls_context = context.tls_context, revocations = context.revocations] {
+          thread_.get_loop().set_spin_options({.max_duration = 0s});
+          TcpTransportOptions options = context.options;
+          options.credential_poll_interval = 0s;
+          transport_.emplace(thread_.get_loop(), tls_context, options, context.resolver);
+          transport_->set_revocations(revocations);
+        });
   }
   ~Worker() { thread_.stop(); }
 
   void start_call(Call call) {
     thread_.get_loop().post_from_other_thread(
         [this, call = std::move(call)]() mutable { calls_.spawn(run_call(std::move(call))); });
+  }
+
+  void update_transport(std::function<void(TcpTransport&)> update) {
+    thread_.get_loop().post_from_other_thread([this, update = std::move(update)] { update(*transport_); });
   }
 
  private:
@@ -54,6 +62,10 @@ void StreamThreads::start_call(const Address& address, Service service, Message 
                                Promise<Result<Message>> reply) {
   workers_[worker_indexes_.at(address)]->start_call(
       {address, service, std::move(request), timeout, add_reply(std::move(reply))});
+}
+
+void StreamThreads::update_transports(const std::function<void(TcpTransport&)>& update) {
+  for (const std::unique_ptr<Worker>& worker : workers_) worker->update_transport(update);
 }
 
 bool StreamThreads::assign_thread(const Address& address) {

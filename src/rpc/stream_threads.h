@@ -6,6 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -23,6 +24,8 @@ class StreamThreads {
   // As in Transport. Requires that assign_thread(address) has succeeded.
   void start_call(const Address& address, Service service, Message request, Duration timeout,
                   Promise<Result<Message>> reply);
+  // Runs `update` on each thread, with its transport.
+  void update_transports(const std::function<void(TcpTransport&)>& update);
 
  private:
   class Worker;

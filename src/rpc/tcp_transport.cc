@@ -3,12 +3,21 @@
 #include <array>
 #include <optional>
 
+#include "proto/credentials.pb.h"
+#include "rpc/credential_reloader.h"
 #include "rpc/listener.h"
+#include "rpc/message_codec.h"
 #include "rpc/outbound_link.h"
 #include "rpc/stream_threads.h"
 
 namespace shoal {
 namespace {
+
+// After a credential change, connections are replaced at random times in a window that grows with their
+// number. A server then receives 200 handshakes a second, and 12,000 clients that change together send 300 to
+// each of 400.
+constexpr Duration kReconnectWindowPerInboundConnection = 5ms;
+constexpr Duration kReconnectWindowPerAddress = 100ms;
 
 Result<FileDescriptor> listen_on_host(const HostAndPort& address) {
   SHOAL_ASSIGN(const std::vector<SocketAddress> socket_addresses, resolve_address(address));
@@ -27,7 +36,7 @@ struct TcpTransport::State {
 
   OutboundLink& get_link(const Address& address, Channel channel) {
     std::unique_ptr<OutboundLink>& link = outbound_links[address].at(static_cast<std::size_t>(channel));
-    if (!link) link = std::make_unique<OutboundLink>(context, address);
+    if (!link) link = std::make_unique<OutboundLink>(context, address, channel);
     return *link;
   }
 
@@ -49,12 +58,16 @@ struct TcpTransport::State {
   absl::flat_hash_map<Address, std::array<std::unique_ptr<OutboundLink>, kChannelCount>> outbound_links;
   std::optional<Listener> listener;
   StreamThreads stream_threads{context};
+  std::optional<CredentialReloader> credential_reloader;
 };
 
 TcpTransport::TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options,
                            std::shared_ptr<HostResolver> resolver)
     : state_(std::make_unique<State>(loop, std::move(tls_context), options, std::move(resolver))) {
   raise_descriptor_limit();
+  if (options.credential_poll_interval > 0s && !state_->context.tls_context.get_path().empty())
+    state_->credential_reloader.emplace(state_->context,
+                                        std::bind_front(&TcpTransport::replace_credential, this));
 }
 
 TcpTransport::~TcpTransport() = default;
@@ -67,6 +80,44 @@ Result<Address> TcpTransport::listen(const Address& address) {
   SHOAL_ASSIGN(bound_address.port, get_local_port(*socket));
   state_->listener.emplace(state_->context, *std::move(socket));
   return format_address(bound_address);
+}
+
+void TcpTransport::replace_credential(const TlsContext& tls_context) {
+  state_->context.tls_context = tls_context;
+  state_->context.session_ticket.reset();
+  for (const auto& [address, links] : state_->outbound_links) {
+    for (const std::unique_ptr<OutboundLink>& link : links) {
+      if (link) link->schedule_reconnect(state_->outbound_links.size() * kReconnectWindowPerAddress);
+    }
+  }
+  pb::CredentialNotice notice;
+  notice.set_reconnect_window_ms(state_->context.established_connections.size() *
+                                 kReconnectWindowPerInboundConnection / 1ms);
+  if (state_->listener) state_->listener->push_to_all(Service::kCredentialNotice, encode_message(notice));
+  state_->stream_threads.update_transports(
+      [tls_context](TcpTransport& transport) { transport.replace_credential(tls_context); });
+}
+
+void TcpTransport::set_revocations(const std::shared_ptr<const RevocationList>& revocations) {
+  state_->context.revocations = revocations;
+  state_->stream_threads.update_transports(
+      [revocations](TcpTransport& transport) { transport.set_revocations(revocations); });
+  std::vector<std::shared_ptr<Connection>> connections;
+  for (Connection* connection : state_->context.established_connections)
+    connections.push_back(connection->shared_from_this());
+  for (const std::shared_ptr<Connection>& connection : connections) connection->recheck_peer_credential();
+}
+
+const CredentialIdentity& TcpTransport::get_credential() const {
+  return state_->context.tls_context.get_identity();
+}
+
+std::vector<ConnectionInfo> TcpTransport::list_connections() const {
+  return state_->listener ? state_->listener->list_connections() : std::vector<ConnectionInfo>();
+}
+
+std::optional<ConnectionInfo> TcpTransport::describe_connection(ConnectionId connection_id) const {
+  return state_->listener ? state_->listener->describe_connection(connection_id) : std::nullopt;
 }
 
 void TcpTransport::start_call(const Address& address, Channel channel, Service service, Message request,

@@ -13,6 +13,8 @@
 
 namespace shoal {
 
+class RevocationList;
+
 struct TcpTransportOptions {
   // A connection that owes a reply is probed at this interval, and less often while it answers the probes.
   Duration keepalive_interval = 500ms;
@@ -35,6 +37,8 @@ struct TcpTransportOptions {
   std::size_t max_pending_handshake_count = 256;
   // The most threads that run the calls of Channel::kStream. At least 1.
   std::size_t stream_thread_count = 4;
+  // The credential's file, if any, is read again at this interval. 0: never.
+  Duration credential_poll_interval = 2s;
 };
 
 class TcpTransport final : public Transport {
@@ -48,6 +52,15 @@ class TcpTransport final : public Transport {
   // Call it at most once, during startup: it blocks while it resolves a host name.
   Result<Address> listen(const Address& address);
 
+  // Uses `tls_context`, which has the same role, for new connections, and has the existing ones replaced
+  // gradually.
+  void replace_credential(const TlsContext& tls_context);
+  // Closes the connections of the listed credentials in both directions, and refuses their new ones.
+  void set_revocations(const std::shared_ptr<const RevocationList>& revocations);
+  [[nodiscard]] const CredentialIdentity& get_credential() const;
+  // Returns the connections that peers have opened.
+  [[nodiscard]] std::vector<ConnectionInfo> list_connections() const;
+
   void start_call(const Address& address, Channel channel, Service service, Message request, Duration timeout,
                   Promise<Result<Message>> reply) override;
   void send(const Address& address, Channel channel, Service service, Message message) override;
@@ -56,6 +69,7 @@ class TcpTransport final : public Transport {
   void prepare_connection(const Address& address, Channel channel) override;
   void set_handler(Service service, Handler handler) override;
   void set_disconnect_handler(DisconnectHandler handler) override;
+  [[nodiscard]] std::optional<ConnectionInfo> describe_connection(ConnectionId connection_id) const override;
   Future<bool> admit_reply(const Peer& peer, std::size_t size) override;
   bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due) override;
   [[nodiscard]] AdmissionStatistics get_admission_statistics() const override;

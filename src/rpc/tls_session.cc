@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "proto/credentials.pb.h"
+
 namespace shoal {
 namespace {
 
@@ -18,8 +20,11 @@ bool is_credential_failure(int reason) {
 // OpenSSL accepts a pre-shared key in place of a certificate only within a named context.
 constexpr std::array<unsigned char, 5> kSessionIdContext = {'s', 'h', 'o', 'a', 'l'};
 
-// Returns a session that holds a pre-shared key, and the role of a peer that proves that it has the key.
-SSL_SESSION* create_ticket_session(SSL* ssl, std::string_view key, Role peer_role) {
+// Returns a session that holds a pre-shared key, and the credential of a peer that proves that it has the
+// key.
+SSL_SESSION* create_ticket_session(SSL* ssl, const SessionTicket& ticket) {
+  const std::string& key = ticket.key;
+  const std::string peer = encode_identity(ticket.peer_credential).SerializeAsString();
   constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
   SSL_SESSION* session = SSL_SESSION_new();
   SHOAL_CHECK(
@@ -29,16 +34,22 @@ SSL_SESSION* create_ticket_session(SSL* ssl, std::string_view key, Role peer_rol
           SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
           SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1 &&
           SSL_SESSION_set1_id_context(session, kSessionIdContext.data(), kSessionIdContext.size()) == 1 &&
-          SSL_SESSION_set1_ticket_appdata(session, &peer_role, sizeof peer_role) == 1,
+          SSL_SESSION_set1_ticket_appdata(session, peer.data(), peer.size()) == 1,
       "out of memory");
   return session;
 }
 
-Role get_ticket_role(SSL_SESSION* session) {
-  void* role = nullptr;
+Result<CredentialIdentity> get_ticket_credential(SSL_SESSION* session) {
+  void* data = nullptr;
   std::size_t size = 0;
-  SHOAL_CHECK(SSL_SESSION_get0_ticket_appdata(session, &role, &size) == 1 && size == sizeof(Role));
-  return *static_cast<const Role*>(role);
+  pb::CredentialIdentity credential;
+  SHOAL_CHECK(SSL_SESSION_get0_ticket_appdata(session, &data, &size) == 1 &&
+              credential.ParseFromArray(data, static_cast<int>(size)));
+  return decode_identity(credential);
+}
+
+int select_certificate(SSL* ssl, void* session) {
+  return static_cast<TlsSession*>(session)->get_context().select_certificate(ssl) ? 1 : 0;
 }
 
 }  // namespace
@@ -53,6 +64,7 @@ TlsSession::TlsSession(const TlsContext& context, TlsSide side, std::uint64_t re
   SSL_set_bio(ssl_.get(), bio, bio);
   SSL_set_app_data(ssl_.get(), this);
   SSL_set_session_id_context(ssl_.get(), kSessionIdContext.data(), kSessionIdContext.size());
+  SSL_set_cert_cb(ssl_.get(), select_certificate, this);
   SSL_set_psk_find_session_callback(ssl_.get(), find_ticket);
   (side == TlsSide::kConnecting ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
 }
@@ -94,16 +106,17 @@ int TlsSession::use_ticket(SSL* ssl, const EVP_MD* /*digest*/, const unsigned ch
   const SessionTicket& ticket = *static_cast<TlsSession*>(SSL_get_app_data(ssl))->offered_ticket_;
   *identity = reinterpret_cast<const unsigned char*>(ticket.identity.data());
   *identity_size = ticket.identity.size();
-  *session = create_ticket_session(ssl, ticket.key, Role::kServer);
+  *session = create_ticket_session(ssl, ticket);
   return 1;
 }
 
 int TlsSession::find_ticket(SSL* ssl, const unsigned char* identity, std::size_t identity_size,
                             SSL_SESSION** session) {
-  const TicketIssuer& issuer = static_cast<TlsSession*>(SSL_get_app_data(ssl))->context_.get_ticket_issuer();
+  const TlsContext& context = static_cast<TlsSession*>(SSL_get_app_data(ssl))->context_;
   const std::optional<SessionTicket> ticket =
-      issuer.derive_ticket({reinterpret_cast<const char*>(identity), identity_size});
-  *session = ticket ? create_ticket_session(ssl, ticket->key, ticket->role) : nullptr;
+      context.get_ticket_issuer().derive_ticket({reinterpret_cast<const char*>(identity), identity_size});
+  const bool is_valid = ticket && context.has_authority(ticket->peer_credential.authority);
+  *session = is_valid ? create_ticket_session(ssl, *ticket) : nullptr;
   return 1;
 }
 
@@ -111,18 +124,18 @@ Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string&
   input_ = &input;
   output_ = &output;
   const int result = SSL_do_handshake(ssl_.get());
-  if (result != 1) SHOAL_TRY(check_failure(result));
-  return result == 1;
-}
-
-Role TlsSession::get_peer_role() const {
-  if (has_used_ticket()) return get_ticket_role(SSL_get0_session(ssl_.get()));
-  return *parse_role(get_common_name(*SSL_get0_peer_certificate(ssl_.get())));
+  if (result != 1) {
+    SHOAL_TRY(check_failure(result));
+    return false;
+  }
+  SHOAL_ASSIGN(peer_credential_, has_used_ticket() ? get_ticket_credential(SSL_get0_session(ssl_.get()))
+                                                   : parse_identity(*SSL_get0_peer_certificate(ssl_.get())));
+  return true;
 }
 
 std::optional<SessionTicket> TlsSession::issue_ticket() const {
-  if (SSL_is_server(ssl_.get()) != 1 || has_used_ticket()) return std::nullopt;
-  return context_.get_ticket_issuer().issue_ticket(get_peer_role());
+  if (!is_accepting() || has_used_ticket()) return std::nullopt;
+  return context_.get_ticket_issuer().issue_ticket(peer_credential_);
 }
 
 Result<std::string_view> TlsSession::decrypt_record(std::string_view& input,

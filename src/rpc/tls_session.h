@@ -35,8 +35,11 @@ class TlsSession {
   // Returns true when the handshake is complete. After an error, `output` may hold an alert.
   Result<bool> advance_handshake(std::string_view& input, std::string& output);
 
+  [[nodiscard]] const TlsContext& get_context() const { return context_; }
+  [[nodiscard]] bool is_accepting() const { return SSL_is_server(ssl_.get()) == 1; }
+
   // The remaining functions require a complete handshake.
-  [[nodiscard]] Role get_peer_role() const;
+  [[nodiscard]] const CredentialIdentity& get_peer_credential() const { return peer_credential_; }
   // Returns a ticket for the peer, on the accepting side of a handshake that checked its certificate.
   [[nodiscard]] std::optional<SessionTicket> issue_ticket() const;
   // Decrypts at most one record into `buffer`. Returns an empty view only if `input` is exhausted.
@@ -58,6 +61,7 @@ class TlsSession {
   const TlsContext context_;
   std::unique_ptr<SSL, OpenSslDeleter<SSL_free>> ssl_;
   std::optional<SessionTicket> offered_ticket_;
+  CredentialIdentity peer_credential_;
   // The arguments of the call in progress, for the BIO callbacks. No buffer is kept between calls.
   std::string_view* input_ = nullptr;
   std::string* output_ = nullptr;

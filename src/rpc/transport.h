@@ -5,6 +5,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,13 +25,14 @@ constexpr std::size_t kMaxPayloadCount = 16384;
 
 // Selects the handler. The numeric values are part of the wire format.
 enum class Service : std::uint8_t {
-  kRaft = 1,    // Between the members of one replica set.
-  kSet = 2,     // File system requests to a storage server.
-  kConfig = 3,  // Requests to a configuration server.
-  kNode = 4,    // Control requests to one storage server, whatever its role.
-  kClient = 5,  // Messages pushed to a client.
-  kLayout = 6,  // Layout requests to any storage server.
-  kTicket = 7,  // A session ticket, which the transport sends and consumes itself.
+  kRaft = 1,              // Between the members of one replica set.
+  kSet = 2,               // File system requests to a storage server.
+  kConfig = 3,            // Requests to a configuration server.
+  kNode = 4,              // Control requests to one storage server, whatever its role.
+  kClient = 5,            // Messages pushed to a client.
+  kLayout = 6,            // Layout requests to any storage server.
+  kCredentialNotice = 7,  // The transport sends and consumes these itself.
+  kRevocation = 12,       // Requests to any server about revoked credentials.
 };
 
 // Each channel to an address is a separate connection, so bulk data does not delay small messages.
@@ -41,6 +43,21 @@ constexpr std::size_t kChannelCount = static_cast<std::size_t>(Channel::kStream)
 
 // Proven by the peer's certificate.
 enum class Role : std::uint8_t { kReadOnlyClient, kRootSquashClient, kClient, kServer, kAdministrator };
+
+// What a certificate states.
+struct CredentialIdentity {
+  Role role = Role::kReadOnlyClient;
+  std::string name;
+  std::string authority;
+  std::int64_t expiry_time = 0;  // In seconds since the Unix epoch. 0: never.
+
+  auto operator<=>(const CredentialIdentity&) const = default;
+};
+
+struct ConnectionInfo {
+  Address remote_address;
+  CredentialIdentity credential;
+};
 
 struct Peer {
   ConnectionId connection_id = 0;
@@ -69,11 +86,11 @@ class Transport {
   virtual ~Transport() = default;
 
   // Sets `reply` to the response, to kUnavailable as soon as the connection fails, to kAccessDenied if
-  // either side rejects the other's credential, or to kTimeout. The caller may set `reply` earlier to
-  // abandon the call. Timeouts may fire up to 50 ms late. On kBulk and kStream they fire up to a minute late
-  // while messages are being transferred, because a repeated call would add to the load of a saturated link.
-  // A call to Service::kSet does not time out while the server has it queued for admission
-  // (docs/admission.md).
+  // either side rejects the other's credential (the call has then not run), or to kTimeout. The caller may
+  // set `reply` earlier to abandon the call. Timeouts may fire up to 50 ms late. On kBulk and kStream they
+  // fire up to a minute late while messages are being transferred, because a repeated call would add to the
+  // load of a saturated link. A call to Service::kSet does not time out while the server has it queued for
+  // admission (docs/admission.md).
   virtual void start_call(const Address& address, Channel channel, Service service, Message request,
                           Duration timeout, Promise<Result<Message>> reply) = 0;
 
@@ -92,6 +109,12 @@ class Transport {
   // `handler`, unless empty, is told of each connection that a peer opened and that has closed. That suggests
   // that the peer's process has ended, and proves nothing.
   virtual void set_disconnect_handler(DisconnectHandler handler) = 0;
+
+  // For a connection that a peer opened. Returns no value once it has closed, or in the simulator.
+  [[nodiscard]] virtual std::optional<ConnectionInfo> describe_connection(
+      ConnectionId /*connection_id*/) const {
+    return std::nullopt;
+  }
 
   // Waits until the admission budget covers a reply of `size` bytes to the request of `peer`, which has no
   // payloads. The handler must refuse the request if the result is false.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <optional>
@@ -12,6 +13,8 @@
 #include "runtime/worker_pool.h"
 
 namespace shoal {
+
+class Connection;
 
 // The most that one connection reads or writes before the loop serves the others.
 constexpr std::size_t kIoBatchSize = 256 * kKiB;
@@ -26,7 +29,7 @@ struct TransportContext {
   }
 
   AsioEventLoop& loop;
-  const TlsContext tls_context;
+  TlsContext tls_context;  // For new connections.
   const TcpTransportOptions options;
   const std::shared_ptr<HostResolver> resolver;  // Shared with the transports of the stream threads.
   absl::flat_hash_map<Service, std::shared_ptr<Handler>> handlers;
@@ -34,6 +37,9 @@ struct TransportContext {
   ConnectionId last_connection_id = 0;
   // From the last server that checked this side's certificate. New connections offer it.
   std::optional<SessionTicket> session_ticket;
+  std::shared_ptr<const RevocationList> revocations;  // May be null.
+  absl::flat_hash_set<Connection*> established_connections;
+  MonotonicTime next_heartbeat_reconnect_time;
 
   // Scratch space for ciphertext, which a connection uses only during one callback.
   const std::unique_ptr<char[]> receive_buffer = std::make_unique_for_overwrite<char[]>(kIoBatchSize);

@@ -1,0 +1,31 @@
+#include "cli/node/revocation_peers.h"
+
+#include <algorithm>
+
+namespace shoal {
+namespace {
+
+void add_member_addresses(const google::protobuf::RepeatedPtrField<pb::MemberStatus>& members,
+                          std::vector<Address>& addresses) {
+  for (const pb::MemberStatus& member : members) addresses.push_back(member.member().address());
+}
+
+}  // namespace
+
+std::vector<Address> list_revocation_peers(const StorageServer& server) {
+  std::vector<Address> addresses;
+  add_member_addresses(server.get_status().replica().members(), addresses);
+  return addresses;
+}
+
+std::vector<Address> list_revocation_peers(const ConfigServer& server) {
+  std::vector<Address> addresses;
+  add_member_addresses(server.get_status().replica().members(), addresses);
+  if (const std::optional<pb::ClusterStatus> cluster = server.get_cluster_status()) {
+    const auto set = std::ranges::max_element(cluster->sets(), {}, &pb::SetStatus::health);
+    if (set != cluster->sets().end()) add_member_addresses(set->members(), addresses);
+  }
+  return addresses;
+}
+
+}  // namespace shoal

@@ -1,0 +1,53 @@
+#include "rpc/revocation_list.h"
+
+#include "common/hash.h"
+
+namespace shoal {
+
+bool applies_to(const pb::Revocation& entry, const CredentialIdentity& credential) {
+  return entry.name() == (entry.kind() == pb::Revocation::AUTHORITY ? credential.authority : credential.name);
+}
+
+bool RevocationList::merge_entry(const pb::Revocation& entry) {
+  const auto [position, is_new] = entries_.try_emplace({entry.kind(), entry.name()}, entry);
+  if (pb::Revocation& stored = position->second; !is_new) {
+    if (std::pair(entry.version(), entry.is_revoked()) <= std::pair(stored.version(), stored.is_revoked()))
+      return false;
+    digest_ -= hash_bytes(stored.SerializeAsString());
+    stored = entry;
+  }
+  digest_ += hash_bytes(entry.SerializeAsString());
+  return true;
+}
+
+bool RevocationList::merge_entries(const pb::RevocationList& list) {
+  bool has_changed = false;
+  for (const pb::Revocation& entry : list.entries()) has_changed |= merge_entry(entry);
+  return has_changed;
+}
+
+Status RevocationList::check_credential(const CredentialIdentity& credential) const {
+  if (get_entry(pb::Revocation::CREDENTIAL, credential.name).is_revoked())
+    return make_error(ErrorCode::kAccessDenied, "credential {} is revoked", credential.name);
+  if (get_entry(pb::Revocation::AUTHORITY, credential.authority).is_revoked()) {
+    return make_error(ErrorCode::kAccessDenied, "authority {} of credential {} is revoked",
+                      credential.authority, credential.name);
+  }
+  return {};
+}
+
+pb::Revocation RevocationList::get_entry(pb::Revocation::Kind kind, const std::string& name) const {
+  if (const auto position = entries_.find({kind, name}); position != entries_.end()) return position->second;
+  pb::Revocation entry;
+  entry.set_kind(kind);
+  entry.set_name(name);
+  return entry;
+}
+
+pb::RevocationList RevocationList::get_entries() const {
+  pb::RevocationList list;
+  for (const auto& [key, entry] : entries_) *list.add_entries() = entry;
+  return list;
+}
+
+}  // namespace shoal
