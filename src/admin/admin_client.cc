@@ -4,6 +4,7 @@
 
 #include "common/escape.h"
 #include "layout/outcome.h"
+#include "routing/config_discovery.h"
 #include "rpc/message_codec.h"
 #include "runtime/async.h"
 
@@ -18,12 +19,29 @@ bool is_transient(ErrorCode code) {
 
 }  // namespace
 
-AdminClient::AdminClient(Transport& transport, std::vector<Address> config_addresses, Duration timeout)
-    : transport_(transport), config_addresses_(std::move(config_addresses)), timeout_(timeout) {
+AdminClient::AdminClient(Transport& transport, std::vector<Address> config_addresses, Duration timeout,
+                         std::vector<Address> server_addresses)
+    : transport_(transport),
+      config_addresses_(std::move(config_addresses)),
+      server_addresses_(std::move(server_addresses)),
+      timeout_(timeout) {
   SHOAL_CHECK(!config_addresses_.empty());
 }
 
+Task<> AdminClient::discover_store() {
+  const ConfigDiscovery discovery = co_await discover_config_store(
+      transport_, {.config_addresses = config_addresses_,
+                   .server_addresses = server_addresses_,
+                   .call_timeout = std::min(timeout_, kInitialAttemptTimeout)});
+  merge_addresses(config_addresses_, discovery.config_addresses);
+  if (discovery.leader_address) leader_ = *discovery.leader_address;
+}
+
 Task<Result<pb::ConfigResponse>> AdminClient::call(pb::ConfigRequest request) {
+  return repeat_call({}, std::move(request));
+}
+
+Task<Result<pb::ConfigResponse>> AdminClient::repeat_call(Address address, pb::ConfigRequest request) {
   EventLoop& loop = transport_.get_loop();
   request.set_request_id(loop.generate_random() | 1);
   const Message message = encode_message(request);
@@ -31,7 +49,7 @@ Task<Result<pb::ConfigResponse>> AdminClient::call(pb::ConfigRequest request) {
   Backoff backoff(loop, 2ms, 200ms);
   Duration attempt_timeout = kInitialAttemptTimeout;
   while (true) {
-    Result<pb::ConfigResponse> response = co_await call_once(message, attempt_timeout);
+    Result<pb::ConfigResponse> response = co_await call_once(address, message, attempt_timeout);
     const bool is_lost_race = response.code() == ErrorCode::kConflict && !request.has_expected_version();
     if (!is_transient(response.code()) && !is_lost_race) co_return response;
     if (response.code() == ErrorCode::kTimeout) attempt_timeout += kInitialAttemptTimeout;
@@ -44,13 +62,22 @@ Task<Result<pb::ConfigResponse>> AdminClient::call(pb::ConfigRequest request) {
   }
 }
 
-Task<Result<pb::ConfigResponse>> AdminClient::call_once(Message request, Duration timeout) {
-  if (leader_.empty()) leader_ = config_addresses_[next_index_++ % config_addresses_.size()];
+Task<Result<pb::ConfigResponse>> AdminClient::call_once(Address address, Message request, Duration timeout) {
+  if (address.empty()) {
+    if (leader_.empty()) co_await discover_store();
+    // The leader may be too slow for a discovery, whose timeout does not grow.
+    if (leader_.empty()) leader_ = config_addresses_[next_index_++ % config_addresses_.size()];
+    address = leader_;
+  }
   const Result<Message> reply =
-      co_await transport_.call(leader_, Channel::kDefault, Service::kConfig, std::move(request), timeout);
+      co_await transport_.call(address, Channel::kDefault, Service::kConfig, std::move(request), timeout);
   if (!reply) leader_.clear();
   SHOAL_CO_TRY(reply);
   SHOAL_CO_ASSIGN(pb::ConfigResponse response, decode_body<pb::ConfigResponse>(reply->body));
+  if (const auto& members = response.config_membership().addresses(); !members.empty()) {
+    member_addresses_.assign(members.begin(), members.end());
+    merge_addresses(config_addresses_, members);
+  }
   const Status status = to_status(response.outcome());
   if (is_transient(status.code())) leader_ = response.leader_address();
   SHOAL_CO_TRY(status);
@@ -75,14 +102,14 @@ Task<Result<std::string>> AdminClient::export_backup() {
 }
 
 Task<Result<std::string>> AdminClient::export_backup_from(Address address) {
+  co_await discover_store();
   if (std::ranges::count(config_addresses_, address) == 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} is not one of the configuration servers: {}",
                          escape_name(address), fmt::join(config_addresses_, ", "));
   }
-  AdminClient member(transport_, {std::move(address)}, timeout_);
   pb::ConfigRequest request;
   request.mutable_export_backup()->set_is_local(true);
-  SHOAL_CO_ASSIGN(pb::ConfigResponse response, co_await member.call(std::move(request)));
+  SHOAL_CO_ASSIGN(pb::ConfigResponse response, co_await repeat_call(std::move(address), std::move(request)));
   co_return std::move(*response.mutable_backup());
 }
 
@@ -93,18 +120,6 @@ Task<Result<VolumeLayout>> AdminClient::fetch_layout() {
   VolumeLayout layout;
   layout.merge(configuration.layout());
   co_return layout;
-}
-
-Task<std::vector<Result<pb::NodeStatus>>> fetch_node_statuses(Transport& transport,
-                                                              std::vector<Address> addresses,
-                                                              Duration timeout) {
-  // More TLS handshakes at once would only use up each other's timeouts.
-  constexpr std::size_t kMaxConcurrentCallCount = 256;
-  std::vector<Task<Result<pb::NodeStatus>>> calls;
-  calls.reserve(addresses.size());
-  for (Address& address : addresses)
-    calls.push_back(fetch_node_status(transport, std::move(address), timeout));
-  co_return co_await await_all(transport.get_loop(), std::move(calls), kMaxConcurrentCallCount);
 }
 
 }  // namespace shoal

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "cli/credential_file.h"
 #include "cli/output.h"
 #include "cli/revival_output.h"
@@ -27,9 +29,16 @@ Status run_admin_action(const AdminOptions& options, const AdminAction& action) 
   SHOAL_ASSIGN(TlsContext tls_context, load_credential(settings.credential, Role::kAdministrator));
   AsioEventLoop loop;
   TcpTransport transport(loop, std::move(tls_context));
-  AdminClient client(transport, settings.config_servers, options.request_timeout);
+  AdminClient client(transport, settings.config_servers, options.request_timeout, settings.servers);
   const AdminContext context{client, settings, options.request_timeout, options.prints_json};
-  return loop.run_until_complete(action(context));
+  Status status = loop.run_until_complete(action(context));
+  if (const std::vector<Address>& members = client.get_member_addresses();
+      !members.empty() && !std::ranges::is_permutation(members, settings.config_servers)) {
+    std::fflush(stdout);
+    fmt::print(stderr, "warning: config_servers in {} differs from the store's members: {}\n",
+               options.settings_path.string(), members);
+  }
+  return status;
 }
 
 std::vector<std::string> get_member_names(const pb::SetRecord& set) {

@@ -28,6 +28,7 @@ void add_commands(CLI::App& application) {
   add_rebalance_command(application);
   add_locate_command(application);
   add_membership_commands(application);
+  add_config_membership_commands(application);
   add_safe_to_stop_command(application);
   add_backup_commands(application);
   add_credentials_command(application);

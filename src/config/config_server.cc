@@ -9,7 +9,10 @@
 #include "layout/outcome.h"
 #include "node/data_erasure.h"
 #include "node/directory_owner.h"
+#include "node/disk_job.h"
 #include "node/node_service.h"
+#include "node/record_file.h"
+#include "routing/config_discovery.h"
 #include "rpc/message_codec.h"
 #include "runtime/async.h"
 #include "storage/storage_engine.h"
@@ -30,9 +33,12 @@ Result<pb::ConfigRequest> decode_permitted_request(Role role, const Bytes& body)
 // The server's life under one member id.
 class ConfigNode {
  public:
-  ConfigNode(Transport& transport, std::unique_ptr<StorageEngine> engine, ConfigServerOptions options)
+  // `former_addresses` are the members of the store that last removed this server, if one has.
+  ConfigNode(Transport& transport, std::unique_ptr<StorageEngine> engine, ConfigServerOptions options,
+             std::vector<Address> former_addresses)
       : transport_(transport),
         options_(std::move(options)),
+        former_addresses_(std::move(former_addresses)),
         engine_(std::move(engine)),
         replica_(transport, *engine_, make_replica_options()),
         store_(*engine_, replica_, make_store_callbacks()) {
@@ -40,7 +46,9 @@ class ConfigNode {
     for (const Address& address : options_.config_addresses) transport_.prepare_address(address);
     for (const auto& [name, server] : store_.get_configuration().get_servers())
       transport_.prepare_address(server.address());
-    replica_.bootstrap_group_by_addresses(options_.config_addresses, options_.address);
+    // Removed servers that keep running must not form a second store.
+    if (former_addresses_.empty())
+      replica_.bootstrap_group_by_addresses(options_.config_addresses, options_.address);
     node_service_.emplace(
         transport, replica_,
         NodeCallbacks{.get_status = [this] { return get_status(); },
@@ -67,6 +75,13 @@ class ConfigNode {
     status.set_name(options_.address);
     status.set_layout_version(store_.get_configuration().get_layout().get_version());
     *status.mutable_replica() = replica_.get_status();
+    status.set_is_config_server(true);
+    status.mutable_configured_addresses()->Assign(options_.config_addresses.begin(),
+                                                  options_.config_addresses.end());
+    pb::ConfigMembership& membership = *status.mutable_config_membership() =
+        describe_config_membership(replica_, store_.get_configuration());
+    if (membership.addresses().empty())
+      membership.mutable_addresses()->Assign(former_addresses_.begin(), former_addresses_.end());
     return status;
   }
 
@@ -147,6 +162,7 @@ class ConfigNode {
 
   Transport& transport_;
   ConfigServerOptions options_;
+  std::vector<Address> former_addresses_;
   std::unique_ptr<StorageEngine> engine_;
   Replica replica_;
   ConfigStore store_;
@@ -155,13 +171,18 @@ class ConfigNode {
   TaskScope tasks_;
 };
 
-// An old copy of the disk may belong to a member that has since been replaced. The server then erases it, and
-// joins again as an empty disk does.
+// A member that has been removed erases its replica. If only its disk was replaced, it joins again as any
+// empty disk does. Otherwise it names the store's last known members to those who ask, until it is added
+// again.
 class RunningConfigServer final : public ConfigServer {
  public:
   RunningConfigServer(Disk& disk, IndexFactory& index_factory, Transport& transport,
-                      ConfigServerOptions options)
-      : disk_(disk), index_factory_(index_factory), transport_(transport), options_(std::move(options)) {
+                      ConfigServerOptions options, std::vector<Address> former_addresses)
+      : disk_(disk),
+        index_factory_(index_factory),
+        transport_(transport),
+        options_(std::move(options)),
+        former_addresses_(std::move(former_addresses)) {
     options_.replica.on_status_change = [this] {
       if (!is_stopping_ && tasks_.empty() && node_->is_removed()) tasks_.spawn(erase_and_restart());
     };
@@ -170,7 +191,7 @@ class RunningConfigServer final : public ConfigServer {
   Status start_node() {
     SHOAL_ASSIGN(auto engine,
                  open_storage_engine(transport_.get_loop(), disk_, index_factory_, options_.storage));
-    node_.emplace(transport_, std::move(engine), options_);
+    node_.emplace(transport_, std::move(engine), options_, former_addresses_);
     return {};
   }
 
@@ -188,12 +209,23 @@ class RunningConfigServer final : public ConfigServer {
   }
 
  private:
+  Future<Status> save_former_addresses() {
+    pb::LocalState state;
+    state.mutable_config_addresses()->Assign(former_addresses_.begin(), former_addresses_.end());
+    return run_disk_job(transport_.get_loop(), disk_, DiskQueue::kBackground, [&disk = disk_, state] {
+      return write_record_file(disk, kLocalStatePath, kLocalStateFormatVersion, state);
+    });
+  }
+
   Task<> erase_and_restart() {
     EventLoop& loop = transport_.get_loop();
-    loop.get_logger().warn("erasing the data of a replaced member of the configuration store");
+    loop.get_logger().warn("erasing the data of a removed or replaced member of the configuration store");
     co_await sleep_for(loop, Duration::zero());  // Leaves the node's call stack.
+    former_addresses_ = options_.config_addresses;
+    merge_addresses(former_addresses_, node_->get_status().config_membership().addresses());
     node_.reset();
-    Status status = co_await erase_replica_data(loop, disk_, index_factory_);
+    Status status = co_await save_former_addresses();
+    if (status) status = co_await erase_replica_data(loop, disk_, index_factory_);
     if (status) status = start_node();
     if (!status && options_.on_fatal_error) options_.on_fatal_error(status.error());
   }
@@ -202,6 +234,7 @@ class RunningConfigServer final : public ConfigServer {
   IndexFactory& index_factory_;
   Transport& transport_;
   ConfigServerOptions options_;
+  std::vector<Address> former_addresses_;
   bool is_stopping_ = false;
   std::optional<ConfigNode> node_;  // Absent while the data directory is being erased.
   TaskScope tasks_;                 // Holds erase_and_restart only.
@@ -226,7 +259,8 @@ Result<std::unique_ptr<ConfigServer>> ConfigServer::open(EventLoop& /*loop*/, Di
   }
   SHOAL_ASSIGN(const DirectoryIdentity identity, read_directory_identity(disk));
   SHOAL_TRY(claim_directory(disk, identity, make_directory_owner(options)));
-  auto server = std::make_unique<RunningConfigServer>(disk, index_factory, transport, std::move(options));
+  auto server = std::make_unique<RunningConfigServer>(disk, index_factory, transport, std::move(options),
+                                                      identity.learned_config_addresses);
   SHOAL_TRY(server->start_node());
   return {std::move(server)};
 }

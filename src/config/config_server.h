@@ -21,7 +21,7 @@ namespace shoal {
 
 struct ConfigServerOptions {
   Address address;                        // Where the transport listens; one of config_addresses.
-  std::vector<Address> config_addresses;  // Every configuration server; the same list on each.
+  std::vector<Address> config_addresses;  // They form the store if none of them belongs to one.
   std::string authority;                  // Names the issuer of the credential.
   StorageOptions storage;
   ReplicaOptions replica;  // The server sets replace_empty_disks and on_status_change.

@@ -4,6 +4,7 @@
 
 #include "config/admin_changes.h"
 #include "config/cluster_status.h"
+#include "config/leader_announcer.h"
 #include "config/membership_changes.h"
 #include "config/reconciler.h"
 #include "config/stop_check.h"
@@ -49,9 +50,11 @@ Controller::Controller(Transport& transport, Replica& replica, ConfigStore& stor
       updater_(transport, store, monitor_),
       rebalancer_(transport, store, monitor_, options.leveling_delay, [this] { request_pass(); }),
       leader_balancer_(loop_, monitor_),
+      store_membership_(transport, replica),
       pass_requested_(loop_) {
   tasks_.spawn(run_passes());
   tasks_.spawn(store_high_water_marks_periodically());
+  tasks_.spawn(announce_leader_periodically(transport, monitor_, replica.get_leader_address()));
 }
 
 void Controller::start_request(pb::ConfigRequest request, ConnectionId connection_id, Responder responder) {
@@ -72,6 +75,7 @@ std::optional<pb::ClusterStatus> Controller::get_cluster_status() const {
 pb::ClusterStatus Controller::build_status() const {
   pb::ClusterStatus status = build_cluster_status(monitor_, rebalancer_.get_move_progress());
   clock_.add_clock_offsets(status);
+  store_membership_.add_warnings(status);
   return status;
 }
 
@@ -80,6 +84,7 @@ Task<> Controller::serve_request(pb::ConfigRequest request, ConnectionId connect
   const Status status = co_await execute_request(request, connection_id, response);
   set_status(*response.mutable_outcome(), status);
   if (response.config_version() == 0) response.set_config_version(configuration_.get_version());
+  if (status) *response.mutable_config_membership() = describe_config_membership(replica_, configuration_);
   responder(encode_message(response));
 }
 
@@ -100,6 +105,8 @@ Task<Status> Controller::execute_request(const pb::ConfigRequest& request, Conne
       const auto& names = request.check_stop().server_names();
       co_return check_stop(monitor_, replica_.get_status(), {names.begin(), names.end()});
     }
+    case pb::ConfigRequest::kSetConfigServers:
+      co_return co_await store_membership_.change_members(request.set_config_servers(), request.dry_run());
     case pb::ConfigRequest::kExportBackup:
       response.set_backup(configuration_.encode());
       co_return {};

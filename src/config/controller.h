@@ -9,6 +9,7 @@
 #include "config/rebalancer.h"
 #include "config/server_monitor.h"
 #include "config/server_updater.h"
+#include "config/store_membership.h"
 #include "raft/replica.h"
 #include "runtime/async.h"
 
@@ -50,6 +51,7 @@ class Controller {
   ServerUpdater updater_;
   Rebalancer rebalancer_;
   LeaderBalancer leader_balancer_;
+  StoreMembership store_membership_;
   bool is_pass_requested_ = false;
   Notifier pass_requested_;
 

@@ -63,6 +63,7 @@ Result<DirectoryIdentity> read_directory_identity(Disk& disk) {
   SHOAL_TRY(read_optional_record(disk, kLocalStatePath, kLocalStateFormatVersion, state));
   DirectoryIdentity identity{
       .member_id = metadata.member_id(), .group_id = metadata.group_id(), .volume_id = state.volume_id()};
+  identity.learned_config_addresses.assign(state.config_addresses().begin(), state.config_addresses().end());
   SHOAL_ASSIGN(identity.has_owner_file, read_optional_record(disk, kPath, kFormatVersion, identity.owner));
   if (!identity.has_owner_file) identity.owner = infer_owner(metadata, state);
   return identity;

@@ -22,6 +22,7 @@ struct DirectoryIdentity {
   std::uint64_t member_id = 0;
   std::uint64_t group_id = 0;
   std::uint64_t volume_id = 0;
+  std::vector<Address> learned_config_addresses;  // From the local state.
 };
 
 // `options` are those of a storage or configuration server.

@@ -32,8 +32,9 @@ bool suggests_other_cluster(const DirectoryIdentity& identity, const pb::Directo
 
 // Returns the first answer from the directory's own cluster. Fails with kConflict if a majority of the store
 // is of another cluster, and with kUnavailable otherwise.
-Task<Result<pb::DiskIdentification>> identify_disk(Transport& transport, const DirectoryIdentity& identity,
-                                                   const pb::DirectoryOwner& node) {
+Task<Result<pb::DiskIdentification>> query_store(Transport& transport, const DirectoryIdentity& identity,
+                                                 const pb::DirectoryOwner& node,
+                                                 std::vector<Address> addresses) {
   pb::NodeRequest request;
   request.mutable_identify_disk()->set_member_id(identity.member_id);
   request.mutable_identify_disk()->set_server_name(node.name());
@@ -47,18 +48,32 @@ Task<Result<pb::DiskIdentification>> identify_disk(Transport& transport, const D
     const std::uint64_t store_id = select_cluster_id(node, answer.volume_id(), answer.store_group_id());
     if (store_id != 0 && (own_id == 0 || store_id == own_id)) {
       result.set_value(answer);
-    } else if (store_id != 0 && ++mismatch_count > node.config_addresses_size() / 2) {
+    } else if (store_id != 0 && ++mismatch_count > std::ssize(addresses) / 2) {
       result.set_value(make_error(ErrorCode::kConflict,
                                   "the data directory belongs to {} of cluster {:x}, but this is {} of "
                                   "cluster {:x} (config_servers={})",
                                   describe_node(identity.owner), own_id, describe_node(node), store_id,
-                                  fmt::join(node.config_addresses(), ",")));
+                                  fmt::join(addresses, ",")));
     }
-    if (++finished_count == node.config_addresses_size()) result.set_value(ErrorCode::kUnavailable);
+    if (++finished_count == std::ssize(addresses)) result.set_value(ErrorCode::kUnavailable);
   };
   TaskScope calls;
-  for (const Address& address : node.config_addresses()) calls.spawn(query_server(address));
+  for (const Address& address : addresses) calls.spawn(query_server(address));
   co_return co_await result.get_future();
+}
+
+// Only config_servers can say which cluster the node is meant for, so the learned addresses come second.
+Task<Result<pb::DiskIdentification>> identify_disk(Transport& transport, const DirectoryIdentity& identity,
+                                                   const pb::DirectoryOwner& node) {
+  const auto& configured = node.config_addresses();
+  const std::vector<Address>& learned = identity.learned_config_addresses;
+  auto answer = co_await query_store(transport, identity, node, {configured.begin(), configured.end()});
+  if (answer.code() != ErrorCode::kUnavailable || suggests_other_cluster(identity, node) || learned.empty() ||
+      std::ranges::is_permutation(learned, configured)) {
+    co_return answer;
+  }
+  auto learned_answer = co_await query_store(transport, identity, node, learned);
+  co_return learned_answer ? learned_answer : answer;
 }
 
 Task<Status> check_not_running(Transport& transport, const pb::DirectoryOwner& node, Address address) {

@@ -60,6 +60,10 @@ void StorageNode::request_heartbeat() {
   if (config_link_) config_link_->request_heartbeat();
 }
 
+void StorageNode::suggest_config_leader(const Address& address) {
+  if (config_link_) config_link_->suggest_leader(address);
+}
+
 Task<> StorageNode::prepare_to_stop() {
   node_service_.mark_stopping();
   co_await replica_.prepare_to_stop();
@@ -69,9 +73,10 @@ Task<> StorageNode::prepare_to_stop() {
 
 Task<> StorageNode::start_heartbeats() {
   co_await replica_.get_member_id();
-  config_link_.emplace(transport_, options_.config_addresses, options_.heartbeat_interval,
+  config_link_.emplace(transport_, layout_, options_.config_addresses, callbacks_.get_config_members(),
+                       options_.heartbeat_interval,
                        ConfigLinkCallbacks{[this] { return make_heartbeat(); }, callbacks_.on_update,
-                                           options_.on_fatal_error});
+                                           options_.on_fatal_error, callbacks_.on_config_members_change});
 }
 
 pb::Heartbeat StorageNode::make_heartbeat() const {
@@ -96,6 +101,8 @@ pb::NodeStatus StorageNode::get_status() const {
   status.set_layout_version(layout_.get_version());
   status.set_stale_layout_count(statistics.stale_layout_count);
   status.set_exported_bytes(statistics.exported_bytes);
+  for (const Address& address : callbacks_.get_config_members())
+    status.mutable_config_membership()->add_addresses(address);
   for (const auto& [operation, count] : statistics.request_counts) {
     pb::NodeStatus::RequestCount& request_count = *status.add_request_counts();
     request_count.set_operation(operation);

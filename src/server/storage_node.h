@@ -17,9 +17,11 @@ pb::ServerRecord make_server_record(const StorageServerOptions& options);
 
 struct StorageNodeCallbacks {
   std::function<std::uint64_t()> get_volume_id;
-  // Neither may destroy the node.
+  std::function<std::vector<Address>()> get_config_members;
+  // None of the following may destroy the node.
   std::function<void(const pb::ServerUpdate&)> on_update;
   std::function<void()> on_removal;  // The set's log has removed this member.
+  std::function<void(const std::vector<Address>&)> on_config_members_change;
 };
 
 class StorageNode {
@@ -35,6 +37,7 @@ class StorageNode {
   void set_reference_time(std::uint64_t wall_time_ns) { replica_.set_reference_time(wall_time_ns); }
   void revoke() { replica_.revoke(); }
   void request_heartbeat();
+  void suggest_config_leader(const Address& address);
   Task<> prepare_to_stop();
 
   [[nodiscard]] std::uint64_t get_member_id() const { return replica_.get_status().member_id(); }

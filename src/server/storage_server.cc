@@ -32,10 +32,12 @@ class RunningStorageServer final : public StorageServer {
 
   Status start_node() {
     SHOAL_ASSIGN(auto engine, open_storage_engine(loop_, disk_, index_factory_, options_.storage));
-    node_.emplace(transport_, std::move(engine), layout_, options_,
-                  StorageNodeCallbacks{[this] { return state_.volume_id(); },
-                                       [this](const pb::ServerUpdate& update) { handle_update(update); },
-                                       [this] { start_erasing(); }});
+    node_.emplace(
+        transport_, std::move(engine), layout_, options_,
+        StorageNodeCallbacks{[this] { return state_.volume_id(); }, [this] { return get_config_members(); },
+                             [this](const pb::ServerUpdate& update) { handle_update(update); },
+                             [this] { start_erasing(); },
+                             [this](const auto& addresses) { save_config_members(addresses); }});
     const pb::Assignment& assignment = state_.assignment();
     if (assignment.has_set() && assignment.member_id() == node_->get_member_id()) {
       // The disk may be an old copy, from before its set was bootstrapped.
@@ -63,7 +65,18 @@ class RunningStorageServer final : public StorageServer {
   }
 
  private:
+  [[nodiscard]] std::vector<Address> get_config_members() const {
+    return {state_.config_addresses().begin(), state_.config_addresses().end()};
+  }
+
+  void save_config_members(const std::vector<Address>& addresses) {
+    state_.mutable_config_addresses()->Assign(addresses.begin(), addresses.end());
+    state_file_.request_save();
+  }
+
   void handle_update(const pb::ServerUpdate& update) {
+    if (!update.config_leader_address().empty())
+      return node_->suggest_config_leader(update.config_leader_address());
     if (update.volume_id() == 0 || layout_.is_other_volume(update.volume_id())) return;
     state_.set_volume_id(update.volume_id());
     layout_.set_volume_id(update.volume_id());

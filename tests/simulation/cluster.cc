@@ -1,5 +1,6 @@
 #include "simulation/cluster.h"
 
+#include "admin/config_server_change.h"
 #include "admin/fsck.h"
 #include "rpc/address.h"
 #include "runtime/async.h"
@@ -176,7 +177,7 @@ Status Cluster::open_server(Node& node) {
   process.get_transport().set_admission_budget(options_.storage.memory_bytes / 2);
   const auto open = [&]<typename Server>(Server*& server, auto options) -> Status {
     options.address = node.get_address();
-    options.config_addresses = config_addresses_;
+    options.config_addresses = node.config_addresses.empty() ? config_addresses_ : node.config_addresses;
     options.storage = options_.storage;
     options.replica = options_.replica;
     options.replica.host_memory = node.machine.get_host_memory();
@@ -268,6 +269,21 @@ Task<Status> Cluster::add_set_from_spares() {
     co_await sleep_for(admin_process_.get_loop(), 100ms);
   }
   co_return to_status(co_await admin_->call(std::move(request)));
+}
+
+Node& Cluster::start_config_node() {
+  Node& node = add_node(fmt::format("config{}", kReplicaCount + ++added_config_node_count_), true);
+  node.config_addresses = config_addresses_;
+  node.config_addresses.push_back(node.get_address());
+  start_node(node);
+  return node;
+}
+
+Task<Status> Cluster::change_config_node(const Node* removed_node, const Node* added_node) {
+  ConfigServerChange change;
+  if (removed_node != nullptr) change.removed_address = removed_node->get_address();
+  if (added_node != nullptr) change.added_address = added_node->get_address();
+  co_return to_status(co_await change_config_servers(*admin_, std::move(change)));
 }
 
 Task<Status> Cluster::drain_set(SetId set_id, bool cancel) {

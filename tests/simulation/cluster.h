@@ -58,6 +58,7 @@ struct Node {
   // It may be refused for its name or data directory, and is then not started again.
   bool is_misconfigured = false;
   std::string refusal;
+  std::vector<Address> config_addresses;  // Its setting. Empty: the first three configuration servers.
   SetId recorded_set_id = kNoSet;
   // Valid while the machine runs.
   StorageServer* storage_server = nullptr;
@@ -98,6 +99,10 @@ class Cluster {
   Task<Status> add_servers(std::size_t set_count, std::size_t spare_count);
   // Forms a set from the servers of a drained set, or from new servers if there are none.
   Task<Status> add_set_from_spares();
+  // Starts a configuration server with an empty disk, whose setting lists it beside the first three.
+  Node& start_config_node();
+  // As `shoal move-config-server`. With a null argument, as `add-config-server` or `remove-config-server`.
+  Task<Status> change_config_node(const Node* removed_node, const Node* added_node);
   Task<Status> drain_set(SetId set_id, bool cancel = false);
   // Sends three different changes of `version` at once, and returns how many succeeded.
   Task<std::size_t> race_changes(std::uint64_t version);
@@ -127,6 +132,7 @@ class Cluster {
   std::deque<Node> nodes_;
   std::vector<Address> config_addresses_;
   std::size_t storage_node_count_ = 0;
+  std::size_t added_config_node_count_ = 0;
   simulator::Process& admin_process_;
   AdminClient* admin_ = nullptr;
 };

@@ -40,10 +40,12 @@ constexpr std::array kFaultNames = {"crash",
                                     "growth",
                                     "drain",
                                     "replacement",
+                                    "configuration server change",
                                     "concurrent changes"};
 static_assert(kFaultNames.size() == fmt::underlying(kConcurrentChanges) + 1);
 
 constexpr std::size_t kMaxGrowthCount = 2;
+constexpr std::size_t kMaxConfigNodeCount = 6;
 constexpr std::size_t kMaxTriggeredEventCount = 12;
 
 bool loses_durable_data(FaultType fault) { return fault >= kWipedDisk && fault <= kDestroyedServer; }
@@ -108,6 +110,7 @@ void FaultInjector::inject_fault(FaultType fault) {
     case kGrowth:
     case kDrain:
     case kReplacement:
+    case kConfigServerChange:
     case kConcurrentChanges:
       return cluster_.spawn_admin_task(run_configuration_change(fault));
     default:
@@ -274,6 +277,7 @@ Task<Status> FaultInjector::change_configuration(FaultType fault) {
     co_return co_await cluster_.add_servers(1, random_.generate_below(2));
   }
   SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await cluster_.get_admin().get_status());
+  if (fault == kConfigServerChange) co_return co_await change_config_servers(status);
   if (fault == kConcurrentChanges) {
     const std::size_t winner_count = co_await cluster_.race_changes(status.config_version());
     expect_true(winner_count <= 1, "{} changes replaced version {}", winner_count, status.config_version());
@@ -284,6 +288,17 @@ Task<Status> FaultInjector::change_configuration(FaultType fault) {
   pb::ConfigRequest request;
   request.mutable_replace_server()->set_server_name(random_.choose_element(set.members()).member().name());
   co_return to_status(co_await cluster_.get_admin().call(std::move(request)));
+}
+
+// Adds, removes or moves one. Removed servers keep running, and are added again.
+Task<Status> FaultInjector::change_config_servers(const pb::ClusterStatus& status) {
+  const auto& members = status.config_replica().members();
+  const Node* member = cluster_.find_node(random_.choose_element(members).member().address());
+  if (members.size() > 3 && random_.generate_bool()) return cluster_.change_config_node(member, nullptr);
+  const NodeList nodes = cluster_.list_config_nodes();
+  const Node* added_node =
+      nodes.size() < kMaxConfigNodeCount ? &cluster_.start_config_node() : random_.choose_element(nodes);
+  return cluster_.change_config_node(random_.generate_bool(0.75) ? member : nullptr, added_node);
 }
 
 std::optional<Duration> FaultInjector::disturb_packet(const SetPacket& packet) {

@@ -42,6 +42,7 @@ enum class FaultType : std::uint8_t {
   kGrowth,
   kDrain,
   kReplacement,
+  kConfigServerChange,
   kConcurrentChanges,
 };
 
@@ -80,6 +81,7 @@ class FaultInjector {
   void inject_node_fault(FaultType fault, Node& node);
   Task<Status> run_configuration_change(FaultType fault);
   Task<Status> change_configuration(FaultType fault);
+  Task<Status> change_config_servers(const pb::ClusterStatus& status);
   std::optional<Duration> disturb_packet(const SetPacket& packet);
 
   Node& choose_node();
