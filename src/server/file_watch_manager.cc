@@ -29,6 +29,7 @@ bool creates_file(const pb::SetRequest& request) {
 // The start of a writable page lease counts, because no watcher may keep unleased pages after it.
 bool changes_content(const pb::SetRequest& request) {
   return request.change_page_lease().action() == pb::ChangePageLease::START_WRITABLE ||
+         request.change_page_lease().action() == pb::ChangePageLease::NOTIFY_WATCHERS ||
          (find_written_inode(request) != 0 && !request.has_reserve_chunks() && request.write_lease_id() == 0);
 }
 
@@ -251,6 +252,7 @@ Task<> FileWatchManager::notify_watchers(const pb::SetRequest& request, pb::Outc
   }
   // A watch may have begun between prepare_mutation and the grant of the write lease.
   outcome.set_is_write_lease_recalled(!find_granted_watches(inode_id, session_id, 1).empty());
+  outcome.set_has_deferred_watchers(notification->has_deferred_watchers);
   if (ownership) co_return;
   outcome.Clear();
   set_status(outcome, ownership);
@@ -263,7 +265,8 @@ void FileWatchManager::acknowledge_change(const pb::SetRequest& request) {
     watches_.erase(watch);
   const auto notification = notifications_.find(acknowledgement.recall_id());
   if (notification == notifications_.end()) return;
-  notification->second->pending.erase(request.session_id());
+  if (notification->second->pending.erase(request.session_id()) != 0)
+    notification->second->has_deferred_watchers |= acknowledgement.is_deferred();
   // The last watcher may be a writer of the batch, which does not wait for itself.
   if (notification->second->pending.size() <= 1) notification->second->changed.notify_all();
 }

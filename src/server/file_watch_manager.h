@@ -4,6 +4,7 @@
 // Invariant: a change of a file's content is acknowledged only after every other watcher has applied it, or
 // its watch has expired. Watches live in the leader's memory. A new leader or owner waits out the short term,
 // and the long term for the watchers that the inode lists, unless they renew with it first.
+// If a watcher defers the change, the reply says so, and the writer asks again; see client/page_lease.h.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -60,6 +61,7 @@ class FileWatchManager {
     pb::Attributes attributes;               // The newest.
     std::optional<std::uint64_t> writer_id;  // No value if several sessions have made the changes.
     bool is_sent = false;
+    bool has_deferred_watchers = false;
     ExpiryTimes pending;
     Notifier changed;
   };
