@@ -14,6 +14,12 @@ class FileCache {
   // Starts to remove whatever is older than `attributes`, which may be older than earlier ones.
   virtual void add_attributes(const Attributes& attributes) = 0;
   virtual Task<> wait_until_applied() = 0;
+  // Returns false once only the size remains to be applied, if that may need pages that the writer has
+  // pinned.
+  virtual Task<bool> try_wait_until_applied() {
+    co_await wait_until_applied();
+    co_return true;
+  }
   // Offers the whole content of a small file, as of `version`.
   virtual void add_content(std::uint64_t version, Bytes content) = 0;
   // Until `expiry_time`, no other session's change returns before the cache has applied it.

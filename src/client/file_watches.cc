@@ -1,6 +1,7 @@
 #include "client/file_watches.h"
 
 #include "client/file_cache.h"
+#include "client/page_lease.h"
 #include "client/session.h"
 #include "layout/file_lock_rules.h"
 #include "layout/inode_version.h"
@@ -30,6 +31,8 @@ void FileWatches::add_interest(pb::SetRequest& mutation) {
 
 void FileWatches::record_creation(const pb::Outcome& outcome, MonotonicTime send_time) {
   const InodeId inode_id = outcome.attributes().inode_id();
+  if (outcome.has_deferred_watchers() && session_.page_leases.contains(inode_id))
+    session_.page_leases.at(inode_id).lock()->count_deferred_notification();
   if (!outcome.is_watched()) return;
   created_versions_[inode_id] = get_inode_version(outcome.attributes());
   if (watches_creations_ && unused_grants_.find(inode_id) == nullptr)
@@ -202,7 +205,8 @@ Task<> FileWatches::apply_change(pb::Recall change) {
           watch == watches_.end() ? nullptr : watch->second->cache.lock()) {
     change.mutable_acknowledgement()->clear_ended_grant_id();
     cache->add_attributes(session_.import_attributes(change.changed_attributes()));
-    co_await cache->wait_until_applied();
+    const bool is_applied = co_await cache->try_wait_until_applied();
+    change.mutable_acknowledgement()->set_is_deferred(!is_applied);
   } else {
     unused_grants_[change.inode_id()].reset();
   }

@@ -159,6 +159,26 @@ Task<Status> PageLease::send_change(pb::ChangePageLease::Action action, PageRang
   co_return reply.get_code() == ErrorCode::kLockExpired ? Status() : reply.get_status();
 }
 
+Task<Status> PageLease::wait_for_deferred_watchers() {
+  const MonotonicTime deadline = session_.get_loop().now() + kDeadlockTimeout;
+  const std::uint64_t awaited_count = deferred_notification_count_;
+  while (confirmed_notification_count_ < awaited_count) {
+    if (session_.get_loop().now() >= deadline)
+      co_return make_error(ErrorCode::kTimeout, "another mount has not applied the size of inode {}",
+                           inode_id_);
+    const std::uint64_t count = deferred_notification_count_;
+    pb::SetRequest request;
+    request.mutable_change_page_lease()->set_inode_id(inode_id_);
+    request.mutable_change_page_lease()->set_action(pb::ChangePageLease::NOTIFY_WATCHERS);
+    request.set_write_lease_id(session_.get_write_lease_id(inode_id_));
+    const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
+    SHOAL_CO_TRY(reply.get_status());
+    if (!reply.response.outcome().has_deferred_watchers())
+      confirmed_notification_count_ = std::max(confirmed_notification_count_, count);
+  }
+  co_return {};
+}
+
 void PageLease::update_lease(const pb::PageLease& lease) {
   if (lease.lease_id() != get_id() || lease.version() <= lease_.version()) return;
   lease_ = lease;

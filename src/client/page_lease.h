@@ -38,17 +38,21 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
 
   // Runs the task that `start` returns, and again with `pages` pinned if it fails with kWouldBlock.
   // No `pages` stands for those from the end of the file on.
+  // If there is a FileCache, it must call wait_for_deferred_watchers after each change other than writeback.
   template <typename Start>
   std::invoke_result_t<Start> run_access(std::optional<PageRange> pages, Start start,
                                          Purpose purpose = Purpose::kAccess) {
-    if (const Pin access = try_start_unleased_access()) {
-      auto result = co_await start();
-      if (result.code() != ErrorCode::kWouldBlock) co_return result;
-    }
-    Task<Result<Pin>> pinning = pages ? pin_pages(*pages, purpose) : pin_end_of_file();
-    SHOAL_CO_ASSIGN(const Pin pin, co_await pinning);
-    co_return co_await start();
+    const std::uint64_t deferred_count = deferred_notification_count_;
+    const bool has_cache = !cache_.expired();
+    auto result = co_await run_pinned(pages, std::move(start), purpose);
+    if (result && !has_cache && deferred_count != deferred_notification_count_)
+      SHOAL_CO_TRY(co_await wait_for_deferred_watchers());
+    co_return result;
   }
+  void count_deferred_notification() { ++deferred_notification_count_; }
+  // Returns once the watchers that have deferred this session's changes have applied them. They can need
+  // pages for that, so the caller must have no pin.
+  Task<Status> wait_for_deferred_watchers();
   // Returns null if a lease is needed. Otherwise no lease starts while the result exists.
   Pin try_start_unleased_access();
   Task<Result<Pin>> pin_pages(PageRange pages, Purpose purpose);
@@ -69,6 +73,16 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
     bool is_fill = false;
   };
 
+  template <typename Start>
+  std::invoke_result_t<Start> run_pinned(std::optional<PageRange> pages, Start start, Purpose purpose) {
+    if (const Pin access = try_start_unleased_access()) {
+      auto result = co_await start();
+      if (result.code() != ErrorCode::kWouldBlock) co_return result;
+    }
+    Task<Result<Pin>> pinning = pages ? pin_pages(*pages, purpose) : pin_end_of_file();
+    SHOAL_CO_ASSIGN(const Pin pin, co_await pinning);
+    co_return co_await start();
+  }
   // The lease cannot acquire pages, and is ending.
   [[nodiscard]] bool is_unusable() const {
     return is_lost_ || is_fragmented(lease_) || (is_ending_ && lease_.version() == 0);
@@ -105,6 +119,8 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   std::size_t unleased_access_count_ = 0;
   std::size_t acquisition_count_ = 0;
   std::size_t cache_removal_count_ = 0;
+  std::uint64_t deferred_notification_count_ = 0;
+  std::uint64_t confirmed_notification_count_ = 0;  // Of the deferred ones.
   std::list<PinnedRange> pins_;
   PageRanges recalled_pages_;            // They are not filled any more.
   std::list<PageRanges> vacated_pages_;  // One item for each release in progress.

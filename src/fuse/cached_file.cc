@@ -1,7 +1,9 @@
 #include "fuse/cached_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
+#include "fuse/thread_status.h"
 #include "layout/file_cache_rules.h"
 
 namespace shoal {
@@ -9,6 +11,8 @@ namespace {
 
 constexpr Duration kRaiseRepeatDelay = 50ms;
 constexpr Duration kBlockedRemovalTimeout = 1s;
+// A truncation holds back the writeback for which a lowering can wait.
+constexpr Duration kGrowingTruncationTimeout = 3s;
 // A write's offset is computed at most this long before its request arrives.
 constexpr Duration kMaxOffsetAge = 5s;
 // After a reply, the next holder of the inode's lock reads the size within this time.
@@ -27,7 +31,10 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       inode_id_(inode_id),
       lease_(client.get_page_lease(inode_id)),
       kernel_file_(kernel),
+      lowerer_(kernel.loop, kernel.caller),
       former_sizes_(kernel.loop, kernel.caller),
+      lowered_sizes_(kernel.loop, kernel.caller),
+      truncated_sizes_(kernel.loop, kernel.caller),
       probe_(kernel.caller),
       size_(history.size),
       is_kernel_size_smaller_(history.previous_size < history.size),
@@ -63,6 +70,7 @@ Task<Status> CachedFile::renew_watch(bool reads_content) {
 }
 
 Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {
+  allows_cached_writes_ |= uses_page_cache && is_read_write(flags);
   SHOAL_CO_TRY(co_await renew_watch(uses_page_cache && !is_read_write(flags) &&
                                     size_ <= WatchOptions::kMaxContentSize));
   const PageRanges all_pages(get_pages(0));
@@ -140,13 +148,20 @@ void CachedFile::add_attributes(const Attributes& attributes) {
 }
 
 Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attributes) {
-  if (finished_synchronization_count_ != requested_synchronization_count_ &&
-      KernelCaller::is_own_thread(thread_id)) {
-    kernel_file_.count_own_request();
-  } else {
+  const bool is_lowering = is_lowering_thread(thread_id);
+  if (!is_lowering && (finished_synchronization_count_ == requested_synchronization_count_ ||
+                       !KernelCaller::is_own_thread(thread_id))) {
     add_attributes(attributes);
     co_await wait_until_applied();
-    co_await finish_deferred_lowering();
+    while (is_kernel_size_greater_) co_await finish_deferred_lowering();
+  }
+  if (is_raise_pending() ||
+      (is_lowering ? is_extending_file() || is_truncating_file() : is_kernel_size_greater_)) {
+    // The kernel then discards the reply, as it would if the pending change of its size came first.
+    for (const NodeId node_id : kernel_file_.list_node_ids()) kernel_.caller.invalidate_attributes(node_id);
+  } else if (is_lowering) {
+    lowerer_.record_reply(thread_id);
+    if (allows_cached_writes_) lowered_sizes_.add_size(size_);
   }
   if (attributes.version < attributes_.version) attributes = attributes_;
   attributes.size = size_;
@@ -213,6 +228,17 @@ bool CachedFile::is_extending_file() const {
   return has_activity(Activity::Type::kExtension, PageRanges(PageRange(size_, UINT64_MAX)));
 }
 
+bool CachedFile::is_truncating_file() const {
+  return has_activity(Activity::Type::kTruncation, PageRanges(get_pages(0)));
+}
+
+void CachedFile::record_write_reply(WriteReply reply) {
+  const std::uint64_t previous_end = std::exchange(write_reply_, reply).end;
+  if (std::max(previous_end, reply.end) <= size_) return;
+  is_kernel_size_greater_ = true;
+  request_synchronization();
+}
+
 Task<> CachedFile::lower_kernel_size() {
   if (std::exchange(may_have_shrunk_, false)) co_await fetch_size();
   if (delay_watchdog()) {
@@ -223,16 +249,34 @@ Task<> CachedFile::lower_kernel_size() {
     // The watchdog has removed the last page, and the calls that wait must not see the former size.
     if (is_raised) replace_size(std::max(size_, attributes_.size));
   }
-  // The lookup could wait for a READ that waits for the change, and then zero the new bytes.
-  if (!is_kernel_size_greater_ || is_extending_file()) co_return;
-  const ActivityGuard removal = start_removal();
+  // Every pass checks the kernel's size until the writer has applied its reply.
+  if (write_reply_.end > size_) {
+    is_kernel_size_greater_ = true;
+    co_await kernel_.caller.wait_for_queued_requests();  // The reply has then woken the writer.
+    if (write_reply_.end > size_ && !is_runnable(write_reply_.thread_id)) write_reply_ = {};
+  }
+  // The lowering could wait for a READ that waits for the change, and then zero the new bytes.
+  while (is_kernel_size_greater_ && !is_extending_file()) {
+    const ActivityGuard removal = start_removal();
+    size_correction_time_ = kernel_.loop.now();
+    const std::uint64_t size = size_;
+    co_await raise_kernel_size();
+    const auto is_outdated = [&] { return size != size_ || is_extending_file() || is_raise_pending(); };
+    const std::function<bool()> is_cancelled = [&] { return is_outdated() || is_truncating_file(); };
+    if (!is_cancelled()) co_await lowerer_.lower_size(kernel_file_.list_node_ids(), size, is_cancelled);
+    has_skipped_lowering_ |= is_truncating_file();
+    is_kernel_size_greater_ = is_outdated();
+    changed_.notify_all();
+  }
+}
+
+Task<> CachedFile::raise_kernel_size() {
+  if (!std::exchange(is_kernel_size_smaller_, false) || size_ == 0) co_return;
   size_correction_time_ = kernel_.loop.now();
-  is_starting_lookup_ = true;
-  if (!has_activity(Activity::Type::kTruncation, PageRanges(get_pages(0))))
-    co_await kernel_file_.lower_size(size_);
-  is_starting_lookup_ = false;
-  is_kernel_size_greater_ = false;
-  changed_.notify_all();
+  if (size_correction_time_ < unconditional_reply_time_ + kRaiseRepeatDelay) repeat_raise_later();
+  is_raising_size_ = true;
+  co_await kernel_file_.raise_size(size_);
+  is_raising_size_ = false;
 }
 
 Task<> CachedFile::finish_deferred_lowering() {
@@ -244,7 +288,6 @@ Task<> CachedFile::finish_deferred_lowering() {
 
 Task<bool> CachedFile::synchronize_once() {
   co_await lower_kernel_size();
-  const bool defers_growth = attributes_.size > size_ && !prepare_growth();
   const std::uint64_t size = attributes_.size;
   const std::uint64_t truncation_count = truncation_count_;
   if (std::exchange(has_outdated_pages_, false) && has_filled_) {
@@ -256,38 +299,55 @@ Task<bool> CachedFile::synchronize_once() {
     co_await kernel_file_.remove_pages(unleased_pages);
     is_removing_outdated_pages_ = false;
   }
+  poll_lowering();
+  const bool defers_growth = size > size_ && !prepare_growth();
   if (!defers_growth && size > size_ && truncation_count == truncation_count_) {
     replace_size(size);
     is_kernel_size_smaller_ = true;
     may_have_shrunk_ |= attributes_.size < size;
   }
-  if (std::exchange(is_kernel_size_smaller_, false) && size_ != 0) {
-    size_correction_time_ = kernel_.loop.now();
-    if (size_correction_time_ < unconditional_reply_time_ + kRaiseRepeatDelay) repeat_raise_later();
-    // A reply with the new size makes the kernel remove every page, if it overtakes the raise.
-    const ActivityGuard removal = start_removal();
-    co_await kernel_file_.raise_size(size_);
-  }
-  if (!is_kernel_size_greater_) co_await former_sizes_.expire_sizes(kernel_file_.list_node_ids());
+  co_await raise_kernel_size();
+  if (!is_kernel_size_greater_ && former_sizes_.start_expiry(kernel_file_.list_node_ids()))
+    co_await former_sizes_.wait_for_expiry();
   co_return !defers_growth;
 }
 
 Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<Attributes>> truncation,
                                                    std::uint64_t size, bool is_open) {
-  const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
-  const ActivityGuard blocked_writeback =
+  ActivityGuard blocked_writeback =
       is_open ? nullptr : start_activity(Activity::Type::kTruncation, get_pages(0));
+  // After a failure, no reply sets the kernel's size.
+  const absl::Cleanup resume_lowering = [&] {
+    blocked_writeback.reset();
+    if (is_open || !std::exchange(has_skipped_lowering_, false)) return;
+    is_kernel_size_greater_ = true;
+    request_synchronization();
+  };
+  is_truncation_unconfirmed_ &= is_open;  // The caller holds the inode's lock.
+  if (size > size_) SHOAL_CO_TRY(co_await wait_until_growth_is_safe(kGrowingTruncationTimeout));
+  const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
   const ActivityGuard removal = start_removal();
   continuation_offset_.reset();
   if (is_open) co_await remove_changed_pages(get_pages(size));
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
   ++truncation_count_;
   size_ = attributes.size;
+  write_reply_ = {};
   record_attributes(attributes);
   add_attributes(attributes_);
+  if (const Status status = co_await lease_->wait_for_deferred_watchers(); !status) {
+    is_kernel_size_smaller_ = is_kernel_size_greater_ = true;
+    request_synchronization();
+    co_return status.error();
+  }
   co_await wait_for_pass(/*may_block_removal=*/!is_open);
   attributes.size = size_;
   truncation_reply_ = {thread_id, kernel_.loop.now()};
+  if (!is_open) {
+    has_skipped_lowering_ = false;
+    is_truncation_unconfirmed_ = readable_handle_count_ != 0;
+    truncation_barrier_deadline_.reset();
+  }
   record_unconditional_reply(is_open ? 0 : size_);
   co_return attributes;
 }

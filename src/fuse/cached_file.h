@@ -3,12 +3,15 @@
 // Invariants:
 // - A reply has newer attributes, and a change is acknowledged, only after the older pages are removed.
 // - Every reply has size_. It rises only after the padded last page is removed.
+// - A reply that changes the kernel's size makes its caller zero the last page. Only the replies to the
+// SizeLowerer and to a truncation may do that. Until their calls have returned, size_ does not rise, and no
+// page is filled beyond it (journal/size-lowering.md).
 // - While a handle allows a shared writable mapping, the kernel has only pages of the session's writable
 // lease.
 // - The kernel has no page that a change by this mount is modifying, unless that page shows the change.
 // - No pass of a synchronization waits for a READ that is waiting. A READ, and a change that delays READs,
 // wait only for a pass, never for wait_until_applied (journal/page-cache-deadlocks.md). The definitions are
-// in cached_file.cc (attributes and size) and cached_file_io.cc (content).
+// in cached_file.cc (attributes and size), cached_file_growth.cc and cached_file_io.cc (content).
 #pragma once
 
 #include <list>
@@ -19,6 +22,7 @@
 #include "fuse/former_sizes.h"
 #include "fuse/kernel_file.h"
 #include "fuse/request.h"
+#include "fuse/size_lowerer.h"
 #include "fuse/writeback_probe.h"
 
 namespace shoal {
@@ -64,7 +68,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool is_kernel_size(std::uint64_t size) const {
     return size == size_ || former_sizes_.contains(size);
   }
-  Task<> wait_for_own_threads() { return former_sizes_.wait_until_idle(); }
+  Task<> wait_for_own_threads();
   // True for an offset that the kernel has derived from kUnknownFileSize.
   [[nodiscard]] bool is_unknown_offset(std::uint64_t offset) {
     return offset >= kUnknownFileSize && (was_size_unknown_ || delay_watchdog());
@@ -74,12 +78,16 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
 
   void add_attributes(const Attributes& attributes) override;
   Task<> wait_until_applied() override;
+  Task<bool> try_wait_until_applied() override;
   void add_content(std::uint64_t version, Bytes content) override;
   void extend_watch(MonotonicTime expiry_time) override { kernel_file_.set_expiry_time(expiry_time); }
   Task<> remove_pages(PageRanges pages) override;
   // For a request whose caller holds the inode's lock, or has waited for the earlier writeback of `pages`.
   Task<> remove_accessed_pages(PageRanges pages);
   [[nodiscard]] bool is_probing_thread(pid_t thread_id) const { return probe_.is_probing_thread(thread_id); }
+  [[nodiscard]] bool is_lowering_thread(pid_t thread_id) const {
+    return lowerer_.is_lowering_thread(thread_id);
+  }
   // Returns the attributes to send to `thread_id`, without suspending again.
   Task<Attributes> prepare_reply(pid_t thread_id, Attributes attributes);
   // For SETATTR and O_TRUNC, whose size the kernel applies even if it has been raised meanwhile.
@@ -114,6 +122,12 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
     MonotonicTime time;
   };
 
+  // The caller of a WRITE raises the kernel's size to `end` after the reply.
+  struct WriteReply {
+    pid_t thread_id = 0;
+    std::uint64_t end = 0;
+  };
+
   struct PendingFill {
     PageRange pages;
     Request* request;  // It is answered early if it is failed or abandoned, and then locks no page.
@@ -121,12 +135,19 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
 
   // Returns the pages of the unanswered READs.
   [[nodiscard]] PageRanges get_locked_pages() const;
-  bool is_lowering_size();
+  // True while a call that has changed the kernel's size may not have returned.
+  [[nodiscard]] bool may_zero_last_page() const;
+  // True if a lowering may have zeroed bytes of a cached write before the mount read the request.
+  [[nodiscard]] bool may_have_been_zeroed(const KernelWrite& write) const;
+  // Confirms that the last truncation has released the inode's lock.
+  void poll_truncation_barrier();
+  // Returns true once every lowering has returned, and the clipped pages are removed.
+  bool poll_lowering();
   // Returns false while a greater size would expose the zeros that a lowering of the size leaves in a page.
   bool prepare_growth();
   Task<> wait_until_growth_is_safe();
-  // A READ of several pages is read-ahead, and the kernel repeats it for the page that it needs.
-  void fail_read_ahead_of_tail();
+  // For a caller that may block the lowering with a page's lock or the file's writeback. Fails with kBusy.
+  Task<Status> wait_until_growth_is_safe(Duration timeout);
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
   void repeat_raise_later();
   bool delay_watchdog();
@@ -140,8 +161,12 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<> wait_for_pass(bool may_block_removal);
   Task<> fetch_size();
   Task<> lower_kernel_size();
+  Task<> raise_kernel_size();
   // True while a change by this mount may raise size_.
   [[nodiscard]] bool is_extending_file() const;
+  [[nodiscard]] bool is_truncating_file() const;
+  [[nodiscard]] bool is_raise_pending() const { return is_kernel_size_smaller_ || is_raising_size_; }
+  void record_write_reply(WriteReply reply);
   // Waits for the changes that defer the lowering, if there are any, and then for a pass.
   Task<> finish_deferred_lowering();
   void record_attributes(const Attributes& attributes);
@@ -159,7 +184,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // It misses writeback that another call holds back under the inode's lock without a pending request.
   Task<> wait_for_sent_writeback(PageRanges pages);
   Task<> remove_changed_pages(PageRange pages);
-  Task<> remove_written_pages(const KernelWrite& write);
+  Task<> remove_written_pages(const KernelWrite& write, bool has_failed);
+  Task<Status> apply_write(OpenFile& file, KernelWrite write);
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
   Task<Status> try_fill_pages(Request& request, OpenFile& file, NodePages& node, PageRange pages,
                               bool needs_lease);
@@ -169,7 +195,10 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   InodeId inode_id_;
   std::shared_ptr<PageLease> lease_;
   KernelFile kernel_file_;
-  FormerSizes former_sizes_;
+  SizeLowerer lowerer_;
+  FormerSizes former_sizes_;     // An append may still send them as its offset.
+  FormerSizes lowered_sizes_;    // A cached write may have been zeroed beyond them.
+  FormerSizes truncated_sizes_;  // Their truncations may not have returned.
   WritebackProbe probe_;
   std::size_t handle_count_ = 0;
   std::size_t positional_write_handle_count_ = 0;
@@ -197,9 +226,15 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::uint64_t requested_synchronization_count_ = 0;
   std::uint64_t attempted_synchronization_count_ = 0;
   std::uint64_t finished_synchronization_count_ = 0;
-  bool is_starting_lookup_ = false;
+  bool is_raising_size_ = false;
+  bool has_skipped_lowering_ = false;  // In favour of the reply to a truncation.
   bool is_removing_outdated_pages_ = false;
-  PageRanges zeroed_pages_;  // Filled while the size was being lowered.
+
+  PageRanges clipped_pages_;  // Filled without their content beyond size_.
+  bool is_truncation_unconfirmed_ = false;
+  std::optional<MonotonicTime> truncation_barrier_deadline_;
+  bool allows_cached_writes_ = false;
+  WriteReply write_reply_;  // The last.
 
   std::list<PendingFill> pending_fills_;
   std::list<Activity> activities_;
@@ -211,7 +246,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Notifier changed_;
   Timer raise_timer_;
   TaskScope background_tasks_;
-  TaskScope zeroed_page_removals_;
+  TaskScope clipped_page_removals_;
   TaskScope synchronizer_;
 };
 

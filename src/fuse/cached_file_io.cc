@@ -1,7 +1,4 @@
 #include <absl/cleanup/cleanup.h>
-#include <unistd.h>
-
-#include <cerrno>
 
 #include "fuse/cached_file.h"
 #include "fuse/thread_status.h"
@@ -13,14 +10,9 @@ namespace {
 constexpr Duration kResumeTimeout = 50ms;
 // The probe's LOOKUP can wait for the lock of the root, whose holder can wait for this file.
 constexpr Duration kProbeTimeout = 5s;
+// A cached write can hold the lock of the page for which a lowering waits.
+constexpr Duration kGrowingCachedWriteTimeout = 250ms;
 constexpr std::size_t kRecentFillCount = 64;
-
-// Returns the kernel's pages that hold a range. They can be larger than those of a lease.
-PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length = kMaxFileSize) {
-  static const auto page_size = static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
-  const std::uint64_t begin = offset / page_size * page_size;
-  return get_pages(begin, (offset - begin + length + page_size - 1) / page_size * page_size);
-}
 
 // Writes `content` only if an append and a write at `offset` could both have that result. If another client
 // has meanwhile extended the file and left the range unwritten, an append takes effect before that change.
@@ -71,35 +63,6 @@ PageRanges CachedFile::get_locked_pages() const {
     if (!fill.request->is_answered()) pages += fill.pages;
   }
   return pages;
-}
-
-bool CachedFile::is_lowering_size() {
-  const PageRange tail = get_kernel_pages(size_);
-  return kernel_file_.is_lowering_size(intersects(get_locked_pages(), tail) ||
-                                       has_activity(Activity::Type::kWriteback, PageRanges(tail)));
-}
-
-void CachedFile::fail_read_ahead_of_tail() {
-  for (const PendingFill& fill : pending_fills_) {
-    if (length(fill.pages) > length(get_kernel_pages(0, 1)) &&
-        intersects(fill.pages, get_kernel_pages(size_)))
-      fill.request->send_reply(fuse_reply_err, EAGAIN);
-  }
-}
-
-bool CachedFile::prepare_growth() {
-  if (is_starting_lookup_) return false;
-  if (is_lowering_size()) {
-    // It may wait for the pages of the mount that waits for this growth.
-    fail_read_ahead_of_tail();
-    return false;
-  }
-  if (!zeroed_pages_.empty()) zeroed_page_removals_.spawn(remove_pages(std::exchange(zeroed_pages_, {})));
-  return zeroed_page_removals_.empty();
-}
-
-Task<> CachedFile::wait_until_growth_is_safe() {
-  while (!prepare_growth()) co_await sleep_for(kernel_.loop, kPollInterval);
 }
 
 Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
@@ -166,10 +129,14 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
     if (is_kernel_size_greater_ || delay_watchdog() ||
         may_be_unapplied(truncation_reply_, request.get_thread_id()))
       co_return ErrorCode::kStaleDataEpoch;
-    if (is_lowering_size()) {
-      content = content.slice(0, size_ - std::min(size_, pages.lower()));
-      zeroed_pages_ += pages & get_kernel_pages(size_);
-    }
+  }
+  // A lowering and writeback zero a page beyond the kernel's size. A store would then save those zeros.
+  const bool exceeds_size = !content.empty() && pages.lower() + content.size() > size_;
+  if (allows_writable_mapping() && (is_raise_pending() || (exceeds_size && !may_zero_last_page())))
+    co_return ErrorCode::kStaleDataEpoch;
+  if (exceeds_size && may_zero_last_page()) {
+    content = content.slice(0, size_ - std::min(size_, pages.lower()));
+    clipped_pages_ += pages & get_kernel_pages(size_);
   }
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   if (recent_fills_.size() == kRecentFillCount) recent_fills_.erase(recent_fills_.begin());
@@ -248,8 +215,8 @@ Task<Status> CachedFile::write_back(OpenFile& file, std::uint64_t offset, Bytes 
 
 // The kernel may have removed a written page and filled it again before the WRITE arrived. It keeps the last
 // page locked if that is partly written and not valid, so that one is removed only if it is valid and
-// outdated.
-Task<> CachedFile::remove_written_pages(const KernelWrite& write) {
+// outdated, or if the write `has_failed`. The kernel then marks it as invalid, which would lose its stores.
+Task<> CachedFile::remove_written_pages(const KernelWrite& write, bool has_failed) {
   const std::uint64_t end = write.offset + write.content.size();
   const PageRange pages = get_kernel_pages(write.offset, write.content.size());
   PageRange last_page = get_kernel_pages(end - 1, 1);
@@ -269,7 +236,7 @@ Task<> CachedFile::remove_written_pages(const KernelWrite& write) {
                                   std::ranges::any_of(recent_fills_, is_being_filled);
     const std::string cached =
         co_await kernel_.caller.retrieve_content(write.node_id, {last_page.lower(), end - last_page.lower()});
-    if (!cached.empty() && (has_activity(Activity::Type::kFill, last_pages) ||
+    if (!cached.empty() && (has_failed || has_activity(Activity::Type::kFill, last_pages) ||
                             cached.size() != end - last_page.lower() || !cached.ends_with(expected)))
       co_await remove_changed_pages(last_page);
     if (!cached.empty() || !may_become_valid) break;
@@ -279,25 +246,50 @@ Task<> CachedFile::remove_written_pages(const KernelWrite& write) {
 }
 
 Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
+  is_truncation_unconfirmed_ = false;  // The caller has acquired the inode's lock.
+  const WriteReply reply{write.thread_id, write.offset + write.content.size()};
+  const bool is_in_page_cache = write.is_in_page_cache;
+  SHOAL_CO_TRY(co_await apply_write(file, std::move(write)));
+  const Status status = co_await lease_->wait_for_deferred_watchers();
+  if (!status) {
+    is_kernel_size_smaller_ = true;
+    request_synchronization();
+  }
+  if (!is_in_page_cache) co_await restore_size_for_appends();
+  if (status) record_write_reply(reply);
+  co_return status;
+}
+
+Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
   if (write.is_append && append_handle_count_ != 0 && is_unknown_offset(write.offset)) {
     // The append has overtaken the watchdog's lock, and its position would be wrong.
     if (!write.is_in_page_cache) co_await restore_size_for_appends();
     co_return ErrorCode::kBusy;
   }
   const std::size_t length = write.content.size();
-  if (!write.is_in_page_cache && (write.is_append || write.offset + length > size_))
-    co_await wait_until_growth_is_safe();
-  ActivityGuard extension =
-      start_activity(Activity::Type::kExtension,
-                     write.is_append ? get_pages(0) : PageRange(write.offset, write.offset + length));
   const PageRange written_pages = get_kernel_pages(write.offset, length);
-  const PageRange pages = write.is_append ? get_kernel_pages(std::min(write.offset, size_)) : written_pages;
-  const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
+  const bool is_extending = write.is_append || write.offset + length > size_;
   ActivityGuard cached_write;
   if (write.is_in_page_cache && write.offset + length <= kMaxFileSize) {
     cached_write = start_activity(Activity::Type::kCachedWrite, written_pages);
     writable_pages_ = hull(writable_pages_, written_pages);
-    co_await remove_written_pages(write);
+    Status status = may_have_been_zeroed(write) ? Status(ErrorCode::kBusy) : Status();
+    if (status && is_extending) status = co_await wait_until_growth_is_safe(kGrowingCachedWriteTimeout);
+    if (!status) {
+      const ActivityGuard change = start_activity(Activity::Type::kChange, written_pages);
+      co_await remove_written_pages(write, /*has_failed=*/true);
+      co_return status;
+    }
+  } else if (is_extending && !write.is_in_page_cache) {
+    co_await wait_until_growth_is_safe();
+  }
+  ActivityGuard extension =
+      start_activity(Activity::Type::kExtension,
+                     write.is_append ? get_pages(0) : PageRange(write.offset, write.offset + length));
+  const PageRange pages = write.is_append ? get_kernel_pages(std::min(write.offset, size_)) : written_pages;
+  const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
+  if (cached_write) {
+    co_await remove_written_pages(write, /*has_failed=*/false);
     const PageRanges other_pages = PageRanges(pages) - written_pages;
     if (write.is_append) co_await remove_accessed_pages(other_pages);
   } else if (has_filled_) {
@@ -311,41 +303,43 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
   } else {
     SHOAL_CO_TRY(co_await file.write(offset, std::move(write.content)));
   }
-  // A READ can be answered before the caller applies the new size, and writeback zeroes a page beyond the
-  // size.
-  const bool needs_raise = offset > write.offset || (!write.is_in_page_cache && offset + length > size_ &&
-                                                     has_filled_ && allows_writable_mapping());
+  // A READ or GETATTR can be answered before the caller applies the new size, so its pass raises the size.
+  is_kernel_size_smaller_ |= offset > write.offset || (offset + length > size_ && has_filled_);
   record_written_end(offset + length);
   extension.reset();
-  if (!write.is_in_page_cache) co_await restore_size_for_appends();
   // The pass below also makes a lowering that this write has deferred.
-  if (offset == write.offset && !needs_raise && (write.is_append || !is_kernel_size_greater_)) co_return {};
+  if (offset == write.offset && !is_kernel_size_greater_) co_return {};
   // The kernel has put the content in the wrong page, whose lock it may hold until the reply.
   if (cached_write && offset != write.offset) background_tasks_.spawn(remove_changed_pages(written_pages));
-  is_kernel_size_smaller_ |= needs_raise;
   request_synchronization();
-  co_await wait_for_pass(/*may_block_removal=*/write.is_in_page_cache);
-  // After the reply, the kernel raises its size to the end of its own range.
-  is_kernel_size_greater_ |= offset < write.offset;
+  // The kernel discards the reply to a lowering until an extending cached write has returned.
+  if (offset > write.offset || !cached_write)
+    co_await wait_for_pass(/*may_block_removal=*/write.is_in_page_cache);
   size_correction_time_ = kernel_.loop.now();
   co_return {};
 }
 
 Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
                                         AllocationMode mode) {
+  is_truncation_unconfirmed_ = false;  // The caller holds the inode's lock.
   if (!mode.keeps_size && offset + length > size_) co_await wait_until_growth_is_safe();
   const PageRange pages = get_kernel_pages(offset, length);
-  const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
+  ActivityGuard change = start_activity(Activity::Type::kChange, pages);
   ActivityGuard extension =
       mode.keeps_size ? nullptr : start_activity(Activity::Type::kExtension, {offset, offset + length});
   continuation_offset_.reset();
   if (mode.zeroes_range) co_await remove_changed_pages(pages);
   SHOAL_CO_TRY(co_await file.allocate_range(offset, length, mode));
+  is_kernel_size_smaller_ |= !mode.keeps_size && offset + length > size_;
   if (!mode.keeps_size) record_written_end(offset + length);
   extension.reset();
-  if (is_kernel_size_greater_) request_synchronization();
+  // After the reply, the kernel discards the pages of a zeroed range with their stores.
+  if (!mode.zeroes_range) change.reset();
+  const Status status = co_await lease_->wait_for_deferred_watchers();
+  if (is_kernel_size_greater_ || !status) request_synchronization();
   co_await restore_size_for_appends();
-  co_return {};
+  if (status && !mode.keeps_size) record_write_reply({.end = offset + length});
+  co_return status;
 }
 
 }  // namespace shoal

@@ -34,11 +34,15 @@ bool FormerSizes::is_waiting_for_lock() const {
   return thread_id != 0 && !is_runnable(thread_id) && *locking_thread_id_ == thread_id;
 }
 
-Task<> FormerSizes::expire_sizes(std::vector<NodeId> node_ids) {
-  if (replaced_count_ == sizes_.size()) co_return;
+bool FormerSizes::start_expiry(std::vector<NodeId> node_ids) {
+  if (replaced_count_ == sizes_.size()) return false;
   replaced_count_ = sizes_.size();
   node_ids_ = std::move(node_ids);
   if (tasks_.empty()) tasks_.spawn(run_expiry());
+  return true;
+}
+
+Task<> FormerSizes::wait_for_expiry() {
   const MonotonicTime deadline = loop_.now() + kWaitTimeout;
   while (replaced_count_ != 0 && !is_waiting_for_lock() && loop_.now() < deadline)
     co_await expired_.wait_for(kPollInterval);

@@ -1,7 +1,7 @@
-// The sizes that the kernel no longer has for a file, but that an append may still send as its offset.
+// Sizes of a file that stay relevant until the call that holds the inode's lock has returned.
 //
-// The kernel takes that offset under the inode's lock, and holds the lock until it has queued the WRITE. So a
-// size expires once an own thread has acquired the lock, and the mount has read the queued requests.
+// For example, an append takes its offset under that lock, and holds the lock until it has queued the WRITE.
+// A size expires once an own thread has acquired the lock, and the mount has read the queued requests.
 #pragma once
 
 #include <atomic>
@@ -22,9 +22,12 @@ class FormerSizes {
   // Call it before the kernel's size changes.
   void add_size(std::uint64_t size) { sizes_.push_back(size); }
   [[nodiscard]] bool contains(std::uint64_t size) const;
-  // Call it once the nodes have the new size. Returns when the added sizes have expired, or when another
-  // thread turns out to hold the lock, because that thread may be waiting for the caller.
-  Task<> expire_sizes(std::vector<NodeId> node_ids);
+  [[nodiscard]] const std::deque<std::uint64_t>& get_sizes() const { return sizes_; }
+  // Call it once the nodes have the new size. Returns false if no size has been added since the last call.
+  bool start_expiry(std::vector<NodeId> node_ids);
+  // Returns when those sizes have expired, or when another thread turns out to hold the lock, because that
+  // thread may be waiting for the caller.
+  Task<> wait_for_expiry();
   // Waits for a limited time until no own thread keeps the mount busy.
   Task<> wait_until_idle();
 

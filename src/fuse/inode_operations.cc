@@ -128,9 +128,10 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
       is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
   if (const std::shared_ptr<FileCreation> creation = creations_.find(node_id))
     known = creation->get_attributes();
-  if (const std::shared_ptr<CachedFile> cache =
-          is_own ? files_.find_cache(nodes_.get_inode_id(node_id)) : nullptr;
-      cache && cache->is_probing_thread(request.get_thread_id())) {
+  const std::shared_ptr<CachedFile> cache =
+      is_own ? files_.find_cache(nodes_.get_inode_id(node_id)) : nullptr;
+  const bool is_lowering = cache && cache->is_lowering_thread(request.get_thread_id());
+  if (cache && cache->is_probing_thread(request.get_thread_id())) {
     const auto [mode, uid, gid] = nodes_.find_state(node_id)->sent_permissions;
     known = {.inode_id = nodes_.get_inode_id(node_id), .mode = mode, .uid = uid, .gid = gid};
     kernel_.invalidate_attributes(node_id);  // The kernel then discards the reply.
@@ -144,8 +145,10 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   if (!is_own && !lookup_history_.may_hold_lock(request.get_thread(), node_id))
     co_await mover_.yield_to_move(request.get_thread_id(), node_id);
   Result<Attributes> attributes = co_await fetch_attributes(request, node_id);
-  if (co_await truncations_.wait_for_truncation(node_id, request.get_thread_id()))
-    attributes = co_await fetch_attributes(request, node_id);
+  if (!is_lowering) {
+    const bool was_truncated = co_await truncations_.wait_for_truncation(node_id, request.get_thread_id());
+    if (was_truncated) attributes = co_await fetch_attributes(request, node_id);
+  }
   SHOAL_CO_TRY(attributes);
   if (is_own) {
     permissions_.record_refresh(node_id, *attributes);
@@ -154,7 +157,7 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
         co_await permissions_.wait_for_installation(node_id, PermissionInstaller::kTimeout);
     if (!is_installed) co_return ErrorCode::kStaleHandle;
   }
-  SHOAL_CO_TRY(co_await open_before_truncation(request, node_id, *attributes));
+  if (!is_own) SHOAL_CO_TRY(co_await open_before_truncation(request, node_id, *attributes));
   files_.update_permissions(*attributes);
   reply_attributes(request, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
   co_return {};

@@ -4,7 +4,6 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 
 #include "fuse/node_pages.h"
 #include "fuse/watchdog.h"
@@ -17,6 +16,9 @@ struct KernelAccess {
   KernelCaller& caller;
   Watchdog& watchdog;
 };
+
+// Returns the kernel's pages that hold a range. They can be larger than those of a lease.
+PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length = kMaxFileSize);
 
 class KernelFile {
  public:
@@ -33,13 +35,6 @@ class KernelFile {
 
   Task<> remove_pages(PageRanges pages, NodeId excluded_node_id = 0);
   Task<> raise_size(std::uint64_t size);
-  // Only a reply can lower the size, so another thread looks the file up. The mount must answer with `size`,
-  // and call count_own_request.
-  Task<> lower_size(std::uint64_t size);
-  // True while such a lookup may still zero or remove what lies beyond its size. `has_locked_tail` says
-  // whether it can be waiting for a page there; otherwise a lookup that stays blocked has passed that step.
-  bool is_lowering_size(bool has_locked_tail);
-  void count_own_request() { ++own_request_count_; }
 
   void set_expiry_time(MonotonicTime expiry_time);
   void set_size_use(InodeId inode_id, SizeUse use);
@@ -55,16 +50,9 @@ class KernelFile {
     std::size_t handle_count = 0;
   };
 
-  struct Lookup {
-    std::shared_ptr<std::atomic<pid_t>> thread_id;  // 0 once the lookup has ended.
-    std::optional<MonotonicTime> block_time;  // Since then, each check found it asleep and the tail unlocked.
-  };
-
   KernelAccess kernel_;
   std::map<NodeId, Node> nodes_;
   MonotonicTime expiry_time_ = MonotonicTime::max();
-  std::uint64_t own_request_count_ = 0;
-  std::vector<Lookup> lookups_;
 };
 
 }  // namespace shoal

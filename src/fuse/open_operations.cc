@@ -21,9 +21,11 @@ int get_access_mask(int flags) {
 }  // namespace
 
 // Through the page cache, the kernel splits a write at its first partial page, and stores an append at an
-// offset that may be outdated.
+// offset that may be outdated. A lowering of the size can zero a write there.
 bool FileSystem::uses_direct_io(int flags) const {
-  if ((flags & O_ACCMODE) == O_WRONLY || (is_writable(flags) && (flags & O_APPEND) != 0)) return true;
+  if ((flags & O_ACCMODE) == O_WRONLY ||
+      (is_writable(flags) && (can_map_direct_io_ || (flags & O_APPEND) != 0)))
+    return true;
   return !reads_through_page_cache();
 }
 

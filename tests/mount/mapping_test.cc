@@ -1,9 +1,11 @@
 // Shared mappings of one file, on one mount and on two.
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <csignal>
 
+#include "mount/kernel_features.h"
 #include "mount/page_cache_test.h"
 
 namespace shoal::mount_test {
@@ -11,6 +13,13 @@ namespace {
 
 std::atomic_ref<std::uint64_t> get_counter(const Mapping& mapping, std::size_t offset) {
   return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(mapping.get_data() + offset));
+}
+
+// Returns the size that mappings and sendfile use, without a request to the mount.
+std::uint64_t get_kernel_size(const FileDescriptor& file) {
+  struct statx status = {};
+  EXPECT_EQ(get_errno(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status)), 0);
+  return status.stx_size;
 }
 
 TEST_P(PageCacheTest, AMappingShowsAnotherMountsWritesAndAppends) {
@@ -126,10 +135,11 @@ TEST_P(PageCacheTest, StoresAreKeptWhileTheSizeRisesAndFalls) {
     EXPECT_EQ(get_counter(mapping, offset).load(), kRoundCount / 2);
 }
 
-// The kernel zeroes the last page beyond a lowered size, and then removes every page in ascending order.
-// The writeback of the first page gives a store time to modify the last one between those steps.
+// The kernel zeroes the last page beyond a lowered size. With the option page_cache it then removes every
+// page in ascending order, and the writeback of the first page gives a store time to modify the last one in
+// between.
 void verify_writes_beside_truncations(const path& file_path, const path& other_path, int open_flags,
-                                      off_t removed_length = 1000) {
+                                      off_t removed_length = 1000, bool allows_ebusy = false) {
   constexpr off_t kTruncatedSize = kPageSize + 100;
   const std::string record(100, 'x');
   write_file(file_path, std::string(kTruncatedSize, '\0'));
@@ -140,6 +150,7 @@ void verify_writes_beside_truncations(const path& file_path, const path& other_p
     while (!stop.stop_requested()) ++get_counter(mapping, offset);
   };
   for (int round = 0; round < 60; ++round) {
+    int write_errno = 0;
     ASSERT_EQ(get_errno(::ftruncate(file.get(), kTruncatedSize + removed_length)), 0);
     {
       const std::jthread first_page_thread(store_until_stopped, 0);
@@ -149,10 +160,14 @@ void verify_writes_beside_truncations(const path& file_path, const path& other_p
         if (removed_length != 0) EXPECT_EQ(get_errno(::ftruncate(other.get(), kTruncatedSize)), 0);
       });
       std::this_thread::sleep_for(round % 20 * 500us);
-      write_at(file, kTruncatedSize, record);
+      const ssize_t written_size = ::pwrite(file.get(), record.data(), record.size(), kTruncatedSize);
+      write_errno = get_errno(written_size);
+      if (!allows_ebusy || write_errno != EBUSY) ASSERT_EQ(written_size, std::ssize(record)) << write_errno;
       std::this_thread::sleep_for(10ms);
     }
     ASSERT_EQ(mapping.sync_pages(), 0);
+    // The truncation has returned, so this write must succeed.
+    if (write_errno == EBUSY) write_at(file, kTruncatedSize, record);
     // The result is empty if the truncation followed the write.
     const std::string content = read_at(other, kTruncatedSize, kPageSize);
     if (!content.empty()) ASSERT_EQ(content, record) << "round " << round;
@@ -169,10 +184,73 @@ TEST_P(PageCacheTest, AnExtendingDirectWriteIsKeptBesideStoresToItsPage) {
   verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_WRONLY, /*removed_length=*/0);
 }
 
-// Reproduces an open bug with the option page_cache (journal/page-cache-deadlocks.md).
-TEST_P(PageCacheTest, DISABLED_ACachedWriteIsKeptBesideAnotherMountsTruncation) {
+// Before Linux 6.6 this write goes through the page cache, and fails if it may have been zeroed.
+TEST_P(PageCacheTest, ACachedWriteIsKeptBesideAnotherMountsTruncation) {
   enable_shared_mappings();
-  verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_RDWR);
+  verify_writes_beside_truncations(get_file_path(0), get_file_path(1), O_RDWR, /*removed_length=*/1000,
+                                   /*allows_ebusy=*/!can_map_direct_io());
+}
+
+// The faults lock the last page, for which the lowering of the size waits, until the writer releases that
+// page.
+TEST_P(PageCacheTest, AnExtensionAfterATruncationReachesAMountThatFaultsOnTheLastPage) {
+  enable_shared_mappings();
+  constexpr off_t kTruncatedSize = kPageSize + 100;
+  write_file(get_file_path(0), std::string(kTruncatedSize, '\0'));
+  const FileDescriptor file = open_file(get_file_path(0), O_RDWR);
+  const FileDescriptor other = open_file(get_file_path(1), O_WRONLY);
+  const Mapping mapping(file, 2 * kPageSize);
+  std::uint64_t store_count = 0;
+  std::jthread storing_thread([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++store_count) {
+      ++get_counter(mapping, kPageSize);
+      std::this_thread::sleep_for(store_count % 16 * 200us);
+    }
+  });
+  for (int round = 0; round < 150; ++round) {
+    const std::string record(100, static_cast<char>('a' + round % 26));
+    ASSERT_EQ(get_errno(::ftruncate((round % 3 == 0 ? file : other).get(), kTruncatedSize)), 0);
+    ASSERT_EQ(get_kernel_size(file), kTruncatedSize) << "round " << round;
+    write_at(other, kTruncatedSize, record);
+    ASSERT_EQ(get_kernel_size(file), kTruncatedSize + record.size()) << "round " << round;
+    ASSERT_EQ(mapping.load_bytes(kTruncatedSize, record.size()), record) << "round " << round;
+  }
+  storing_thread = {};
+  EXPECT_EQ(mapping.sync_pages(), 0);
+  EXPECT_EQ(get_counter(mapping, kPageSize).load(), store_count);
+}
+
+// The writer keeps the last page pinned while the truncation is applied, so the other mount defers the
+// growth.
+TEST_P(PageCacheTest, AWriteBesideATruncationReachesAMountThatFaultsOnTheLastPage) {
+  enable_shared_mappings();
+  constexpr off_t kTruncatedSize = 100;
+  const std::string record(100, 'x');
+  write_file(get_file_path(0), std::string(kTruncatedSize, '\0'));
+  const FileDescriptor file = open_file(get_file_path(0), O_RDWR);
+  const FileDescriptor appended_file = open_file(get_file_path(1), O_RDWR | O_APPEND);
+  const FileDescriptor truncated_file = open_file(add_mount() / "file", O_WRONLY);
+  const Mapping mapping(file, kPageSize);
+  const std::jthread storing_thread([&](const std::stop_token& stop) {
+    for (std::uint64_t expected = 0; !stop.stop_requested(); ++expected) {
+      ASSERT_EQ(get_counter(mapping, 0)++, expected);
+      std::this_thread::sleep_for(100us);
+    }
+  });
+  for (int round = 0; round < 100; ++round) {
+    {
+      const std::jthread truncating_thread([&] {
+        EXPECT_EQ(get_errno(::ftruncate((round % 3 == 0 ? file : truncated_file).get(), kTruncatedSize)), 0);
+      });
+      std::this_thread::sleep_for(round % 10 * 200us);
+      write_at(appended_file, 0, record);
+    }
+    const std::uint64_t kernel_size = get_kernel_size(file);
+    const std::string content = read_at(appended_file, kTruncatedSize, kPageSize);
+    if (!content.empty()) ASSERT_EQ(content, record) << "round " << round;
+    ASSERT_EQ(kernel_size, kTruncatedSize + content.size()) << "round " << round;
+    write_at(appended_file, 0, record);
+  }
 }
 
 TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {

@@ -1,12 +1,11 @@
 #include "mount/mount_test.h"
 
 #include <sys/mount.h>
-#include <sys/utsname.h>
 
-#include <cstring>
 #include <regex>
 
 #include "common/check.h"
+#include "mount/kernel_features.h"
 
 namespace shoal::mount_test {
 namespace {
@@ -56,9 +55,7 @@ path MountTest::add_mount(std::vector<std::string> options) {
 }
 
 void MountTest::enable_shared_mappings() {
-  utsname system = {};
-  SHOAL_CHECK(::uname(&system) == 0);
-  needs_page_cache_ = ::strverscmp(system.release, "6.6") < 0;
+  needs_page_cache_ = !can_map_direct_io();
   if (!needs_page_cache_) return;
   first_ = add_mount();
   second_ = add_mount();

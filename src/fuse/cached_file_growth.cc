@@ -1,0 +1,96 @@
+// Keeps a file from growing while the kernel may still zero its last page (journal/size-lowering.md).
+#include <algorithm>
+#include <array>
+
+#include "fuse/cached_file.h"
+
+namespace shoal {
+namespace {
+
+// A watcher that needs longer for a lowering tells the writer to release its pages and ask again.
+constexpr Duration kAcknowledgementTimeout = 20ms;
+// The next holder of the inode's lock, or the holder of the root's lock, can wait for the growth.
+constexpr Duration kTruncationBarrierTimeout = 1s;
+
+}  // namespace
+
+bool CachedFile::may_zero_last_page() const {
+  return lowerer_.is_applying_reply() || is_truncation_unconfirmed_;
+}
+
+void CachedFile::poll_truncation_barrier() {
+  if (!is_truncation_unconfirmed_) return;
+  const MonotonicTime now = kernel_.loop.now();
+  if (!truncation_barrier_deadline_) {
+    truncated_sizes_.add_size(size_);
+    truncated_sizes_.start_expiry(kernel_file_.list_node_ids());
+  }
+  const PageRange tail = get_kernel_pages(size_);
+  if (!truncation_barrier_deadline_ || intersects(get_locked_pages(), tail) ||
+      has_activity(Activity::Type::kWriteback, PageRanges(tail)))
+    truncation_barrier_deadline_ = now + kTruncationBarrierTimeout;
+  is_truncation_unconfirmed_ = !truncated_sizes_.get_sizes().empty() && now < truncation_barrier_deadline_;
+}
+
+bool CachedFile::poll_lowering() {
+  if (lowerer_.is_applying_reply()) return false;
+  lowered_sizes_.start_expiry(kernel_file_.list_node_ids());
+  if (!clipped_pages_.empty()) clipped_page_removals_.spawn(remove_pages(std::exchange(clipped_pages_, {})));
+  return clipped_page_removals_.empty();
+}
+
+bool CachedFile::prepare_growth() {
+  poll_truncation_barrier();
+  return !is_truncation_unconfirmed_ && poll_lowering();
+}
+
+Task<> CachedFile::wait_until_growth_is_safe() {
+  while (!prepare_growth()) co_await sleep_for(kernel_.loop, kPollInterval);
+}
+
+Task<Status> CachedFile::wait_until_growth_is_safe(Duration timeout) {
+  const MonotonicTime deadline = kernel_.loop.now() + timeout;
+  while (!prepare_growth()) {
+    if (kernel_.loop.now() >= deadline)
+      co_return make_error(ErrorCode::kBusy, "inode {} is still being truncated to {} bytes", inode_id_,
+                           size_);
+    co_await sleep_for(kernel_.loop, kPollInterval);
+  }
+  co_return {};
+}
+
+bool CachedFile::may_have_been_zeroed(const KernelWrite& write) const {
+  const PageRange written(write.offset, write.offset + write.content.size());
+  return std::ranges::any_of(lowered_sizes_.get_sizes(), [&](std::uint64_t size) {
+    const PageRange zeroed = written & PageRange(size, size == 0 ? 0 : get_kernel_pages(size - 1, 1).upper());
+    return !is_empty(zeroed) &&
+           write.content.view().find('\0', zeroed.lower() - write.offset) < zeroed.upper() - write.offset;
+  });
+}
+
+Task<bool> CachedFile::try_wait_until_applied() {
+  const std::uint64_t count = requested_synchronization_count_;
+  co_await wait_for_pass(/*may_block_removal=*/false);
+  const auto is_applied = [&] {
+    const PageRanges all_pages(get_pages(0));
+    // These requests can block the lowering while they wait for the writeback that the truncation holds back.
+    const bool has_blocking_request = !get_locked_pages().empty() ||
+                                      has_activity(Activity::Type::kTruncation, all_pages) ||
+                                      has_activity(Activity::Type::kCachedWrite, all_pages);
+    return finished_synchronization_count_ >= count && (poll_lowering() || has_blocking_request);
+  };
+  const MonotonicTime deadline = kernel_.loop.now() + kAcknowledgementTimeout;
+  while (!is_applied()) {
+    if (kernel_.loop.now() >= deadline) co_return false;
+    co_await changed_.wait_for(kPollInterval);
+  }
+  co_await lowered_sizes_.wait_for_expiry();
+  co_return true;
+}
+
+Task<> CachedFile::wait_for_own_threads() {
+  for (FormerSizes* sizes : std::array{&former_sizes_, &lowered_sizes_, &truncated_sizes_})
+    co_await sizes->wait_until_idle();
+}
+
+}  // namespace shoal

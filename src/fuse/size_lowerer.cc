@@ -1,0 +1,97 @@
+#include "fuse/size_lowerer.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <thread>
+
+#include "fuse/node_paths.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kPollInterval = 100us;
+// The LOOKUP can wait for the lock of the root, whose holder can wait for this file.
+constexpr Duration kLookupTimeout = 1s;
+// The kernel discards replies during an extending cached write, which can wait for a READ.
+constexpr Duration kGetattrTimeout = 2s;
+
+}  // namespace
+
+struct SizeLowerer::Lowering {
+  // Blocks. A second thread causes the GETATTR, so that this one can observe the size while that one waits.
+  void refresh_size(const FileDescriptor& node, std::uint64_t size) {
+    const auto needs_getattr = [&] {
+      struct statx status = {};
+      return ::statx(node.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) == 0 &&
+             status.stx_size > size;
+    };
+    if (!needs_getattr()) return;
+    const std::jthread thread([&] {
+      thread_id = ::gettid();
+      // The kernel discards the reply if an invalidation or another reply overtakes it.
+      for (bool is_needed = true; is_needed;) {
+        struct statx status = {};
+        const int result = ::statx(node.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
+        is_needed = (result == 0 || errno == EINTR) && is_awaited && needs_getattr();
+      }
+      has_returned = true;
+    });
+    while (!has_returned && is_awaited && needs_getattr()) std::this_thread::sleep_for(kPollInterval);
+    is_awaited = false;
+  }
+
+  std::atomic<pid_t> thread_id = -1;
+  std::atomic<bool> is_awaited = true;  // By lower_size.
+  std::atomic<bool> has_returned = false;
+  bool is_answered = false;
+};
+
+Task<> SizeLowerer::run_lowering(NodeId node_id, std::uint64_t size, std::shared_ptr<Lowering> lowering) {
+  const std::function<int()> refresh_node = [mount_point = kernel_.get_mount_point(), node_id, size,
+                                             lowering] {
+    // Closing it can sleep, so the result is published first.
+    const FileDescriptor node = open_names(mount_point, {make_private_name(node_id)});
+    lowering->refresh_size(node, size);
+    lowering->has_returned = true;
+    lowering->is_awaited = false;
+    return 0;
+  };
+  co_await kernel_.call(refresh_node);
+  std::erase(lowerings_, lowering);
+}
+
+Task<> SizeLowerer::lower_size(std::vector<NodeId> node_ids, std::uint64_t size,
+                               std::function<bool()> is_cancelled) {
+  for (const NodeId node_id : node_ids) {
+    const auto lowering = std::make_shared<Lowering>();
+    lowerings_.push_back(lowering);
+    tasks_.spawn(run_lowering(node_id, size, lowering));
+    const MonotonicTime start_time = loop_.now();
+    while (lowering->is_awaited && !is_cancelled() &&
+           loop_.now() - start_time < (lowering->thread_id < 0 ? kLookupTimeout : kGetattrTimeout))
+      co_await sleep_for(loop_, kPollInterval);
+    lowering->is_awaited = false;
+  }
+}
+
+bool SizeLowerer::is_lowering_thread(pid_t thread_id) const {
+  return std::ranges::any_of(lowerings_, [&](const auto& lowering) {
+    return lowering->thread_id == thread_id && !lowering->has_returned;
+  });
+}
+
+void SizeLowerer::record_reply(pid_t thread_id) {
+  for (const auto& lowering : lowerings_) lowering->is_answered |= lowering->thread_id == thread_id;
+}
+
+bool SizeLowerer::is_applying_reply() const {
+  return std::ranges::any_of(
+      lowerings_, [](const auto& lowering) { return lowering->is_answered && !lowering->has_returned; });
+}
+
+}  // namespace shoal

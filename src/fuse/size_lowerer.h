@@ -1,0 +1,43 @@
+// Lowers the kernel's size of an open file. Only a reply can do that, so an own thread causes a GETATTR.
+//
+// That thread sets the size, and then zeroes and removes the pages beyond it, without the inode's lock. It
+// can wait for a page's lock in between. So the file must not grow in the kernel until the thread's call
+// returns.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "fuse/kernel_caller.h"
+#include "fuse/node_table.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class SizeLowerer {
+ public:
+  SizeLowerer(EventLoop& loop, KernelCaller& kernel) : loop_(loop), kernel_(kernel) {}
+
+  // Returns once no node's size exceeds `size`, or `is_cancelled` returns true, or after a timeout. It waits
+  // for no page. The GETATTR can still arrive afterwards.
+  Task<> lower_size(std::vector<NodeId> node_ids, std::uint64_t size, std::function<bool()> is_cancelled);
+  // The GETATTR of such a thread must wait for no other request of the file.
+  [[nodiscard]] bool is_lowering_thread(pid_t thread_id) const;
+  // Call it before a reply to such a thread that the kernel may apply.
+  void record_reply(pid_t thread_id);
+  // True from such a reply until the thread's call has returned.
+  [[nodiscard]] bool is_applying_reply() const;
+
+ private:
+  struct Lowering;
+
+  Task<> run_lowering(NodeId node_id, std::uint64_t size, std::shared_ptr<Lowering> lowering);
+
+  EventLoop& loop_;
+  KernelCaller& kernel_;
+  std::vector<std::shared_ptr<Lowering>> lowerings_;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal
