@@ -32,6 +32,7 @@ constexpr int kRoundsPerLayoutFetch = 8;
 constexpr Duration kMinStandbyDelay = 3s;
 constexpr std::size_t kStandbyDelaySpreadMs = 5000;
 constexpr Duration kStandbyRefreshInterval = 30s;
+constexpr Duration kRefusalLogInterval = 1min;
 
 }  // namespace
 
@@ -53,7 +54,7 @@ LeaderLocator::SetState& LeaderLocator::get_state(SetId set_id) {
 
 Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message request, Duration timeout,
                                         Duration max_duration, pb::SetResponse& response,
-                                        std::vector<Bytes>& payloads) {
+                                        std::vector<Bytes>& payloads, bool& may_have_run) {
   SetState& state = get_state(set_id);
   if (state.leader.empty()) {
     co_await wait_for_leader(set_id, state);
@@ -73,9 +74,11 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
                         attempt.reply);
   Result<Message> reply = co_await attempt.reply.get_future();
   if (!reply || &state.attempts.front() == &attempt) state.is_leader_slow = false;
+  track_refusal(state, address, reply);
+  may_have_run |= reply.code() != ErrorCode::kAccessDenied;
 
-  // Another server has accepted this process's credential, so a rejection is a fault of this one. It is no
-  // result of the request either, which an earlier attempt may have committed.
+  // A rejected credential may be a fault of this one server. It is no result of the request either, which an
+  // earlier attempt may have committed.
   if (reply.code() == ErrorCode::kUnavailable || reply.code() == ErrorCode::kAccessDenied) {
     state.last_failure = reply.error().message;
     handle_failure(state, address, {});
@@ -103,7 +106,29 @@ std::string LeaderLocator::describe_last_failure(SetId set_id) {
   return failure.empty() ? "" : ": " + failure;
 }
 
+void LeaderLocator::track_refusal(SetState& state, const Address& address, const Result<Message>& reply) {
+  if (reply.code() != ErrorCode::kAccessDenied) {
+    state.refusals.erase(address);
+    return;
+  }
+  state.refusals[address] = reply.error();
+  if (loop_.now() < next_refusal_log_time_) return;
+  next_refusal_log_time_ = loop_.now() + kRefusalLogInterval;
+  loop_.get_logger().error("authentication failed: {}", reply.error().to_string());
+}
+
+Status LeaderLocator::check_not_refused(SetId set_id) {
+  const std::map<Address, Error>& refusals = get_state(set_id).refusals;
+  const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
+  if (replica_set == nullptr) return {};
+  const auto refusal_count = std::ranges::count_if(
+      replica_set->servers(),
+      [&](const pb::ServerEndpoint& server) { return refusals.contains(server.address()); });
+  return refusal_count > replica_set->servers_size() / 2 ? Status(refusals.begin()->second) : Status();
+}
+
 void LeaderLocator::record_answer(SetState& state) const {
+  state.refusals.clear();
   state.last_answer_time = loop_.now();
   state.first_search_time.reset();
 }
@@ -218,6 +243,7 @@ Task<Result<pb::SetResponse>> LeaderLocator::send_probe(SetId set_id, Address ad
   message.is_probe = true;
   const Result<Message> reply =
       co_await transport_.call(address, Channel::kDefault, Service::kSet, std::move(message), timeout);
+  track_refusal(get_state(set_id), address, reply);
   if (reply.code() == ErrorCode::kUnavailable) get_state(set_id).last_failure = reply.error().message;
   SHOAL_CO_TRY(reply);
   SHOAL_CO_ASSIGN(pb::SetResponse response, decode_body<pb::SetResponse>(reply->body));

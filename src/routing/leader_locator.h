@@ -28,8 +28,10 @@ class LeaderLocator {
   // Sends `request` at most once and merges the reply's layout. Fails with kTimeout if the leader did not
   // answer, and with kNotLeader, after a delay where one is due, if the next attempt may follow at once.
   // `timeout` excludes the time in the leader's admission queue, and `max_duration` includes it.
+  // Sets `may_have_run` unless it is certain that no server has run this attempt.
   Task<Status> call_leader(SetId set_id, Channel channel, Message request, Duration timeout,
-                           Duration max_duration, pb::SetResponse& response, std::vector<Bytes>& payloads);
+                           Duration max_duration, pb::SetResponse& response, std::vector<Bytes>& payloads,
+                           bool& may_have_run);
 
   // From now on, keeps idle connections to all members of the sets in continued use, so that a new leader
   // does not face a handshake from every client at once.
@@ -37,6 +39,9 @@ class LeaderLocator {
 
   // Returns ": ERROR" for the set's last connection failure since its leader's last reply, or nothing.
   std::string describe_last_failure(SetId set_id);
+
+  // Fails with kAccessDenied while a majority of the set's members refuses this process's credential.
+  Status check_not_refused(SetId set_id);
 
   // True if a search for the set's leader has had no success for longer than a failover takes. Polling it
   // keeps the set probed, so that the result becomes false again without any other request.
@@ -78,11 +83,13 @@ class LeaderLocator {
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
     std::set<Address> probed_addresses;  // Those with a probe in flight.
     std::string last_failure;
+    std::map<Address, Error> refusals;  // Of the servers whose last call failed with kAccessDenied.
     Notifier leader_found;
   };
 
   SetState& get_state(SetId set_id);
   void record_answer(SetState& state) const;
+  void track_refusal(SetState& state, const Address& address, const Result<Message>& reply);
   static void set_leader(SetState& state, const Address& leader);
   static void handle_failure(SetState& state, const Address& address, const Address& leader_hint);
   Task<> wait_for_leader(SetId set_id, SetState& state);
@@ -105,6 +112,7 @@ class LeaderLocator {
   std::vector<Address> seed_addresses_;
   std::size_t layout_fetch_count_ = 0;
   bool has_logged_other_volume_ = false;
+  MonotonicTime next_refusal_log_time_;
   std::size_t next_seed_index_;
   bool keeps_standby_connections_ = false;
   std::map<SetId, SetState> states_;

@@ -35,6 +35,10 @@ bool is_independent(const pb::SetRequest& request) {
          request.has_ping();
 }
 
+bool is_mutation(const pb::SetRequest& request) {
+  return request.has_retry_id() || request.has_deadline() || request.has_write_chunk();
+}
+
 // Such a refusal is no sign of overload.
 bool has_other_leaders_deadline(const pb::SetRequest& request, const pb::SetResponse& response) {
   return request.has_deadline() && response.has_leader_time() &&
@@ -107,6 +111,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
   Backoff overload_backoff(loop_, kFirstOverloadDelay, kMaxOverloadDelay);
   bool has_only_bound_copies = request.has_retry_id();
   if (caller_uid_ && !request.has_resolve()) request.set_caller_uid(*caller_uid_);
+  bool may_have_run = false;
   for (int refusal_count = 0;;) {
     if (eviction_) {
       co_await sleep_for(loop_, 1ms);  // Callers rely on a suspension.
@@ -133,7 +138,12 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
     message.is_independent = is_independent(request);
     const Status delivery =
         co_await locator_.call_leader(request.set_id(), channel, std::move(message), attempt_timeout,
-                                      remaining_time, reply.response, reply.payloads);
+                                      remaining_time, reply.response, reply.payloads, may_have_run);
+    // A mutation with an unknown outcome can take effect until its deadline, so it must not fail earlier.
+    if (!delivery && session_id_ != 0 && !(may_have_run && is_mutation(request))) {
+      if (const Status access = locator_.check_not_refused(request.set_id()); !access)
+        co_return make_reply(access);
+    }
     observe_clock(reply.response.clock());
     description_sender_.record_attempt(request, reply.response, reply.send_time);
     leader_tokens_[request.set_id()] = reply.response.leader_token();

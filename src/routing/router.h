@@ -58,7 +58,8 @@ class Router {
   Router(Transport& transport, VolumeLayout& layout, RouterOptions options);
 
   // The reply's code is kTimeout if there was no final reply in time. If the request has a deadline, the
-  // router sets it to that time.
+  // router sets it to that time. With a session id, the code is kAccessDenied if the set refuses the
+  // credential.
   Task<SetReply> call_slot(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
   // The code is kNotFound if the set has been removed.
   Task<SetReply> call_set(SetId set_id, pb::SetRequest request, std::vector<Bytes> payloads = {});

@@ -6,14 +6,16 @@
 namespace shoal {
 namespace {
 
-// The process at "foreign" has another cluster's credential. Any other answers with an empty message.
+// The processes at "foreign*" have another cluster's credential, and the one at "failing" loses every reply.
+// Any other answers with an empty message.
 class ForeignServerTransport final : public Transport {
  public:
   explicit ForeignServerTransport(EventLoop& loop) : loop_(loop) {}
 
   void start_call(const Address& address, Channel /*channel*/, Service /*service*/, Message /*request*/,
                   Duration /*timeout*/, Promise<Result<Message>> reply) override {
-    reply.set_value(address == "foreign" ? Result<Message>(ErrorCode::kAccessDenied) : Message());
+    if (address == "failing") return reply.set_value(ErrorCode::kUnavailable);
+    reply.set_value(address.starts_with("foreign") ? Result<Message>(ErrorCode::kAccessDenied) : Message());
   }
   void send(const Address& /*address*/, Channel /*channel*/, Service /*service*/,
             Message /*message*/) override {}
@@ -28,6 +30,23 @@ class ForeignServerTransport final : public Transport {
 
 class RejectedCredentialTest : public testing::Test {
  protected:
+  // The first call goes to the first address.
+  void set_members(const std::vector<Address>& addresses) {
+    pb::LayoutDelta delta;
+    delta.set_version(1);
+    *delta.add_assignments() = make_assignment({0, kSlotCount}, {1, 1, 1});
+    pb::ReplicaSet& replica_set = *delta.add_replica_sets();
+    replica_set.set_id(1);
+    for (const Address& address : addresses) replica_set.add_servers()->set_address(address);
+    layout_.merge(delta);
+  }
+
+  ErrorCode send_mutation() {
+    pb::SetRequest request;
+    request.mutable_retry_id();
+    return simulation_.run_task(router_.call_slot(0, request)).get_code();
+  }
+
   simulator::Simulation simulation_{1};
   ForeignServerTransport transport_{simulation_.add_machine("client").start_process().get_loop()};
   VolumeLayout layout_;
@@ -39,15 +58,27 @@ TEST_F(RejectedCredentialTest, FirstContactFailsAtOnce) {
 }
 
 TEST_F(RejectedCredentialTest, LaterCallsGoToTheOtherMembers) {
-  pb::LayoutDelta delta;
-  delta.set_version(1);
-  *delta.add_assignments() = make_assignment({0, kSlotCount}, {1, 1, 1});
-  pb::ReplicaSet& replica_set = *delta.add_replica_sets();
-  replica_set.set_id(1);
-  for (const char* address : {"foreign", "leader"}) replica_set.add_servers()->set_address(address);
-  layout_.merge(delta);
+  set_members({"foreign", "leader"});
+  router_.set_session_id(1);
   EXPECT_TRUE(simulation_.run_task(router_.call_slot(0, {})).get_status());
   EXPECT_TRUE(simulation_.run_task(router_.fetch_layout(1min)));
+}
+
+TEST_F(RejectedCredentialTest, ClientFailsOnceAMajorityRefusesItWhileAServerKeepsTrying) {
+  set_members({"foreign-1", "foreign-2", "failing"});
+  EXPECT_EQ(send_mutation(), ErrorCode::kTimeout);
+  router_.set_session_id(1);
+  const MonotonicTime start_time = router_.get_loop().now();
+  EXPECT_EQ(send_mutation(), ErrorCode::kAccessDenied);
+  EXPECT_LT(router_.get_loop().now() - start_time, 1s);
+}
+
+TEST_F(RejectedCredentialTest, MutationThatMayHaveRunWaitsForItsDeadline) {
+  set_members({"failing", "foreign-1", "foreign-2"});
+  router_.set_session_id(1);
+  const MonotonicTime start_time = router_.get_loop().now();
+  EXPECT_EQ(send_mutation(), ErrorCode::kTimeout);
+  EXPECT_GE(router_.get_loop().now() - start_time, router_.get_request_timeout());
 }
 
 }  // namespace

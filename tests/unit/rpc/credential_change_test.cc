@@ -1,0 +1,198 @@
+// Revocation, expiry, rotation and reloading, between two transports.
+#include <spdlog/sinks/ringbuffer_sink.h>
+
+#include <algorithm>
+#include <array>
+#include <ctime>
+#include <set>
+
+#include "rpc/revocation_list.h"
+#include "runtime/whole_file.h"
+#include "support/temporary_directory.h"
+#include "unit/rpc/tcp_transport_fixture.h"
+
+namespace shoal {
+namespace {
+
+pb::Revocation make_entry(const std::string& name, bool is_revoked, std::uint64_t version) {
+  pb::Revocation entry;
+  entry.set_name(name);
+  entry.set_is_revoked(is_revoked);
+  entry.set_version(version);
+  return entry;
+}
+
+std::shared_ptr<RevocationList> make_revocations(const std::string& name) {
+  auto list = std::make_shared<RevocationList>();
+  list->merge_entry(make_entry(name, true, 1));
+  return list;
+}
+
+TEST(RevocationListTest, ConvergesInEveryMergeOrder) {
+  const std::array entries{make_entry("a", true, 1), make_entry("a", false, 2), make_entry("b", false, 3),
+                           make_entry("b", true, 3)};
+  std::array order{0, 1, 2, 3};
+  std::set<std::uint64_t> digests;
+  do {
+    RevocationList list;
+    for (const int index : order) list.merge_entry(entries.at(index));
+    EXPECT_THAT(list.check_credential({.name = "a"}), IsOk());
+    EXPECT_THAT(list.check_credential({.name = "b"}), IsError(ErrorCode::kAccessDenied, "b is revoked"));
+    EXPECT_THAT(list.check_credential({.name = "c", .authority = "b"}), IsOk());
+    EXPECT_FALSE(list.merge_entries(list.get_entries()));
+    digests.insert(list.get_digest());
+  } while (std::ranges::next_permutation(order).found);
+  EXPECT_THAT(digests, testing::ElementsAre(testing::Ne(RevocationList().get_digest())));
+}
+
+class CredentialChangeTest : public TcpTransportTest {
+ protected:
+  CredentialChangeTest() {
+    loop_.get_logger().sinks().push_back(log_);
+    start_server(*TlsContext::parse_credential(server_pem_));
+    start_client_with(client_pem_);
+  }
+  ~CredentialChangeTest() override {
+    client_.reset();
+    loop_.get_logger().sinks().pop_back();
+  }
+
+  void write_client_file(const std::string& pem) { ASSERT_THAT(write_whole_file(path_, pem), IsOk()); }
+
+  void start_client_with(const std::string& pem) {
+    write_client_file(pem);
+    TcpTransportOptions options = kOptions;
+    options.credential_poll_interval = 5ms;
+    client_ = std::make_unique<TcpTransport>(loop_, *TlsContext::load_file(path_), options);
+  }
+
+  bool wait_until_logged(const std::string& text) {
+    return wait_until(loop_, [&] {
+      return testing::Value(log_->last_formatted(), testing::Contains(testing::HasSubstr(text)));
+    });
+  }
+
+  // Waits until the server has `count` connections, all with the first credential of `pem`.
+  bool wait_for_connections(const std::string& pem, std::size_t count) {
+    const CredentialIdentity expected = TlsContext::parse_credential(pem)->get_identity();
+    return wait_until(loop_, [&] {
+      const std::vector<ConnectionInfo> connections = server_->list_connections();
+      return connections.size() == count &&
+             std::ranges::count(connections, expected, &ConnectionInfo::credential) ==
+                 std::ssize(connections);
+    });
+  }
+
+  Result<Message> call_on_stream() {
+    const Reply reply(loop_);
+    client_->start_call(address_, Channel::kStream, Service::kSet, {}, 1min, reply);
+    return wait_for_reply(reply);
+  }
+
+  const std::string authority_pem_ = *create_authority();
+  const std::string next_authority_pem_ = *create_authority();
+  const std::string server_pem_ = *issue_credential(authority_pem_, Role::kServer, {.name = "servers"});
+  const std::string client_pem_ = *issue_credential(authority_pem_, Role::kClient, {.name = "node17"});
+  const std::string renewed_server_pem_ = *renew_credential(next_authority_pem_, server_pem_);
+  const std::string renewed_client_pem_ = *renew_credential(next_authority_pem_, client_pem_);
+  TemporaryDirectory directory_;
+  const std::filesystem::path path_ = directory_.get_path() / "client.pem";
+  const std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> log_ =
+      std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(100);
+};
+
+TEST_F(CredentialChangeTest, RevocationEndsConnectionsAndTicketsAndReportsWhichCallsRan) {
+  const Reply answered = start_call(Service::kNode);
+  const Reply unanswered = start_call(Service::kNode);
+  ASSERT_TRUE(wait_until_received(2));
+  EXPECT_EQ(server_->describe_connection(received_[0].peer.connection_id)->credential.name, "node17");
+  server_->set_revocations(make_revocations("node17"));
+  const Reply refused = start_call(Service::kNode);
+  received_[0].responder({});
+  EXPECT_THAT(wait_for_reply(answered), IsOk());
+  EXPECT_THAT(wait_for_reply(unanswered), IsError(ErrorCode::kUnavailable, "node17 is revoked"));
+  EXPECT_THAT(wait_for_reply(refused), IsError(ErrorCode::kAccessDenied, "node17 is revoked"));
+  // The new connection offers the ticket.
+  EXPECT_THAT(wait_for_reply(start_call(Service::kNode)),
+              IsError(ErrorCode::kAccessDenied, "node17 is revoked"));
+  EXPECT_EQ(received_.size(), 2);
+  EXPECT_TRUE(server_->list_connections().empty());
+  server_->set_revocations(std::make_shared<RevocationList>());
+  EXPECT_TRUE(wait_until(loop_, [&] { return static_cast<bool>(call_echo()); }));
+}
+
+TEST_F(CredentialChangeTest, CallerRefusesARevokedServer) {
+  ASSERT_THAT(call_echo(), IsOk());
+  client_->set_revocations(make_revocations("servers"));
+  EXPECT_THAT(call_echo(), IsError(ErrorCode::kAccessDenied, "servers is revoked"));
+  EXPECT_THAT(call_on_stream(), IsError(ErrorCode::kAccessDenied, "servers is revoked"));
+}
+
+TEST_F(CredentialChangeTest, ExpiryEndsAConnection) {
+  start_client_with(*issue_credential(authority_pem_, Role::kClient, {"guest", std::time(nullptr) + 2}));
+  EXPECT_TRUE(wait_until(loop_, [&] { return !call_echo(); }));
+  EXPECT_THAT(call_echo(), IsError(ErrorCode::kAccessDenied, "credential guest expired at"));
+  EXPECT_THAT(issue_credential(authority_pem_, Role::kServer, {.expiry_time = 1}),
+              IsError(ErrorCode::kInvalidArgument, "cannot expire"));
+}
+
+TEST_F(CredentialChangeTest, IdleConnectionsFollowAClientThatIsRenewedLast) {
+  start_server(*TlsContext::parse_credential(renewed_server_pem_));
+  ASSERT_TRUE(call_echo() && call_on_stream() && wait_for_connections(client_pem_, 2));
+  write_client_file(renewed_client_pem_);
+  EXPECT_TRUE(wait_for_connections(renewed_client_pem_, 2));
+}
+
+TEST_F(CredentialChangeTest, IdleConnectionsFollowAServerThatIsRenewedLast) {
+  start_client_with(renewed_client_pem_);
+  ASSERT_TRUE(call_echo() && call_on_stream() && wait_for_connections(client_pem_, 2));
+  server_->replace_credential(*TlsContext::parse_credential(renewed_server_pem_));
+  EXPECT_TRUE(wait_for_connections(renewed_client_pem_, 2));
+}
+
+TEST_F(CredentialChangeTest, PruningEndsTheTicketsOfThePreviousAuthority) {
+  start_server(*TlsContext::parse_credential(renewed_server_pem_));
+  ASSERT_THAT(call_echo(), IsOk());
+  start_server(*TlsContext::parse_credential(*prune_credential(renewed_server_pem_)));
+  EXPECT_FALSE(call_echo());
+  EXPECT_EQ(call_echo().code(), ErrorCode::kAccessDenied);
+}
+
+TEST_F(CredentialChangeTest, KeepsItsCredentialIfTheFileIsUnusable) {
+  ASSERT_THAT(call_echo(), IsOk());
+  const CredentialIdentity expected = client_->get_credential();
+  client_->set_revocations(make_revocations("revoked"));
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {client_pem_.substr(0, 100), "no unencrypted PEM private key"},
+      {server_pem_, "has the role server, expected client"},
+      {*issue_credential(authority_pem_, Role::kClient, {.name = "revoked"}),
+       "credential revoked is revoked"},
+      {*prune_credential(renewed_client_pem_), "which connected peers still use"},
+  };
+  for (const auto& [pem, message] : cases) {
+    write_client_file(pem);
+    EXPECT_TRUE(wait_until_logged(message)) << message;
+    EXPECT_EQ(client_->get_credential(), expected);
+    EXPECT_THAT(call_echo(), IsOk());
+  }
+}
+
+TEST_F(CredentialChangeTest, RenewalKeepsTheDefaultNameAndRefusesMistakes) {
+  const std::string pem = *issue_credential(authority_pem_, Role::kClient);
+  const CredentialIdentity identity = TlsContext::parse_credential(pem)->get_identity();
+  EXPECT_THAT(identity.name, testing::MatchesRegex("client-[0-9a-f]+"));
+  EXPECT_EQ(TlsContext::parse_credential(*renew_credential(next_authority_pem_, pem))->get_identity().name,
+            identity.name);
+  EXPECT_THAT(renew_credential(authority_pem_, pem),
+              IsError(ErrorCode::kInvalidArgument, "are both " + identity.authority));
+  EXPECT_THAT(renew_credential(*create_authority(), renewed_client_pem_),
+              IsError(ErrorCode::kInvalidArgument, "two authorities"));
+  EXPECT_THAT(prune_credential(pem), IsError(ErrorCode::kInvalidArgument, "only one authority"));
+  for (const std::string& name : {std::string("a b"), std::string("-a"), std::string(65, 'a')}) {
+    EXPECT_THAT(issue_credential(authority_pem_, Role::kClient, {.name = name}),
+                IsError(ErrorCode::kInvalidArgument, "invalid name"));
+  }
+}
+
+}  // namespace
+}  // namespace shoal
