@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -8,6 +9,7 @@
 #include "bench/mount_target.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "settings/quantity.h"
 
 namespace shoal {
 namespace {
@@ -129,11 +131,23 @@ void add_target_options(CLI::App& command, BenchCommandOptions& options) {
                    "Library: give each session its own connections");
 }
 
+// A CLI11 transformation: returns the error message, or an empty string.
+std::string convert_to_seconds(std::string& text) {
+  if (double seconds = 0; absl::SimpleAtod(text, &seconds)) return "";
+  const Result<Duration> duration = parse_duration(text);
+  if (!duration) return duration.error().to_string();
+  text = fmt::to_string(std::chrono::duration<double>(*duration).count());
+  return "";
+}
+
 void add_load_options(CLI::App& command, BenchCommandOptions& options) {
   command.option_defaults()->group("Load");
   command
-      .add_option("--duration", options.duration_seconds,
-                  "Seconds of the timed phase (default: 10, unless --count is given)")
+      .add_option(
+          "--duration", options.duration_seconds,
+          "Length of the timed phase; seconds if it has no unit (default: 10s, unless --count is given)")
+      ->type_name("DURATION")
+      ->transform(CLI::Validator(convert_to_seconds, ""))
       ->check(make_range_check(0.001, kMaxDurationSeconds));
   command
       .add_option("--count", options.iteration_count,

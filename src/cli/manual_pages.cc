@@ -81,11 +81,25 @@ void add_options(const CLI::App& command, ManualPage& page) {
   }
 }
 
+void add_value_syntax(ManualPage& page) {
+  const bool has_size = page.get_source().find("SIZE") != std::string::npos;
+  const bool has_duration = page.get_source().find("DURATION") != std::string::npos;
+  if (!has_size && !has_duration) return;
+  page.add_heading("VALUES");
+  page.add_item("SIZE",
+                "A byte count, or a number and a unit: 4096, 1G, 1.5TiB, 16TB. K, M, G, T, P and E are "
+                "powers of 1024, alone or with iB. With B they are powers of 1000.");
+  page.add_item("DURATION",
+                "Numbers with the units w, d, h, m, s, ms, us or ns, the largest first: 30s, 1.5h, 1h30m.");
+}
+
 void add_common_sections(ManualPage& page) {
+  add_value_syntax(page);
   page.add_heading("EXIT STATUS");
   page.add_item("0", "Success.");
   page.add_item(std::to_string(kFailureExitCode), "Failure. Standard error names the cause.");
-  page.add_item(std::to_string(kUsageExitCode), "Invalid arguments.");
+  page.add_item(std::to_string(kUsageExitCode),
+                "Invalid arguments, or an invalid configuration of a server.");
   page.add_heading("SEE ALSO");
   page.add_paragraph("shoal(1), mount.shoal(8), and the manual in /usr/share/doc/shoalfs/");
 }
@@ -120,6 +134,7 @@ std::string render_mount_helper_page(const CLI::App& application, std::string_vi
       "credential. It exits with 32 if the mount fails.");
   page.add_heading("OPTIONS");
   for (const auto& [names, description] : describe_mount_options()) page.add_item(names, description);
+  add_value_syntax(page);
   page.add_examples(
       "mount -t shoal -o allow_other /etc/shoal/client.toml /mnt/shoal\n# In /etc/fstab:\n"
       "/etc/shoal/client.toml /mnt/shoal shoal _netdev,nofail,allow_other 0 0");
