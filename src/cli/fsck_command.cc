@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include "admin/fsck.h"
 #include "cli/admin_command.h"
 #include "cli/commands.h"
@@ -6,13 +8,27 @@
 namespace shoal {
 namespace {
 
+std::string get_result_name(const FsckReport& report) {
+  if (!report.is_clean()) return "Damaged";
+  return report.repaired_blob_counts.empty() ? "Clean" : "Repaired";
+}
+
 void print_report_json(const FsckReport& report) {
   Json faults = Json::array();
   for (const Fault& fault : report.faults)
     faults.push_back({{"kind", get_fault_name(fault.kind)}, {"message", fault.message}});
-  print_json({{"clean", report.is_clean()},
+  Json repairs = Json::array();
+  std::uint64_t repaired_blob_count = 0;
+  for (const auto& [server_name, blob_count] : report.repaired_blob_counts) {
+    repairs.push_back({{"server", server_name}, {"blob_count", blob_count}});
+    repaired_blob_count += blob_count;
+  }
+  print_json({{"result", absl::AsciiStrToLower(get_result_name(report))},
+              {"clean", report.is_clean()},
               {"fault_count", report.fault_count},
               {"faults", faults},
+              {"repaired_blob_count", repaired_blob_count},
+              {"repairs", repairs},
               {"skipped_replicas", report.skipped_replicas},
               {"leaked_chunk_count", report.leaked_chunk_count},
               {"unverified_count", report.unverified_count},
@@ -29,14 +45,17 @@ void print_report_json(const FsckReport& report) {
 void print_report_text(const FsckReport& report) {
   for (const Fault& fault : report.faults)
     fmt::print("FAULT {}: {}\n", get_fault_name(fault.kind), fault.message);
+  for (const auto& [server_name, blob_count] : report.repaired_blob_counts)
+    fmt::print("Repaired {} damaged blob{} on {}; check its disk\n", blob_count, blob_count == 1 ? "" : "s",
+               server_name);
   for (const std::string& message : report.skipped_replicas) fmt::print("Not compared: {}\n", message);
   if (report.leaked_chunk_count > 0)
     fmt::print("Leaked space: {} chunks of removed files\n", report.leaked_chunk_count);
   if (report.unverified_count > 0)
     fmt::print("Not verified: {} objects changed during every scan\n", report.unverified_count);
-  fmt::print("{}: {} replica sets, {} directories, {} files, {} of data\n",
-             report.is_clean() ? "Clean" : "Damaged", report.set_count, report.directory_count,
-             report.file_count, format_rounded_size(report.blob_bytes));
+  fmt::print("{}: {} replica sets, {} directories, {} files, {} of data\n", get_result_name(report),
+             report.set_count, report.directory_count, report.file_count,
+             format_rounded_size(report.blob_bytes));
 }
 
 Task<Status> check_volume(const AdminContext& context, FsckOptions options) {

@@ -46,7 +46,7 @@ wire::DigestReply Comparison::poll_digest(const wire::DigestRequest& request) {
 
 Task<> Comparison::run_job(Job& job, bool scrub) {
   job.reply.set_state(wire::DigestReply::COMPUTING);
-  if (const Result<std::uint64_t> digest = co_await compute_digest(*job.checkpoint, scrub)) {
+  if (const Result<std::uint64_t> digest = co_await compute_digest(job, scrub)) {
     job.reply.set_digest(*digest);
   } else {
     job.reply.set_error(escape_name(digest.error().to_string()));
@@ -55,14 +55,15 @@ Task<> Comparison::run_job(Job& job, bool scrub) {
   job.checkpoint.reset();
 }
 
-Task<Result<std::uint64_t>> Comparison::compute_digest(Checkpoint& checkpoint, bool scrub) {
+Task<Result<std::uint64_t>> Comparison::compute_digest(Job& job, bool scrub) {
   if (scrub) {
     SHOAL_CO_ASSIGN(const ScrubReport report, co_await node_.engine.scrub());
+    job.reply.set_repaired_count(report.repaired_count);
     if (report.unrepairable_count != 0) {
       co_return make_error(ErrorCode::kCorruption, "scrub: unrepairable_count={}", report.unrepairable_count);
     }
   }
-  co_return co_await checkpoint.compute_digest();
+  co_return co_await job.checkpoint->compute_digest();
 }
 
 Task<Result<pb::ReplicaComparison>> Comparison::compare_replicas(bool scrub) {
@@ -114,6 +115,7 @@ Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::D
     if (reply && reply->state() == wire::DigestReply::FINISHED) {
       result.set_digest(reply->digest());
       result.set_error(reply->error());
+      result.set_repaired_count(reply->repaired_count());
       co_return result;
     }
     if (reply && reply->state() == wire::DigestReply::COMPUTING) deadline = node_.loop.now() + kMemberTimeout;

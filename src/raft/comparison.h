@@ -38,7 +38,7 @@ class Comparison {
   Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub);
   void renew(LogIndex index, Job& job);
   Task<> run_job(Job& job, bool scrub);
-  Task<Result<std::uint64_t>> compute_digest(Checkpoint& checkpoint, bool scrub);
+  Task<Result<std::uint64_t>> compute_digest(Job& job, bool scrub);
   Task<Result<wire::DigestReply>> request_digest(const pb::RaftMember& member,
                                                  const wire::DigestRequest& request);
   Task<pb::MemberDigest> collect_digest(pb::RaftMember member, wire::DigestRequest request);

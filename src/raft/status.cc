@@ -1,5 +1,6 @@
 #include "raft/status.h"
 
+#include "common/version.h"
 #include "raft/node.h"
 
 namespace shoal::raft {
@@ -65,6 +66,10 @@ pb::ReplicaStatus collect_status(const Node& node) {
   status.set_sync_count(node.engine.get_statistics().sync_count);
   status.set_disk_total_bytes(node.engine.get_space().total_bytes);
   status.set_disk_available_bytes(node.engine.get_space().available_bytes);
+  pb::ReplicaDiagnostics& diagnostics = *status.mutable_diagnostics();
+  diagnostics.set_release_version(std::string(get_release_version()));
+  *diagnostics.mutable_sync_latency() = node.engine.get_sync_latency();
+  *diagnostics.mutable_scrub() = node.engine.get_scrub_status();
   return status;
 }
 

@@ -35,7 +35,9 @@ Task<Result<pb::ReplicaComparison>> request_comparison(Transport& transport, con
   co_return make_error(ErrorCode::kUnavailable, "no leader completed the comparison");
 }
 
-Task<GroupResult> compare_once(Transport& transport, const ReplicaGroup& group, bool scrub) {
+// Adds repairs to `report` at once, because a repeated comparison does not find them again.
+Task<GroupResult> compare_once(Transport& transport, const ReplicaGroup& group, bool scrub,
+                               FsckReport& report) {
   const Result<pb::ReplicaComparison> comparison = co_await request_comparison(transport, group, scrub);
   GroupResult result;
   if (!comparison) {
@@ -47,6 +49,8 @@ Task<GroupResult> compare_once(Transport& transport, const ReplicaGroup& group, 
   std::set<std::uint64_t> digests;
   std::vector<std::string> digest_texts;
   for (const pb::MemberDigest& digest : comparison->digests()) {
+    if (digest.repaired_count() > 0)
+      report.repaired_blob_counts[digest.member().name()] += digest.repaired_count();
     if (digest.error().empty()) {
       digests.insert(digest.digest());
       digest_texts.push_back(fmt::format("{}={:016x}", digest.member().name(), digest.digest()));
@@ -71,12 +75,13 @@ Task<GroupResult> compare_once(Transport& transport, const ReplicaGroup& group, 
   co_return result;
 }
 
-Task<GroupResult> compare_group(Transport& transport, const ReplicaGroup& group, const FsckOptions& options) {
+Task<GroupResult> compare_group(Transport& transport, const ReplicaGroup& group, const FsckOptions& options,
+                                FsckReport& report) {
   EventLoop& loop = transport.get_loop();
   const MonotonicTime deadline = loop.now() + options.settle_timeout;
   Backoff backoff(loop, 100ms, 2s);
   while (true) {
-    GroupResult result = co_await compare_once(transport, group, options.scrub);
+    GroupResult result = co_await compare_once(transport, group, options.scrub, report);
     if (!result.is_final && group.is_removed && co_await group.is_removed()) co_return GroupResult();
     if (result.is_final || loop.now() >= deadline) co_return result;
     co_await backoff.wait();
@@ -89,7 +94,8 @@ Task<> check_replicas(Transport& transport, std::vector<ReplicaGroup> groups, Fs
                       FsckReport& report) {
   std::vector<Task<GroupResult>> comparisons;
   comparisons.reserve(groups.size());
-  for (const ReplicaGroup& group : groups) comparisons.push_back(compare_group(transport, group, options));
+  for (const ReplicaGroup& group : groups)
+    comparisons.push_back(compare_group(transport, group, options, report));
   auto results = co_await await_all(transport.get_loop(), std::move(comparisons), kMaxConcurrentGroupCount);
   for (GroupResult& result : results) {
     for (Fault& fault : result.faults) report.add_fault(std::move(fault));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -64,9 +65,10 @@ struct FsckReport {
   std::vector<Fault> faults;  // The first kMaxListedFaultCount.
 
   // These are not faults.
-  std::vector<std::string> skipped_replicas;  // Down or being rebuilt, and so not compared.
-  std::uint64_t leaked_chunk_count = 0;       // Chunks of removed inodes.
-  std::uint64_t unverified_count = 0;         // Inodes and blobs that changed during every scan.
+  std::map<std::string, std::uint64_t> repaired_blob_counts;  // By server name. No count is 0.
+  std::vector<std::string> skipped_replicas;                  // Down or being rebuilt, and so not compared.
+  std::uint64_t leaked_chunk_count = 0;                       // Chunks of removed inodes.
+  std::uint64_t unverified_count = 0;  // Inodes and blobs that changed during every scan.
 
   std::uint64_t set_count = 0;
   std::uint64_t directory_count = 0;

@@ -34,6 +34,7 @@ class ReplicaCheckTest : public testing::Test {
             response.mutable_status()->mutable_replica()->mutable_leader()->set_address(addresses.back());
             *response.mutable_comparison() = comparison;
             has_scrubbed |= decode_body<pb::NodeRequest>(request.body)->compare_replicas().scrub();
+            if (has_scrubbed && on_scrub) on_scrub();
             respond(encode_message(response));
           });
     }
@@ -53,6 +54,7 @@ class ReplicaCheckTest : public testing::Test {
   std::vector<Address> addresses{"a:1", "b:1", "c:1"};
   std::vector<simulator::Machine*> machines;
   pb::ReplicaComparison comparison;
+  std::function<void()> on_scrub;
   bool has_scrubbed = false;
   bool is_removed = false;
 };
@@ -74,6 +76,18 @@ TEST_F(ReplicaCheckTest, FindsARunningReplicaThatKeepsFailing) {
   comparison.mutable_digests(0)->set_error("checksum mismatch");
   EXPECT_THAT(check_replicas().faults,
               ElementsAre(match_fault(FaultKind::kReplicaUnavailable, "a:1: checksum mismatch")));
+}
+
+TEST_F(ReplicaCheckTest, ReportsTheRepairsOfAComparisonThatIsRepeated) {
+  comparison.mutable_digests(0)->set_error("has not applied index=7");
+  comparison.mutable_digests(1)->set_repaired_count(3);
+  on_scrub = [this] {
+    comparison.mutable_digests(0)->clear_error();
+    comparison.mutable_digests(1)->clear_repaired_count();
+  };
+  const FsckReport report = check_replicas({.scrub = true});
+  EXPECT_EQ(report.fault_count, 0);
+  EXPECT_THAT(report.repaired_blob_counts, ElementsAre(testing::Pair("b:1", 3)));
 }
 
 TEST_F(ReplicaCheckTest, SkipsAStoppedReplicaUnlessAllAreRequired) {
