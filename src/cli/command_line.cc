@@ -46,11 +46,14 @@ void fail_command(const CLI::App& command, const Error& error, int exit_code) {
 }
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
-                      const std::vector<std::string>& examples, std::function<Status()> action) {
+                      const std::vector<std::string>& examples, std::function<Status()> action,
+                      int (*get_exit_code)(ErrorCode)) {
   CLI::App& command = *parent.add_subcommand(name, summary);
   set_examples(command, examples);
-  command.callback([&command, action = std::move(action)] {
-    if (const Status status = action(); !status) fail_command(command, status.error(), kFailureExitCode);
+  command.callback([&command, get_exit_code, action = std::move(action)] {
+    if (const Status status = action(); !status)
+      fail_command(command, status.error(),
+                   get_exit_code == nullptr ? kFailureExitCode : get_exit_code(status.code()));
   });
   return command;
 }

@@ -24,9 +24,11 @@ constexpr int kUsageExitCode = 2;
 // Prints "shoal NAME: MESSAGE" to stderr, and ends the command with `exit_code`.
 [[noreturn]] void fail_command(const CLI::App& command, const Error& error, int exit_code);
 
-// An error from `action` is printed to stderr as "shoal NAME: MESSAGE" and exits with kFailureExitCode.
+// An error from `action` is printed to stderr as "shoal NAME: MESSAGE" and exits with kFailureExitCode, or
+// with the result of `get_exit_code`.
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
-                      const std::vector<std::string>& examples, std::function<Status()> action);
+                      const std::vector<std::string>& examples, std::function<Status()> action,
+                      int (*get_exit_code)(ErrorCode) = nullptr);
 // Adds a command that only groups subcommands.
 CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& summary,
                             const std::vector<std::string>& examples);

@@ -1,8 +1,6 @@
 // `shoal server` and `shoal config-server`: one node in the foreground, until SIGTERM or SIGINT.
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/credential_file.h"
@@ -16,29 +14,37 @@
 #include "rpc/tcp_transport.h"
 #include "runtime/host_memory.h"
 #include "runtime/local_disk.h"
+#include "runtime/wait_for_release.h"
 #include "server/storage_server.h"
 #include "storage/rocksdb_index.h"
 
 namespace shoal {
 namespace {
 
-constexpr Duration kReleaseTimeout = 10s;
-constexpr Duration kReleasePollInterval = 20ms;
 // Exceeds what admission lets in, which is the budget and the base windows of 12,000 connections.
 constexpr std::uint64_t kMaxPendingProposalBytes = 384 * kMiB;
 
-// Repeats `acquire` while it fails with `busy_code`. The kernel unlocks the pid file of a killed process
-// before it frees that process's port and directory lock, which can wait for the disk.
-auto wait_for_release(ErrorCode busy_code, auto acquire) {
-  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
-  auto result = acquire();
-  if (result.code() == busy_code)
-    spdlog::warn("retrying for {} s: {}", kReleaseTimeout / 1s, result.error().to_string());
-  while (result.code() == busy_code && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kReleasePollInterval);
-    result = acquire();
+// systemd restarts a node after kFailureExitCode, which is for conditions that can end by themselves: a
+// storage failure, a busy port or lock, and a host name or an address that the network has yet to provide.
+int get_startup_exit_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalidArgument:
+    case ErrorCode::kConflict:
+    case ErrorCode::kUnsupported:
+    case ErrorCode::kNotFound:
+    case ErrorCode::kExists:
+    case ErrorCode::kNotDirectory:
+    case ErrorCode::kIsDirectory:
+    case ErrorCode::kNameTooLong:
+    case ErrorCode::kSymlinkLoop:
+    case ErrorCode::kFileTooLarge:
+    case ErrorCode::kAccessDenied:
+    case ErrorCode::kNotPermitted:
+    case ErrorCode::kReadOnly:
+      return kUsageExitCode;
+    default:
+      return kFailureExitCode;
   }
-  return result;
 }
 
 // Returning to the event loop could send a reply that was built from the failed read.
@@ -50,7 +56,7 @@ auto wait_for_release(ErrorCode busy_code, auto acquire) {
 }
 
 template <typename Server, typename Options>
-Status run_node(const CLI::App& command, const NodeSettings& settings, Options options) {
+Status run_node(const NodeSettings& settings, Options options) {
   spdlog::set_level(spdlog::level::from_str(settings.log_level));
   SHOAL_ASSIGN(TlsContext tls_context, load_credential(settings.credential, Role::kServer));
   if (!settings.pid_file.empty()) SHOAL_TRY(lock_pid_file(settings.pid_file));
@@ -60,6 +66,7 @@ Status run_node(const CLI::App& command, const NodeSettings& settings, Options o
   // The index and the engine's own caches share the memory setting equally.
   options.storage.memory_bytes = settings.memory / 2;
   const auto index_factory = create_rocksdb_index_factory(settings.data_directory, settings.memory / 2);
+  // The kernel unlocks the pid file of a killed process before it frees its directory lock and its port.
   const auto open_disk = [&] { return LocalDisk::open(loop, settings.data_directory); };
   SHOAL_ASSIGN(const auto disk, wait_for_release(ErrorCode::kWouldBlock, open_disk));
   const Result<HostMemory> host_memory = HostMemory::open(settings.data_directory);
@@ -78,11 +85,8 @@ Status run_node(const CLI::App& command, const NodeSettings& settings, Options o
   const Status verified =
       loop.run_until_complete(verify_data_directory(transport, *disk, make_directory_owner(options)));
   if (verified.code() == ErrorCode::kConflict) {
-    // systemd does not restart a unit after this exit code.
-    fail_command(command,
-                 make_error(verified.code(), "{}: {}", escape_name(settings.data_directory.native()),
-                            verified.error().message),
-                 kUsageExitCode);
+    return make_error(verified.code(), "{}: {}", escape_name(settings.data_directory.native()),
+                      verified.error().message);
   }
   SHOAL_TRY(verified);
   options.on_fatal_error = exit_on_fatal_error;
@@ -102,19 +106,20 @@ Status run_node(const CLI::App& command, const NodeSettings& settings, Options o
   return {};
 }
 
-Status run_storage_server(const CLI::App& command, const NodeSettings& given_settings) {
+Status run_storage_server(const NodeSettings& given_settings) {
   SHOAL_ASSIGN(const NodeSettings settings, complete_node_settings(NodeKind::kStorageServer, given_settings));
-  return run_node<StorageServer>(command, settings,
-                                 StorageServerOptions{.name = settings.name,
-                                                      .failure_domain = settings.failure_domain,
-                                                      .storage = {.capacity_bytes = settings.capacity}});
+  return run_node<StorageServer>(
+      settings, StorageServerOptions{.name = settings.name,
+                                     .failure_domain = settings.failure_domain,
+                                     .storage = {.capacity_bytes = settings.capacity,
+                                                 .scrub_bytes_per_second = settings.scrub_rate,
+                                                 .scrub_interval = settings.scrub_interval}});
 }
 
-Status run_config_server(const CLI::App& command, const NodeSettings& given_settings) {
+Status run_config_server(const NodeSettings& given_settings) {
   SHOAL_ASSIGN(const NodeSettings settings, complete_node_settings(NodeKind::kConfigServer, given_settings));
   return run_node<ConfigServer>(
-      command, settings,
-      ConfigServerOptions{.controller = {.replacement_delay = settings.replacement_delay}});
+      settings, ConfigServerOptions{.controller = {.replacement_delay = settings.replacement_delay}});
 }
 
 }  // namespace
@@ -126,7 +131,7 @@ void add_server_command(CLI::App& parent) {
       {"shoal server --config /etc/shoal/server.toml",
        "shoal server --listen host1:7100 --config-servers cfg1:7000,cfg2:7000,cfg3:7000 \\",
        "    --data-directory /srv/disk1/shoal --credential /etc/shoal/server.pem --failure-domain rack1"},
-      [&parent, settings] { return run_storage_server(*parent.get_subcommand("server"), *settings); });
+      [settings] { return run_storage_server(*settings); }, get_startup_exit_code);
   add_node_options(command, NodeKind::kStorageServer, *settings);
 }
 
@@ -137,7 +142,7 @@ void add_config_server_command(CLI::App& parent) {
       {"shoal config-server --config /etc/shoal/config-server.toml",
        "shoal config-server --listen cfg1:7000 --config-servers cfg1:7000,cfg2:7000,cfg3:7000 \\",
        "    --data-directory /var/lib/shoal/config --credential /etc/shoal/server.pem"},
-      [&parent, settings] { return run_config_server(*parent.get_subcommand("config-server"), *settings); });
+      [settings] { return run_config_server(*settings); }, get_startup_exit_code);
   add_node_options(command, NodeKind::kConfigServer, *settings);
 }
 

@@ -97,6 +97,8 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
     loop.get_logger().info("process {} serves {}", ::getpid(), options.mount_point.string());
     report_ready();
     co_await session.wait_until_ended();
+    // The next mount may need the port before the remaining operations have finished.
+    if (metrics) metrics->start_shutdown();
     co_await shut_down(loop, file_system);
     loop.get_logger().info("unmounted {}", options.mount_point.string());
   }

@@ -33,12 +33,16 @@ void MetricSnapshot::add_gauge(std::string_view name, std::string_view help, std
       static_cast<double>(value);
 }
 
+void MetricSnapshot::add_histogram(std::string_view name, std::string_view help,
+                                   const DurationHistogram& durations, MetricLabels labels) {
+  add_sample(name, help, prometheus::MetricType::Histogram, std::move(labels)).histogram =
+      to_cumulative_histogram(durations);
+}
+
 void MetricSnapshot::add_latencies(std::string_view name, std::string_view help,
                                    const OperationLatencies& latencies) {
-  for (const auto& [operation, durations] : latencies) {
-    add_sample(name, help, prometheus::MetricType::Histogram, {{"operation", operation}}).histogram =
-        to_cumulative_histogram(durations);
-  }
+  for (const auto& [operation, durations] : latencies)
+    add_histogram(name, help, durations, {{"operation", operation}});
 }
 
 prometheus::ClientMetric& MetricSnapshot::add_sample(std::string_view name, std::string_view help,

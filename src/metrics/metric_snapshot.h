@@ -17,6 +17,8 @@ class MetricSnapshot {
   void add_counter(std::string_view name, std::string_view help, std::uint64_t value,
                    MetricLabels labels = {});
   void add_gauge(std::string_view name, std::string_view help, std::uint64_t value, MetricLabels labels = {});
+  void add_histogram(std::string_view name, std::string_view help, const DurationHistogram& durations,
+                     MetricLabels labels = {});
   // Adds one histogram, in seconds, for each value of the label "operation".
   void add_latencies(std::string_view name, std::string_view help, const OperationLatencies& latencies);
 

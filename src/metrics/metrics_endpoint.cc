@@ -3,8 +3,11 @@
 #include <prometheus/exposer.h>
 
 #include <future>
+#include <thread>
 
+#include "common/version.h"
 #include "rpc/address.h"
+#include "runtime/wait_for_release.h"
 
 namespace shoal {
 namespace {
@@ -24,6 +27,8 @@ class LoopCollectable final : public prometheus::Collectable {
     std::future<MetricFamilies> families = promise.get_future();
     loop_.post_from_other_thread([weak_collector = collector_, promise = std::move(promise)]() mutable {
       MetricSnapshot snapshot;
+      snapshot.add_gauge("shoal_build_info", "Always 1. The label is the release of the process", 1,
+                         {{"version", std::string(get_release_version())}});
       if (const auto collector = weak_collector.lock()) (*collector)(snapshot);
       promise.set_value(snapshot.take_families());
     });
@@ -41,14 +46,19 @@ class HttpEndpoint final : public MetricsEndpoint {
   HttpEndpoint(AsioEventLoop& loop, const Address& address, Collector collect_metrics)
       : collector_(std::make_shared<Collector>(std::move(collect_metrics))),
         collectable_(std::make_shared<LoopCollectable>(loop, collector_)),
-        exposer_(address) {
-    exposer_.RegisterCollectable(collectable_);
+        exposer_(std::make_unique<prometheus::Exposer>(address)) {
+    exposer_->RegisterCollectable(collectable_);
+  }
+
+  void start_shutdown() override {
+    shutdown_thread_ = std::jthread([exposer = std::move(exposer_)]() mutable { exposer.reset(); });
   }
 
  private:
   std::shared_ptr<Collector> collector_;
   std::shared_ptr<LoopCollectable> collectable_;
-  prometheus::Exposer exposer_;  // Its destructor joins the HTTP threads.
+  std::unique_ptr<prometheus::Exposer> exposer_;  // Its destructor joins the HTTP threads.
+  std::jthread shutdown_thread_;
 };
 
 }  // namespace
@@ -59,14 +69,16 @@ Result<std::unique_ptr<MetricsEndpoint>> MetricsEndpoint::open(AsioEventLoop& lo
   if (const Result<HostAndPort> parsed = parse_address(address); !parsed) {
     return make_error(parsed.code(), "metrics_address: {}", parsed.error().to_string());
   }
-  try {
-    return {std::make_unique<HttpEndpoint>(loop, address, std::move(collect_metrics))};
-  } catch (const std::runtime_error&) {
-    // The HTTP library does not report the errno.
-    return make_error(ErrorCode::kIo,
-                      "cannot listen on metrics_address={}: the port is in use or the host is not local",
-                      address);
-  }
+  return wait_for_release(ErrorCode::kUnavailable, [&]() -> Result<std::unique_ptr<MetricsEndpoint>> {
+    try {
+      return {std::make_unique<HttpEndpoint>(loop, address, collect_metrics)};
+    } catch (const std::runtime_error&) {
+      // The HTTP library does not report the errno.
+      return make_error(ErrorCode::kUnavailable,
+                        "cannot listen on metrics_address={}: the port is in use or the host is not local",
+                        address);
+    }
+  });
 }
 
 }  // namespace shoal

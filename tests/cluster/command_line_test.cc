@@ -117,28 +117,61 @@ TEST_F(CommandLineTest, ClusterUpOverwritesNoFile) {
 }
 
 TEST_F(CommandLineTest, ServerReadsAFileWithBomAndCrlfAndOptionsOverrideIt) {
-  EXPECT_THAT(run_node("server", {}), FailsWith(1, get_path("server.pem")));
+  EXPECT_THAT(run_node("server", {}), FailsWith(2, get_path("server.pem")));
   EXPECT_THAT(run_node("server", {"--credential", get_path("other.pem")}),
-              FailsWith(1, get_path("other.pem")));
+              FailsWith(2, get_path("other.pem")));
 }
 
 TEST_F(CommandLineTest, ServerNamesABadSetting) {
-  EXPECT_THAT(run_shoal({"server"}), FailsWith(1, "--listen"));
+  EXPECT_THAT(run_shoal({"server"}), FailsWith(2, "--listen"));
   EXPECT_THAT(run_shoal({"server", "--config", get_path("absent.toml")}), FailsWith(2, "absent.toml"));
   EXPECT_THAT(run_node("server", {}, "memroy = \"1GiB\"\n"), FailsWith(2, "memroy"));
   EXPECT_THAT(run_node("server", {}, "replacement_delay = \"1s\"\n"), FailsWith(2, "replacement_delay"));
-  EXPECT_THAT(run_node("server", {}, "memory = 1000\n"), FailsWith(1, "minimum"));
-  EXPECT_THAT(run_node("server", {}, "capacity = 500\n"), FailsWith(1, "capacity=500"));
-  EXPECT_THAT(run_node("server", {"--listen", "0.0.0.0:20001"}), FailsWith(1, "advertise"));
-  EXPECT_THAT(run_node("server", {"--config-servers", "no-port"}), FailsWith(1, "no-port"));
-  EXPECT_THAT(run_node("server", {"--log-level", "loud"}), FailsWith(1, "loud"));
-  EXPECT_THAT(run_node("config-server", {}), FailsWith(1, "must include this server's address"));
+  EXPECT_THAT(run_node("server", {}, "memory = 1000\n"), FailsWith(2, "minimum"));
+  EXPECT_THAT(run_node("server", {}, "capacity = 500\n"), FailsWith(2, "capacity=500"));
+  EXPECT_THAT(run_node("server", {"--listen", "0.0.0.0:20001"}), FailsWith(2, "advertise"));
+  EXPECT_THAT(run_node("server", {"--config-servers", "no-port"}), FailsWith(2, "no-port"));
+  EXPECT_THAT(run_node("server", {"--log-level", "loud"}), FailsWith(2, "loud"));
+  EXPECT_THAT(run_node("config-server", {}), FailsWith(2, "must include this server's address"));
+}
+
+TEST_F(CommandLineTest, SizesAndDurationsHaveOneSyntaxInOptionsFilesAndMountOptions) {
+  EXPECT_THAT(run_node("server", {"--memory", "1.5M"}), FailsWith(2, "memory=1536KiB"));
+  EXPECT_THAT(run_node("server", {}, "capacity = \"16kB\"\n"), FailsWith(2, "capacity=16000B"));
+  EXPECT_THAT(run_node("server", {}, "scrub_interval = \"1ms500us\"\n"),
+              FailsWith(2, "scrub_interval=1500us"));
+  EXPECT_THAT(run_node("server", {"--capacity", "20EB"}), FailsWith(2, "maximum of 1EiB"));
+  EXPECT_THAT(run_shoal({"bench", "publish", "--duration", "30m1h"}),
+              FailsWith(2, "each unit must be smaller"));
+  EXPECT_THAT(run_shoal({"mount", "-o", "connect_timeout=30m1h", get_path("")}),
+              FailsWith(1, "each unit must be smaller"));
+}
+
+TEST_F(CommandLineTest, UnusableFilesAndAddressesExitWithTheCodeThatPreventsARestart) {
+  ASSERT_THAT(issue_credential("server"), Succeeds());
+  const std::string file_path = write_file("text", "not a credential");
+  for (const char* command : {"server", "config-server"}) {
+    const auto run_with = [&](const std::string& option, const std::string& value) {
+      return run_node(
+          command, {"--config-servers", "127.0.0.1:20001", "--advertise", "127.0.0.1:20001", option, value});
+    };
+    EXPECT_THAT(run_with("--credential", file_path), FailsWith(2, file_path));
+    EXPECT_THAT(run_with("--credential", get_path("")), FailsWith(2, "directory"));
+    EXPECT_THAT(run_with("--credential", get_path("authority.pem")), FailsWith(2, "authority.pem"));
+    EXPECT_THAT(run_with("--data-directory", file_path), FailsWith(2, file_path));
+    EXPECT_THAT(run_with("--data-directory", file_path + "/data"), FailsWith(2, file_path));
+    EXPECT_THAT(run_with("--pid-file", get_path("absent/pid")), FailsWith(2, "absent/pid"));
+    EXPECT_THAT(run_with("--listen", "20001"), FailsWith(2, "listen: "));
+    EXPECT_THAT(run_with("--metrics-address", "9101"), FailsWith(2, "metrics_address: "));
+    EXPECT_THAT(run_with("--metrics-address", "127.0.0.1:20001"), FailsWith(2, "has the port of listen"));
+  }
+  EXPECT_FALSE(std::filesystem::exists(get_path("data")));
 }
 
 TEST_F(CommandLineTest, CommandsRefuseACredentialOfAnotherRole) {
   ASSERT_THAT(issue_credential("client"), Succeeds());
   EXPECT_THAT(run_node("server", {"--credential", get_path("client.pem")}),
-              FailsWith(1, "needs the role server"));
+              FailsWith(2, "needs the role server"));
   const std::string path =
       write_file("admin.toml", "config_servers = [\"127.0.0.1:20002\"]\ncredential = \"client.pem\"\n");
   EXPECT_THAT(run_shoal({"status", "--config", path}), FailsWith(1, "needs the role administrator"));

@@ -14,7 +14,8 @@ namespace shoal {
 namespace {
 
 // Rejects a number that lacks its unit.
-constexpr std::uint64_t kMinCapacity = kMiB;
+constexpr std::uint64_t kMinSize = kMiB;
+constexpr Duration kMinScrubInterval = 1s;
 
 Status load_node_settings(const std::filesystem::path& path, NodeKind kind, NodeSettings& settings) {
   SHOAL_ASSIGN(SettingsReader reader, SettingsReader::open(path));
@@ -32,6 +33,8 @@ Status load_node_settings(const std::filesystem::path& path, NodeKind kind, Node
     reader.read_string("name", settings.name);
     reader.read_string("failure_domain", settings.failure_domain);
     reader.read_size("capacity", settings.capacity);
+    reader.read_size("scrub_rate", settings.scrub_rate);
+    reader.read_duration("scrub_interval", settings.scrub_interval);
   } else {
     reader.read_duration("replacement_delay", settings.replacement_delay);
   }
@@ -46,13 +49,36 @@ Status check_required(std::string_view key, bool is_missing) {
                     key, option);
 }
 
+Status check_minimum_size(std::string_view key, std::uint64_t size, std::uint64_t min_size) {
+  if (size >= min_size) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{}={} is below the minimum of {}", key, format_size(size),
+                    format_size(min_size));
+}
+
+Result<HostAndPort> parse_address_setting(std::string_view key, const Address& address) {
+  Result<HostAndPort> parsed = parse_address(address);
+  if (parsed) return parsed;
+  return make_error(parsed.code(), "{}: {}", key, parsed.error().to_string());
+}
+
+bool is_wildcard(const HostAndPort& address) { return address.host == "0.0.0.0" || address.host == "::"; }
+
 // For an address that other processes connect to.
 Status check_peer_address(std::string_view key, const Address& address) {
-  const Result<HostAndPort> parsed = parse_address(address);
-  if (!parsed) return make_error(parsed.code(), "{}: {}", key, parsed.error().to_string());
-  if (parsed->port != 0 && parsed->host != "0.0.0.0" && parsed->host != "::") return {};
+  SHOAL_ASSIGN(const HostAndPort parsed, parse_address_setting(key, address));
+  if (parsed.port != 0 && !is_wildcard(parsed)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "{} must be an address that other hosts can connect to, not {}", key, address);
+}
+
+Status check_listening_addresses(const NodeSettings& settings) {
+  SHOAL_ASSIGN(const HostAndPort listen, parse_address_setting("listen", settings.listen));
+  if (settings.metrics_address.empty()) return {};
+  SHOAL_ASSIGN(const HostAndPort metrics, parse_address_setting("metrics_address", settings.metrics_address));
+  const bool shares_host = listen.host == metrics.host || is_wildcard(listen) || is_wildcard(metrics);
+  if (!shares_host || listen.port != metrics.port) return {};
+  return make_error(ErrorCode::kInvalidArgument, "metrics_address={} has the port of listen={}",
+                    settings.metrics_address, settings.listen);
 }
 
 Status check_config_servers(NodeKind kind, const NodeSettings& settings) {
@@ -108,6 +134,10 @@ void add_node_options(CLI::App& command, NodeKind kind, NodeSettings& settings) 
                        "The members of a set are in different domains; default: the host name");
     add_size_option(command, "--capacity", settings.capacity,
                     "Disk space to use; default: the whole file system");
+    add_size_option(command, "--scrub-rate", settings.scrub_rate,
+                    "Bytes that the background scrub reads per second");
+    add_duration_option(command, "--scrub-interval", settings.scrub_interval,
+                        "Mean pause between two passes of the background scrub");
   } else {
     add_duration_option(command, "--replacement-delay", settings.replacement_delay,
                         "Time after which a spare replaces a dead server");
@@ -115,9 +145,7 @@ void add_node_options(CLI::App& command, NodeKind kind, NodeSettings& settings) 
 }
 
 Status check_node_memory(std::uint64_t memory) {
-  if (memory >= kMinNodeMemory) return {};
-  return make_error(ErrorCode::kInvalidArgument, "memory={} is below the minimum of {}", format_size(memory),
-                    format_size(kMinNodeMemory));
+  return check_minimum_size("memory", memory, kMinNodeMemory);
 }
 
 Result<NodeSettings> complete_node_settings(NodeKind kind, NodeSettings settings) {
@@ -128,12 +156,15 @@ Result<NodeSettings> complete_node_settings(NodeKind kind, NodeSettings settings
   if (settings.advertise.empty()) settings.advertise = settings.listen;
   if (settings.name.empty()) settings.name = settings.advertise;
   if (settings.failure_domain.empty()) settings.failure_domain = boost::asio::ip::host_name();
+  SHOAL_TRY(check_listening_addresses(settings));
   SHOAL_TRY(check_peer_address("advertise (by default, listen)", settings.advertise));
   SHOAL_TRY(check_config_servers(kind, settings));
   SHOAL_TRY(check_node_memory(settings.memory));
-  if (settings.capacity != 0 && settings.capacity < kMinCapacity) {
-    return make_error(ErrorCode::kInvalidArgument, "capacity={} is below the minimum of {}",
-                      format_size(settings.capacity), format_size(kMinCapacity));
+  if (settings.capacity != 0) SHOAL_TRY(check_minimum_size("capacity", settings.capacity, kMinSize));
+  SHOAL_TRY(check_minimum_size("scrub_rate", settings.scrub_rate, kMinSize));
+  if (settings.scrub_interval < kMinScrubInterval) {
+    return make_error(ErrorCode::kInvalidArgument, "scrub_interval={} is below the minimum of {}",
+                      format_duration(settings.scrub_interval), format_duration(kMinScrubInterval));
   }
   if (!std::set<std::string>{"debug", "info", "warning", "error"}.contains(settings.log_level)) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -10,6 +10,7 @@
 #include "config/controller_options.h"
 #include "rpc/transport.h"
 #include "runtime/spinner.h"
+#include "storage/storage_options.h"
 
 namespace shoal {
 
@@ -33,6 +34,8 @@ struct NodeSettings {
   std::string name;            // Empty: `advertise`.
   std::string failure_domain;  // Empty: the host name.
   std::uint64_t capacity = 0;
+  std::uint64_t scrub_rate = StorageOptions().scrub_bytes_per_second;
+  Duration scrub_interval = StorageOptions().scrub_interval;
 
   // Configuration servers only.
   Duration replacement_delay = ControllerOptions().replacement_delay;
