@@ -13,6 +13,7 @@ install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME shoal.co
 
 # Not under share/doc, which minimal systems exclude.
 install(DIRECTORY examples/ packaging/configuration/ DESTINATION share/shoal/examples)
+install(DIRECTORY packaging/monitoring DESTINATION share/shoal)
 install(DIRECTORY docs/ DESTINATION share/doc/shoalfs)
 install(FILES packaging/copyright DESTINATION share/doc/shoalfs)
 configure_file(cmake/install_documents.cmake.in install_documents.cmake @ONLY)

@@ -26,6 +26,7 @@ void add_set(const pb::ReplicaSet& replica_set, std::span<const Result<pb::NodeS
     server.set_set_id(replica_set.id());
     server.set_is_alive(static_cast<bool>(nodes[index]));
     server.set_role(replica.role());
+    if (replica.has_diagnostics()) *server.mutable_diagnostics() = replica.diagnostics();
     pb::MemberStatus& member = *set.add_members();
     member.mutable_member()->set_name(endpoint.name());
     member.set_is_alive(replica.group_id() == replica_set.id());

@@ -58,8 +58,23 @@ Task<Result<pb::ClusterStatus>> fetch_status_with_config_members(const AdminCont
   co_return error;
 }
 
+// The configuration leader receives no heartbeats from the other configuration servers.
+Task<> add_config_diagnostics(Transport& transport, pb::ClusterStatus& status) {
+  constexpr Duration kProbeTimeout = 1s;
+  std::vector<Address> addresses;
+  for (const pb::MemberStatus& member : status.config_replica().members()) {
+    if (member.is_alive()) addresses.push_back(member.member().address());
+  }
+  const auto nodes = co_await fetch_node_statuses(transport, addresses, kProbeTimeout);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (nodes[index] && nodes[index]->replica().has_diagnostics())
+      (*status.mutable_config_diagnostics())[addresses[index]] = nodes[index]->replica().diagnostics();
+  }
+}
+
 Task<Status> show_status(const AdminContext& context, StatusOptions options) {
-  SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await fetch_status_with_config_members(context));
+  SHOAL_CO_ASSIGN(pb::ClusterStatus status, co_await fetch_status_with_config_members(context));
+  co_await add_config_diagnostics(context.client.get_transport(), status);
   if (context.prints_json) {
     print_json(to_json(status));
   } else {

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 
+#include "cli/diagnostics_output.h"
 #include "cli/member_problems.h"
 #include "config/cluster_clock.h"
 
@@ -13,6 +14,9 @@ namespace shoal {
 namespace {
 
 constexpr std::size_t kMaxSummarySetCount = 12;
+constexpr std::size_t kMinSummarySetCount = 3;
+// Of 24 lines, the table of sets takes 3 besides its rows.
+constexpr std::size_t kMaxSummaryRowCount = 21;
 constexpr int kMaxSummaryWarningCount = 5;
 constexpr std::uint64_t kNearFullAvailablePercent = 10;
 
@@ -48,25 +52,30 @@ Json to_json(const pb::SetStatus& set) {
 }
 
 Json to_json(const pb::ServerStatus& server) {
-  return {{"name", server.server().name()},
-          {"address", server.server().address()},
-          {"failure_domain", server.server().failure_domain()},
-          {"state", get_name(server.state())},
-          {"set_id", server.set_id()},
-          {"alive", server.is_alive()},
-          {"diverged", server.role() == pb::ReplicaStatus::DIVERGED},
-          {"near_full", is_near_full(server)},
-          {"clock_offset_ms", server.clock_offset_ms()},
-          {"layout_version", server.layout_version()},
-          {"stored_bytes", server.stored_bytes()},
-          {"available_bytes", server.available_bytes()},
-          {"capacity_bytes", server.server().capacity_bytes()}};
+  Json json{{"name", server.server().name()},
+            {"address", server.server().address()},
+            {"failure_domain", server.server().failure_domain()},
+            {"state", get_name(server.state())},
+            {"set_id", server.set_id()},
+            {"alive", server.is_alive()},
+            {"diverged", server.role() == pb::ReplicaStatus::DIVERGED},
+            {"near_full", is_near_full(server)},
+            {"clock_offset_ms", server.clock_offset_ms()},
+            {"layout_version", server.layout_version()},
+            {"stored_bytes", server.stored_bytes()},
+            {"available_bytes", server.available_bytes()},
+            {"capacity_bytes", server.server().capacity_bytes()}};
+  json.update(get_diagnostics_json(server.diagnostics()));
+  return json;
 }
 
 Json get_store_json(const pb::ClusterStatus& status) {
   Json members = Json::array();
   for (const pb::MemberStatus& member : status.config_replica().members()) {
     members.push_back({{"address", member.member().address()}, {"alive", member.is_alive()}});
+    const auto found = status.config_diagnostics().find(member.member().address());
+    members.back().update(get_diagnostics_json(
+        found == status.config_diagnostics().end() ? pb::ReplicaDiagnostics() : found->second));
   }
   return {{"available", is_store_available(status)},
           {"leader", is_store_available(status) ? Json(status.config_replica().leader().address()) : Json()},
@@ -153,7 +162,7 @@ bool is_down(const pb::ServerStatus& server) {
   return !server.is_alive() && server.state() != pb::ServerStatus::REMOVED;
 }
 
-void print_least_healthy_sets(const pb::ClusterStatus& status) {
+void print_least_healthy_sets(const pb::ClusterStatus& status, std::size_t printed_row_count) {
   std::vector<const pb::SetStatus*> sets = list_sets(status);
   const bool is_truncated = sets.size() > kMaxSummarySetCount;
   if (is_truncated) {
@@ -161,7 +170,8 @@ void print_least_healthy_sets(const pb::ClusterStatus& status) {
       return set->health() == pb::SetStatus::HEALTHY && !set->is_draining();
     });
     std::ranges::sort(sets, {}, [](const pb::SetStatus* set) { return std::pair(set->health(), set->id()); });
-    sets.resize(std::min(sets.size(), kMaxSummarySetCount));
+    const std::size_t free_row_count = kMaxSummaryRowCount - std::min(printed_row_count, kMaxSummaryRowCount);
+    sets.resize(std::min(sets.size(), std::clamp(free_row_count, kMinSummarySetCount, kMaxSummarySetCount)));
   }
   if (sets.empty()) return;
   fmt::print("\n");
@@ -188,16 +198,18 @@ Json to_json(const pb::ClusterStatus& status) {
   for (const pb::SetStatus& set : status.sets()) sets.push_back(to_json(set));
   Json servers = Json::array();
   for (const pb::ServerStatus& server : status.servers()) servers.push_back(to_json(server));
-  return {{"health", get_health_name(status)},
-          {"config_version", status.config_version()},
-          {"layout_version", status.layout_version()},
-          {"config_store", get_store_json(status)},
-          {"balanced", status.is_balanced()},
-          {"total_bytes", status.usage().total_bytes()},
-          {"available_bytes", status.usage().available_bytes()},
-          {"warnings", std::vector(status.warnings().begin(), status.warnings().end())},
-          {"replica_sets", sets},
-          {"servers", servers}};
+  Json json{{"health", get_health_name(status)},
+            {"config_version", status.config_version()},
+            {"layout_version", status.layout_version()},
+            {"config_store", get_store_json(status)},
+            {"balanced", status.is_balanced()},
+            {"total_bytes", status.usage().total_bytes()},
+            {"available_bytes", status.usage().available_bytes()},
+            {"warnings", std::vector(status.warnings().begin(), status.warnings().end())},
+            {"replica_sets", sets},
+            {"servers", servers}};
+  json.update(get_diagnostics_json(status));
+  return json;
 }
 
 void print_status_summary(const pb::ClusterStatus& status) {
@@ -216,6 +228,7 @@ void print_status_summary(const pb::ClusterStatus& status) {
       {"Space:", fmt::format("{} available of {}", format_rounded_size(status.usage().available_bytes()),
                              format_rounded_size(status.usage().total_bytes()))}};
   if (status.has_volume()) rows.push_back({"Rebalance:", format_rebalance(status)});
+  std::ranges::move(describe_diagnostics(status), std::back_inserter(rows));
   if (!down_names.empty()) rows.push_back({"Down:", format_short_list(down_names)});
   if (!near_full_names.empty()) rows.push_back({"Near full:", format_short_list(near_full_names)});
   for (int index = 0; index < std::min(status.warnings_size(), kMaxSummaryWarningCount); ++index)
@@ -230,7 +243,7 @@ void print_status_summary(const pb::ClusterStatus& status) {
   }
   std::ranges::move(describe_member_problems(status), std::back_inserter(rows));
   print_table(rows);
-  print_least_healthy_sets(status);
+  print_least_healthy_sets(status, rows.size());
 }
 
 void print_set_table(const pb::ClusterStatus& status) { print_sets(list_sets(status)); }
@@ -238,12 +251,14 @@ void print_set_table(const pb::ClusterStatus& status) { print_sets(list_sets(sta
 void print_server_table(const pb::ClusterStatus& status) {
   std::vector<TableRow> rows{
       {"SERVER", "ADDRESS", "DOMAIN", "STATE", "SET", "STORED", "AVAILABLE", "HEARTBEAT"}};
+  std::ranges::move(get_diagnostics_headers(), std::back_inserter(rows.back()));
   for (const pb::ServerStatus& server : status.servers()) {
     rows.push_back(
         {server.server().name(), server.server().address(), server.server().failure_domain(),
          get_name(server.state()), server.set_id() == 0 ? "-" : std::to_string(server.set_id()),
          format_rounded_size(server.stored_bytes()), format_rounded_size(server.available_bytes()),
          server.is_alive() ? "up" : "down for " + format_rounded_duration(server.silence_ms() * 1ms)});
+    std::ranges::move(get_diagnostics_cells(server), std::back_inserter(rows.back()));
   }
   print_table(rows);
 }

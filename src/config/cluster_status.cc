@@ -19,6 +19,7 @@ pb::ServerStatus build_server_status(const ServerMonitor& monitor, const pb::Ser
     status.set_stored_bytes(heartbeat.stored_bytes());
     status.set_layout_version(heartbeat.layout_version());
     status.set_role(heartbeat.replica().role());
+    *status.mutable_diagnostics() = heartbeat.replica().diagnostics();
     status.set_set_id(heartbeat.replica().group_id());
   }
   if (const pb::SetRecord* set = monitor.get_configuration().find_set_of_member(server.member_id())) {

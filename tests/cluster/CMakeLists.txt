@@ -1,6 +1,7 @@
 # Tests that drive the shoal executable and real server processes.
 add_library(shoal_cluster_fixture STATIC command_runner.cc local_cluster.cc metrics_client.cc test_client.cc)
-target_compile_definitions(shoal_cluster_fixture PRIVATE SHOAL_EXECUTABLE="$<TARGET_FILE:shoal>")
+target_compile_definitions(shoal_cluster_fixture PRIVATE SHOAL_EXECUTABLE="$<TARGET_FILE:shoal>"
+                           SHOAL_MONITORING_DIRECTORY="${PROJECT_SOURCE_DIR}/packaging/monitoring")
 target_include_directories(shoal_cluster_fixture PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(shoal_cluster_fixture PUBLIC shoal_client shoal_settings nlohmann_json::nlohmann_json
                       GTest::gmock PRIVATE shoal_warnings)

@@ -15,4 +15,8 @@ using MetricSamples = std::map<std::string, double>;
 std::string get_metrics_address(const LocalCluster& cluster, std::size_t index);
 MetricSamples scrape_metrics(const std::string& address);
 
+enum class MetricSource : std::uint8_t { kNodes, kMount };
+// Expects a sample for each selector of `source` in the alert rules and the dashboard, with its label values.
+void expect_monitored_metrics(const MetricSamples& samples, MetricSource source);
+
 }  // namespace shoal

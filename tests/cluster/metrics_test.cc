@@ -3,6 +3,7 @@
 
 #include "cluster/metrics_client.h"
 #include "cluster/test_client.h"
+#include "common/version.h"
 #include "support/result_matchers.h"
 
 namespace shoal {
@@ -44,6 +45,18 @@ class NodeMetricsTest : public testing::Test {
     return sums;
   }
 
+  // Flips one bit in every 256 KiB of the server's segments.
+  void flip_bits(const std::string& name, int bit_index) const {
+    for (const auto& entry :
+         std::filesystem::directory_iterator(cluster_.get_node_path(name) / "data/segments")) {
+      std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
+      for (std::streamoff offset = 100 * kKiB; file.seekg(offset).peek() != EOF; offset += 256 * kKiB) {
+        const int byte = file.get();
+        file.seekp(offset).put(static_cast<char>(byte ^ (1 << bit_index)));
+      }
+    }
+  }
+
   LocalCluster cluster_;
   std::vector<std::string> addresses_;
   std::vector<std::future<CommandResult>> nodes_;
@@ -70,6 +83,49 @@ TEST_F(NodeMetricsTest, ReportRequestsReplicationAndCapacity) {
   EXPECT_EQ(samples.at("shoal_cluster_rebuild_backlog_bytes"), 0);
   EXPECT_GT(samples.at("shoal_cluster_capacity_bytes"), 0);
   EXPECT_GT(samples.at("shoal_disk_capacity_bytes"), samples.at("shoal_cluster_capacity_bytes"));
+}
+
+TEST_F(NodeMetricsTest, IncludeEveryMetricOfTheAlertRulesAndTheDashboard) {
+  ASSERT_THAT(TestClient(cluster_).publish_files("results", make_file_sizes("file", 1)), IsOk());
+  MetricSamples samples;
+  ASSERT_TRUE(cluster_.wait_for_status([&](const nlohmann::json& /*status*/) {
+    samples = sum_samples();
+    return samples.contains("shoal_cluster_config_version");
+  }));
+  expect_monitored_metrics(samples, MetricSource::kNodes);
+  EXPECT_EQ(samples.at(fmt::format(R"(shoal_build_info{{version="{}"}})", get_release_version())), 6);
+  EXPECT_EQ(samples.at("shoal_log_sync_duration_seconds_count"), samples.at("shoal_log_syncs_total"));
+  EXPECT_GT(samples.at("shoal_log_sync_duration_seconds_sum"), 0);
+}
+
+TEST_F(NodeMetricsTest, FsckTheStatusAndTheMetricsReportRepairedAndDamagedBlobs) {
+  ASSERT_THAT(TestClient(cluster_).publish_files("results", {{"file", 16 * kMiB}}), IsOk());
+  ASSERT_THAT(cluster_.check_volume(), Prints("Clean"));
+  flip_bits("server-2", 0);
+  EXPECT_THAT(cluster_.check_volume(), testing::AllOf(Prints("blobs on server-2"), Prints("Repaired:"),
+                                                      testing::Not(Prints("Clean"))));
+  EXPECT_THAT(cluster_.check_volume(), Prints("Clean"));
+  const double first_repair_count = sum_samples().at("shoal_repaired_blobs_total");
+  EXPECT_GT(first_repair_count, 0);
+
+  flip_bits("server-3", 0);
+  const nlohmann::json report = cluster_.query_admin({"fsck", "--scrub"});
+  EXPECT_EQ(report.at("result"), "repaired");
+  EXPECT_EQ(report.at("repairs").at(0).at("server"), "server-3");
+  const double repair_count = first_repair_count + report.at("repaired_blob_count").get<double>();
+  EXPECT_EQ(sum_samples().at("shoal_repaired_blobs_total"), repair_count);
+  EXPECT_TRUE(cluster_.wait_for_status([&](const nlohmann::json& status) {
+    return status.at("corruption").at("repaired_blob_count") == repair_count &&
+           status.at("versions").at(std::string(get_release_version())) == 6;
+  }));
+
+  for (const char* name : {"server-1", "server-2", "server-3"}) flip_bits(name, 1);
+  EXPECT_THAT(cluster_.run_admin({"fsck", "--scrub", "--request-timeout", "3s"}),
+              FailsWith(1, "fault_count=3"));
+  EXPECT_GT(sum_samples().at("shoal_damaged_blobs"), 0);
+  EXPECT_TRUE(cluster_.wait_for_status(
+      [](const nlohmann::json& status) { return status.at("corruption").at("damaged_blob_count") > 0; }));
+  EXPECT_THAT(cluster_.run_admin({"status"}), testing::AllOf(Prints("Repaired:"), Prints("Damaged:")));
 }
 
 }  // namespace

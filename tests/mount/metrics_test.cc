@@ -16,6 +16,22 @@ TEST_F(MountTest, MetricsCountRequestsByOperation) {
   EXPECT_EQ(samples.at("shoal_mount_pending_requests"), 0);
 }
 
+TEST_F(MountTest, RemountsImmediatelyWithTheSameMetricsAddress) {
+  const std::string address = get_metrics_address(cluster_, 0);
+  const path old_mount_point = add_mount({"-o", "metrics_address=" + address});
+  for (const char* name : {"a", "b"}) std::filesystem::create_directory(old_mount_point / name);
+  EXPECT_FALSE(scrape_metrics(address).empty());
+  unmount(old_mount_point);
+  std::filesystem::create_directory(add_mount({"-o", "metrics_address=" + address}) / "c");
+  EXPECT_EQ(scrape_metrics(address)[R"(shoal_mount_request_duration_seconds_count{operation="mkdir"})"], 1);
+}
+
+TEST_F(MountTest, ExportsEveryMountMetricOfTheAlertRulesAndTheDashboard) {
+  const std::string address = get_metrics_address(cluster_, 0);
+  std::filesystem::create_directory(add_mount({"--metrics-address", address}) / "a");
+  expect_monitored_metrics(scrape_metrics(address), MetricSource::kMount);
+}
+
 TEST_F(MountTest, RefusesAnUnusableMetricsAddress) {
   const std::string address = get_metrics_address(cluster_, 0);
   add_mount({"--metrics-address", address});

@@ -9,6 +9,32 @@
 namespace shoal {
 namespace {
 
+void add_sync_metrics(const pb::SyncLatency& latency, MetricSnapshot& snapshot) {
+  DurationHistogram durations{.sum = std::chrono::duration<double>(latency.sum_seconds())};
+  std::ranges::copy(latency.bucket_counts(), durations.bucket_counts.begin());
+  snapshot.add_histogram("shoal_log_sync_duration_seconds", "Time to write and sync a batch of log entries",
+                         durations);
+}
+
+void add_scrub_metrics(const pb::ScrubStatus& scrub, MetricSnapshot& snapshot) {
+  snapshot.add_gauge("shoal_scrub_is_running", "1 during a scrub pass", scrub.is_running());
+  snapshot.add_gauge("shoal_scrub_verified_bytes", "File data that the current pass has verified",
+                     scrub.verified_bytes());
+  snapshot.add_gauge("shoal_scrub_target_bytes", "File data that a whole pass verifies", scrub.total_bytes());
+  snapshot.add_counter("shoal_scrub_read_bytes_total", "File data read by the scrub", scrub.read_bytes());
+  snapshot.add_counter("shoal_scrub_passes_total", "Completed scrub passes", scrub.pass_count());
+  snapshot.add_gauge("shoal_scrub_last_pass_timestamp_seconds", "When the last pass ended, or 0",
+                     Duration(scrub.last_pass_time()) / 1s);
+  snapshot.add_counter("shoal_repaired_blobs_total", "Damaged blobs that a scrub or a read has repaired",
+                       scrub.repaired_count());
+  snapshot.add_gauge("shoal_damaged_blobs", "Damaged blobs that the scrub could not repair",
+                     scrub.unrepairable_count());
+  snapshot.add_counter("shoal_damage_recoveries_total", "Recoveries from a damaged log or index",
+                       scrub.recovery_count());
+  snapshot.add_gauge("shoal_last_repair_timestamp_seconds", "When the last repair or recovery ended, or 0",
+                     Duration(scrub.last_repair_time()) / 1s);
+}
+
 void add_replica_metrics(const pb::NodeStatus& status, MetricSnapshot& snapshot) {
   const pb::ReplicaStatus& replica = status.replica();
   snapshot.add_gauge("shoal_layout_version", "Version of the volume layout that the process knows",
@@ -42,6 +68,8 @@ void add_replica_metrics(const pb::NodeStatus& status, MetricSnapshot& snapshot)
   snapshot.add_gauge("shoal_disk_capacity_bytes", "Disk space of the server", replica.disk_total_bytes());
   snapshot.add_gauge("shoal_disk_available_bytes", "Unused disk space of the server",
                      replica.disk_available_bytes());
+  add_sync_metrics(replica.diagnostics().sync_latency(), snapshot);
+  add_scrub_metrics(replica.diagnostics().scrub(), snapshot);
 }
 
 // An upper bound: a rebuild in progress counts in full.

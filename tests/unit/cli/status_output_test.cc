@@ -64,5 +64,43 @@ TEST(StatusOutputTest, AThousandServersWithEveryWarningFitOneScreen) {
   EXPECT_LE(std::ranges::count(capture_summary(status), '\n'), 24);
 }
 
+TEST(StatusOutputTest, FourHundredServersShowTheirOutliersOnOneScreen) {
+  const std::uint64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  pb::ClusterStatus status;
+  status.mutable_volume();
+  for (int index = 0; index < 400; ++index) {
+    if (index % 3 == 0) status.add_sets()->set_health(pb::SetStatus::DEGRADED);
+    pb::ReplicaDiagnostics& diagnostics = *add_server(status, pb::ServerStatus::MEMBER).mutable_diagnostics();
+    diagnostics.set_release_version(index < 10 ? "0.3.1" : "0.3.0");
+    diagnostics.mutable_sync_latency()->set_recent_count(1);
+    diagnostics.mutable_sync_latency()->set_recent_mean_us(index == 76 ? 45'000 : 1200);
+    pb::ScrubStatus& scrub = *diagnostics.mutable_scrub();
+    scrub.set_is_running(index >= 300);
+    scrub.set_verified_bytes(kGiB);
+    scrub.set_total_bytes(4 * kGiB);
+    scrub.set_last_pass_time(now_ns - (index == 8 ? 5h : 1h) / 1ns);
+    scrub.set_repaired_count(2);
+    scrub.set_last_repair_time(now_ns - (index == 4 ? 2h : 8 * 24h) / 1ns);
+    scrub.set_unrepairable_count(index % 2);
+  }
+  pb::ServerStatus& dead_server = *status.mutable_servers(399);
+  dead_server.set_is_alive(false);
+  dead_server.mutable_diagnostics()->mutable_sync_latency()->set_recent_mean_us(900'000);
+  const std::string summary = capture_summary(status);
+  EXPECT_THAT(
+      summary,
+      HasSubstr(
+          "Version:        0.3.0 on 390 of 400 servers; 0.3.1 on server-1, server-2, server-3 and 7 more\n"
+          "Sync latency:   1.2 ms on the median server, 45.0 ms on the slowest (server-77)\n"
+          "Scrub:          25% done on 99 of 400 servers; the oldest pass ended 5h00m ago (server-9)\n"
+          "Repaired:       server-5 (2 blobs, last 2h00m ago)\n"
+          "Damaged:        server-2 (1 blob), server-4 (1 blob), server-6 (1 blob) and 197 more\n"));
+  EXPECT_EQ(std::ranges::count(summary, '\n'), 24);
+  const Json json = to_json(status);
+  EXPECT_EQ(json.at("versions").at("0.3.1"), 10);
+  EXPECT_EQ(json.at("corruption").at("repaired_blob_count"), 800);
+  EXPECT_EQ(json.at("servers").at(76).at("sync").at("mean_us"), 45'000);
+}
+
 }  // namespace
 }  // namespace shoal
