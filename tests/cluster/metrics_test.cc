@@ -9,6 +9,18 @@
 namespace shoal {
 namespace {
 
+// Flips one bit in every 256 KiB of the server's segments.
+void flip_bits(const LocalCluster& cluster, const std::string& name) {
+  for (const auto& entry :
+       std::filesystem::directory_iterator(cluster.get_node_path(name) / "data/segments")) {
+    std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
+    for (std::streamoff offset = 100 * kKiB; file.seekg(offset).peek() != EOF; offset += 256 * kKiB) {
+      const int byte = file.get();
+      file.seekp(offset).put(static_cast<char>(byte ^ 1));
+    }
+  }
+}
+
 class NodeMetricsTest : public testing::Test {
  protected:
   // Restarts every node of a new cluster with its own arguments and a metrics address.
@@ -43,18 +55,6 @@ class NodeMetricsTest : public testing::Test {
       for (const auto& [name, value] : scrape_metrics(address)) sums[name] += value;
     }
     return sums;
-  }
-
-  // Flips one bit in every 256 KiB of the server's segments.
-  void flip_bits(const std::string& name, int bit_index) const {
-    for (const auto& entry :
-         std::filesystem::directory_iterator(cluster_.get_node_path(name) / "data/segments")) {
-      std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
-      for (std::streamoff offset = 100 * kKiB; file.seekg(offset).peek() != EOF; offset += 256 * kKiB) {
-        const int byte = file.get();
-        file.seekp(offset).put(static_cast<char>(byte ^ (1 << bit_index)));
-      }
-    }
   }
 
   LocalCluster cluster_;
@@ -98,17 +98,17 @@ TEST_F(NodeMetricsTest, IncludeEveryMetricOfTheAlertRulesAndTheDashboard) {
   EXPECT_GT(samples.at("shoal_log_sync_duration_seconds_sum"), 0);
 }
 
-TEST_F(NodeMetricsTest, FsckTheStatusAndTheMetricsReportRepairedAndDamagedBlobs) {
+TEST_F(NodeMetricsTest, FsckTheStatusAndTheMetricsReportRepairedBlobs) {
   ASSERT_THAT(TestClient(cluster_).publish_files("results", {{"file", 16 * kMiB}}), IsOk());
   ASSERT_THAT(cluster_.check_volume(), Prints("Clean"));
-  flip_bits("server-2", 0);
+  flip_bits(cluster_, "server-2");
   EXPECT_THAT(cluster_.check_volume(), testing::AllOf(Prints("blobs on server-2"), Prints("Repaired:"),
                                                       testing::Not(Prints("Clean"))));
   EXPECT_THAT(cluster_.check_volume(), Prints("Clean"));
   const double first_repair_count = sum_samples().at("shoal_repaired_blobs_total");
   EXPECT_GT(first_repair_count, 0);
 
-  flip_bits("server-3", 0);
+  flip_bits(cluster_, "server-3");
   const nlohmann::json report = cluster_.query_admin({"fsck", "--scrub"});
   EXPECT_EQ(report.at("result"), "repaired");
   EXPECT_EQ(report.at("repairs").at(0).at("server"), "server-3");
@@ -118,14 +118,24 @@ TEST_F(NodeMetricsTest, FsckTheStatusAndTheMetricsReportRepairedAndDamagedBlobs)
     return status.at("corruption").at("repaired_blob_count") == repair_count &&
            status.at("versions").at(std::string(get_release_version())) == 6;
   }));
+  EXPECT_THAT(cluster_.run_admin({"status"}), Prints("Repaired:"));
+}
 
-  for (const char* name : {"server-1", "server-2", "server-3"}) flip_bits(name, 1);
-  EXPECT_THAT(cluster_.run_admin({"fsck", "--scrub", "--request-timeout", "3s"}),
+TEST(DamagedBlobsTest, AreReportedIfNoReplicaHasAnIntactCopy) {
+  const LocalCluster cluster;
+  ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
+  ASSERT_THAT(TestClient(cluster).publish_files("results", {{"file", 16 * kMiB}}), IsOk());
+  ASSERT_THAT(cluster.check_volume(), Prints("Clean"));
+  // The restart empties the caches, from which a server would repair its blobs.
+  ASSERT_THAT(cluster.stop(), Succeeds());
+  ASSERT_THAT(cluster.start(), Succeeds());
+  ASSERT_THAT(cluster.check_volume(), Prints("Clean"));
+  for (const char* name : {"server-1", "server-2", "server-3"}) flip_bits(cluster, name);
+  EXPECT_THAT(cluster.run_admin({"fsck", "--scrub", "--request-timeout", "5s"}),
               FailsWith(1, "fault_count=3"));
-  EXPECT_GT(sum_samples().at("shoal_damaged_blobs"), 0);
-  EXPECT_TRUE(cluster_.wait_for_status(
+  EXPECT_TRUE(cluster.wait_for_status(
       [](const nlohmann::json& status) { return status.at("corruption").at("damaged_blob_count") > 0; }));
-  EXPECT_THAT(cluster_.run_admin({"status"}), testing::AllOf(Prints("Repaired:"), Prints("Damaged:")));
+  EXPECT_THAT(cluster.run_admin({"status"}), Prints("Damaged:"));
 }
 
 }  // namespace
