@@ -7,9 +7,11 @@
 #include "cli/node/node_metrics.h"
 #include "cli/node/node_settings.h"
 #include "cli/node/pid_file.h"
+#include "cli/node/revocation_peers.h"
 #include "common/escape.h"
 #include "config/config_server.h"
 #include "metrics/metrics_endpoint.h"
+#include "node/revocation_service.h"
 #include "node/startup_check.h"
 #include "rpc/tcp_transport.h"
 #include "runtime/host_memory.h"
@@ -78,6 +80,7 @@ Status run_node(const NodeSettings& settings, Options options) {
   options.authority = tls_context.get_authority_name();
   TcpTransport transport(loop, std::move(tls_context),
                          {.admission_budget_bytes = std::min(settings.memory / 2, kMaxAdmissionBudget)});
+  RevocationService revocations(transport, *disk, settings.advertise);
   SHOAL_TRY(wait_for_release(ErrorCode::kUnavailable, [&] { return transport.listen(settings.listen); }));
 
   options.address = settings.advertise;
@@ -89,10 +92,12 @@ Status run_node(const NodeSettings& settings, Options options) {
                       verified.error().message);
   }
   SHOAL_TRY(verified);
+  loop.run_until_complete(revocations.catch_up(options.config_addresses));
   options.on_fatal_error = exit_on_fatal_error;
   options.replica.max_pending_bytes = kMaxPendingProposalBytes;
   options.replica.sample_loop_usage = [&loop] { return sample_loop_usage(loop); };
   SHOAL_ASSIGN(const auto server, Server::open(loop, *disk, *index_factory, transport, std::move(options)));
+  revocations.start_polling([&server] { return list_revocation_peers(*server); });
   const auto collect_metrics = [&server, &transport](MetricSnapshot& snapshot) {
     collect_node_metrics(*server, snapshot);
     collect_admission_metrics(transport.get_admission_statistics(), snapshot);

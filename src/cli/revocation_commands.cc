@@ -18,10 +18,8 @@ Task<Result<RevocationTargets>> find_targets(const AdminContext& context) {
                                      context.request_timeout);
   }
   SHOAL_CO_TRY(status);
-  RevocationTargets targets{.timeout = std::max(context.request_timeout, kRevocationTimeout)};
-  for (const pb::MemberStatus& member : status->config_replica().members())
-    targets.config_addresses.push_back(member.member().address());
-  if (targets.config_addresses.empty()) targets.config_addresses = context.client.get_config_addresses();
+  RevocationTargets targets{.config_addresses = context.client.get_config_addresses(),
+                            .timeout = std::max(context.request_timeout, kRevocationTimeout)};
   for (const pb::ServerStatus& server : status->servers())
     targets.storage_addresses.push_back(server.server().address());
   co_return targets;

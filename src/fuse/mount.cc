@@ -78,8 +78,9 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
                           const MountOptions& options, bool squashes_root,
                           const std::function<void()>& report_ready) {
   if (const Status status = co_await client.connect(options.connect_timeout); !status) {
-    co_return make_error(status.code(), "cannot reach the servers in {}: {}", options.config_path.string(),
-                         status.error().to_string());
+    const char* action = status.code() == ErrorCode::kAccessDenied ? "authenticate with" : "reach";
+    co_return make_error(status.code(), "cannot {} the servers in {}: {}", action,
+                         options.config_path.string(), status.error().to_string());
   }
   RequestTimer timer;
   const auto collect_metrics = [&](MetricSnapshot& snapshot) {

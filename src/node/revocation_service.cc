@@ -47,12 +47,14 @@ Task<> RevocationService::catch_up(std::vector<Address> config_addresses) {
                            if (responder)
                              tasks_.spawn(serve_request(peer, std::move(message.body), std::move(responder)));
                          });
-  std::vector<Address> member_addresses;
+  std::vector<Address> addresses = config_addresses_;
   if (pb::LocalState state; read_record_file(disk_, kLocalStatePath, kLocalStateFormatVersion, state)) {
+    if (!state.config_addresses().empty())
+      addresses.assign(state.config_addresses().begin(), state.config_addresses().end());
     for (const pb::RaftMember& member : state.assignment().set().members())
-      member_addresses.push_back(member.address());
+      addresses.push_back(member.address());
   }
-  return fetch_lists(std::move(member_addresses), kCatchUpTimeout);
+  return fetch_lists(std::move(addresses), kCatchUpTimeout);
 }
 
 void RevocationService::start_polling(std::function<std::vector<Address>()> list_peers) {
@@ -69,7 +71,7 @@ Task<> RevocationService::poll_periodically(std::function<std::vector<Address>()
 // The next poll repeats a failed call or save.
 Task<> RevocationService::fetch_lists(std::vector<Address> peer_addresses, Duration timeout) {
   std::set addresses(peer_addresses.begin(), peer_addresses.end());
-  addresses.insert(config_addresses_.begin(), config_addresses_.end());
+  if (addresses.empty()) addresses.insert(config_addresses_.begin(), config_addresses_.end());
   addresses.erase(address_);
   std::vector<Task<Status>> calls;
   calls.reserve(addresses.size());

@@ -22,11 +22,11 @@ class RevocationService {
   RevocationService& operator=(const RevocationService&) = delete;
   ~RevocationService();
 
-  // Starts to answer requests, and fetches the lists of `config_addresses` and of the members of the
+  // Starts to answer requests, and fetches the lists of the configuration servers and of the members of the
   // directory's last set. Requires that the directory is known to be this server's. Await it before serving
   // anything else.
   Task<> catch_up(std::vector<Address> config_addresses);
-  // From now on, polls those configuration servers and the result of `list_peers`.
+  // From now on, polls the result of `list_peers`, or `config_addresses` while that is empty.
   void start_polling(std::function<std::vector<Address>()> list_peers);
 
  private:
@@ -44,7 +44,7 @@ class RevocationService {
   EventLoop& loop_;
   Disk& disk_;
   const Address address_;
-  std::vector<Address> config_addresses_;
+  std::vector<Address> config_addresses_;  // From the settings.
   RevocationList list_;
   std::uint64_t saved_digest_ = 0;
   TaskScope tasks_;

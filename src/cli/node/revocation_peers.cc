@@ -13,8 +13,10 @@ void add_member_addresses(const google::protobuf::RepeatedPtrField<pb::MemberSta
 }  // namespace
 
 std::vector<Address> list_revocation_peers(const StorageServer& server) {
-  std::vector<Address> addresses;
-  add_member_addresses(server.get_status().replica().members(), addresses);
+  const pb::NodeStatus status = server.get_status();
+  const auto& config_addresses = status.config_membership().addresses();
+  std::vector<Address> addresses(config_addresses.begin(), config_addresses.end());
+  add_member_addresses(status.replica().members(), addresses);
   return addresses;
 }
 

@@ -1,4 +1,4 @@
-// The servers whose revocation lists a server polls, besides the configuration servers in its settings.
+// The servers whose revocation lists a server polls.
 #pragma once
 
 #include <vector>
@@ -8,7 +8,7 @@
 
 namespace shoal {
 
-// The members of its set, from which it learns while the configuration store is down.
+// The members of the store, and those of its set, from which it learns while the store is down.
 std::vector<Address> list_revocation_peers(const StorageServer& server);
 // The members of the store. The leader adds those of one set, from which a store that was erased learns.
 std::vector<Address> list_revocation_peers(const ConfigServer& server);
