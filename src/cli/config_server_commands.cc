@@ -35,16 +35,16 @@ void add_store_change_command(CLI::App& parent, const std::string& name, const s
   CLI::App& command = add_admin_command(
       parent, name, summary, {fmt::format("shoal {} --config admin.toml {}", name, example_arguments)},
       [change](const AdminContext& context) { return run_change(context, *change); });
-  if (!removed_argument_name.empty()) {
-    command.add_option(removed_argument_name, change->removed_address, "Address of a member, running or not")
-        ->required();
-  }
-  if (!added_argument_name.empty()) {
+  if (!removed_argument_name.empty())
     command
-        .add_option(added_argument_name, change->added_address,
+        .add_option(removed_argument_name, change->removed_address.emplace(),
+                    "Address of a member, running or not")
+        ->required();
+  if (!added_argument_name.empty())
+    command
+        .add_option(added_argument_name, change->added_address.emplace(),
                     "Address of a running configuration server with an empty data directory")
         ->required();
-  }
   command.add_flag("--dry-run", change->is_dry_run, "Run the checks and change nothing");
   add_duration_option(command, "--timeout", change->timeout, "Time to wait until the change is complete");
 }
