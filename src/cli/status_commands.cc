@@ -3,6 +3,7 @@
 #include <map>
 
 #include "admin/disk_confirmation.h"
+#include "admin/silent_set_check.h"
 #include "admin/status_survey.h"
 #include "cli/admin_command.h"
 #include "cli/commands.h"
@@ -33,7 +34,10 @@ void sort_servers(pb::ClusterStatus& status) {
 
 Task<Result<pb::ClusterStatus>> fetch_status(const AdminContext& context) {
   Result<pb::ClusterStatus> status = co_await context.client.get_status();
-  if (status) sort_servers(*status);
+  if (status) {
+    sort_servers(*status);
+    co_await check_silent_sets(context.client.get_transport(), *status);
+  }
   if (status.code() != ErrorCode::kTimeout || context.settings.servers.empty()) co_return status;
   auto survey = co_await survey_servers(context.client.get_transport(), context.settings.servers,
                                         context.request_timeout);
@@ -167,6 +171,7 @@ Task<> confirm_groups(const AdminContext& context, std::vector<Address> addresse
 // The store comes first, because it may be the only source of the storage servers' addresses.
 Task<Status> confirm_disks(const AdminContext& context, bool is_dry_run) {
   Json results = Json::array();
+  co_await context.client.discover_store();
   co_await confirm_groups(context, context.client.get_config_addresses(), /*is_store=*/true, is_dry_run,
                           results);
   SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await fetch_status(context));

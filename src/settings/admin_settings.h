@@ -11,7 +11,7 @@ namespace shoal {
 
 struct AdminSettings {
   std::vector<Address> config_servers;
-  std::vector<Address> servers;  // Optional. Storage servers to ask while the configuration store is down.
+  std::vector<Address> servers;  // Optional. Storage servers to ask if the store is down or has moved.
   std::filesystem::path credential;
 
   bool operator==(const AdminSettings&) const = default;
