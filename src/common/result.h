@@ -2,6 +2,7 @@
 #pragma once
 
 #include <concepts>
+#include <optional>
 #include <utility>
 #include <variant>
 
@@ -11,16 +12,28 @@
 namespace shoal {
 
 template <typename T>
+constexpr bool kIsOptional = false;
+template <typename T>
+constexpr bool kIsOptional<std::optional<T>> = true;
+
+template <typename T>
 class [[nodiscard]] Result {
  public:
   Result()
     requires std::same_as<T, std::monostate>
   = default;
   Result(T value) : state_(std::in_place_index<0>, std::move(value)) {}
+  Result(std::nullopt_t /*absent*/)
+    requires kIsOptional<T>
+  {}
   Result(Error error) : state_(std::in_place_index<1>, std::move(error)) {}
   Result(ErrorCode code) : Result(Error{code, {}}) {}
 
-  explicit operator bool() const { return state_.index() == 0; }
+  explicit operator bool() const& { return state_.index() == 0; }
+  // `if (find(key))` would test for success where it appears to test the value.
+  explicit operator bool() const&&
+    requires(std::same_as<T, bool> || kIsOptional<T>)
+  = delete;
   [[nodiscard]] ErrorCode code() const { return *this ? ErrorCode::kOk : error().code; }
   [[nodiscard]] const Error& error() const { return std::get<1>(state_); }
 

@@ -60,14 +60,18 @@ void ConfigStore::load_state() {
   configuration_ = {};
   high_water_marks_.clear();
   const Status status = read_records();
-  SHOAL_CHECK(status, "cannot load the configuration store: {}", status.error().to_string());
+  // A failed read has stopped the replica.
+  SHOAL_CHECK(status || store_.has_failed(), "cannot load the configuration store: {}",
+              status.error().to_string());
 }
 
 Status ConfigStore::read_records() {
-  if (const std::optional<std::string> snapshot = store_.get(kConfigurationKey)) {
+  SHOAL_ASSIGN(const std::optional<std::string> snapshot, store_.get(kConfigurationKey));
+  if (snapshot) {
     SHOAL_ASSIGN(configuration_, Configuration::decode(*snapshot));
   }
-  if (const std::optional<std::string> record = store_.get(kHighWaterMarksKey)) {
+  SHOAL_ASSIGN(const std::optional<std::string> record, store_.get(kHighWaterMarksKey));
+  if (record) {
     pb::HighWaterMarkList marks;
     SHOAL_TRY(decode_record(*record, kHighWaterMarksFormatVersion, marks));
     for (const pb::HighWaterMark& mark : marks.marks()) high_water_marks_[mark.member_id()] = mark;

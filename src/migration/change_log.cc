@@ -4,9 +4,10 @@
 
 namespace shoal {
 
-void ChangeLoggingStore::set_logged_slots(SlotSet slots) {
+Status ChangeLoggingStore::set_logged_slots(SlotSet slots) {
   logged_slots_ = std::move(slots);
-  last_change_id_ = get_integer_record(store_, make_key(Table::kChangeLog));
+  SHOAL_ASSIGN(last_change_id_, get_integer_record(store_, make_key(Table::kChangeLog)));
+  return {};
 }
 
 void ChangeLoggingStore::log_change(std::string_view key, std::optional<std::string_view> value) {

@@ -15,7 +15,7 @@ class ChangeLoggingStore final : public ForwardingStore {
   explicit ChangeLoggingStore(Store& store) : ForwardingStore(store) {}
 
   // Logs the changes to `slots` from now on; none if it is empty.
-  void set_logged_slots(SlotSet slots);
+  Status set_logged_slots(SlotSet slots);
   [[nodiscard]] bool is_logged(Slot slot) const { return logged_slots_.contains(slot); }
   // Change ids start at 1 in each move.
   [[nodiscard]] std::uint64_t get_last_change_id() const { return last_change_id_; }

@@ -27,36 +27,42 @@ bool add_record(Store& store, std::uint64_t max_bytes, ExportBatch& output, std:
   return output.byte_count < max_bytes && output.batch.records_size() < kMaxBatchRecordCount;
 }
 
-void add_scanned_records(Store& store, std::uint64_t max_bytes, ExportBatch& output) {
+Status add_scanned_records(Store& store, std::uint64_t max_bytes, ExportBatch& output) {
   pb::ImportProgress& next = *output.batch.mutable_next();
-  const std::optional<std::string> cursor =
-      scan_slots(store, SlotSet(output.batch.move().slots()), next.scan_cursor(), kMaxScannedKeyCount,
-                 [&](std::string_view key, std::string_view value) {
-                   return add_record(store, max_bytes, output, key, value);
-                 });
+  const auto visit_record = [&](std::string_view key, std::string_view value) {
+    return add_record(store, max_bytes, output, key, value);
+  };
+  SHOAL_ASSIGN(const std::optional<std::string> cursor,
+               scan_slots(store, SlotSet(output.batch.move().slots()), next.scan_cursor(),
+                          kMaxScannedKeyCount, visit_record));
   next.set_scan_cursor(cursor.value_or(""));
   next.set_scan_finished(!cursor);
+  return {};
 }
 
-void add_changed_records(Store& store, const ScanHistory& history, std::uint64_t max_bytes,
-                         ExportBatch& output) {
+Status add_changed_records(Store& store, const ScanHistory& history, std::uint64_t max_bytes,
+                           ExportBatch& output) {
   pb::ImportProgress& next = *output.batch.mutable_next();
   absl::btree_set<std::string> added_keys;
   std::size_t change_count = 0;
-  store.scan(
+  Status read_status;
+  SHOAL_TRY(store.scan(
       make_key(Table::kChangeLog, next.change_id() + 1), get_prefix_end(make_key(Table::kChangeLog)),
       [&](std::string_view change_key, std::string_view key) {
         next.set_change_id(read_big_endian<std::uint64_t>(change_key, 1));
         // The scan omits a retry record whose channel has since used another slot.
         const bool is_retry_record = get_table(key) == Table::kRetry;
         if ((is_retry_record || !history.has_sent(key, next.change_id())) && added_keys.emplace(key).second) {
-          const std::optional<std::string> value = store.get(key);
+          const Result<std::optional<std::string>> value = store.get(key);
+          read_status = to_status(value);
+          if (!read_status) return false;
           // A retry record expires at the destination by itself.
-          const bool is_needed = value || !is_retry_record;
-          if (is_needed && !add_record(store, max_bytes, output, key, value)) return false;
+          const bool is_needed = value->has_value() || !is_retry_record;
+          if (is_needed && !add_record(store, max_bytes, output, key, *value)) return false;
         }
         return ++change_count < kMaxScannedKeyCount;
-      });
+      }));
+  return read_status;
 }
 
 void add_handoff(const SetState& state, pb::ImportBatch& batch) {
@@ -71,18 +77,18 @@ void add_handoff(const SetState& state, pb::ImportBatch& batch) {
 
 }  // namespace
 
-ExportBatch build_export_batch(SetState& state, const MoveState& moves, const ScanHistory& history,
-                               const pb::ImportProgress& progress, std::uint64_t max_bytes) {
+Result<ExportBatch> build_export_batch(SetState& state, const MoveState& moves, const ScanHistory& history,
+                                       const pb::ImportProgress& progress, std::uint64_t max_bytes) {
   const pb::OutgoingMove& outgoing = *moves.get_outgoing();
   ExportBatch output;
   *output.batch.mutable_move() = outgoing.move();
   *output.batch.mutable_previous() = progress;
   *output.batch.mutable_next() = progress;
   if (!progress.scan_finished()) {
-    add_scanned_records(state.store, max_bytes, output);
+    SHOAL_TRY(add_scanned_records(state.store, max_bytes, output));
     return output;
   }
-  add_changed_records(state.store, history, max_bytes, output);
+  SHOAL_TRY(add_changed_records(state.store, history, max_bytes, output));
   if (outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF &&
       output.batch.next().change_id() == moves.get_last_change_id()) {
     add_handoff(state, output.batch);

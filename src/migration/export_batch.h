@@ -16,7 +16,7 @@ struct ExportBatch {
 
 // Returns the batch that follows `progress`, with the records' present values. It carries the handoff
 // if the source has logged that and no change remains. Requires an outgoing move.
-ExportBatch build_export_batch(SetState& state, const MoveState& moves, const ScanHistory& history,
-                               const pb::ImportProgress& progress, std::uint64_t max_bytes);
+Result<ExportBatch> build_export_batch(SetState& state, const MoveState& moves, const ScanHistory& history,
+                                       const pb::ImportProgress& progress, std::uint64_t max_bytes);
 
 }  // namespace shoal

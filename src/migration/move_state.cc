@@ -18,19 +18,19 @@ std::string skip_tables_of_format_3(const std::string& cursor) {
 
 }  // namespace
 
-void MoveState::load() {
-  outgoing_ = get_record<pb::OutgoingMove>(store_, make_key(Table::kOutgoingMove));
+Status MoveState::load() {
+  SHOAL_ASSIGN(outgoing_, get_record<pb::OutgoingMove>(store_, make_key(Table::kOutgoingMove)));
   const bool is_copying = outgoing_ && outgoing_->phase() == pb::MOVE_PHASE_COPYING;
-  store_.set_logged_slots(is_copying ? SlotSet(outgoing_->move().slots()) : SlotSet());
+  return store_.set_logged_slots(is_copying ? SlotSet(outgoing_->move().slots()) : SlotSet());
 }
 
-void MoveState::save() {
+Status MoveState::save() {
   if (outgoing_) {
     put_record(store_, make_key(Table::kOutgoingMove), *outgoing_);
   } else {
     store_.remove(make_key(Table::kOutgoingMove));
   }
-  load();
+  return load();
 }
 
 bool MoveState::has_passed(const pb::Move& move) const {
@@ -45,29 +45,29 @@ Status MoveState::begin(const pb::Move& move) {
                       state_.get_set_id(), move.epoch());
   }
   *outgoing_.emplace().mutable_move() = move;
-  save();
+  SHOAL_TRY(save());
   return {};
 }
 
-void MoveState::advance(const pb::AdvanceMove& request) {
-  if (!outgoing_ || outgoing_->move().epoch() != request.epoch()) return;
+Status MoveState::advance(const pb::AdvanceMove& request) {
+  if (!outgoing_ || outgoing_->move().epoch() != request.epoch()) return {};
   const pb::Move& move = outgoing_->move();
   if (outgoing_->phase() == pb::MOVE_PHASE_TRANSFERRED) {
-    if (request.phase() == pb::MOVE_PHASE_TRANSFERRED) purge_batch();
+    if (request.phase() == pb::MOVE_PHASE_TRANSFERRED) SHOAL_TRY(purge_batch());
   } else if (request.phase() == outgoing_->phase() + 1) {
     outgoing_->set_phase(request.phase());
     const pb::MovePhase last_serving_phase = is_enforced(SafetyRule::kStopServingAtHandoff)
                                                  ? pb::MOVE_PHASE_HANDED_OFF
                                                  : pb::MOVE_PHASE_TRANSFERRED;
     if (request.phase() == last_serving_phase) {
-      state_.change_owner(SlotSet(move.slots()), move.destination().id(), move.epoch());
+      SHOAL_TRY(state_.change_owner(SlotSet(move.slots()), move.destination().id(), move.epoch()));
     }
     if (request.phase() == pb::MOVE_PHASE_TRANSFERRED) state_.pins.retain_slots(state_.get_owned_slots());
   }
-  save();
+  return save();
 }
 
-void MoveState::purge_batch() {
+Status MoveState::purge_batch() {
   Store& store = store_.get_unlogged_store();
   std::vector<std::string> keys;
   const auto collect_key = [&keys](std::string_view key, std::string_view /*value*/) {
@@ -81,17 +81,18 @@ void MoveState::purge_batch() {
     for (std::uint64_t id = last_id; id > remaining_count; --id)
       store.remove(make_key(Table::kChangeLog, id));
     store.put(make_key(Table::kChangeLog), encode_integer(remaining_count));
-    return;
+    return {};
   }
-  const std::optional<std::string> cursor =
-      scan_slots(store, SlotSet(outgoing_->move().slots()), outgoing_->purge_cursor(),
-                 4 * kPurgeBatchKeyCount, collect_key);
+  SHOAL_ASSIGN(const std::optional<std::string> cursor,
+               scan_slots(store, SlotSet(outgoing_->move().slots()), outgoing_->purge_cursor(),
+                          4 * kPurgeBatchKeyCount, collect_key));
   for (const std::string& key : keys) store.remove(key);
   if (cursor) {
     outgoing_->set_purge_cursor(state_.command_version == 0 ? skip_tables_of_format_3(*cursor) : *cursor);
   } else {
     outgoing_.reset();
   }
+  return {};
 }
 
 Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
@@ -100,7 +101,7 @@ Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
   pb::MoveStatus status;
   status.set_transferred(has_passed(move));
   if (status.transferred()) {
-    if (!is_guarded) import_records(batch);
+    if (!is_guarded) SHOAL_TRY(import_records(batch));
     return status;
   }
   // The slots may be coming back while their former copy is still being removed.
@@ -108,17 +109,18 @@ Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
     return ErrorCode::kConflict;
   }
   const std::string key = make_key(Table::kImport, move.epoch(), move.source_set_id());
-  const std::string progress = store_.get(key).value_or("");
+  SHOAL_ASSIGN(const std::optional<std::string> stored_progress, store_.get(key));
+  const std::string progress = stored_progress.value_or("");
   if (progress != batch.previous().SerializeAsString()) {
-    if (!is_guarded) import_records(batch);
+    if (!is_guarded) SHOAL_TRY(import_records(batch));
     *status.mutable_progress() = parse_record<pb::ImportProgress>(progress);
     return status;
   }
-  import_records(batch);
+  SHOAL_TRY(import_records(batch));
   *status.mutable_progress() = batch.next();
   if (batch.has_handoff()) {
     store_.remove(key);
-    take_ownership(move, batch.handoff());
+    SHOAL_TRY(take_ownership(move, batch.handoff()));
     status.set_transferred(true);
   } else {
     put_record(store_, key, batch.next());
@@ -126,7 +128,7 @@ Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
   return status;
 }
 
-void MoveState::import_records(const pb::ImportBatch& batch) {
+Status MoveState::import_records(const pb::ImportBatch& batch) {
   Store& store = store_.get_unlogged_store();
   std::size_t payload_index = 0;
   for (const pb::Record& record : batch.records()) {
@@ -135,17 +137,18 @@ void MoveState::import_records(const pb::ImportBatch& batch) {
     } else if (is_blob_key(record.key())) {
       store.put_blob(record.key(), payload_index++);
     } else if (get_table(record.key()) == Table::kRetry) {
-      import_retry_record(state_, record.key(), record.value());
+      SHOAL_TRY(import_retry_record(state_, record.key(), record.value()));
     } else {
       store.put(record.key(), record.value());
     }
   }
+  return {};
 }
 
-void MoveState::take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff) {
+Status MoveState::take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff) {
   state_.raise_counters(handoff.counters());
   for (const pb::ListingPin& pin : handoff.pins()) state_.pins.add(pin);
-  state_.change_owner(SlotSet(move.slots()), state_.get_set_id(), move.epoch());
+  return state_.change_owner(SlotSet(move.slots()), state_.get_set_id(), move.epoch());
 }
 
 }  // namespace shoal

@@ -17,7 +17,7 @@ class MoveState {
   // `store` is the Store of `state`.
   MoveState(SetState& state, ChangeLoggingStore& store) : state_(state), store_(store) {}
 
-  void load();
+  Status load();
 
   [[nodiscard]] const std::optional<pb::OutgoingMove>& get_outgoing() const { return outgoing_; }
   [[nodiscard]] std::uint64_t get_last_change_id() const { return store_.get_last_change_id(); }
@@ -27,16 +27,16 @@ class MoveState {
 
   // Fails with kConflict while another outgoing move is unfinished.
   Status begin(const pb::Move& move);
-  void advance(const pb::AdvanceMove& request);
+  Status advance(const pb::AdvanceMove& request);
 
   // Returns the destination's progress, whether or not the batch applied.
   Result<pb::MoveStatus> import_batch(const pb::ImportBatch& batch);
 
  private:
-  void save();
-  void purge_batch();
-  void import_records(const pb::ImportBatch& batch);
-  void take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff);
+  Status save();
+  Status purge_batch();
+  Status import_records(const pb::ImportBatch& batch);
+  Status take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff);
 
   SetState& state_;
   ChangeLoggingStore& store_;

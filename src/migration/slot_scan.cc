@@ -23,17 +23,17 @@ std::string find_next_candidate(std::string_view key, const SlotSet& slots) {
 
 }  // namespace
 
-std::optional<std::string> scan_slots(Store& store, const SlotSet& slots, std::string cursor,
-                                      std::size_t max_key_count, ScanVisitor visitor) {
+Result<std::optional<std::string>> scan_slots(Store& store, const SlotSet& slots, std::string cursor,
+                                              std::size_t max_key_count, ScanVisitor visitor) {
   std::size_t key_count = 0;
   for (const Table table : kSlotTables) {
     const std::string end = get_prefix_end(make_key(table));
     cursor = std::max(cursor, make_key(table));
     while (cursor < end) {
-      if (key_count >= max_key_count) return cursor;
+      if (key_count >= max_key_count) return std::optional(std::move(cursor));
       std::size_t miss_count = 0;
       const std::string begin = std::exchange(cursor, end);
-      store.scan(begin, end, [&](std::string_view key, std::string_view value) {
+      SHOAL_TRY(store.scan(begin, end, [&](std::string_view key, std::string_view value) {
         ++key_count;
         if (!slots.contains(*find_record_slot(key, value))) {
           if (++miss_count < kKeysPerSeek) return true;
@@ -45,7 +45,7 @@ std::optional<std::string> scan_slots(Store& store, const SlotSet& slots, std::s
         if (key_count < max_key_count) return true;
         cursor = std::string(key) + '\0';
         return false;
-      });
+      }));
     }
   }
   return std::nullopt;

@@ -9,6 +9,6 @@ namespace shoal {
 
 // Sums the blobs of the set's own slots from key `cursor` on, for a bounded number of keys. An empty `cursor`
 // is the start.
-pb::UsagePage scan_usage(SetState& state, const std::string& cursor);
+Result<pb::UsagePage> scan_usage(SetState& state, const std::string& cursor);
 
 }  // namespace shoal

@@ -20,18 +20,18 @@ namespace shoal {
 constexpr std::size_t kMaxChangedRangeCount = 1024;
 
 // Call it before changing the size or the reservations, which stand for the map until it exists.
-void create_block_map(SetState& state, pb::Attributes& attributes);
+Status create_block_map(SetState& state, pb::Attributes& attributes);
 
 // Adds every block that the bytes [begin, end) overlap.
-void add_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t begin, std::uint64_t end);
+Status add_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t begin, std::uint64_t end);
 // Removes every block whose bytes below the file size all lie in [begin, end).
-void remove_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t begin, std::uint64_t end);
+Status remove_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t begin, std::uint64_t end);
 
 // Bounds the work of a following add_blocks or remove_blocks. If [begin, end) has too many ranges for one
 // command, merges some of them, saves `inode` and fails with kBlocked, on which the leader proposes again.
 Status limit_range_count(SetState& state, pb::Inode& inode, std::uint64_t begin, std::uint64_t end);
 // Removes records of a removed file. Returns false if some may remain.
-bool remove_block_ranges(SetState& state, InodeId inode_id);
+Result<bool> remove_block_ranges(SetState& state, InodeId inode_id);
 
 // Puts the data ranges below the file size, and the file's attributes, into `response`.
 Status list_data_ranges(SetState& state, const pb::ListDataRanges& request, pb::SetResponse& response);

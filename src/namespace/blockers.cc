@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kMaxLinkIntentCount = 256;
 
 // True if `step` commutes with every intent that holds `lock`.
-bool may_share_lock(SetState& state, const pb::Step& step, const Lock& lock) {
+Result<bool> may_share_lock(SetState& state, const pb::Step& step, const Lock& lock) {
   if (!is_link_step(step) || state.command_version == 0) return false;
   std::vector<const pb::Step*> steps = state.transactions.list_holding_steps(lock.key);
   steps.push_back(&step);
@@ -23,14 +23,14 @@ bool may_share_lock(SetState& state, const pb::Step& step, const Lock& lock) {
       !std::ranges::all_of(steps, [](const pb::Step* other) { return is_link_step(*other); })) {
     return false;
   }
-  const Result<pb::Inode> inode = get_inode(state, parse_inode_id(lock.key));
+  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(state, parse_inode_id(lock.key)));
   if (!inode) return false;
   const std::uint32_t link_count = inode->attributes().link_count();
   return link_count > std::ranges::count_if(steps, &pb::Step::has_drop_link) &&
          link_count + steps.size() <= kMaxLinkCount;
 }
 
-bool is_frozen(SetState& state, const pb::Step& step) {
+Result<bool> is_frozen(SetState& state, const pb::Step& step) {
   const pb::EntryName* name = find_entry_name(step);
   if (name != nullptr) return !name->wide() && find_running_attempt(state, name->directory_id());
   if (!step.has_remove_directory() || !state.widening_directories.contains(step.remove_directory()) ||
@@ -39,8 +39,7 @@ bool is_frozen(SetState& state, const pb::Step& step) {
   }
   // Other sets may hold copies of former entries. The removal of a directory with entries fails anyway.
   if (find_running_attempt(state, step.remove_directory())) return true;
-  // The directory is missing only if the index has failed, and then nothing is saved or answered.
-  const Result<pb::Inode> directory = get_directory(state, step.remove_directory());
+  SHOAL_ASSIGN(const std::optional<pb::Inode> directory, find_directory(state, step.remove_directory()));
   return !directory || directory->attributes().directory().entry_count() == 0;
 }
 
@@ -58,16 +57,16 @@ absl::InlinedVector<const pb::Step*, 2> get_steps(const pb::SetRequest& request)
   return steps;
 }
 
-bool uses_frozen_directory(SetState& state, const pb::SetRequest& request) {
+Result<bool> uses_frozen_directory(SetState& state, const pb::SetRequest& request) {
   for (const pb::Step* step : get_steps(request)) {
-    const bool is_step_frozen = is_frozen(state, *step);
+    SHOAL_ASSIGN(const bool is_step_frozen, is_frozen(state, *step));
     if (is_step_frozen) return true;
   }
   return false;
 }
 
-std::optional<Blocker> find_blocking_intent(SetState& state, const pb::SetRequest& request,
-                                            const ReadSet& reads) {
+Result<std::optional<Blocker>> find_blocking_intent(SetState& state, const pb::SetRequest& request,
+                                                    const ReadSet& reads) {
   if (const std::optional<EntryRangeLock>& range = reads.entry_range_lock) {
     const pb::Transaction* holder =
         state.transactions.find_entry_lock(range->directory_id, SlotSet(request.slots()), range->timestamp);
@@ -77,8 +76,9 @@ std::optional<Blocker> find_blocking_intent(SetState& state, const pb::SetReques
   for (const Lock& lock : reads.locks) {
     const pb::Transaction* holder = state.transactions.find_conflict(
         lock, requester != nullptr ? get_transaction_id(*requester) : TransactionId());
-    if (holder != nullptr && !may_share_lock(state, request.prepare().step(), lock))
-      return Blocker{holder, lock};
+    if (holder == nullptr) continue;
+    SHOAL_ASSIGN(const bool is_shared, may_share_lock(state, request.prepare().step(), lock));
+    if (!is_shared) return std::optional(Blocker{holder, lock});
   }
   return std::nullopt;
 }
@@ -86,23 +86,29 @@ std::optional<Blocker> find_blocking_intent(SetState& state, const pb::SetReques
 Status check_directory_layouts(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome) {
   for (const pb::Step* step : get_steps(request)) {
     const pb::EntryName* name = find_entry_name(*step);
-    if (name != nullptr &&
-        check_directory_layout(state, *name, outcome).code() == ErrorCode::kDirectoryIsWide &&
-        request.retry_id().started_at() >= state.get_counters().retry_floor() && !has_run(state, request)) {
-      return ErrorCode::kDirectoryIsWide;
+    if (name == nullptr) continue;
+    Status layout = check_directory_layout(state, *name, outcome);
+    if (layout.code() == ErrorCode::kUnavailable) return layout;
+    if (layout.code() != ErrorCode::kDirectoryIsWide ||
+        request.retry_id().started_at() < state.get_counters().retry_floor()) {
+      continue;
     }
+    SHOAL_ASSIGN(const bool is_repeated, has_run(state, request));
+    if (!is_repeated) return layout;
   }
   return {};
 }
 
-absl::InlinedVector<InodeId, 2> find_missing_attachments(SetState& state, const pb::SetRequest& request) {
+Result<absl::InlinedVector<InodeId, 2>> find_missing_attachments(SetState& state,
+                                                                 const pb::SetRequest& request) {
   absl::InlinedVector<InodeId, 2> directory_ids;
   InodeId checked_id = 0;
   for (const pb::Step* step : get_steps(request)) {
     const pb::EntryName* name = find_entry_name(*step);
     if (name == nullptr || !name->wide() || name->directory_id() == checked_id) continue;
     checked_id = name->directory_id();
-    if (!is_attached(state, checked_id)) directory_ids.push_back(checked_id);
+    SHOAL_ASSIGN(const bool has_attachment, is_attached(state, checked_id));
+    if (!has_attachment) directory_ids.push_back(checked_id);
   }
   return directory_ids;
 }

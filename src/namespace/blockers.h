@@ -16,13 +16,13 @@ struct Blocker {
 };
 
 // True if a step of `request` must wait for the widening of its directory.
-bool uses_frozen_directory(SetState& state, const pb::SetRequest& request);
+Result<bool> uses_frozen_directory(SetState& state, const pb::SetRequest& request);
 
 inline bool is_link_step(const pb::Step& step) { return step.has_add_link() || step.has_drop_link(); }
 
 // Prepared link steps do not block one another while no order of them can reach a limit of the link count.
-std::optional<Blocker> find_blocking_intent(SetState& state, const pb::SetRequest& request,
-                                            const ReadSet& reads);
+Result<std::optional<Blocker>> find_blocking_intent(SetState& state, const pb::SetRequest& request,
+                                                    const ReadSet& reads);
 
 // Returns the transaction that `request` is part of, or null.
 const pb::Transaction* find_transaction(const pb::SetRequest& request);
@@ -34,6 +34,7 @@ absl::InlinedVector<const pb::Step*, 2> get_steps(const pb::SetRequest& request)
 Status check_directory_layouts(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome);
 
 // Returns the wide directories to which the set must attach before it applies `request`.
-absl::InlinedVector<InodeId, 2> find_missing_attachments(SetState& state, const pb::SetRequest& request);
+Result<absl::InlinedVector<InodeId, 2>> find_missing_attachments(SetState& state,
+                                                                 const pb::SetRequest& request);
 
 }  // namespace shoal

@@ -14,9 +14,9 @@ std::uint32_t count_directories(const std::optional<pb::Entry>& entry) {
   return entry && S_ISDIR(entry->file_type()) ? 1 : 0;
 }
 
-void update_narrow_directory(SetState& state, InodeId directory_id, const EntryChange& change) {
-  Result<pb::Inode> inode = get_directory(state, directory_id);
-  if (!inode) return;
+Status update_narrow_directory(SetState& state, InodeId directory_id, const EntryChange& change) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_directory(state, directory_id));
+  if (!inode) return {};
   pb::DirectoryState& directory = *inode->mutable_attributes()->mutable_directory();
   directory.set_entry_count(directory.entry_count() + (change.next ? 1 : 0) - (change.previous ? 1 : 0));
   directory.set_created_count(
@@ -34,6 +34,7 @@ void update_narrow_directory(SetState& state, InodeId directory_id, const EntryC
       std::max(directory.entry_count(), directory.created_count()) >= threshold) {
     state.has_new_widenings |= state.widening_candidates.insert(directory_id).second;
   }
+  return {};
 }
 
 void update_wide_directory(SetState& state, const pb::EntryName& name, const EntryChange& change) {
@@ -44,7 +45,7 @@ void update_wide_directory(SetState& state, const pb::EntryName& name, const Ent
 
 }  // namespace
 
-std::optional<pb::Entry> find_entry(SetState& state, const pb::EntryName& name) {
+Result<std::optional<pb::Entry>> find_entry(SetState& state, const pb::EntryName& name) {
   if (!name.wide() && has_obsolete_entries(state, name.directory_id())) return std::nullopt;
   return get_record<pb::Entry>(state.store, make_entry_key(name));
 }
@@ -60,7 +61,7 @@ Status check_directory_layout(SetState& state, const pb::EntryName& name, pb::Ou
   return {};
 }
 
-void change_entry(SetState& state, const pb::EntryName& name, EntryChange change) {
+Status change_entry(SetState& state, const pb::EntryName& name, EntryChange change) {
   if (change.next) {
     change.next->set_created_at(change.timestamp);
     put_record(state.store, make_entry_key(name), *change.next);
@@ -73,8 +74,9 @@ void change_entry(SetState& state, const pb::EntryName& name, EntryChange change
   if (name.wide()) {
     update_wide_directory(state, name, change);
   } else {
-    update_narrow_directory(state, name.directory_id(), change);
+    SHOAL_TRY(update_narrow_directory(state, name.directory_id(), change));
   }
+  return {};
 }
 
 }  // namespace shoal

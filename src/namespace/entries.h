@@ -7,7 +7,7 @@
 
 namespace shoal {
 
-std::optional<pb::Entry> find_entry(SetState& state, const pb::EntryName& name);
+Result<std::optional<pb::Entry>> find_entry(SetState& state, const pb::EntryName& name);
 
 // Checks that the directory of a narrow name exists and is narrow. A wide directory stays wide, and this
 // set's attachment shows that it exists. With kDirectoryIsWide, `outcome` has the directory's attributes.
@@ -21,6 +21,6 @@ struct EntryChange {
 };
 
 // Requires that check_directory_layout has succeeded, and that `change.previous` is the present entry.
-void change_entry(SetState& state, const pb::EntryName& name, EntryChange change);
+Status change_entry(SetState& state, const pb::EntryName& name, EntryChange change);
 
 }  // namespace shoal

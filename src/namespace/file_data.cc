@@ -32,15 +32,15 @@ void apply_truncations(SetState& state, Slot slot, pb::Chunk& chunk, ChunkIndex 
   chunk.set_data_epoch(std::max(chunk.data_epoch(), stripes.data_epoch()));
 }
 
-std::uint64_t get_slot_epoch(SetState& state, Slot slot, InodeId inode_id) {
-  return get_record<pb::Chunk>(state.store, make_slot_epoch_key(slot, inode_id))
-      .value_or(pb::Chunk())
-      .data_epoch();
+Result<std::uint64_t> get_slot_epoch(SetState& state, Slot slot, InodeId inode_id) {
+  SHOAL_ASSIGN(const pb::Chunk record,
+               get_record_or_default<pb::Chunk>(state.store, make_slot_epoch_key(slot, inode_id)));
+  return record.data_epoch();
 }
 
-void trim_chunk(SetState& state, const pb::TrimChunks& request, const std::string& key) {
+Status trim_chunk(SetState& state, const pb::TrimChunks& request, const std::string& key) {
   const ChunkKeyParts parts = parse_chunk_key(key);
-  pb::Chunk chunk = get_record<pb::Chunk>(state.store, key).value_or(pb::Chunk());
+  SHOAL_ASSIGN(pb::Chunk chunk, get_record_or_default<pb::Chunk>(state.store, key));
   if (request.has_stripes()) {
     // The record stays even if it is empty, to refuse delayed writes.
     apply_truncations(state, parts.slot, chunk, parts.index, request.stripes());
@@ -49,18 +49,19 @@ void trim_chunk(SetState& state, const pb::TrimChunks& request, const std::strin
     clear_range(state, parts.slot, chunk, {0, kChunkSize});
     state.store.remove(key);
   }
+  return {};
 }
 
 // Appends the keys of the records in `slot` that `request` changes, up to kMaxTrimmedChunkCount in all.
-void list_outdated_records(SetState& state, const pb::TrimChunks& request, Slot slot,
-                           std::vector<std::string>& keys) {
+Status list_outdated_records(SetState& state, const pb::TrimChunks& request, Slot slot,
+                             std::vector<std::string>& keys) {
   const std::uint64_t epoch = request.stripes().data_epoch();
-  if (get_slot_epoch(state, slot, request.inode_id()) < epoch)
-    keys.push_back(make_slot_epoch_key(slot, request.inode_id()));
+  SHOAL_ASSIGN(const std::uint64_t slot_epoch, get_slot_epoch(state, slot, request.inode_id()));
+  if (slot_epoch < epoch) keys.push_back(make_slot_epoch_key(slot, request.inode_id()));
   const std::string prefix = make_key(Table::kChunk, to_key_field(slot), request.inode_id());
   std::string begin = prefix;
   if (request.has_stripes()) append_big_endian(begin, std::max(request.first_index(), 1U));
-  state.store.scan(begin, get_prefix_end(prefix), [&](std::string_view key, std::string_view value) {
+  return state.store.scan(begin, get_prefix_end(prefix), [&](std::string_view key, std::string_view value) {
     if (!request.has_stripes() || parse_record<pb::Chunk>(value).data_epoch() < epoch) keys.emplace_back(key);
     return keys.size() < kMaxTrimmedChunkCount;
   });
@@ -72,27 +73,29 @@ void save_inode(SetState& state, pb::Inode& inode, pb::Outcome& outcome) {
 }
 
 // Keeps the blocks of the chunks that a concurrent write may have reached after the hole.
-void remove_cleared_blocks(SetState& state, pb::Attributes& attributes, const pb::ByteRange& hole) {
+Status remove_cleared_blocks(SetState& state, pb::Attributes& attributes, const pb::ByteRange& hole) {
   std::uint64_t begin = hole.begin();
   if (is_enforced(SafetyRule::kKeepWrittenBlocks)) {
     const IntervalSet written(attributes.stripes().open_writes().written_bounds());
     for (const Interval& chunks : written.get_intervals()) {
-      remove_blocks(state, attributes, begin, std::min(hole.end(), get_chunk_start(chunks.begin)));
+      SHOAL_TRY(remove_blocks(state, attributes, begin, std::min(hole.end(), get_chunk_start(chunks.begin))));
       begin = std::max(begin, get_chunk_start(chunks.end));
     }
   }
-  remove_blocks(state, attributes, begin, hole.end());
+  return remove_blocks(state, attributes, begin, hole.end());
 }
 
-void update_block_map(SetState& state, pb::Attributes& attributes, const pb::WriteInode& request,
-                      std::uint32_t payload_size) {
-  create_block_map(state, attributes);
+Status update_block_map(SetState& state, pb::Attributes& attributes, const pb::WriteInode& request,
+                        std::uint32_t payload_size) {
+  SHOAL_TRY(create_block_map(state, attributes));
   if (request.hole_length() != 0)
-    remove_blocks(state, attributes, request.offset(), request.offset() + request.hole_length());
-  for (const pb::ByteRange& hole : request.cleared_ranges()) remove_cleared_blocks(state, attributes, hole);
-  add_blocks(state, attributes, request.offset(), request.offset() + payload_size);
+    SHOAL_TRY(remove_blocks(state, attributes, request.offset(), request.offset() + request.hole_length()));
+  for (const pb::ByteRange& hole : request.cleared_ranges())
+    SHOAL_TRY(remove_cleared_blocks(state, attributes, hole));
+  SHOAL_TRY(add_blocks(state, attributes, request.offset(), request.offset() + payload_size));
   for (const pb::ByteRange& range : request.written_ranges())
-    add_blocks(state, attributes, range.begin(), range.end());
+    SHOAL_TRY(add_blocks(state, attributes, range.begin(), range.end()));
+  return {};
 }
 
 Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& request,
@@ -100,16 +103,16 @@ Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& requ
   pb::Attributes& attributes = *inode.mutable_attributes();
   SHOAL_TRY(modify_chunk(state, get_slot(request.inode_id()), *inode.mutable_first_chunk(), request.offset(),
                          payload_size, request.hole_length()));
-  update_block_map(state, attributes, request, payload_size);
+  SHOAL_TRY(update_block_map(state, attributes, request, payload_size));
   if (request.finishes_append()) attributes.mutable_stripes()->set_append_pending(false);
   // A greater size must not expose the bytes of an unfinished append.
   if (is_extension(request, payload_size) && request.end() > attributes.size() &&
       attributes.stripes().append_pending()) {
-    truncate_stripes(state, attributes, attributes.size());
+    SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
   }
   const std::uint64_t payload_end = payload_size == 0 ? 0 : request.offset() + payload_size;
   attributes.set_size(std::max({attributes.size(), payload_end, request.end()}));
-  if (request.closes_write()) close_write(state, attributes);
+  if (request.closes_write()) SHOAL_TRY(close_write(state, attributes));
   update_modification_time(state, attributes, state.get_clock());
   save_inode(state, inode, outcome);
   return {};
@@ -168,9 +171,9 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
     *outcome.mutable_attributes() = std::move(attributes);
     return ErrorCode::kConflict;
   }
-  create_block_map(state, attributes);
+  SHOAL_TRY(create_block_map(state, attributes));
   if (stripes.append_pending() || stripes.has_open_writes()) {
-    truncate_stripes(state, attributes, attributes.size());
+    SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
   } else {
     stripes.set_data_epoch(stripes.data_epoch() + 1);
   }
@@ -182,8 +185,11 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
 
 Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t payload_size) {
   const Slot slot = get_chunk_slot(request.inode_id(), request.chunk_index());
-  pb::Chunk chunk = find_chunk(state, request.inode_id(), request.chunk_index()).value_or(pb::Chunk());
-  const std::uint64_t epoch = std::max(chunk.data_epoch(), get_slot_epoch(state, slot, request.inode_id()));
+  SHOAL_ASSIGN(std::optional<pb::Chunk> stored_chunk,
+               find_chunk(state, request.inode_id(), request.chunk_index()));
+  pb::Chunk chunk = std::move(stored_chunk).value_or(pb::Chunk());
+  SHOAL_ASSIGN(const std::uint64_t slot_epoch, get_slot_epoch(state, slot, request.inode_id()));
+  const std::uint64_t epoch = std::max(chunk.data_epoch(), slot_epoch);
   if (request.stripes().data_epoch() < epoch && is_enforced(SafetyRule::kCheckDataEpoch)) {
     return ErrorCode::kStaleDataEpoch;
   }
@@ -197,32 +203,32 @@ Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t
 
 Status trim_chunks(SetState& state, const pb::TrimChunks& request, const SlotSet& slots) {
   for (const ChunkIndex index : request.chunk_indexes())
-    trim_chunk(state, request, make_chunk_key(request.inode_id(), index));
+    SHOAL_TRY(trim_chunk(state, request, make_chunk_key(request.inode_id(), index)));
   if (!request.chunk_indexes().empty()) return {};
   std::vector<std::string> keys;
   for (const Interval& interval : slots.get_intervals()) {
     for (Slot slot = interval.begin; slot < interval.end && keys.size() < kMaxTrimmedChunkCount; ++slot)
-      list_outdated_records(state, request, slot, keys);
+      SHOAL_TRY(list_outdated_records(state, request, slot, keys));
   }
-  for (const std::string& key : keys) trim_chunk(state, request, key);
+  for (const std::string& key : keys) SHOAL_TRY(trim_chunk(state, request, key));
   return keys.size() < kMaxTrimmedChunkCount ? Status() : ErrorCode::kWouldBlock;
 }
 
-void defragment_chunk(SetState& state, const pb::DefragmentChunk& request) {
-  std::optional<pb::Chunk> chunk = find_chunk(state, request.inode_id(), request.chunk_index());
-  if (!chunk || hash_extents(*chunk) != request.extents_hash()) return;
+Status defragment_chunk(SetState& state, const pb::DefragmentChunk& request) {
+  SHOAL_ASSIGN(std::optional<pb::Chunk> chunk, find_chunk(state, request.inode_id(), request.chunk_index()));
+  if (!chunk || hash_extents(*chunk) != request.extents_hash()) return {};
   defragment(state, get_chunk_slot(request.inode_id(), request.chunk_index()), *chunk);
   if (request.chunk_index() != 0) {
     put_record(state.store, make_chunk_key(request.inode_id(), request.chunk_index()), *chunk);
-    return;
+    return {};
   }
-  update_inode(state, request.inode_id(),
-               [&](pb::Inode& inode) { *inode.mutable_first_chunk() = *std::move(chunk); });
+  return update_inode(state, request.inode_id(),
+                      [&](pb::Inode& inode) { *inode.mutable_first_chunk() = *std::move(chunk); });
 }
 
-void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
+Status resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  create_block_map(state, attributes);
+  SHOAL_TRY(create_block_map(state, attributes));
   // An open write may have changed bytes on both sides of the old size. Those in the same chunk stay
   // together: if they reach it before the fence, all of them precede the truncation.
   if (attributes.stripes().has_open_writes() && attributes.size() > kChunkSize)
@@ -231,34 +237,37 @@ void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
   clear_range(state, get_slot(attributes.inode_id()), *inode.mutable_first_chunk(),
               {static_cast<std::uint32_t>(std::min(kept_size, kChunkSize)), kChunkSize});
   if (attributes.has_stripes()) {
-    truncate_stripes(state, attributes, kept_size);
+    SHOAL_TRY(truncate_stripes(state, attributes, kept_size));
   } else {
-    remove_blocks(state, attributes, kept_size, kMaxFileSize);
+    SHOAL_TRY(remove_blocks(state, attributes, kept_size, kMaxFileSize));
   }
   attributes.set_size(size);
   update_modification_time(state, attributes, state.get_clock());
+  return {};
 }
 
-void remove_file(SetState& state, pb::Inode inode) {
+Status remove_file(SetState& state, pb::Inode inode) {
   const pb::Attributes& attributes = inode.attributes();
   clear_range(state, get_slot(attributes.inode_id()), *inode.mutable_first_chunk(), {0, kChunkSize});
   state.store.remove(make_inode_key(attributes.inode_id()));
   // More ranges than one command removes imply reserved chunks, whose removal takes the rest.
-  if (attributes.block_map().other_block_count() != 0) remove_block_ranges(state, attributes.inode_id());
-  if (!attributes.has_stripes()) return;
+  if (attributes.block_map().other_block_count() != 0)
+    SHOAL_TRY(remove_block_ranges(state, attributes.inode_id()));
+  if (!attributes.has_stripes()) return {};
   const std::string key = make_key(Table::kTruncated, attributes.inode_id());
   if (attributes.stripes().reserved_bounds().empty()) {
     state.store.remove(key);
   } else {
     put_record(state.store, key, attributes.stripes());
   }
+  return {};
 }
 
-std::optional<pb::Chunk> find_chunk(SetState& state, InodeId inode_id, ChunkIndex chunk_index) {
+Result<std::optional<pb::Chunk>> find_chunk(SetState& state, InodeId inode_id, ChunkIndex chunk_index) {
   if (chunk_index != 0) return get_record<pb::Chunk>(state.store, make_chunk_key(inode_id, chunk_index));
-  Result<pb::Inode> inode = get_inode(state, inode_id);
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
   if (!inode) return std::nullopt;
-  return std::move(*inode->mutable_first_chunk());
+  return std::optional(std::move(*inode->mutable_first_chunk()));
 }
 
 }  // namespace shoal

@@ -30,14 +30,14 @@ Status publish_append(SetState& state, const pb::Append& request, const pb::Stag
 Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t payload_size);
 
 Status trim_chunks(SetState& state, const pb::TrimChunks& request, const SlotSet& slots);
-void defragment_chunk(SetState& state, const pb::DefragmentChunk& request);
+Status defragment_chunk(SetState& state, const pb::DefragmentChunk& request);
 
 // Changes `inode`, which the caller saves.
-void resize_file(SetState& state, pb::Inode& inode, std::uint64_t size);
+Status resize_file(SetState& state, pb::Inode& inode, std::uint64_t size);
 // Removes the inode and its first chunk, and leaves a kTruncated record if it has later chunks.
-void remove_file(SetState& state, pb::Inode inode);
+Status remove_file(SetState& state, pb::Inode inode);
 
 // Returns a chunk with any index, if it has a record.
-std::optional<pb::Chunk> find_chunk(SetState& state, InodeId inode_id, ChunkIndex chunk_index);
+Result<std::optional<pb::Chunk>> find_chunk(SetState& state, InodeId inode_id, ChunkIndex chunk_index);
 
 }  // namespace shoal

@@ -14,44 +14,46 @@ Error make_expiry_error(InodeId inode_id) {
 
 }  // namespace
 
-LocksBySession list_held_locks(SetState& state, InodeId inode_id) {
+Result<LocksBySession> list_held_locks(SetState& state, InodeId inode_id) {
   LocksBySession locks;
   if (!state.owns(get_slot(inode_id))) return locks;
-  scan_prefix(state.store, make_key(Table::kFileLocks, inode_id),
-              [&](std::string_view key, std::string_view value) {
-                locks[read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId))] =
-                    parse_record<pb::HeldFileLocks>(value);
-                return true;
-              });
+  SHOAL_TRY(scan_prefix(state.store, make_key(Table::kFileLocks, inode_id),
+                        [&](std::string_view key, std::string_view value) {
+                          locks[read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId))] =
+                              parse_record<pb::HeldFileLocks>(value);
+                          return true;
+                        }));
   return locks;
 }
 
-std::optional<pb::FileLock> find_lock_conflict(SetState& state, InodeId inode_id, std::uint64_t session_id,
-                                               const pb::FileLock& lock) {
+Result<std::optional<pb::FileLock>> find_lock_conflict(SetState& state, InodeId inode_id,
+                                                       std::uint64_t session_id, const pb::FileLock& lock) {
   const std::string own_key = make_locks_key(inode_id, session_id);
   std::optional<pb::FileLock> conflict;
-  scan_prefix(state.store, make_key(Table::kFileLocks, inode_id),
-              [&](std::string_view key, std::string_view value) {
-                if (key == own_key) return true;
-                const auto record = parse_record<pb::HeldFileLocks>(value);
-                const auto held = std::ranges::find_if(
-                    record.locks(), [&](const pb::FileLock& other) { return are_conflicting(lock, other); });
-                if (held != record.locks().end()) conflict = *held;
-                return !conflict;
-              });
+  SHOAL_TRY(scan_prefix(
+      state.store, make_key(Table::kFileLocks, inode_id), [&](std::string_view key, std::string_view value) {
+        if (key == own_key) return true;
+        const auto record = parse_record<pb::HeldFileLocks>(value);
+        const auto held = std::ranges::find_if(
+            record.locks(), [&](const pb::FileLock& other) { return are_conflicting(lock, other); });
+        if (held != record.locks().end()) conflict = *held;
+        return !conflict;
+      }));
   return conflict;
 }
 
 Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id) {
   const std::string key = make_locks_key(request.inode_id(), retry_id.session_id());
-  auto record = get_record<pb::HeldFileLocks>(state.store, key).value_or(pb::HeldFileLocks());
+  SHOAL_ASSIGN(pb::HeldFileLocks record, get_record_or_default<pb::HeldFileLocks>(state.store, key));
   // The sender has given up on this request, and has sent a later one.
   if (record.sequence() > retry_id.sequence()) return ErrorCode::kRetryExpired;
   if (request.was_holding() && record.locks().empty()) return make_expiry_error(request.inode_id());
-  if (request.has_acquired() &&
-      (find_lock_conflict(state, request.inode_id(), retry_id.session_id(), request.acquired()) ||
-       is_being_fenced(state, request.inode_id()))) {
-    return ErrorCode::kWouldBlock;
+  if (request.has_acquired()) {
+    SHOAL_ASSIGN(const std::optional<pb::FileLock> conflict,
+                 find_lock_conflict(state, request.inode_id(), retry_id.session_id(), request.acquired()));
+    if (conflict) return ErrorCode::kWouldBlock;
+    SHOAL_ASSIGN(const bool is_fenced, is_being_fenced(state, request.inode_id()));
+    if (is_fenced) return ErrorCode::kWouldBlock;
   }
   if (request.locks().empty()) {
     state.store.remove(key);
@@ -65,28 +67,30 @@ Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb
   return {};
 }
 
-void expire_file_locks(SetState& state, const pb::ExpireFileLocks& request) {
+Status expire_file_locks(SetState& state, const pb::ExpireFileLocks& request) {
   for (const std::string& key : request.keys()) {
     const auto inode_id = read_big_endian<InodeId>(key, 1);
-    std::optional<pb::HeldFileLocks> record = get_record<pb::HeldFileLocks>(state.store, key);
+    SHOAL_ASSIGN(std::optional<pb::HeldFileLocks> record, get_record<pb::HeldFileLocks>(state.store, key));
     if (!state.owns(get_slot(inode_id)) || !record || record->renewed_at() > request.deadline()) continue;
     if (record->locks().empty()) {
       state.store.remove(key);
       continue;
     }
-    if (has_exclusive_lock(record->locks())) fence_chunk_writes(state, inode_id);
+    if (has_exclusive_lock(record->locks())) SHOAL_TRY(fence_chunk_writes(state, inode_id));
     record->clear_locks();
     record->set_renewed_at(state.get_clock());
     record->clear_silence_ms();
     put_record(state.store, key, *record);
   }
+  return {};
 }
 
 Status check_writer_locks(SetState& state, const pb::SetRequest& request) {
   if (!request.holds_file_locks()) return {};
   const InodeId inode_id = find_written_inode(request);
-  const auto record =
-      get_record<pb::HeldFileLocks>(state.store, make_locks_key(inode_id, request.retry_id().session_id()));
+  SHOAL_ASSIGN(
+      const auto record,
+      get_record<pb::HeldFileLocks>(state.store, make_locks_key(inode_id, request.retry_id().session_id())));
   return record && record->locks().empty() ? make_expiry_error(inode_id) : Status();
 }
 

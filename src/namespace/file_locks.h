@@ -17,14 +17,14 @@ namespace shoal {
 using LocksBySession = absl::btree_map<std::uint64_t, pb::HeldFileLocks>;
 
 // Returns nothing if the set does not own the inode's slot.
-LocksBySession list_held_locks(SetState& state, InodeId inode_id);
+Result<LocksBySession> list_held_locks(SetState& state, InodeId inode_id);
 
 // Returns a lock of another session that conflicts with `lock`.
-std::optional<pb::FileLock> find_lock_conflict(SetState& state, InodeId inode_id, std::uint64_t session_id,
-                                               const pb::FileLock& lock);
+Result<std::optional<pb::FileLock>> find_lock_conflict(SetState& state, InodeId inode_id,
+                                                       std::uint64_t session_id, const pb::FileLock& lock);
 
 Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id);
-void expire_file_locks(SetState& state, const pb::ExpireFileLocks& request);
+Status expire_file_locks(SetState& state, const pb::ExpireFileLocks& request);
 
 // Fails with kLockExpired for a write under locks that have expired.
 Status check_writer_locks(SetState& state, const pb::SetRequest& request);

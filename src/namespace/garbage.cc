@@ -8,13 +8,14 @@
 namespace shoal {
 namespace {
 
-void collect_orphan(SetState& state, const std::string& key) {
-  Result<pb::Inode> inode = get_inode(state, parse_inode_id(key));
-  if (inode && inode->attributes().link_count() == 0) remove_file(state, *std::move(inode));
+Status collect_orphan(SetState& state, const std::string& key) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, parse_inode_id(key)));
+  if (inode && inode->attributes().link_count() == 0) SHOAL_TRY(remove_file(state, *std::move(inode)));
   state.store.remove(key);
+  return {};
 }
 
-void collect_record(SetState& state, const std::string& key) {
+Status collect_record(SetState& state, const std::string& key) {
   const Timestamp retry_floor = state.get_counters().retry_floor();
   switch (get_table(key)) {
     case Table::kOrphan:
@@ -25,26 +26,31 @@ void collect_record(SetState& state, const std::string& key) {
       if (decision != nullptr && (decision->committed() || decision->timestamp() < retry_floor)) {
         state.transactions.remove_decision(id);
       }
-      return;
+      return {};
     }
     case Table::kRetry: {
-      const std::optional<pb::RetryRecord> record = get_record<pb::RetryRecord>(state.store, key);
+      SHOAL_ASSIGN(const std::optional<pb::RetryRecord> record,
+                   get_record<pb::RetryRecord>(state.store, key));
       if (record && record->recorded_at() < retry_floor) state.store.remove(key);
-      return;
+      return {};
     }
     case Table::kRemovedEntry:
     case Table::kRemovedNarrowEntry:
       if (is_unpinned(state, key)) state.store.remove(key);
-      return;
-    case Table::kTruncated:
-      if (remove_block_ranges(state, parse_inode_id(key))) state.store.remove(key);
-      return;
+      return {};
+    case Table::kTruncated: {
+      SHOAL_ASSIGN(const bool is_complete, remove_block_ranges(state, parse_inode_id(key)));
+      if (is_complete) state.store.remove(key);
+      return {};
+    }
     case Table::kListingPin:
-      return state.pins.remove(
+      state.pins.remove(
           {read_big_endian<InodeId>(key, 1), read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId))});
+      return {};
     default:
       SHOAL_CHECK(false, "table {} has no garbage", key.front());
   }
+  return {};
 }
 
 }  // namespace
@@ -54,14 +60,15 @@ bool is_unpinned(const SetState& state, std::string_view key) {
          state.pins.find_oldest(parse_entry_key(key).directory_id).value_or(UINT64_MAX);
 }
 
-void collect_garbage(SetState& state, const pb::CollectGarbage& request) {
+Status collect_garbage(SetState& state, const pb::CollectGarbage& request) {
   pb::SetCounters counters;
   counters.set_retry_floor(request.retry_floor());
   state.raise_counters(counters);
   for (const std::string& key : request.keys()) {
     const std::optional<Slot> slot = find_record_slot(key, std::nullopt);
-    if (!slot || state.owns(*slot)) collect_record(state, key);
+    if (!slot || state.owns(*slot)) SHOAL_TRY(collect_record(state, key));
   }
+  return {};
 }
 
 }  // namespace shoal

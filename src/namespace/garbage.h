@@ -9,6 +9,6 @@ namespace shoal {
 bool is_unpinned(const SetState& state, std::string_view key);
 
 // Skips the keys of slots that the set no longer owns, and those that have come back into use.
-void collect_garbage(SetState& state, const pb::CollectGarbage& request);
+Status collect_garbage(SetState& state, const pb::CollectGarbage& request);
 
 }  // namespace shoal

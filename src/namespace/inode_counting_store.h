@@ -7,21 +7,22 @@
 
 namespace shoal {
 
-pb::InodeCount get_inode_count(Store& store);
+Result<pb::InodeCount> get_inode_count(Store& store);
 
 class InodeCountingStore final : public ForwardingStore {
  public:
   using ForwardingStore::ForwardingStore;
 
-  void load() { count_ = get_inode_count(store_); }
+  Status load();
   // Extends the count by a bounded number of existing records.
-  void count_next_page();
+  Status count_next_page();
 
   void put(std::string_view key, std::string_view value) override;
   void remove(std::string_view key) override;
 
  private:
   [[nodiscard]] bool is_counted(std::string_view key) const;
+  void update_count(std::string_view key, bool will_exist);
   void save_count(std::uint64_t count);
 
   pb::InodeCount count_;

@@ -55,8 +55,18 @@ void set_times(const SetState& state, pb::Attributes& attributes, const pb::SetA
 
 }  // namespace
 
+Result<std::optional<pb::Inode>> find_inode(SetState& state, InodeId inode_id) {
+  return get_record<pb::Inode>(state.store, make_inode_key(inode_id));
+}
+
+Result<std::optional<pb::Inode>> find_directory(SetState& state, InodeId directory_id) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, directory_id));
+  if (inode && !is_directory(*inode)) return std::nullopt;
+  return inode;
+}
+
 Result<pb::Inode> get_inode(SetState& state, InodeId inode_id) {
-  std::optional<pb::Inode> inode = get_record<pb::Inode>(state.store, make_inode_key(inode_id));
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
   if (!inode) return ErrorCode::kNotFound;
   return *std::move(inode);
 }
@@ -68,22 +78,23 @@ Result<pb::Inode> get_directory(SetState& state, InodeId directory_id) {
 }
 
 Result<pb::Inode> get_regular_file(SetState& state, InodeId inode_id) {
-  Result<pb::Inode> inode = get_inode(state, inode_id);
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
   if (!inode) return ErrorCode::kStaleHandle;
   if (is_directory(*inode)) return ErrorCode::kIsDirectory;
   if (!S_ISREG(inode->attributes().mode())) return ErrorCode::kInvalidArgument;
-  return inode;
+  return *std::move(inode);
 }
 
 void put_inode(SetState& state, const pb::Inode& inode) {
   put_record(state.store, make_inode_key(inode.attributes().inode_id()), inode);
 }
 
-void update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::Inode&)> update) {
-  Result<pb::Inode> inode = get_inode(state, inode_id);
-  if (!inode) return;
+Status update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::Inode&)> update) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
+  if (!inode) return {};
   update(*inode);
   put_inode(state, *inode);
+  return {};
 }
 
 pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
@@ -135,9 +146,9 @@ void update_modification_time(const SetState& state, pb::Attributes& attributes,
   update_change_time(state, attributes, timestamp);
 }
 
-void change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp) {
-  if (!state.owns(get_slot(inode_id))) return;
-  update_inode(state, inode_id, [&](pb::Inode& inode) {
+Status change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp) {
+  if (!state.owns(get_slot(inode_id))) return {};
+  return update_inode(state, inode_id, [&](pb::Inode& inode) {
     pb::Attributes& attributes = *inode.mutable_attributes();
     if (is_directory(inode) || attributes.link_count() == 0) return;
     attributes.set_link_count(attributes.link_count() + difference);
@@ -165,7 +176,7 @@ Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Out
   if (request.has_default_acl()) attributes.set_default_acl(request.default_acl());
   if (request.has_uid()) attributes.set_uid(request.uid());
   if (request.has_gid()) attributes.set_gid(request.gid());
-  if (request.has_size()) resize_file(state, inode, request.size());
+  if (request.has_size()) SHOAL_TRY(resize_file(state, inode, request.size()));
   set_times(state, attributes, request);
   put_inode(state, inode);
   *outcome.mutable_attributes() = std::move(attributes);

@@ -10,6 +10,9 @@ namespace shoal {
 
 inline bool is_directory(const pb::Inode& inode) { return S_ISDIR(inode.attributes().mode()); }
 
+Result<std::optional<pb::Inode>> find_inode(SetState& state, InodeId inode_id);
+// Returns no value for an inode of another type.
+Result<std::optional<pb::Inode>> find_directory(SetState& state, InodeId directory_id);
 // Fails with kNotFound.
 Result<pb::Inode> get_inode(SetState& state, InodeId inode_id);
 // Fails with kNotFound or kNotDirectory.
@@ -18,7 +21,7 @@ Result<pb::Inode> get_directory(SetState& state, InodeId directory_id);
 Result<pb::Inode> get_regular_file(SetState& state, InodeId inode_id);
 void put_inode(SetState& state, const pb::Inode& inode);
 // Saves the inode as `update` leaves it. Has no effect if the inode does not exist.
-void update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::Inode&)> update);
+Status update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::Inode&)> update);
 
 // Returns an inode with one link. It is not saved.
 pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
@@ -30,7 +33,7 @@ void update_change_time(const SetState& state, pb::Attributes& attributes, Times
 void update_modification_time(const SetState& state, pb::Attributes& attributes, Timestamp timestamp);
 
 // `difference` is 1 or -1. Has no effect unless `inode_id` is a linked file in one of the set's slots.
-void change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp);
+Status change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp);
 
 Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Outcome& outcome);
 Status set_extended_attribute(SetState& state, const pb::SetExtendedAttribute& request);

@@ -13,13 +13,13 @@ std::string make_mark_key(const std::string& key) {
 
 }  // namespace
 
-void LeaseMarks::load(const SlotSet& owned_slots) {
+Status LeaseMarks::load(const SlotSet& owned_slots) {
   marks_.clear();
-  scan_owned_records(store_, Table::kLeaseMark, owned_slots,
-                     [this](std::string_view key, std::string_view value) {
-                       marks_.emplace(key.substr(kMarkedKeyOffset), parse_record<pb::LeaseMark>(value));
-                       return true;
-                     });
+  return scan_owned_records(
+      store_, Table::kLeaseMark, owned_slots, [this](std::string_view key, std::string_view value) {
+        marks_.emplace(key.substr(kMarkedKeyOffset), parse_record<pb::LeaseMark>(value));
+        return true;
+      });
 }
 
 void LeaseMarks::put(const std::string& key, const pb::LeaseMark& mark) {

@@ -23,7 +23,7 @@ class LeaseMarks {
  public:
   explicit LeaseMarks(Store& store) : store_(store) {}
 
-  void load(const SlotSet& owned_slots);
+  Status load(const SlotSet& owned_slots);
   void put(const std::string& key, const pb::LeaseMark& mark);
   void remove(const std::string& key);
 

@@ -76,28 +76,29 @@ void remove_read_mark(SetState& state, const std::string& key) {
   if (mark != nullptr && !is_write_mark(*mark)) state.leases.remove(key);
 }
 
-void grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& outcome) {
+Status grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& outcome) {
   const InodeId inode_id = outcome.attributes().inode_id();
   const std::string key = make_inode_key(inode_id);
   const pb::StripeState& current = outcome.attributes().stripes();
   if (session_id == 0 || state.leases.find(key) != nullptr || current.append_pending() ||
       current.has_open_writes())
-    return;
+    return {};
   // Buffered writes would bypass another session's page lease.
-  if (const Result<pb::Inode> inode = get_inode(state, inode_id); inode && inode->page_leases_size() > 1)
-    return;
+  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(state, inode_id));
+  if (inode && inode->page_leases_size() > 1) return {};
   if (outcome.attributes().has_stripes()) {
     // The new epoch tells a read that is in progress that a chunk holds buffered writes.
-    update_inode(state, inode_id, [](pb::Inode& inode) {
+    SHOAL_TRY(update_inode(state, inode_id, [](pb::Inode& inode) {
       pb::StripeState& stripes = *inode.mutable_attributes()->mutable_stripes();
       stripes.set_data_epoch(stripes.data_epoch() + 1);
-    });
+    }));
   }
   pb::LeaseMark mark;
   mark.set_marked_at(state.get_clock());
   mark.set_writer_session_id(session_id);
   state.leases.put(key, mark);
   outcome.set_write_lease_id(mark.marked_at());
+  return {};
 }
 
 bool holds_write_lease(const SetState& state, InodeId inode_id, std::uint64_t lease_id) {
@@ -114,20 +115,22 @@ Status check_write_lease(const SetState& state, const pb::SetRequest& request) {
                "buffered writes were lost: the write lease expired and another client used the file"};
 }
 
-void release_write_lease(SetState& state, const pb::WriteLease& lease) {
+Status release_write_lease(SetState& state, const pb::WriteLease& lease) {
   if (lease.fences_chunks()) return fence_write_lease(state, lease);
   if (holds_write_lease(state, lease.inode_id(), lease.lease_id()))
     state.leases.remove(make_inode_key(lease.inode_id()));
+  return {};
 }
 
-void fence_write_lease(SetState& state, const pb::WriteLease& lease) {
-  if (!holds_write_lease(state, lease.inode_id(), lease.lease_id())) return;
+Status fence_write_lease(SetState& state, const pb::WriteLease& lease) {
+  if (!holds_write_lease(state, lease.inode_id(), lease.lease_id())) return {};
   state.leases.remove(make_inode_key(lease.inode_id()));
-  Result<pb::Inode> inode = get_inode(state, lease.inode_id());
-  if (!inode || !inode->attributes().has_stripes()) return;
-  resize_file(state, *inode, inode->attributes().size());
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, lease.inode_id()));
+  if (!inode || !inode->attributes().has_stripes()) return {};
+  SHOAL_TRY(resize_file(state, *inode, inode->attributes().size()));
   if (lease.fences_chunks()) fence_leased_writes(*inode->mutable_attributes());
   put_inode(state, *inode);
+  return {};
 }
 
 }  // namespace shoal

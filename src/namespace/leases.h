@@ -24,12 +24,12 @@ void mark_record(SetState& state, const pb::MarkRecord& request);
 void remove_read_mark(SetState& state, const std::string& key);
 
 // Grants a write lease with a successful write, unless the file is marked or being appended to.
-void grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& outcome);
+Status grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& outcome);
 [[nodiscard]] bool holds_write_lease(const SetState& state, InodeId inode_id, std::uint64_t lease_id);
 // Fails with kIo if `request` saves buffered writes under a lease that has been fenced.
 Status check_write_lease(const SetState& state, const pb::SetRequest& request);
-void release_write_lease(SetState& state, const pb::WriteLease& lease);
+Status release_write_lease(SetState& state, const pb::WriteLease& lease);
 // Ends the lease of a silent holder, and refuses or hides the writes that it may still send.
-void fence_write_lease(SetState& state, const pb::WriteLease& lease);
+Status fence_write_lease(SetState& state, const pb::WriteLease& lease);
 
 }  // namespace shoal

@@ -28,24 +28,24 @@ bool is_in_page(const EntryKeyParts& parts, const pb::ListingPage& page) {
 }
 
 // Visits the records of `table` that are in the page, and ends the page earlier if they reach the limit.
-void scan_page(SetState& state, Table table, const pb::ListWideDirectory& request, const SlotSet& slots,
-               pb::ListingPage& page, std::invocable<std::string_view, const pb::Entry&> auto visit) {
+Status scan_page(SetState& state, Table table, const pb::ListWideDirectory& request, const SlotSet& slots,
+                 pb::ListingPage& page, std::invocable<std::string_view, const pb::Entry&> auto visit) {
   const EntryKeyParts start = to_key_parts(request.listing().directory_id(), request.start());
   std::uint32_t name_count = 0;
   std::string previous_name;
-  scan_entries(state, table, start, request.is_narrow() ? kAllSlots : slots,
-               [&](std::string_view key, std::string_view value) {
-                 const EntryKeyParts parts = parse_entry_key(key);
-                 if (!is_in_page(parts, page)) return false;
-                 // A page never ends between two versions of one name.
-                 if (parts.name != previous_name && name_count++ == request.limit()) {
-                   *page.mutable_next_cursor() = to_cursor(parts);
-                   return false;
-                 }
-                 if (holds_removed_entries(table)) previous_name = parts.name;
-                 visit(key, parse_record<pb::Entry>(value));
-                 return true;
-               });
+  return scan_entries(state, table, start, request.is_narrow() ? kAllSlots : slots,
+                      [&](std::string_view key, std::string_view value) {
+                        const EntryKeyParts parts = parse_entry_key(key);
+                        if (!is_in_page(parts, page)) return false;
+                        // A page never ends between two versions of one name.
+                        if (parts.name != previous_name && name_count++ == request.limit()) {
+                          *page.mutable_next_cursor() = to_cursor(parts);
+                          return false;
+                        }
+                        if (holds_removed_entries(table)) previous_name = parts.name;
+                        visit(key, parse_record<pb::Entry>(value));
+                        return true;
+                      });
 }
 
 Timestamp get_change_time(const SetState& state, InodeId directory_id) {
@@ -77,10 +77,10 @@ Status list_unchanged_entries(SetState& state, const pb::ListWideDirectory& requ
     page = *recent_page;
     return {};
   }
-  scan_page(state, Table::kWideEntry, request, slots, page,
-            [&](std::string_view key, const pb::Entry& entry) {
-              add_entry(page, parse_entry_key(key).name, entry);
-            });
+  SHOAL_TRY(scan_page(state, Table::kWideEntry, request, slots, page,
+                      [&](std::string_view key, const pb::Entry& entry) {
+                        add_entry(page, parse_entry_key(key).name, entry);
+                      }));
   if (page.names().size() <= kMaxCachedNameBytes) state.recent_listing_pages[page_key] = page;
   return {};
 }
@@ -93,16 +93,17 @@ Status list_pinned_entries(SetState& state, const pb::ListWideDirectory& request
   }
   // Either table can end the page, so the removed entries are added once its end is known.
   std::vector<std::pair<std::string, pb::Entry>> removed_entries;
-  scan_page(state, request.is_narrow() ? Table::kRemovedNarrowEntry : Table::kRemovedEntry, request, slots,
-            page, [&](std::string_view key, const pb::Entry& entry) {
-              if (entry.created_at() <= request.timestamp() && request.timestamp() < parse_removal_time(key))
-                removed_entries.emplace_back(key, entry);
-            });
-  scan_page(state, request.is_narrow() ? Table::kNarrowEntry : Table::kWideEntry, request, slots, page,
-            [&](std::string_view key, const pb::Entry& entry) {
-              if (entry.created_at() <= request.timestamp())
-                add_entry(page, parse_entry_key(key).name, entry);
-            });
+  SHOAL_TRY(scan_page(state, request.is_narrow() ? Table::kRemovedNarrowEntry : Table::kRemovedEntry, request,
+                      slots, page, [&](std::string_view key, const pb::Entry& entry) {
+                        if (entry.created_at() <= request.timestamp() &&
+                            request.timestamp() < parse_removal_time(key))
+                          removed_entries.emplace_back(key, entry);
+                      }));
+  SHOAL_TRY(scan_page(state, request.is_narrow() ? Table::kNarrowEntry : Table::kWideEntry, request, slots,
+                      page, [&](std::string_view key, const pb::Entry& entry) {
+                        if (entry.created_at() <= request.timestamp())
+                          add_entry(page, parse_entry_key(key).name, entry);
+                      }));
   for (const auto& [key, entry] : removed_entries) {
     if (const EntryKeyParts parts = parse_entry_key(key); is_in_page(parts, page))
       add_entry(page, parts.name, entry);
@@ -127,11 +128,11 @@ bool is_before(const EntryKeyParts& parts, const pb::ListingCursor& cursor) {
   return std::tuple(parts.hash, parts.name) < std::tuple(cursor.hash(), std::string_view(cursor.name()));
 }
 
-void scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
-                  ScanVisitor visitor) {
+Status scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
+                    ScanVisitor visitor) {
   // Each scan ends at the first key outside `slots`, and the next starts at the following interval.
   const Interval* interval = slots.find_next(get_slot(start.hash));
-  if (interval == nullptr) return;
+  if (interval == nullptr) return {};
   const Slot end_slot = slots.get_intervals().back().end;
   const std::string end = end_slot == kSlotCount
                               ? get_prefix_end(make_key(table, start.directory_id))
@@ -139,33 +140,38 @@ void scan_entries(SetState& state, Table table, const EntryKeyParts& start, cons
   for (bool has_next_interval = true; std::exchange(has_next_interval, false);) {
     const std::string begin = std::max(make_entry_key(table, start),
                                        make_key(table, start.directory_id, get_first_hash(interval->begin)));
-    state.store.scan(begin, end, [&](std::string_view key, std::string_view value) {
+    SHOAL_TRY(state.store.scan(begin, end, [&](std::string_view key, std::string_view value) {
       const Slot slot = get_slot(parse_entry_key(key).hash);
       if (slot >= interval->end) interval = slots.find_next(slot);
       has_next_interval = slot < interval->begin;
       return !has_next_interval && visitor(key, value);
-    });
+    }));
   }
+  return {};
 }
 
-void list_narrow_entries(SetState& state, const pb::Attributes& directory, pb::ListingPage& page) {
-  if (directory.directory().entry_count() > kEntryPageSize)
-    return page.set_snapshot_timestamp(state.get_clock());
-  scan_prefix(state.store, make_key(Table::kNarrowEntry, directory.inode_id()),
-              [&](std::string_view key, std::string_view value) {
-                add_entry(page, parse_entry_key(key).name, parse_record<pb::Entry>(value));
-                return true;
-              });
+Status list_narrow_entries(SetState& state, const pb::Attributes& directory, pb::ListingPage& page) {
+  if (directory.directory().entry_count() > kEntryPageSize) {
+    page.set_snapshot_timestamp(state.get_clock());
+    return {};
+  }
+  return scan_prefix(state.store, make_key(Table::kNarrowEntry, directory.inode_id()),
+                     [&](std::string_view key, std::string_view value) {
+                       add_entry(page, parse_entry_key(key).name, parse_record<pb::Entry>(value));
+                       return true;
+                     });
 }
 
-pb::DirectoryShare describe_directory_share(SetState& state, InodeId directory_id, const SlotSet& slots) {
+Result<pb::DirectoryShare> describe_directory_share(SetState& state, InodeId directory_id,
+                                                    const SlotSet& slots) {
   std::uint64_t entry_count = 0;
   Slot sample_end = kSlotCount;
-  scan_entries(state, Table::kWideEntry, {.directory_id = directory_id}, slots,
-               [&](std::string_view key, std::string_view /*value*/) {
-                 if (++entry_count == kSampleSize) sample_end = get_slot(parse_entry_key(key).hash) + 1;
-                 return entry_count < kSampleSize;
-               });
+  SHOAL_TRY(scan_entries(state, Table::kWideEntry, {.directory_id = directory_id}, slots,
+                         [&](std::string_view key, std::string_view /*value*/) {
+                           if (++entry_count == kSampleSize)
+                             sample_end = get_slot(parse_entry_key(key).hash) + 1;
+                           return entry_count < kSampleSize;
+                         }));
   pb::DirectoryShare share;
   *share.mutable_slots() = slots.to_slot_list();
   share.mutable_version()->set_set_id(state.get_set_id());

@@ -10,14 +10,15 @@ pb::ListingCursor to_cursor(const EntryKeyParts& parts);
 bool is_before(const EntryKeyParts& parts, const pb::ListingCursor& cursor);
 
 // Visits the keys of an entry table from `start` on, in order, whose hashes are in `slots`.
-void scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
-                  ScanVisitor visitor);
+Status scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
+                    ScanVisitor visitor);
 
 // Returns all entries, or a snapshot timestamp if they exceed one page. Requires that no intent is on them.
-void list_narrow_entries(SetState& state, const pb::Attributes& directory, pb::ListingPage& page);
+Status list_narrow_entries(SetState& state, const pb::Attributes& directory, pb::ListingPage& page);
 
 // Reads a bounded number of entries, whatever the directory's size.
-pb::DirectoryShare describe_directory_share(SetState& state, InodeId directory_id, const SlotSet& slots);
+Result<pb::DirectoryShare> describe_directory_share(SetState& state, InodeId directory_id,
+                                                    const SlotSet& slots);
 
 // Returns one page of the entries that `slots` hold in the request's snapshot.
 // With a timestamp, it requires that the set's clock has reached it and that no earlier intent is on the

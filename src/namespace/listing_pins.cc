@@ -6,13 +6,14 @@
 
 namespace shoal {
 
-void ListingPins::load() {
+Status ListingPins::load() {
   pins_.clear();
-  scan_prefix(store_, make_key(Table::kListingPin), [this](std::string_view /*key*/, std::string_view value) {
-    const auto pin = parse_record<pb::ListingPin>(value);
-    pins_.emplace(get_pin_id(pin), pin);
-    return true;
-  });
+  return scan_prefix(store_, make_key(Table::kListingPin),
+                     [this](std::string_view /*key*/, std::string_view value) {
+                       const auto pin = parse_record<pb::ListingPin>(value);
+                       pins_.emplace(get_pin_id(pin), pin);
+                       return true;
+                     });
 }
 
 void ListingPins::save(pb::ListingPin pin) {

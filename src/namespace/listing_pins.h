@@ -20,7 +20,7 @@ class ListingPins {
 
   static PinId get_pin_id(const auto& message) { return {message.directory_id(), message.listing_id()}; }
 
-  void load();
+  Status load();
   // Extends an existing pin, whose pinned_at becomes the later of the two.
   void add(pb::ListingPin pin);
   void add(const pb::ListingId& listing, const pb::SlotList& slots, Timestamp pinned_at);

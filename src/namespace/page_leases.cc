@@ -83,7 +83,7 @@ const pb::PageLease* find_page_lease(const pb::Inode& inode, std::uint64_t lease
 
 Status change_page_lease(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome) {
   const pb::ChangePageLease& change = request.change_page_lease();
-  if (!change.fenced_lease_ids().empty()) fence_chunk_writes(state, change.inode_id());
+  if (!change.fenced_lease_ids().empty()) SHOAL_TRY(fence_chunk_writes(state, change.inode_id()));
   SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, change.inode_id()));
   for (const std::uint64_t lease_id : change.fenced_lease_ids()) remove_lease(inode, lease_id);
   const Status status = apply_action(inode, change);
@@ -111,7 +111,7 @@ Status check_page_lease(SetState& state, const pb::SetRequest& request) {
   // writes.
   if (request.page_lease_id() == 0 && (request.write_lease_id() != 0 || request.write_inode().closes_write()))
     return {};
-  const Result<pb::Inode> inode = get_inode(state, inode_id);
+  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(state, inode_id));
   if (!inode) return {};
   if (request.page_lease_id() == 0)
     return inode->attributes().has_writable_pages() ? ErrorCode::kWouldBlock : Status();

@@ -6,6 +6,6 @@
 namespace shoal {
 
 // Call it after `request` has succeeded with `outcome`, whose attributes it updates.
-void clear_privilege_bits(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome);
+Status clear_privilege_bits(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome);
 
 }  // namespace shoal

@@ -29,10 +29,18 @@ Record parse_record(std::string_view value) {
 }
 
 template <typename Record>
-std::optional<Record> get_record(Store& store, std::string_view key) {
+Result<std::optional<Record>> get_record(Store& store, std::string_view key) {
   std::optional<Record> record;
-  if (const std::optional<std::string_view> value = store.find(key)) parse_record(*value, record.emplace());
+  SHOAL_ASSIGN(const std::optional<std::string_view> value, store.find(key));
+  if (value) parse_record(*value, record.emplace());
   return record;
+}
+
+// Returns an empty record if there is none.
+template <typename Record>
+Result<Record> get_record_or_default(Store& store, std::string_view key) {
+  SHOAL_ASSIGN(const std::optional<std::string_view> value, store.find(key));
+  return parse_record<Record>(value.value_or(""));
 }
 
 inline void put_record(Store& store, std::string_view key, const google::protobuf::MessageLite& record) {
@@ -41,25 +49,26 @@ inline void put_record(Store& store, std::string_view key, const google::protobu
   store.put(key, {value.data(), value.size()});
 }
 
-inline void scan_prefix(Store& store, const std::string& prefix, ScanVisitor visitor) {
-  store.scan(prefix, get_prefix_end(prefix), visitor);
+inline Status scan_prefix(Store& store, const std::string& prefix, ScanVisitor visitor) {
+  return store.scan(prefix, get_prefix_end(prefix), visitor);
 }
 
 // Visits the records of `table` that belong to `slots`, in key order, starting at `begin` if it is given.
 // Requires keys that start with their slot. It seeks past the other slots, which may hold any number of
 // records.
-inline void scan_owned_records(Store& store, Table table, const SlotSet& slots, ScanVisitor visitor,
-                               std::string begin = {}) {
+inline Status scan_owned_records(Store& store, Table table, const SlotSet& slots, ScanVisitor visitor,
+                                 std::string begin = {}) {
   const std::string end = get_prefix_end(make_key(table));
   begin = std::max(begin, make_key(table));
   while (begin < end) {
-    store.scan(std::exchange(begin, end), end, [&](std::string_view key, std::string_view value) {
+    SHOAL_TRY(store.scan(std::exchange(begin, end), end, [&](std::string_view key, std::string_view value) {
       const Slot slot = *find_record_slot(key, value);
       if (slots.contains(slot)) return visitor(key, value);
       if (const Interval* next = slots.find_next(slot)) begin = make_key(table, to_key_field(next->begin));
       return false;
-    });
+    }));
   }
+  return {};
 }
 
 inline std::string encode_integer(std::uint64_t integer) {
@@ -69,8 +78,8 @@ inline std::string encode_integer(std::uint64_t integer) {
 }
 
 // Returns 0 if there is no record.
-inline std::uint64_t get_integer_record(Store& store, std::string_view key) {
-  const std::optional<std::string_view> value = store.find(key);
+inline Result<std::uint64_t> get_integer_record(Store& store, std::string_view key) {
+  SHOAL_ASSIGN(const std::optional<std::string_view> value, store.find(key));
   return value ? read_big_endian<std::uint64_t>(*value, 0) : 0;
 }
 

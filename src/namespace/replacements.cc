@@ -23,9 +23,9 @@ Status execute_replacement(SetState& state, pb::Execute request, const pb::LinkD
   pb::Step::InsertEntry& insertion = *request.mutable_steps()->rbegin()->mutable_insert_entry();
   insertion.set_replaced_inode_id(drop.inode_id());
   Status status = execute_steps(state, request, 0, outcome);
-  if (status.code() == ErrorCode::kNeedsTransaction &&
-      find_prepared_link(state, find_entry(state, insertion.name())) != drop.inode_id()) {
-    return ErrorCode::kStalePlan;
+  if (status.code() == ErrorCode::kNeedsTransaction) {
+    SHOAL_ASSIGN(const std::optional<pb::Entry> target, find_entry(state, insertion.name()));
+    if (find_prepared_link(state, target) != drop.inode_id()) return ErrorCode::kStalePlan;
   }
   if (status && drop.has_transaction()) {
     record_commit(state, drop.transaction(), state.get_clock(), {get_slot(drop.inode_id())});

@@ -9,14 +9,18 @@
 namespace shoal {
 
 // Runs `mutate` and records the outcome, unless the request has run before or may have. kBlocked,
-// kFragmented and kStalePlan are not recorded; every other result is final.
-void run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
-              absl::FunctionRef<Status()> mutate);
+// kFragmented and kStalePlan are not recorded; every other result is final. The result of `mutate` is in
+// `outcome`; a failure of this function is kRetryExpired or that of a read.
+Status run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
+                absl::FunctionRef<Status()> mutate);
 
 // True if run_once would not run `request`, because its channel has reached it.
-bool has_run(SetState& state, const pb::SetRequest& request);
+Result<bool> has_run(SetState& state, const pb::SetRequest& request);
+
+// As has_run, and true if the read fails. For a leader, which then leaves the decision to the state machine.
+bool may_have_run(SetState& state, const pb::SetRequest& request);
 
 // Merges a record from another set. Its retention period starts again.
-void import_retry_record(SetState& state, std::string_view key, std::string_view value);
+Status import_retry_record(SetState& state, std::string_view key, std::string_view value);
 
 }  // namespace shoal

@@ -23,44 +23,44 @@ SetState::SetState(SetId set_id, Store& backing_store)
       leases(backing_store),
       set_id_(set_id) {}
 
-void SetState::load() {
-  identity_ = get_record<pb::SetIdentity>(store, make_key(Table::kIdentity)).value_or(pb::SetIdentity());
+Status SetState::load() {
+  SHOAL_ASSIGN(identity_, get_record_or_default<pb::SetIdentity>(store, make_key(Table::kIdentity)));
   SHOAL_CHECK(identity_.format_version() <= kSetFormatVersion,
               "the data has format version {}; this program reads up to {}", identity_.format_version(),
               kSetFormatVersion);
-  counters_ = get_record<pb::SetCounters>(store, make_key(Table::kCounters)).value_or(pb::SetCounters());
+  SHOAL_ASSIGN(counters_, get_record_or_default<pb::SetCounters>(store, make_key(Table::kCounters)));
   slot_map_ = {};
   for (const pb::SlotAssignment& assignment : identity_.assignments()) slot_map_.merge(assignment);
-  pins.load();
+  SHOAL_TRY(pins.load());
   retry_sequence_bounds = decltype(retry_sequence_bounds)(kRetrySequenceCacheSize);
   directory_versions.reset(get_clock());
-  load_slot_records();
+  return load_slot_records();
 }
 
-void SetState::load_slot_records() {
+Status SetState::load_slot_records() {
   owned_slots_ = slot_map_.group_by_owner(kAllSlots)[set_id_];
-  transactions.load(owned_slots_);
-  leases.load(owned_slots_);
+  SHOAL_TRY(transactions.load(owned_slots_));
+  SHOAL_TRY(leases.load(owned_slots_));
   widening_directories.clear();
   has_new_widenings = true;
-  scan_owned_records(store, Table::kWidening, owned_slots_,
-                     [this](std::string_view key, std::string_view value) {
-                       widening_directories.emplace(parse_inode_id(key), parse_record<pb::Widening>(value));
-                       return true;
-                     });
+  return scan_owned_records(
+      store, Table::kWidening, owned_slots_, [this](std::string_view key, std::string_view value) {
+        widening_directories.emplace(parse_inode_id(key), parse_record<pb::Widening>(value));
+        return true;
+      });
 }
 
-void SetState::save_identity() {
+Status SetState::save_identity() {
   identity_.clear_assignments();
   slot_map_.visit(kAllSlots, [this](Interval slots, const SlotOwner& owner) {
     if (owner.set_id != kNoSet) *identity_.add_assignments() = make_assignment(slots, owner);
   });
   put_record(store, make_key(Table::kIdentity), identity_);
-  load_slot_records();
+  return load_slot_records();
 }
 
-void SetState::initialize(const pb::InitializeSet& request) {
-  if (is_initialized()) return;
+Status SetState::initialize(const pb::InitializeSet& request) {
+  if (is_initialized()) return {};
   identity_.set_format_version(kSetFormatVersion);
   identity_.set_set_id(set_id_);
   *identity_.mutable_options() = request.options();
@@ -68,8 +68,9 @@ void SetState::initialize(const pb::InitializeSet& request) {
     if (assignment.set_id() == set_id_) slot_map_.merge(assignment);
   }
   counters_.set_last_id(kRootInodeId);
-  save_identity();
+  SHOAL_TRY(save_identity());
   if (owns(get_slot(kRootInodeId))) create_root_directory(*this, request.counts_subdirectories());
+  return {};
 }
 
 void SetState::start_command(const pb::SetCommand& command) { advance_clock(counters_, command); }
@@ -116,10 +117,10 @@ Status SetState::check_ownership(const pb::SetRequest& request) const {
   return is_current ? Status() : ErrorCode::kStaleLayout;
 }
 
-void SetState::change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
+Status SetState::change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
   slot_map_.merge(slots, {.set_id = owner_id, .epoch = epoch});
   if (owner_id == set_id_) identity_.set_last_acquired_at(get_clock());
-  save_identity();
+  return save_identity();
 }
 
 SlotSet get_request_slots(const pb::SetRequest& request) {

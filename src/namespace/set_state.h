@@ -1,6 +1,7 @@
 // The replicated state of one set: the Store, and the part of it that is mirrored in memory.
 // The operations in this directory are deterministic functions of a SetState. Those that change it run
-// only while a command is applied, between start_command and finish_command.
+// only while a command is applied, between start_command and finish_command. A function that reads the Store
+// returns a Result, and passes on kUnavailable, after which the state must not be used.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -26,8 +27,8 @@ class SetState {
 
   SetState(SetId set_id, Store& backing_store);
 
-  void load();
-  void initialize(const pb::InitializeSet& request);
+  Status load();
+  Status initialize(const pb::InitializeSet& request);
 
   void start_command(const pb::SetCommand& command);
   // After a revival, other sets may still hold names and chunks of inodes whose creation was lost.
@@ -51,7 +52,7 @@ class SetState {
   // Fails with kStaleLayout unless the set owns the request's slots, since an epoch that the sender knows.
   [[nodiscard]] Status check_ownership(const pb::SetRequest& request) const;
   // Acquires or gives up slots.
-  void change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch);
+  Status change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch);
 
   Store& store;
   std::uint32_t command_version = 0;  // Of the command being applied.
@@ -74,8 +75,8 @@ class SetState {
   GenerationCache<std::string, pb::ListingPage> recent_listing_pages{4};
 
  private:
-  void save_identity();
-  void load_slot_records();
+  Status save_identity();
+  Status load_slot_records();
 
   SetId set_id_;
   pb::SetIdentity identity_;

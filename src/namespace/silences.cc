@@ -5,11 +5,13 @@
 namespace shoal {
 namespace {
 
-void record_lock_silence(SetState& state, const pb::Silence& silence) {
-  std::optional<pb::HeldFileLocks> record = get_record<pb::HeldFileLocks>(state.store, silence.key());
-  if (!record || record->renewed_at() != silence.record_timestamp()) return;
+Status record_lock_silence(SetState& state, const pb::Silence& silence) {
+  SHOAL_ASSIGN(std::optional<pb::HeldFileLocks> record,
+               get_record<pb::HeldFileLocks>(state.store, silence.key()));
+  if (!record || record->renewed_at() != silence.record_timestamp()) return {};
   record->set_silence_ms(silence.duration_ms());
   put_record(state.store, silence.key(), *record);
+  return {};
 }
 
 void record_writer_silence(SetState& state, const pb::Silence& silence) {
@@ -30,15 +32,16 @@ void add_silence(pb::SetCommand& command, std::string_view key, Timestamp record
   silence.set_duration_ms(duration / 1ms);
 }
 
-void record_silences(SetState& state, const pb::RecordSilences& request) {
+Status record_silences(SetState& state, const pb::RecordSilences& request) {
   for (const pb::Silence& silence : request.silences()) {
     if (!state.owns(*find_record_slot(silence.key(), std::nullopt))) continue;
     if (get_table(silence.key()) == Table::kFileLocks) {
-      record_lock_silence(state, silence);
+      SHOAL_TRY(record_lock_silence(state, silence));
     } else {
       record_writer_silence(state, silence);
     }
   }
+  return {};
 }
 
 }  // namespace shoal

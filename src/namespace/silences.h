@@ -8,6 +8,6 @@ namespace shoal {
 
 void add_silence(pb::SetCommand& command, std::string_view key, Timestamp record_timestamp,
                  Duration duration);
-void record_silences(SetState& state, const pb::RecordSilences& request);
+Status record_silences(SetState& state, const pb::RecordSilences& request);
 
 }  // namespace shoal

@@ -30,7 +30,7 @@ Status check_link_is_dropped(const SetState& state, const std::optional<pb::Entr
 Result<std::optional<pb::Entry>> examine_entry(SetState& state, const pb::EntryName& name,
                                                StepContext& context) {
   context.outcome.clear_entry();
-  std::optional<pb::Entry> entry = find_entry(state, name);
+  SHOAL_ASSIGN(std::optional<pb::Entry> entry, find_entry(state, name));
   if (entry) {
     *context.outcome.mutable_entry() = *entry;
   } else {
@@ -112,8 +112,8 @@ void store_new_inode(SetState& state, pb::Inode& inode, std::uint32_t payload_si
   record_inode_count_change(state, inode_id, is_directory(inode), 1);
 }
 
-void create_entry(SetState& state, const pb::Step::CreateEntry& step, StepContext& context,
-                  Timestamp timestamp) {
+Status create_entry(SetState& state, const pb::Step::CreateEntry& step, StepContext& context,
+                    Timestamp timestamp) {
   const Slot slot = get_entry_slot(step.name());
   pb::Inode inode =
       make_inode(state, state.allocate_inode_id(slot), step.name().directory_id(), step.inode(), timestamp);
@@ -121,33 +121,36 @@ void create_entry(SetState& state, const pb::Step::CreateEntry& step, StepContex
   pb::Entry entry;
   entry.set_inode_id(inode.attributes().inode_id());
   entry.set_file_type(step.inode().mode() & S_IFMT);
-  change_entry(state, step.name(),
-               {.next = std::move(entry), .created_count_difference = 1, .timestamp = timestamp});
+  SHOAL_TRY(change_entry(state, step.name(),
+                         {.next = std::move(entry), .created_count_difference = 1, .timestamp = timestamp}));
   *context.outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
+  return {};
 }
 
-void insert_entry(SetState& state, const pb::Step::InsertEntry& step, const StepContext& context,
-                  Timestamp timestamp) {
-  std::optional<pb::Entry> existing = find_entry(state, step.name());
+Status insert_entry(SetState& state, const pb::Step::InsertEntry& step, const StepContext& context,
+                    Timestamp timestamp) {
+  SHOAL_ASSIGN(std::optional<pb::Entry> existing, find_entry(state, step.name()));
   if (existing && step.replaced_inode_id() == 0)
-    change_link_count(state, existing->inode_id(), -1, timestamp);
+    SHOAL_TRY(change_link_count(state, existing->inode_id(), -1, timestamp));
   const int created_count_difference = existing ? -1 : 0;
-  change_entry(state, step.name(),
-               {std::move(existing), get_inserted_entry(step, context), created_count_difference, timestamp});
+  return change_entry(
+      state, step.name(),
+      {std::move(existing), get_inserted_entry(step, context), created_count_difference, timestamp});
 }
 
-void remove_entry(SetState& state, const RemoveEntry& step, Timestamp timestamp) {
-  std::optional<pb::Entry> entry = find_entry(state, step.name());
-  if (!entry) return;
+Status remove_entry(SetState& state, const RemoveEntry& step, Timestamp timestamp) {
+  SHOAL_ASSIGN(std::optional<pb::Entry> entry, find_entry(state, step.name()));
+  if (!entry) return {};
   const bool is_unlink = step.purpose() == RemoveEntry::PURPOSE_UNLINK;
-  if (is_unlink && step.removed_inode_id() == 0) change_link_count(state, entry->inode_id(), -1, timestamp);
-  change_entry(
+  if (is_unlink && step.removed_inode_id() == 0)
+    SHOAL_TRY(change_link_count(state, entry->inode_id(), -1, timestamp));
+  return change_entry(
       state, step.name(),
       {.previous = std::move(entry), .created_count_difference = is_unlink ? -1 : 0, .timestamp = timestamp});
 }
 
-void set_parent(SetState& state, const pb::Step::SetParent& step) {
-  update_inode(state, step.directory_id(), [&](pb::Inode& directory) {
+Status set_parent(SetState& state, const pb::Step::SetParent& step) {
+  return update_inode(state, step.directory_id(), [&](pb::Inode& directory) {
     directory.mutable_attributes()->mutable_directory()->set_parent_id(step.parent_id());
   });
 }
@@ -197,7 +200,7 @@ Status check_step(SetState& state, const pb::Step& step, StepContext& context) {
   return ErrorCode::kInvalidArgument;
 }
 
-void apply_step(SetState& state, const pb::Step& step, StepContext& context, Timestamp timestamp) {
+Status apply_step(SetState& state, const pb::Step& step, StepContext& context, Timestamp timestamp) {
   switch (step.action_case()) {
     case pb::Step::kCreateEntry:
       return create_entry(state, step.create_entry(), context, timestamp);
@@ -207,12 +210,14 @@ void apply_step(SetState& state, const pb::Step& step, StepContext& context, Tim
       return remove_entry(state, step.remove_entry(), timestamp);
     case pb::Step::kCreateInode: {
       const pb::Step::CreateInode& create = step.create_inode();
-      if (!S_ISDIR(create.inode().mode())) return;
+      if (!S_ISDIR(create.inode().mode())) return {};
       pb::Inode inode = make_inode(state, create.inode_id(), create.parent_id(), create.inode(), timestamp);
-      return store_new_inode(state, inode, 0);
+      store_new_inode(state, inode, 0);
+      break;
     }
     case pb::Step::kRemoveDirectory:
-      return remove_directory(state, step.remove_directory());
+      remove_directory(state, step.remove_directory());
+      break;
     case pb::Step::kAddLink:
       return change_link_count(state, step.add_link(), 1, timestamp);
     case pb::Step::kDropLink:
@@ -221,8 +226,9 @@ void apply_step(SetState& state, const pb::Step& step, StepContext& context, Tim
       return set_parent(state, step.set_parent());
     case pb::Step::kHoldParent:
     case pb::Step::ACTION_NOT_SET:
-      return;
+      break;
   }
+  return {};
 }
 
 void prepare_inode(SetState& state, pb::Step::CreateInode& step, StepContext& context) {
@@ -232,20 +238,24 @@ void prepare_inode(SetState& state, pb::Step::CreateInode& step, StepContext& co
   *context.outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
 }
 
-void abort_step(SetState& state, const pb::Step& step) {
-  if (!step.has_create_inode()) return;
+Status abort_step(SetState& state, const pb::Step& step) {
+  if (!step.has_create_inode()) return {};
   const InodeId inode_id = step.create_inode().inode_id();
-  Result<pb::Inode> inode = get_inode(state, inode_id);
-  if (!inode) return;
-  remove_file(state, *std::move(inode));
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
+  if (!inode) return {};
+  SHOAL_TRY(remove_file(state, *std::move(inode)));
   record_inode_count_change(state, inode_id, false, -1);
+  return {};
 }
 
-void touch_renamed_inode(SetState& state, StepContext& context) {
-  if (!context.renamed_entry) return;
+Status touch_renamed_inode(SetState& state, StepContext& context) {
+  if (!context.renamed_entry) return {};
   const InodeId inode_id = context.renamed_entry->inode_id();
-  if (!is_local_and_unlocked(state, inode_id)) return context.outcome.set_untouched_inode_id(inode_id);
-  update_inode(state, inode_id, [&](pb::Inode& inode) {
+  if (!is_local_and_unlocked(state, inode_id)) {
+    context.outcome.set_untouched_inode_id(inode_id);
+    return {};
+  }
+  return update_inode(state, inode_id, [&](pb::Inode& inode) {
     update_change_time(state, *inode.mutable_attributes(), state.get_clock());
   });
 }

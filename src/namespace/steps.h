@@ -27,14 +27,14 @@ bool is_local_and_unlocked(const SetState& state, InodeId inode_id);
 // Changes nothing. Puts the entry or the attributes that it examined into the outcome. Their link count is 0
 // while other intents may change it.
 Status check_step(SetState& state, const pb::Step& step, StepContext& context);
-void apply_step(SetState& state, const pb::Step& step, StepContext& context, Timestamp timestamp);
+Status apply_step(SetState& state, const pb::Step& step, StepContext& context, Timestamp timestamp);
 
 // Assigns the inode id of a prepared step. A file is stored at once, since only this log entry has its
 // content. Nobody can find it before the commit, and abort_step removes it.
 void prepare_inode(SetState& state, pb::Step::CreateInode& step, StepContext& context);
-void abort_step(SetState& state, const pb::Step& step);
+Status abort_step(SetState& state, const pb::Step& step);
 
 // Updates the change time of the inode that is being renamed, or tells the client to.
-void touch_renamed_inode(SetState& state, StepContext& context);
+Status touch_renamed_inode(SetState& state, StepContext& context);
 
 }  // namespace shoal

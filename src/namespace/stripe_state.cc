@@ -97,7 +97,7 @@ void add_reservation(pb::Attributes& attributes, Interval chunk_indexes) {
                kMaxReservedIntervalCount);
 }
 
-void truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t size) {
+Status truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t size) {
   pb::StripeState& stripes = *attributes.mutable_stripes();
   stripes.set_data_epoch(stripes.data_epoch() + 1);
   stripes.set_last_truncation_epoch(stripes.data_epoch());
@@ -107,21 +107,23 @@ void truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t
   pb::Truncation& truncation = *truncations.Add();
   truncation.set_epoch(stripes.data_epoch());
   truncation.set_size(size);
-  remove_blocks(state, attributes, size, kMaxFileSize);
+  SHOAL_TRY(remove_blocks(state, attributes, size, kMaxFileSize));
   if (stripes.has_open_writes()) fence_open_writes(stripes, attributes.size());
   state.store.put(make_key(Table::kTruncated, attributes.inode_id()), {});
+  return {};
 }
 
-void close_write(SetState& state, pb::Attributes& attributes) {
+Status close_write(SetState& state, pb::Attributes& attributes) {
   pb::StripeState& stripes = *attributes.mutable_stripes();
   if (stripes.open_writes().count() > 1) {
     stripes.mutable_open_writes()->set_count(stripes.open_writes().count() - 1);
-    return;
+    return {};
   }
   stripes.clear_open_writes();
   // A write that a truncation has cut off reserves its whole range again, but writes only a part of it.
-  remove_blocks(state, attributes, attributes.size(), kMaxFileSize);
+  SHOAL_TRY(remove_blocks(state, attributes, attributes.size(), kMaxFileSize));
   remove_finished_work_record(state, attributes);
+  return {};
 }
 
 Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Outcome& outcome) {
@@ -134,14 +136,14 @@ Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Out
   const bool is_abandoning = request.purpose() == Request::PURPOSE_ABANDON;
   // An appender must be the only writer in its epoch.
   if (is_abandoning ? request.previous_epoch() == stripes.data_epoch() : stripes.append_pending())
-    truncate_stripes(state, attributes, attributes.size());
+    SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
   if (request.has_previous_epoch()) {
     const Result<std::uint64_t> fenced_size = close_fenced_write(stripes, request.previous_epoch());
     SHOAL_TRY(fenced_size);
     outcome.set_offset(*fenced_size);
   }
-  create_block_map(state, attributes);
-  add_blocks(state, attributes, written.begin(), written.end());
+  SHOAL_TRY(create_block_map(state, attributes));
+  SHOAL_TRY(add_blocks(state, attributes, written.begin(), written.end()));
   if (!is_abandoning && request.purpose() != Request::PURPOSE_HOLE)
     add_reservation(attributes, {request.begin_index(), request.end_index()});
   if (request.purpose() == Request::PURPOSE_WRITE || request.purpose() == Request::PURPOSE_HOLE)
@@ -158,40 +160,43 @@ void fence_leased_writes(pb::Attributes& attributes) {
   add_fence(*attributes.mutable_stripes(), IntervalSet({1, UINT32_MAX}));
 }
 
-void expire_open_writes(SetState& state, const pb::ExpireOpenWrites& request) {
-  update_inode(state, request.inode_id(), [&](pb::Inode& inode) {
-    pb::Attributes& attributes = *inode.mutable_attributes();
-    if (attributes.stripes().open_writes().started_at() == request.started_at())
-      truncate_stripes(state, attributes, attributes.size());
-  });
+Status expire_open_writes(SetState& state, const pb::ExpireOpenWrites& request) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, request.inode_id()));
+  if (!inode) return {};
+  pb::Attributes& attributes = *inode->mutable_attributes();
+  if (attributes.stripes().open_writes().started_at() == request.started_at())
+    SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
+  put_inode(state, *inode);
+  return {};
 }
 
-void fence_chunk_writes(SetState& state, InodeId inode_id) {
-  Result<pb::Inode> inode = get_inode(state, inode_id);
-  if (!inode || !inode->attributes().has_stripes()) return;
+Status fence_chunk_writes(SetState& state, InodeId inode_id) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
+  if (!inode || !inode->attributes().has_stripes()) return {};
   pb::Attributes& attributes = *inode->mutable_attributes();
-  truncate_stripes(state, attributes, attributes.size());
+  SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
   attributes.mutable_stripes()->set_fence_epoch(attributes.stripes().data_epoch());
   attributes.mutable_stripes()->clear_fence_bounds();
   put_inode(state, *inode);
+  return {};
 }
 
-bool is_being_fenced(SetState& state, InodeId inode_id) {
-  const Result<pb::Inode> inode = get_inode(state, inode_id);
+Result<bool> is_being_fenced(SetState& state, InodeId inode_id) {
+  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(state, inode_id));
   return inode && get_fenced_chunks(inode->attributes().stripes()).contains(0);
 }
 
-bool has_truncation_backlog(SetState& state, const pb::SetAttributes& request) {
+Result<bool> has_truncation_backlog(SetState& state, const pb::SetAttributes& request) {
   if (!request.has_size()) return false;
-  const Result<pb::Inode> inode = get_inode(state, request.inode_id());
+  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(state, request.inode_id()));
   if (!inode) return false;
   const auto& truncations = inode->attributes().stripes().truncations();
   return truncations.size() >= kMaxPendingTruncationCount && request.size() > truncations.rbegin()->size();
 }
 
-void finish_truncation(SetState& state, const pb::FinishTruncation& request) {
-  Result<pb::Inode> inode = get_inode(state, request.inode_id());
-  if (!inode) return;
+Status finish_truncation(SetState& state, const pb::FinishTruncation& request) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, request.inode_id()));
+  if (!inode) return {};
   pb::StripeState& stripes = *inode->mutable_attributes()->mutable_stripes();
   if (stripes.fence_epoch() <= request.data_epoch()) {
     stripes.clear_fence_epoch();
@@ -202,6 +207,7 @@ void finish_truncation(SetState& state, const pb::FinishTruncation& request) {
                     std::ranges::upper_bound(truncations, request.data_epoch(), {}, &pb::Truncation::epoch));
   remove_finished_work_record(state, inode->attributes());
   put_inode(state, *inode);
+  return {};
 }
 
 }  // namespace shoal

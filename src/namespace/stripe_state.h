@@ -14,9 +14,9 @@ namespace shoal {
 // These three change `attributes`, which the caller saves.
 void add_reservation(pb::Attributes& attributes, Interval chunk_indexes);
 // Hides the bytes from `size` on in every later chunk, and fences the open writes.
-void truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t size);
+Status truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t size);
 // Ends one open write of the current epoch, whose size has been published.
-void close_write(SetState& state, pb::Attributes& attributes);
+Status close_write(SetState& state, pb::Attributes& attributes);
 
 // Returns the attributes in `outcome`, and for a fenced write the file size at its fence as the offset.
 Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Outcome& outcome);
@@ -24,18 +24,18 @@ Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Out
 // Fences the writes to every chunk, which a fenced write lease may have left in flight. Changes `attributes`.
 void fence_leased_writes(pb::Attributes& attributes);
 // Fences the open writes that began at `request.started_at`, whose clients are presumed dead.
-void expire_open_writes(SetState& state, const pb::ExpireOpenWrites& request);
+Status expire_open_writes(SetState& state, const pb::ExpireOpenWrites& request);
 // Fences the writes to every chunk after a lock has expired.
-void fence_chunk_writes(SetState& state, InodeId inode_id);
+Status fence_chunk_writes(SetState& state, InodeId inode_id);
 // True from fence_chunk_writes until every chunk refuses the fenced writes.
-bool is_being_fenced(SetState& state, InodeId inode_id);
+Result<bool> is_being_fenced(SetState& state, InodeId inode_id);
 // Forgets the truncations and the fence that every chunk has applied.
-void finish_truncation(SetState& state, const pb::FinishTruncation& request);
+Status finish_truncation(SetState& state, const pb::FinishTruncation& request);
 
 // Truncations to increasing sizes stay in the inode until every chunk has applied them, which a failed set
 // delays.
 constexpr int kMaxPendingTruncationCount = 4096;
 // True if `request` would exceed kMaxPendingTruncationCount, and so must wait.
-bool has_truncation_backlog(SetState& state, const pb::SetAttributes& request);
+Result<bool> has_truncation_backlog(SetState& state, const pb::SetAttributes& request);
 
 }  // namespace shoal

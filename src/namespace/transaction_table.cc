@@ -39,21 +39,21 @@ DecisionId DecisionId::parse_key(std::string_view key) {
   return {read_big_endian<std::uint16_t>(key, 1), parse_transaction_id(key)};
 }
 
-void TransactionTable::load(const SlotSet& owned_slots) {
+Status TransactionTable::load(const SlotSet& owned_slots) {
   intents_.clear();
   decisions_.clear();
   locks_.clear();
-  scan_owned_records(store_, Table::kIntent, owned_slots,
-                     [this](std::string_view key, std::string_view value) {
-                       index_intent(std::string(key), parse_record<pb::Intent>(value));
-                       return true;
-                     });
-  scan_owned_records(store_, Table::kDecision, owned_slots,
-                     [this](std::string_view key, std::string_view value) {
-                       decisions_[DecisionId::parse_key(key)] =
-                           std::make_unique<pb::Decision>(parse_record<pb::Decision>(value));
-                       return true;
-                     });
+  SHOAL_TRY(scan_owned_records(store_, Table::kIntent, owned_slots,
+                               [this](std::string_view key, std::string_view value) {
+                                 index_intent(std::string(key), parse_record<pb::Intent>(value));
+                                 return true;
+                               }));
+  return scan_owned_records(store_, Table::kDecision, owned_slots,
+                            [this](std::string_view key, std::string_view value) {
+                              decisions_[DecisionId::parse_key(key)] =
+                                  std::make_unique<pb::Decision>(parse_record<pb::Decision>(value));
+                              return true;
+                            });
 }
 
 void TransactionTable::add_intent(Slot slot, std::uint32_t step_index, pb::Intent intent) {

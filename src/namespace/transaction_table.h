@@ -42,7 +42,7 @@ class TransactionTable {
 
   explicit TransactionTable(Store& store) : store_(store) {}
 
-  void load(const SlotSet& owned_slots);
+  Status load(const SlotSet& owned_slots);
 
   void add_intent(Slot slot, std::uint32_t step_index, pb::Intent intent);
   // Returns the transaction's first intent in `slot`, or null.

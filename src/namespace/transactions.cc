@@ -49,8 +49,8 @@ Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t 
     SHOAL_TRY(check_step(state, step, context));
     SHOAL_TRY(check_removal_is_local(step, outcome));
   }
-  for (const pb::Step& step : request.steps()) apply_step(state, step, context, state.get_clock());
-  touch_renamed_inode(state, context);
+  for (const pb::Step& step : request.steps()) SHOAL_TRY(apply_step(state, step, context, state.get_clock()));
+  SHOAL_TRY(touch_renamed_inode(state, context));
   if (request.has_transaction())
     record_commit(state, request.transaction(), state.get_clock(), request.participant_slots());
   set_decision_time(state, outcome);
@@ -68,7 +68,7 @@ Status prepare_step(SetState& state, const pb::Prepare& request, std::uint32_t p
     SHOAL_TRY(check_removal_is_local(request.step(), outcome));
     set_decision_time(state, outcome);
   }
-  touch_renamed_inode(state, context);
+  SHOAL_TRY(touch_renamed_inode(state, context));
   pb::Intent intent;
   *intent.mutable_transaction() = request.transaction();
   *intent.mutable_step() = request.step();
@@ -79,22 +79,23 @@ Status prepare_step(SetState& state, const pb::Prepare& request, std::uint32_t p
   return {};
 }
 
-void resolve_intents(SetState& state, const pb::Resolve& request) {
+Status resolve_intents(SetState& state, const pb::Resolve& request) {
   for (const pb::Resolution& resolution : request.resolutions()) {
     for (const pb::Intent& intent :
          state.transactions.take_intents(resolution.slot(), get_transaction_id(resolution))) {
       if (!resolution.committed()) {
-        abort_step(state, intent.step());
+        SHOAL_TRY(abort_step(state, intent.step()));
         continue;
       }
       pb::Outcome unused_outcome;
       StepContext context{.outcome = unused_outcome};
-      apply_step(state, intent.step(), context, resolution.timestamp());
+      SHOAL_TRY(apply_step(state, intent.step(), context, resolution.timestamp()));
       if (intent.transaction().has_peer_slot())
         record_commit(state, intent.transaction(), resolution.timestamp(),
                       {intent.transaction().peer_slot()});
     }
   }
+  return {};
 }
 
 pb::Decision recover_transaction(SetState& state, const pb::Transaction& transaction) {

@@ -22,7 +22,7 @@ Status execute_steps(SetState& state, const pb::Execute& request, std::uint32_t 
                      pb::Outcome& outcome);
 Status prepare_step(SetState& state, const pb::Prepare& request, std::uint32_t payload_size,
                     pb::Outcome& outcome);
-void resolve_intents(SetState& state, const pb::Resolve& request);
+Status resolve_intents(SetState& state, const pb::Resolve& request);
 void record_commit(SetState& state, const pb::Transaction& transaction, Timestamp timestamp,
                    absl::Span<const std::uint32_t> participant_slots);
 

@@ -27,64 +27,69 @@ void remove_widening(SetState& state, InodeId directory_id) {
 
 // Removes up to `max_count` narrow entries from `cursor` on. Returns the next cursor, which is empty at the
 // end.
-std::string remove_entry_keys(SetState& state, InodeId directory_id, const std::string& cursor,
-                              std::size_t max_count) {
+Result<std::string> remove_entry_keys(SetState& state, InodeId directory_id, const std::string& cursor,
+                                      std::size_t max_count) {
   const std::string prefix = make_key(Table::kNarrowEntry, directory_id);
   std::string next_cursor;
   std::vector<std::string> keys;
-  state.store.scan(std::max(prefix, cursor), get_prefix_end(prefix),
-                   [&](std::string_view key, std::string_view /*value*/) {
-                     if (keys.size() == max_count) {
-                       next_cursor = key;
-                       return false;
-                     }
-                     keys.emplace_back(key);
-                     return true;
-                   });
+  SHOAL_TRY(state.store.scan(std::max(prefix, cursor), get_prefix_end(prefix),
+                             [&](std::string_view key, std::string_view /*value*/) {
+                               if (keys.size() == max_count) {
+                                 next_cursor = key;
+                                 return false;
+                               }
+                               keys.emplace_back(key);
+                               return true;
+                             }));
   for (const std::string& key : keys) state.store.remove(key);
   return next_cursor;
 }
 
 // Visits the entries that this set has in the range of `request`.
-void scan_replaced_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots,
-                           absl::FunctionRef<bool(std::string_view key)> visitor) {
-  scan_entries(state, Table::kWideEntry, to_key_parts(request.attachment().directory_id(), request.start()),
-               slots, [&](std::string_view key, std::string_view /*value*/) {
-                 return (!request.has_end() || is_before(parse_entry_key(key), request.end())) &&
-                        visitor(key);
-               });
+Status scan_replaced_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots,
+                             absl::FunctionRef<bool(std::string_view key)> visitor) {
+  return scan_entries(
+      state, Table::kWideEntry, to_key_parts(request.attachment().directory_id(), request.start()), slots,
+      [&](std::string_view key, std::string_view /*value*/) {
+        return (!request.has_end() || is_before(parse_entry_key(key), request.end())) && visitor(key);
+      });
 }
 
-bool is_current(SetState& state, const pb::Attachment& attachment) {
+Result<bool> is_current(SetState& state, const pb::Attachment& attachment) {
+  SHOAL_ASSIGN(const Timestamp detached_at,
+               get_integer_record(state.store, make_detach_time_key(attachment.directory_id())));
   return attachment.requested_at() >= state.get_identity().last_acquired_at() &&
-         attachment.requested_at() >=
-             get_integer_record(state.store, make_detach_time_key(attachment.directory_id()));
+         attachment.requested_at() >= detached_at;
 }
 
 }  // namespace
 
-bool is_attached(SetState& state, InodeId directory_id) {
-  return get_integer_record(state.store, make_key(Table::kAttachment, directory_id)) >
-         state.get_identity().last_acquired_at();
+Result<bool> is_attached(SetState& state, InodeId directory_id) {
+  SHOAL_ASSIGN(const Timestamp attached_at,
+               get_integer_record(state.store, make_key(Table::kAttachment, directory_id)));
+  return attached_at > state.get_identity().last_acquired_at();
 }
 
-void attach_directory(SetState& state, const pb::Attachment& attachment) {
-  if (!is_current(state, attachment) && is_enforced(SafetyRule::kFenceAttach)) return;
+Status attach_directory(SetState& state, const pb::Attachment& attachment) {
+  SHOAL_ASSIGN(const bool is_valid, is_current(state, attachment));
+  if (!is_valid && is_enforced(SafetyRule::kFenceAttach)) return {};
   state.store.put(make_key(Table::kAttachment, attachment.directory_id()), encode_integer(state.get_clock()));
+  return {};
 }
 
-bool has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slots) {
+Result<bool> has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slots) {
   bool is_found = false;
-  scan_entries(state, Table::kWideEntry, {.directory_id = directory_id}, slots,
-               [&](std::string_view /*key*/, std::string_view /*value*/) {
-                 is_found = true;
-                 return false;
-               });
+  SHOAL_TRY(scan_entries(state, Table::kWideEntry, {.directory_id = directory_id}, slots,
+                         [&](std::string_view /*key*/, std::string_view /*value*/) {
+                           is_found = true;
+                           return false;
+                         }));
   return is_found;
 }
 
 Status detach_directory(SetState& state, InodeId directory_id, const SlotSet& slots) {
-  if (has_wide_entries(state, directory_id, slots)) return ErrorCode::kNotEmpty;
+  SHOAL_ASSIGN(const bool has_entries, has_wide_entries(state, directory_id, slots));
+  if (has_entries) return ErrorCode::kNotEmpty;
   state.store.remove(make_key(Table::kAttachment, directory_id));
   fence_pending_fetches(state, directory_id);
   return {};
@@ -96,69 +101,75 @@ std::optional<std::uint32_t> find_running_attempt(const SetState& state, InodeId
   return position->second.attempt_index();
 }
 
-void begin_widening(SetState& state, InodeId directory_id) {
+Status begin_widening(SetState& state, InodeId directory_id) {
   state.widening_candidates.erase(directory_id);
   if (const auto position = state.widening_directories.find(directory_id);
       position != state.widening_directories.end()) {
-    if (position->second.finished_at() != 0) return;
+    if (position->second.finished_at() != 0) return {};
     pb::Widening widening = position->second;
     widening.clear_is_suspended();
-    return save_widening(state, directory_id, std::move(widening));
+    save_widening(state, directory_id, std::move(widening));
+    return {};
   }
-  Result<pb::Inode> inode = get_directory(state, directory_id);
-  if (!inode || inode->attributes().directory().spread() != pb::SPREAD_NARROW) return;
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_directory(state, directory_id));
+  if (!inode || inode->attributes().directory().spread() != pb::SPREAD_NARROW) return {};
   // A prepared removal has relied on the directory being narrow.
-  if (state.transactions.find_conflict({make_inode_key(directory_id), false}) != nullptr) return;
+  if (state.transactions.find_conflict({make_inode_key(directory_id), false}) != nullptr) return {};
   inode->mutable_attributes()->mutable_directory()->set_spread(pb::SPREAD_WIDENING);
   put_inode(state, *inode);
   save_widening(state, directory_id, {});
+  return {};
 }
 
-void export_entries(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response) {
+Status export_entries(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response) {
   auto& entries = *response.mutable_entries();
-  scan_entries(state, Table::kNarrowEntry, to_key_parts(request.directory_id(), request.start()),
-               SlotSet(request.entry_slots()), [&](std::string_view key, std::string_view value) {
-                 if (std::cmp_equal(entries.size(), kEntryPageSize)) {
-                   *response.mutable_next_entry_cursor() = to_cursor(parse_entry_key(key));
-                   return false;
-                 }
-                 const auto entry = parse_record<pb::Entry>(value);
-                 pb::NamedEntry& added = *entries.Add();
-                 added.set_name(std::string(parse_entry_key(key).name));
-                 added.set_inode_id(entry.inode_id());
-                 added.set_file_type(entry.file_type());
-                 return true;
-               });
+  return scan_entries(state, Table::kNarrowEntry, to_key_parts(request.directory_id(), request.start()),
+                      SlotSet(request.entry_slots()), [&](std::string_view key, std::string_view value) {
+                        if (std::cmp_equal(entries.size(), kEntryPageSize)) {
+                          *response.mutable_next_entry_cursor() = to_cursor(parse_entry_key(key));
+                          return false;
+                        }
+                        const auto entry = parse_record<pb::Entry>(value);
+                        pb::NamedEntry& added = *entries.Add();
+                        added.set_name(std::string(parse_entry_key(key).name));
+                        added.set_inode_id(entry.inode_id());
+                        added.set_file_type(entry.file_type());
+                        return true;
+                      });
 }
 
-void limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEntries& request) {
+Status limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEntries& request) {
   std::uint32_t replaced_count = 0;
-  scan_replaced_entries(state, request, slots, [&](std::string_view key) {
+  SHOAL_TRY(scan_replaced_entries(state, request, slots, [&](std::string_view key) {
     if (replaced_count++ < kEntryPageSize) return true;
     *request.mutable_end() = to_cursor(parse_entry_key(key));
     return false;
-  });
+  }));
   const InodeId directory_id = request.attachment().directory_id();
   while (request.has_end() && !request.entries().empty()) {
     const std::string& name = request.entries().rbegin()->name();
     if (is_before({directory_id, hash_name(directory_id, name), name}, request.end())) break;
     request.mutable_entries()->RemoveLast();
   }
+  return {};
 }
 
 Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots) {
   const InodeId directory_id = request.attachment().directory_id();
   if (is_enforced(SafetyRule::kFenceWideningInstall)) {
     // Any attachment shows that widening has finished, and that the entries may have changed since.
-    if (state.store.find(make_key(Table::kAttachment, directory_id))) return {};
-    if (!is_current(state, request.attachment())) return ErrorCode::kUnavailable;
+    SHOAL_ASSIGN(const std::optional<std::string_view> attachment,
+                 state.store.find(make_key(Table::kAttachment, directory_id)));
+    if (attachment) return {};
+    SHOAL_ASSIGN(const bool is_valid, is_current(state, request.attachment()));
+    if (!is_valid) return ErrorCode::kUnavailable;
   }
   if (request.replaces_earlier_copy()) {
     std::vector<std::string> keys;
-    scan_replaced_entries(state, request, slots, [&](std::string_view key) {
+    SHOAL_TRY(scan_replaced_entries(state, request, slots, [&](std::string_view key) {
       keys.emplace_back(key);
       return true;
-    });
+    }));
     for (const std::string& key : keys) state.store.remove(key);
     fence_pending_fetches(state, directory_id);
   }
@@ -183,19 +194,19 @@ Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t atte
     widening.set_is_suspended(true);
     widening.set_finished_at(state.get_clock());
     save_widening(state, directory_id, std::move(widening));
-    remove_narrow_entries(state, directory_id);
+    SHOAL_TRY(remove_narrow_entries(state, directory_id));
   } else {
     // The change log of a move numbers these writes, so disk format 2 fixes their count and order.
     remove_widening(state, directory_id);
-    remove_entry_keys(state, directory_id, {}, SIZE_MAX);
+    SHOAL_TRY(remove_entry_keys(state, directory_id, {}, SIZE_MAX));
   }
-  update_inode(state, directory_id, [](pb::Inode& inode) {
+  SHOAL_TRY(update_inode(state, directory_id, [](pb::Inode& inode) {
     pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
     directory.set_spread(pb::SPREAD_WIDE);
     directory.clear_entry_count();
     directory.clear_created_count();
     directory.clear_subdirectory_count();
-  });
+  }));
   return {};
 }
 
@@ -210,13 +221,17 @@ bool may_remove_narrow_entries(const SetState& state, InodeId directory_id) {
              state.widening_directories.at(directory_id).finished_at();
 }
 
-void remove_narrow_entries(SetState& state, InodeId directory_id) {
-  if (!may_remove_narrow_entries(state, directory_id)) return;
+Status remove_narrow_entries(SetState& state, InodeId directory_id) {
+  if (!may_remove_narrow_entries(state, directory_id)) return {};
   pb::Widening widening = state.widening_directories.at(directory_id);
-  widening.set_removal_cursor(
-      remove_entry_keys(state, directory_id, widening.removal_cursor(), kEntryPageSize));
-  if (widening.removal_cursor().empty()) return remove_widening(state, directory_id);
-  save_widening(state, directory_id, std::move(widening));
+  SHOAL_ASSIGN(*widening.mutable_removal_cursor(),
+               remove_entry_keys(state, directory_id, widening.removal_cursor(), kEntryPageSize));
+  if (widening.removal_cursor().empty()) {
+    remove_widening(state, directory_id);
+  } else {
+    save_widening(state, directory_id, std::move(widening));
+  }
+  return {};
 }
 
 void abort_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index) {
@@ -228,13 +243,14 @@ void abort_widening(SetState& state, InodeId directory_id, std::uint32_t attempt
   save_widening(state, directory_id, std::move(widening));
 }
 
-void touch_directories(SetState& state, const pb::TouchDirectories& request) {
+Status touch_directories(SetState& state, const pb::TouchDirectories& request) {
   for (const pb::DirectoryTime& time : request.times()) {
-    Result<pb::Inode> inode = get_directory(state, time.directory_id());
+    SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_directory(state, time.directory_id()));
     if (!inode) continue;
     update_modification_time(state, *inode->mutable_attributes(), time.timestamp());
     put_inode(state, *inode);
   }
+  return {};
 }
 
 }  // namespace shoal

@@ -17,21 +17,21 @@
 
 namespace shoal {
 
-bool is_attached(SetState& state, InodeId directory_id);
-void attach_directory(SetState& state, const pb::Attachment& attachment);
+Result<bool> is_attached(SetState& state, InodeId directory_id);
+Status attach_directory(SetState& state, const pb::Attachment& attachment);
 // Fails with kNotEmpty, and stays attached, if `slots` hold an entry. Requires that they hold no intent.
 Status detach_directory(SetState& state, InodeId directory_id, const SlotSet& slots);
-bool has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slots);
+Result<bool> has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slots);
 
 // Returns the index of the attempt that freezes the directory, if one does.
 std::optional<std::uint32_t> find_running_attempt(const SetState& state, InodeId directory_id);
 // Starts an attempt, unless one is running or the directory is being removed.
-void begin_widening(SetState& state, InodeId directory_id);
+Status begin_widening(SetState& state, InodeId directory_id);
 // Sets the response's entries to one page of those that belong to the request's slots once the directory is
 // wide.
-void export_entries(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response);
+Status export_entries(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response);
 // Ends the page earlier if it would replace more than one page of an earlier copy.
-void limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEntries& request);
+Status limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEntries& request);
 // Fails with kUnavailable if the entries may be outdated and must be fetched again.
 Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots);
 // Fails with kConflict unless the attempt is running, and while an entry is leased: the entry's next owner
@@ -45,10 +45,10 @@ bool has_obsolete_entries(const SetState& state, InodeId directory_id);
 // True if has_obsolete_entries, and no listing needs them.
 bool may_remove_narrow_entries(const SetState& state, InodeId directory_id);
 // Removes one page. Has no effect unless may_remove_narrow_entries.
-void remove_narrow_entries(SetState& state, InodeId directory_id);
+Status remove_narrow_entries(SetState& state, InodeId directory_id);
 // Has no effect unless the attempt is running.
 void abort_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index);
 
-void touch_directories(SetState& state, const pb::TouchDirectories& request);
+Status touch_directories(SetState& state, const pb::TouchDirectories& request);
 
 }  // namespace shoal

@@ -42,7 +42,7 @@ std::uint64_t AppendBatcher::get_pending_epoch(InodeId inode_id) {
 AppendBatcher::Method AppendBatcher::choose_method(const pb::SetRequest& request,
                                                    const std::vector<Bytes>& payloads,
                                                    std::optional<std::uint64_t> file_size) {
-  if (!file_size || !context_.state.check_ownership(request) || has_run(context_.state, request))
+  if (!file_size || !context_.state.check_ownership(request) || may_have_run(context_.state, request))
     return Method::kDirect;
   const std::uint64_t end = *file_size + request.append().length();
   if (end > kMaxFileSize) return Method::kDirect;
@@ -56,7 +56,7 @@ Task<> AppendBatcher::propose_append(pb::SetRequest& request, std::vector<Bytes>
                                      pb::SetResponse& response) {
   const InodeId inode_id = request.append().inode_id();
   std::string key = make_inode_key(inode_id);
-  if (queues_.contains(key) ? has_run(context_.state, request)
+  if (queues_.contains(key) ? may_have_run(context_.state, request)
                             : choose_method(request, payloads, find_file_size(inode_id)) == Method::kDirect) {
     co_await proposer_.propose(request, payloads, response);
     if (get_error_code(response.outcome()) != ErrorCode::kStalePlan) co_return;

@@ -53,7 +53,8 @@ Task<Result<pb::StripeState>> ChunkCollector::fetch_stripes(InodeId inode_id) {
 
 // The state comes from the inode's set, since a reader's credential does not allow it to change a chunk.
 Task<Status> ChunkCollector::apply_fence(const pb::ReadChunk& read) {
-  const std::optional<pb::Chunk> chunk = find_chunk(context_.state, read.inode_id(), read.chunk_index());
+  SHOAL_CO_ASSIGN(const std::optional<pb::Chunk> chunk,
+                  find_chunk(context_.state, read.inode_id(), read.chunk_index()));
   if (read.chunk_index() == 0 || (chunk && chunk->data_epoch() >= read.fence_epoch())) co_return {};
   const Result<pb::StripeState> stripes = co_await fetch_stripes(read.inode_id());
   if (!stripes) co_return stripes.code() == ErrorCode::kNotFound ? Status() : ErrorCode::kUnavailable;
@@ -79,15 +80,17 @@ Task<> ChunkCollector::process_files() {
       cursor = std::string(key) + '\0';
       return files.size() < kFileBatchSize;
     };
-    scan_owned_records(context_.state.store, Table::kTruncated, context_.state.get_owned_slots(), add_file,
-                       std::exchange(cursor, {}));
+    const Status scanned =
+        scan_owned_records(context_.state.store, Table::kTruncated, context_.state.get_owned_slots(),
+                           add_file, std::exchange(cursor, {}));
+    if (!scanned) co_return;
     // A file that fails keeps its record for the next round.
     co_await await_all(context_.loop, std::move(files), kMaxConcurrentFileCount);
   }
 }
 
 Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) {
-  const Result<pb::Inode> inode = get_inode(context_.state, inode_id);
+  SHOAL_CO_ASSIGN(const std::optional<pb::Inode> inode, find_inode(context_.state, inode_id));
   pb::TrimChunks trim;
   trim.set_inode_id(inode_id);
   pb::SetCommand command;
@@ -98,9 +101,11 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
         co_await trim_chunks(trim, IntervalSet(parse_record<pb::StripeState>(record).reserved_bounds())));
     command.mutable_collect_garbage()->add_keys(make_key(Table::kTruncated, inode_id));
     // Each command removes a part of the block map, and the last one the record.
-    for (Urgency urgency = Urgency::kDeferred; context_.state.owns(get_slot(inode_id)) &&
-                                               context_.state.store.find(command.collect_garbage().keys(0));
+    for (Urgency urgency = Urgency::kDeferred; context_.state.owns(get_slot(inode_id));
          urgency = Urgency::kImmediate) {
+      SHOAL_CO_ASSIGN(const auto remaining_record,
+                      context_.state.store.find(command.collect_garbage().keys(0)));
+      if (!remaining_record) break;
       SHOAL_CO_TRY(to_status((co_await context_.propose(command, {}, urgency)).outcome()));
     }
     co_return {};

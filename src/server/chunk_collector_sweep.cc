@@ -41,7 +41,7 @@ Task<> ChunkCollector::sweep_range(std::string begin, std::string end) {
   while (begin < end) {
     SlotsByInode chunk_slots;
     std::size_t record_count = 0;
-    context_.state.store.scan(std::exchange(begin, end), end, [&](std::string_view key, std::string_view) {
+    const auto add_chunk = [&](std::string_view key, std::string_view) {
       if (record_count++ == kSweepStepRecordCount || chunk_slots.size() == kSweepStepInodeCount) {
         begin = key;
         return false;
@@ -50,7 +50,8 @@ Task<> ChunkCollector::sweep_range(std::string begin, std::string end) {
       if (context_.state.owns(chunk.slot) && !existing_ids.contains(chunk.inode_id))
         chunk_slots[chunk.inode_id].add(chunk.slot);
       return true;
-    });
+    };
+    if (!context_.state.store.scan(std::exchange(begin, end), end, add_chunk)) co_return;
     if (existing_ids.size() >= kMaxCachedInodeCount) existing_ids.clear();
     for (const InodeId inode_id : co_await remove_chunks_of_missing_inodes(std::move(chunk_slots)))
       existing_ids.insert(inode_id);

@@ -110,8 +110,8 @@ bool ClosedFileCollector::find_orphans() {
     }
     return ++key_count < kBatchKeyCount;
   };
-  state.store.scan(std::string(cursor_), get_prefix_end(make_key(Table::kOrphan)), add_orphan);
-  return key_count == kBatchKeyCount;
+  return state.store.scan(std::string(cursor_), get_prefix_end(make_key(Table::kOrphan)), add_orphan) &&
+         key_count == kBatchKeyCount;
 }
 
 Task<> ClosedFileCollector::forget_removed_orphans() {
@@ -122,8 +122,10 @@ Task<> ClosedFileCollector::forget_removed_orphans() {
   }
   std::vector<InodeId> removed_ids;
   for (std::size_t read_count = 0; const InodeId inode_id : inode_ids) {
-    if (!context_.state.owns(get_slot(inode_id)) || !context_.state.store.find(make_inode_key(inode_id)))
-      removed_ids.push_back(inode_id);
+    const Result<std::optional<std::string_view>> record =
+        context_.state.store.find(make_inode_key(inode_id));
+    if (!record) co_return;
+    if (!context_.state.owns(get_slot(inode_id)) || !record->has_value()) removed_ids.push_back(inode_id);
     if (++read_count % kBatchKeyCount == 0) co_await sleep_for(context_.loop, 1ms);
   }
   record_removals(removed_ids);

@@ -7,9 +7,9 @@
 
 namespace shoal {
 
-inline std::optional<Blocker> find_blocker(SetState& state, const pb::SetRequest& request) {
-  const bool is_frozen = uses_frozen_directory(state, request);
-  if (is_frozen) return Blocker{};
+inline Result<std::optional<Blocker>> find_blocker(SetState& state, const pb::SetRequest& request) {
+  SHOAL_ASSIGN(const bool is_frozen, uses_frozen_directory(state, request));
+  if (is_frozen) return std::optional(Blocker{});
   if (state.transactions.get_intents().empty()) return std::nullopt;
   return find_blocking_intent(state, request, get_read_set(state, request));
 }

@@ -97,7 +97,7 @@ Task<> DirectoryWidener::widen_directory(InodeId directory_id) {
 Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
   if (has_obsolete_entries(context_.state, directory_id))
     co_return co_await remove_obsolete_entries(directory_id);
-  const Result<pb::Inode> inode = get_directory(context_.state, directory_id);
+  SHOAL_CO_ASSIGN(const std::optional<pb::Inode> inode, find_directory(context_.state, directory_id));
   // The first insertions can arrive before the intent that creates their directory is resolved.
   if (!inode && context_.state.transactions.find_conflict({make_inode_key(directory_id), false}) != nullptr) {
     co_return ErrorCode::kConflict;
@@ -221,7 +221,7 @@ Task<Status> DirectoryWidener::pull_entries(const pb::SetRequest& request, pb::S
   *install.mutable_start() = request.pull_start();
   if (reply.response.has_next_entry_cursor()) *install.mutable_end() = reply.response.next_entry_cursor();
   if (install.replaces_earlier_copy())
-    limit_replaced_entries(context_.state, SlotSet(request.slots()), install);
+    SHOAL_CO_TRY(limit_replaced_entries(context_.state, SlotSet(request.slots()), install));
   if (install.has_end()) *response.mutable_next_entry_cursor() = install.end();
   command.mutable_request()->set_clock(reply.response.clock());
   co_return to_status((co_await context_.propose(command)).outcome());

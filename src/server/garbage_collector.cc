@@ -80,15 +80,16 @@ Task<Status> GarbageCollector::collect_range(std::string begin, std::string end,
     std::vector<std::string> keys;
     std::size_t key_count = 0;
     const std::string scan_begin = std::exchange(begin, end);
-    context_.state.store.scan(scan_begin, end, [&](std::string_view key, std::string_view value) {
-      if (key_count++ == kBatchKeyCount) {
-        begin = key;
-        return false;
-      }
-      const std::optional<Slot> slot = find_record_slot(key, std::nullopt);
-      if ((!slot || context_.state.owns(*slot)) && is_garbage(key, value)) keys.emplace_back(key);
-      return true;
-    });
+    SHOAL_CO_TRY(
+        context_.state.store.scan(scan_begin, end, [&](std::string_view key, std::string_view value) {
+          if (key_count++ == kBatchKeyCount) {
+            begin = key;
+            return false;
+          }
+          const std::optional<Slot> slot = find_record_slot(key, std::nullopt);
+          if ((!slot || context_.state.owns(*slot)) && is_garbage(key, value)) keys.emplace_back(key);
+          return true;
+        }));
     if (keys.empty() && begin < end) co_await sleep_for(context_.loop, 1ms);
     SHOAL_CO_TRY(co_await remove_keys(std::move(keys), retry_floor));
   }

@@ -57,8 +57,10 @@ Task<> LockExpirer::scan_records() {
       if (++key_count == kBatchKeyCount) cursor = std::string(key) + '\0';
       return !cursor;
     };
-    scan_owned_records(context_.state.store, Table::kFileLocks, context_.state.get_owned_slots(),
-                       visit_record, *std::exchange(cursor, std::nullopt));
+    const Status scanned =
+        scan_owned_records(context_.state.store, Table::kFileLocks, context_.state.get_owned_slots(),
+                           visit_record, *std::exchange(cursor, std::nullopt));
+    if (!scanned) co_return;
     if (expiry.has_expire_file_locks()) co_await context_.propose(expiry);
     if (silences.has_record_silences()) co_await context_.propose(silences);
     if (cursor) co_await sleep_for(context_.loop, 1ms);

@@ -107,9 +107,10 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
   const bool is_scanning = !transfer.progress.scan_finished();
   const bool is_handed_off = context_.moves.get_outgoing()->phase() == pb::MOVE_PHASE_HANDED_OFF;
   const std::uint64_t last_change_id = context_.moves.get_last_change_id();
-  ExportBatch output =
+  SHOAL_CO_ASSIGN(
+      ExportBatch output,
       build_export_batch(context_.state, context_.moves, transfer.scan_history, transfer.progress,
-                         is_handed_off ? MovePacer::kMaxBatchBytes : pacer_.get_batch_bytes(is_scanning));
+                         is_handed_off ? MovePacer::kMaxBatchBytes : pacer_.get_batch_bytes(is_scanning)));
   output.batch.mutable_next()->set_batch_id(context_.loop.generate_random());
   transfer.scan_history.begin_batch(output.batch, last_change_id);
   SHOAL_CO_ASSIGN(std::vector<Bytes> payloads,

@@ -44,7 +44,7 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
   if (!space_gate_.try_reserve(required_bytes)) {
     // The state machine answers a request that has run with its first outcome.
     admission = ErrorCode::kNoSpace;
-    if (!request.has_retry_id() || !has_run(context_.state, request))
+    if (!request.has_retry_id() || !may_have_run(context_.state, request))
       admission = co_await space_gate_.wait_and_reserve(required_bytes);
   }
   const absl::Cleanup release_space = [&] { space_gate_.release(admission ? required_bytes : 0); };
@@ -130,19 +130,21 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command, RecordQu
   SHOAL_CO_TRY(co_await gate_.wait_until_runnable(request, false, &lock_ticket));
   SHOAL_CO_TRY(check_directory_layouts(context_.state, request, layout_refusal));
   SHOAL_CO_TRY(check_inode_placement(context_, request));
-  if (has_truncation_backlog(context_.state, request.set_attributes())) co_return ErrorCode::kUnavailable;
+  SHOAL_CO_ASSIGN(const bool has_backlog, has_truncation_backlog(context_.state, request.set_attributes()));
+  if (has_backlog) co_return ErrorCode::kUnavailable;
   // The state machine refuses a fenced writer, which must not recall its successor's lease.
   if (!check_write_lease(context_.state, request)) co_return {};
   for (std::string& key : find_lease_conflicts(context_.state, request)) {
     // A repeated write must not wait for the lease that it was granted itself.
-    if (has_run(context_.state, request)) co_return {};
+    if (may_have_run(context_.state, request)) co_return {};
     SHOAL_CO_TRY(co_await leases_.revoke(std::move(key), command, revocations));
   }
   if (request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
       (request.has_write_inode() || request.has_append())) {
     command.set_grants_write_lease(leases_.may_grant_write_lease(get_written_chunk(request).first));
   }
-  for (const InodeId directory_id : find_missing_attachments(context_.state, request)) {
+  SHOAL_CO_ASSIGN(const auto unattached_ids, find_missing_attachments(context_.state, request));
+  for (const InodeId directory_id : unattached_ids) {
     Result<pb::Attachment> attachment = co_await attachments_.fetch_attachment(directory_id);
     if (!attachment)
       co_return is_final_refusal(attachment.code()) ? attachment.code() : ErrorCode::kUnavailable;
@@ -175,7 +177,7 @@ Task<Status> MutationProposer::defragment(const pb::SetRequest& request) {
 }
 
 Task<Status> MutationProposer::rewrite_chunk(InodeId inode_id, ChunkIndex chunk_index) {
-  const std::optional<pb::Chunk> chunk = find_chunk(context_.state, inode_id, chunk_index);
+  SHOAL_CO_ASSIGN(const std::optional<pb::Chunk> chunk, find_chunk(context_.state, inode_id, chunk_index));
   if (!chunk || chunk->extents_size() < kMaxExtentCount) co_return {};
   const Interval span = get_extent_span(*chunk);
   pb::ReadChunk read;

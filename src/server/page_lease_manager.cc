@@ -72,7 +72,7 @@ Status PageLeaseManager::check_read_only_request(const pb::SetRequest& request) 
 
 Status PageLeaseManager::renew_lease(ConnectionId connection_id, const pb::SetRequest& request,
                                      pb::Outcome& outcome) {
-  const Result<pb::Inode> inode = get_inode(context_.state, request.renew_page_lease());
+  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(context_.state, request.renew_page_lease()));
   if (!inode || find_page_lease(*inode, request.page_lease_id()) == nullptr) return ErrorCode::kLockExpired;
   record_contact(request.page_lease_id(), request.session_id(), connection_id);
   *outcome.mutable_attributes() = inode->attributes();

@@ -7,16 +7,16 @@
 
 namespace shoal {
 
-std::optional<pb::Attributes> find_settled_attributes(SetState& state, InodeId inode_id) {
+Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id) {
   if (!state.owns(get_slot(inode_id)) ||
       state.transactions.find_conflict({make_inode_key(inode_id), true}) != nullptr) {
     return std::nullopt;
   }
   const pb::LeaseMark* mark = state.leases.find(make_inode_key(inode_id));
   if (mark != nullptr && is_write_mark(*mark)) return std::nullopt;
-  Result<pb::Inode> inode = get_inode(state, inode_id);
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
   if (!inode) return std::nullopt;
-  return std::move(*inode->mutable_attributes());
+  return std::optional(std::move(*inode->mutable_attributes()));
 }
 
 Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) {
@@ -39,7 +39,7 @@ Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply&
     *reply.response.mutable_outcome()->mutable_attributes() = std::move(*inode.mutable_attributes());
     chunk = std::move(*inode.mutable_first_chunk());
   } else {
-    chunk = find_chunk(state, request.inode_id(), request.chunk_index());
+    SHOAL_CO_ASSIGN(chunk, find_chunk(state, request.inode_id(), request.chunk_index()));
   }
   if (!chunk) co_return {};
   reply.response.set_chunk_epoch(chunk->data_epoch());

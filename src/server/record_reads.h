@@ -8,7 +8,7 @@
 namespace shoal {
 
 // Returns the attributes unless reading them would have to wait or go to another set.
-std::optional<pb::Attributes> find_settled_attributes(SetState& state, InodeId inode_id);
+Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id);
 Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome);
 
 Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply& reply);

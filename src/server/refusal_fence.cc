@@ -31,7 +31,7 @@ bool RefusalFence::try_record_refusal(const pb::SetRequest& request, ErrorCode c
   if (request.leader_token() != token_ || !context_.log.has_leader_lease() ||
       proposal_counts_.contains(request_id) ||
       request.retry_id().started_at() < context_.state.get_counters().retry_floor() ||
-      has_run(context_.state, request))
+      may_have_run(context_.state, request))
     return false;
   refusals_.emplace(request_id, code);
   if (refusals_.size() >= kMaxRefusalCount) replace_token();

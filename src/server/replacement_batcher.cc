@@ -14,9 +14,9 @@ const pb::Step::InsertEntry& get_insertion(const pb::SetRequest& request) {
 }
 
 // Returns no value if `request` is not going to insert an entry.
-std::optional<pb::Entry> find_inserted_entry(SetState& state, const pb::SetRequest& request) {
-  if (!state.check_ownership(request) || has_run(state, request)) return std::nullopt;
-  if (request.execute().steps_size() == 1) return get_insertion(request).entry();
+Result<std::optional<pb::Entry>> find_inserted_entry(SetState& state, const pb::SetRequest& request) {
+  if (!state.check_ownership(request) || may_have_run(state, request)) return std::nullopt;
+  if (request.execute().steps_size() == 1) return std::optional(get_insertion(request).entry());
   return find_entry(state, request.execute().steps(0).remove_entry().name());
 }
 
@@ -39,14 +39,22 @@ Task<pb::SetResponse> ReplacementBatcher::submit_request(const pb::SetRequest& r
 }
 
 Task<> ReplacementBatcher::process_batch(RequestBatch batch) {
-  std::optional<pb::Entry> target = find_entry(context_.state, get_insertion(batch.front()->request).name());
+  const Result<std::optional<pb::Entry>> first_target =
+      find_entry(context_.state, get_insertion(batch.front()->request).name());
+  if (!first_target) co_return batch.front()->response.set_value(make_reply(first_target.error()).response);
+  std::optional<pb::Entry> target = *first_target;
   absl::flat_hash_set<InodeId> inode_ids{target ? target->inode_id() : 0};
   Promise<bool> is_proposed(context_.loop);
   is_proposed.set_value(true);
   std::vector<Task<Status>> replacements;
   for (const std::shared_ptr<QueuedRequest>& item : batch) {
+    Result<std::optional<pb::Entry>> entry = find_inserted_entry(context_.state, item->request);
+    if (!entry) {
+      item->response.set_value(make_reply(entry.error()).response);
+      continue;
+    }
     InodeId dropped_id = 0;
-    if (std::optional<pb::Entry> inserted = find_inserted_entry(context_.state, item->request)) {
+    if (std::optional<pb::Entry> inserted = *std::move(entry)) {
       // A duplicate request or another link of the same file waits for the next batch.
       if (!inode_ids.insert(inserted->inode_id()).second && !replacements.empty()) continue;
       dropped_id = find_prepared_link(context_.state, std::exchange(target, std::move(inserted)));

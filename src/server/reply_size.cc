@@ -22,12 +22,8 @@ std::size_t count_read_bytes(const pb::Chunk& chunk, const pb::ReadChunk& read) 
   return read.returns_blob_ranges() && byte_count >= read.min_referenced_bytes() ? 0 : byte_count;
 }
 
-std::size_t count_read_bytes(SetState& state, const pb::ReadChunk& read) {
-  if (read.chunk_index() == 0) {
-    const Result<pb::Inode> inode = get_regular_file(state, read.inode_id());
-    return inode ? count_read_bytes(inode->first_chunk(), read) : 0;
-  }
-  const std::optional<pb::Chunk> chunk = find_chunk(state, read.inode_id(), read.chunk_index());
+Result<std::size_t> count_read_bytes(SetState& state, const pb::ReadChunk& read) {
+  SHOAL_ASSIGN(const std::optional<pb::Chunk> chunk, find_chunk(state, read.inode_id(), read.chunk_index()));
   return chunk ? count_read_bytes(*chunk, read) : 0;
 }
 
@@ -42,12 +38,13 @@ bool may_have_large_reply(const pb::SetRequest& request) {
          (!read.returns_blob_ranges() || read.min_referenced_bytes() > kBaseWindowSize);
 }
 
-std::size_t estimate_reply_size(SetState& state, const pb::SetRequest& request) {
+Result<std::size_t> estimate_reply_size(SetState& state, const pb::SetRequest& request) {
   if (request.has_read_chunk()) return count_read_bytes(state, request.read_chunk());
   if (request.has_list_wide_directory())
     return std::min(request.list_wide_directory().limit(), kMaxListingPageSize) * kTypicalEntrySize;
   if (request.has_list_narrow_directory()) {
-    const Result<pb::Inode> directory = get_directory(state, request.list_narrow_directory());
+    SHOAL_ASSIGN(const std::optional<pb::Inode> directory,
+                 find_directory(state, request.list_narrow_directory()));
     const std::uint32_t entry_count = directory ? directory->attributes().directory().entry_count() : 0;
     return entry_count <= kEntryPageSize ? entry_count * kTypicalEntrySize : 0;
   }

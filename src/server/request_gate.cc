@@ -85,7 +85,10 @@ Task<Status> RequestGate::wait_until_runnable(const pb::SetRequest& request, boo
       SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
     }
     const Status ownership = context_.state.check_ownership(request);
-    std::optional<Blocker> blocker = ownership ? find_blocker(context_.state, request) : std::nullopt;
+    std::optional<Blocker> blocker;
+    if (ownership) {
+      SHOAL_CO_ASSIGN(blocker, find_blocker(context_.state, request));
+    }
     if (blocker && may_bypass(request, *blocker)) blocker.reset();
     if (ownership && (blocker || !is_read)) {
       choose_queue(request, blocker, *ticket);
@@ -144,7 +147,9 @@ Task<Status> RequestGate::wait_for_turn(const pb::SetRequest& request, Monotonic
 bool RequestGate::takes_lock(const pb::SetRequest& request, const std::string& queue_key) {
   if (!request.has_prepare() || !queue_key.ends_with('X')) return false;
   // The resolution ahead of it can change the result of the check.
-  if (find_blocker(context_.state, request)) return true;
+  const Result<std::optional<Blocker>> blocker = find_blocker(context_.state, request);
+  if (!blocker) return false;
+  if (blocker->has_value()) return true;
   pb::Outcome unused_outcome;
   StepContext step_context{.outcome = unused_outcome};
   return static_cast<bool>(check_step(context_.state, request.prepare().step(), step_context));

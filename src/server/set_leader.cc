@@ -21,7 +21,11 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       widener(context, leases),
       directory_times(context),
       lock_queues(context.loop,
-                  [this](InodeId inode_id) { return list_held_locks(context.state, inode_id); }),
+                  [this](InodeId inode_id) {
+                    // After a failed read, the waiters wake and get kUnavailable.
+                    Result<LocksBySession> locks = list_held_locks(context.state, inode_id);
+                    return locks ? *std::move(locks) : LocksBySession();
+                  }),
       move_sender(context, leases, file_uses) {
   widener.start_pending_widenings();
   directory_times.start_pending_report();

@@ -45,8 +45,8 @@ class ReplicaSetService final : public SetService {
   ~ReplicaSetService() override { transport_.set_handler(Service::kSet, nullptr); }
 
   void load_state() override {
-    machine_.load();
-    learn_destination();
+    // A failed read has stopped the replica.
+    if (machine_.load()) learn_destination();
   }
 
   bool prepare_command(const Bytes& bytes) override {
@@ -236,7 +236,7 @@ class ReplicaSetService final : public SetService {
   }
 
   Task<Status> admit_reply(Peer peer, const pb::SetRequest& request) {
-    const std::size_t size = estimate_reply_size(machine_.get_state(), request);
+    SHOAL_CO_ASSIGN(const std::size_t size, estimate_reply_size(machine_.get_state(), request));
     if (size <= kBaseWindowSize) co_return {};
     const bool is_admitted = co_await transport_.admit_reply(peer, size);
     if (is_admitted) co_return {};
@@ -253,6 +253,8 @@ class ReplicaSetService final : public SetService {
   }
 
   void send_reply(ReplyContext& context, SetReply& reply) {
+    // The state in memory may hold a part of a command.
+    if (machine_.get_state().store.has_failed()) reply = make_reply(ErrorCode::kUnavailable);
     pb::SetResponse& response = reply.response;
     if (leader_) response.set_leader_token(leader_->proposer.get_leader_token());
     if (leader_) *response.mutable_leader_time() = leader_->context.deadlines.get_time();

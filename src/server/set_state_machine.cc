@@ -24,15 +24,14 @@ Status apply_operation(const ApplyContext& context) {
 
 }  // namespace
 
-void SetStateMachine::load() {
-  counting_store_.load();
-  state_.load();
-  moves_.load();
+Status SetStateMachine::load() {
+  SHOAL_TRY(counting_store_.load());
+  SHOAL_TRY(state_.load());
+  return moves_.load();
 }
 
 void SetStateMachine::apply(const pb::SetCommand& command, std::span<const std::uint32_t> payload_sizes,
                             pb::SetResponse& response) {
-  const pb::SetRequest& request = command.request();
   pb::Outcome& outcome = *response.mutable_outcome();
   const ApplyContext context{.state = state_,
                              .moves = moves_,
@@ -45,36 +44,43 @@ void SetStateMachine::apply(const pb::SetCommand& command, std::span<const std::
   state_.command_version = command.version();
   state_.skip_lost_ids(command.revival_version());
   for (const std::string& key : command.revoked_keys()) remove_read_mark(state_, key);
-  if (const Status ownership = state_.check_ownership(request); !ownership) {
-    set_status(outcome, ownership);
-  } else if (const MaintenanceOperation* maintenance = find_maintenance_operation(command)) {
-    set_status(outcome, maintenance->apply(command, context));
-  } else if (request.has_retry_id()) {
-    run_once(state_, request, outcome, [&] {
-      const Status status = apply_mutation(context);
-      if (status) clear_privilege_bits(state_, request, outcome);
-      if (status && command.grants_write_lease()) grant_write_lease(state_, request.session_id(), outcome);
-      return status;
-    });
-  } else {
-    set_status(outcome, find_blocker(state_, request) ? ErrorCode::kBlocked : apply_operation(context));
+  const Status status = run_command(context);
+  if (store_.has_failed()) {
+    response.Clear();
+    return set_status(*response.mutable_outcome(), ErrorCode::kUnavailable);
   }
+  if (!status) set_status(outcome, status);
   state_.finish_command();
+}
+
+Status SetStateMachine::run_command(const ApplyContext& context) {
+  const pb::SetRequest& request = context.command.request();
+  SHOAL_TRY(state_.check_ownership(request));
+  if (const MaintenanceOperation* maintenance = find_maintenance_operation(context.command))
+    return maintenance->apply(context.command, context);
+  if (request.has_retry_id())
+    return run_once(state_, request, context.outcome, [&] { return apply_mutation(context); });
+  SHOAL_ASSIGN(const std::optional<Blocker> blocker, find_blocker(state_, request));
+  return blocker ? ErrorCode::kBlocked : apply_operation(context);
 }
 
 Status SetStateMachine::apply_mutation(const ApplyContext& context) {
   const pb::SetCommand& command = context.command;
   const pb::SetRequest& request = command.request();
   if (command.refusal_code() != 0) return static_cast<ErrorCode>(command.refusal_code());
-  for (const pb::Attachment& attachment : command.attachments()) attach_directory(state_, attachment);
+  for (const pb::Attachment& attachment : command.attachments())
+    SHOAL_TRY(attach_directory(state_, attachment));
   SHOAL_TRY(check_write_lease(state_, request));
-  if (find_blocker(state_, request) || !find_lease_conflicts(state_, request).empty() ||
-      !find_missing_attachments(state_, request).empty()) {
-    return ErrorCode::kBlocked;
-  }
+  SHOAL_ASSIGN(const std::optional<Blocker> blocker, find_blocker(state_, request));
+  if (blocker || !find_lease_conflicts(state_, request).empty()) return ErrorCode::kBlocked;
+  SHOAL_ASSIGN(const auto unattached_ids, find_missing_attachments(state_, request));
+  if (!unattached_ids.empty()) return ErrorCode::kBlocked;
   SHOAL_TRY(check_writer_locks(state_, request));
   SHOAL_TRY(check_page_lease(state_, request));
-  return apply_operation(context);
+  SHOAL_TRY(apply_operation(context));
+  SHOAL_TRY(clear_privilege_bits(state_, request, context.outcome));
+  return command.grants_write_lease() ? grant_write_lease(state_, request.session_id(), context.outcome)
+                                      : Status();
 }
 
 }  // namespace shoal

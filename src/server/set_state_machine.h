@@ -18,8 +18,9 @@ class SetStateMachine {
   SetStateMachine(SetId set_id, Store& store)
       : counting_store_(store), store_(counting_store_), state_(set_id, store_), moves_(state_, store_) {}
 
-  void load();
-  // Requires an empty `response`.
+  Status load();
+  // Requires an empty `response`. If a read fails, its outcome is kUnavailable and the store saves nothing of
+  // the command, so a restarted replica applies it again.
   void apply(const pb::SetCommand& command, std::span<const std::uint32_t> payload_sizes,
              pb::SetResponse& response);
 
@@ -27,6 +28,7 @@ class SetStateMachine {
   [[nodiscard]] const MoveState& get_moves() const { return moves_; }
 
  private:
+  Status run_command(const ApplyContext& context);
   Status apply_mutation(const ApplyContext& context);
 
   InodeCountingStore counting_store_;

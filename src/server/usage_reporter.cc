@@ -24,13 +24,14 @@ UsageReporter::UsageReporter(LeaderContext& context, ClosedFileCollector& closed
   tasks_.spawn(count_existing_inodes());
 }
 
-pb::VolumeUsage UsageReporter::get_own_usage() const {
+Result<pb::VolumeUsage> UsageReporter::get_own_usage() const {
   const StorageSpace space = context_.log.get_space();
   pb::VolumeUsage usage;
   usage.set_total_bytes(space.total_bytes);
   usage.set_available_bytes(space.available_bytes);
   usage.set_usable_bytes(std::max<std::int64_t>(space.usable_bytes, 0));
-  usage.set_inode_count(get_inode_count(context_.state.store).count());
+  SHOAL_ASSIGN(const pb::InodeCount inode_count, get_inode_count(context_.state.store));
+  usage.set_inode_count(inode_count.count());
   const FileSpace pending = closed_files_.estimate_pending_space().total;
   usage.set_pending_bytes(pending.first_chunk_bytes + pending.striped_bytes);
   usage.set_pending_striped_bytes(pending.striped_bytes);
@@ -39,7 +40,7 @@ pb::VolumeUsage UsageReporter::get_own_usage() const {
 
 Task<Status> UsageReporter::report_usage(pb::UsageScope scope, pb::SetResponse& response) {
   if (scope == pb::USAGE_SCOPE_SET) {
-    *response.mutable_usage() = get_own_usage();
+    SHOAL_CO_ASSIGN(*response.mutable_usage(), get_own_usage());
     co_return {};
   }
   SharedUsage& shared = scope == pb::USAGE_SCOPE_SURVEY ? surveyed_usage_ : fetched_usage_;
@@ -105,7 +106,9 @@ Task<> UsageReporter::request_report(SetId set_id, SetReport& report) {
 
 Task<> UsageReporter::count_existing_inodes() {
   while (!context_.state.is_initialized()) co_await context_.command_applied.wait();
-  while (!get_inode_count(context_.state.store).is_complete()) {
+  while (true) {
+    const Result<pb::InodeCount> inode_count = get_inode_count(context_.state.store);
+    if (!inode_count || inode_count->is_complete()) co_return;
     co_await sleep_for(context_.loop, kCountPagePause);
     pb::SetCommand command;
     command.mutable_count_inodes();

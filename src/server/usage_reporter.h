@@ -33,7 +33,7 @@ class UsageReporter {
     bool is_requested = false;
   };
 
-  [[nodiscard]] pb::VolumeUsage get_own_usage() const;
+  [[nodiscard]] Result<pb::VolumeUsage> get_own_usage() const;
   Task<> refresh_usage(pb::UsageScope scope, SharedUsage& shared);
   // A silent set counts with its last answer, if it gave one.
   Task<Result<pb::VolumeUsage>> survey_sets();

@@ -49,31 +49,31 @@ BlobCatalog::BlobCatalog(BufferedIndex& index, UsageTable usage_table)
   for (const auto& [segment_id, usage] : usage_table_) other_totals_.add_segment(usage);
 }
 
-std::optional<BlobLocation> BlobCatalog::find_blob(std::string_view key) {
-  const std::optional<std::string_view> value = index_.find(key);
-  if (!value) return std::nullopt;
+Result<BlobLocation> BlobCatalog::find_blob(std::string_view key) {
+  SHOAL_ASSIGN(const std::optional<std::string_view> value, index_.find(key));
+  if (!value) return ErrorCode::kNotFound;
   std::optional<BlobLocation> location = decode_location(*value);
   if (!location) {
-    index_.report_error(
+    return index_.report_read_error(
         make_error(ErrorCode::kCorruption, "malformed blob location: key={}", escape_name(key)));
   }
-  return location;
+  return *std::move(location);
 }
 
 void BlobCatalog::put_blob(std::string_view key, const BlobLocation& location) {
-  if (const std::optional<BlobLocation> replaced = find_blob(key)) remove_extent(*replaced);
+  if (const Result<BlobLocation> replaced = find_blob(key)) remove_extent(*replaced);
   add_extent(key, location);
 }
 
 void BlobCatalog::remove_blob(std::string_view key) {
-  if (const std::optional<BlobLocation> location = find_blob(key)) {
+  if (const Result<BlobLocation> location = find_blob(key)) {
     remove_extent(*location);
     index_.remove(key);
   }
 }
 
 void BlobCatalog::move_blob(std::string_view key, SegmentPosition source, SegmentPosition destination) {
-  std::optional<BlobLocation> location = find_blob(key);
+  Result<BlobLocation> location = find_blob(key);
   if (!location || location->position != source || location->is_inline()) return;
   remove_extent(*location);
   location->position = destination;

@@ -64,7 +64,8 @@ class BlobCatalog {
  public:
   BlobCatalog(BufferedIndex& index, UsageTable usage_table);
 
-  std::optional<BlobLocation> find_blob(std::string_view key);
+  // Fails with kNotFound, or with kUnavailable once the engine has stopped and saves no further change.
+  Result<BlobLocation> find_blob(std::string_view key);
   void put_blob(std::string_view key, const BlobLocation& location);
   void remove_blob(std::string_view key);
   // Points `key` to `destination`, a synced copy, unless the blob at `source` was removed or replaced.

@@ -25,23 +25,22 @@ BufferedIndex::BufferedIndex(EngineContext& context, std::shared_ptr<Index> inde
   tasks_.spawn(write_frozen_layers());
 }
 
-std::optional<std::string_view> BufferedIndex::find(std::string_view key) {
+Result<std::optional<std::string_view>> BufferedIndex::find(std::string_view key) {
+  SHOAL_TRY(check_running());
   const HashedKey hashed_key(key);
   if (const BufferedWrite* const write = active_layer_->find_write(hashed_key)) return write->value;
   if (const ReadCache::Read* const read = read_cache_.find_read(hashed_key)) return read->get_value();
   if (const BufferedWrite* const write = find_newest_write({layers_.begin(), layers_.end() - 1}, hashed_key))
     return write->value;
   Result<std::optional<std::string>> value = index_->get(key);
-  if (!value) {
-    report_error(value.error());
-    return std::nullopt;
-  }
+  if (!value) return report_read_error(value.error());
   last_index_value_ = *std::move(value);
   read_cache_.add_read(hashed_key, last_index_value_);
-  return last_index_value_;
+  return std::optional<std::string_view>(last_index_value_);
 }
 
-void BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
+Status BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
+  SHOAL_TRY(check_running());
   // A copy, because a scan inside `visitor` may change the ranges.
   const std::string start(empty_ranges_.skip_range(begin));
   const MonotonicTime start_time = context_.loop.now();
@@ -56,11 +55,21 @@ void BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVisit
         note_first_key(key);
         return visitor(key, value);
       });
-  if (status) {
-    note_first_key(end);
-  } else {
-    report_error(status.error());
-  }
+  if (!status) return report_read_error(status.error());
+  note_first_key(end);
+  // A read inside `visitor` may have failed.
+  return check_running();
+}
+
+// After a failure, the active layer may hold a part of an entry's writes.
+Status BufferedIndex::check_running() const {
+  if (context_.has_failed) return Error{ErrorCode::kUnavailable, "the storage engine has stopped"};
+  return {};
+}
+
+Error BufferedIndex::report_read_error(const Error& error) {
+  report_error(error);
+  return make_error(ErrorCode::kUnavailable, "the storage engine has stopped: {}", error.to_string());
 }
 
 void BufferedIndex::put(std::string_view key, std::string_view value) {
@@ -92,7 +101,7 @@ void BufferedIndex::start_layer() {
 }
 
 void BufferedIndex::freeze() {
-  // After a failed read, the active layer may hold writes that were derived from missing data.
+  // After a failed read, the active layer may hold a part of an entry's writes.
   if (context_.has_failed || active_layer_->get_byte_count() == 0) return;
   start_layer();
   layer_frozen_.notify_all();

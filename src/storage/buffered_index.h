@@ -3,7 +3,7 @@
 //
 // Writes go to the active layer. freeze makes that layer immutable, and it is then written to the index as
 // one batch in the background, so the index only ever holds the state as of some call of freeze.
-// An index error is fatal; the read that meets it returns no data.
+// An index error is fatal; the read that meets it and every later one fail with kUnavailable.
 #pragma once
 
 #include "storage/empty_ranges.h"
@@ -19,8 +19,8 @@ class BufferedIndex {
   BufferedIndex(EngineContext& context, std::shared_ptr<Index> index, std::shared_ptr<SegmentFiles> files);
 
   // The result is valid until the next call of any method.
-  std::optional<std::string_view> find(std::string_view key);
-  void scan(std::string_view begin, std::string_view end, ScanVisitor visitor);
+  Result<std::optional<std::string_view>> find(std::string_view key);
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor);
   void put(std::string_view key, std::string_view value);
   void remove(std::string_view key);
 
@@ -35,8 +35,11 @@ class BufferedIndex {
 
   // Stops the engine. After kCorruption, the next start discards this generation.
   void report_error(const Error& error);
+  // Also returns the error for the reader, who may ask another replica.
+  Error report_read_error(const Error& error);
 
  private:
+  Status check_running() const;
   void start_layer();
   Task<> write_frozen_layers();
 

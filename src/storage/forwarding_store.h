@@ -9,9 +9,9 @@ class ForwardingStore : public Store {
  public:
   explicit ForwardingStore(Store& store) : store_(store) {}
 
-  std::optional<std::string_view> find(std::string_view key) final { return store_.find(key); }
-  void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) final {
-    store_.scan(begin, end, visitor);
+  Result<std::optional<std::string_view>> find(std::string_view key) final { return store_.find(key); }
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) final {
+    return store_.scan(begin, end, visitor);
   }
   void put(std::string_view key, std::string_view value) override { store_.put(key, value); }
   void put_blob(std::string_view key, std::size_t payload_index) override {

@@ -34,7 +34,8 @@ Task<Result<ScrubbedBatch>> scrub_batch(EngineContext& context, std::shared_ptr<
     context.statistics.scrubbed_bytes += size;
     if (!record.is_damaged) continue;
     // A repair moves the blob. A removal or a replacement during the repair also ends the damage.
-    const bool has_moved = state.get_index().find(record.key) != encode_location(*record.location);
+    SHOAL_CO_ASSIGN(const std::optional<std::string_view> location, state.get_index().find(record.key));
+    const bool has_moved = location != encode_location(*record.location);
     ++(has_moved ? report.repaired_count : report.unrepairable_count);
   }
   report.blob_count += blob_count;

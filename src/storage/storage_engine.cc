@@ -29,12 +29,12 @@ class Engine final : public StorageEngine {
     return {};
   }
 
-  std::optional<std::string_view> find(std::string_view key) override {
+  Result<std::optional<std::string_view>> find(std::string_view key) override {
     return get_state().get_index().find(key);
   }
 
-  void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
-    get_state().get_index().scan(begin, std::min(end, kFirstLocalKey), visitor);
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+    return get_state().get_index().scan(begin, std::min(end, kFirstLocalKey), visitor);
   }
 
   [[nodiscard]] bool has_failed() const override { return context_.has_failed; }
@@ -209,10 +209,8 @@ class Engine final : public StorageEngine {
   }
 
   Result<BlobLocation> find_location(std::string_view key) {
-    std::optional<BlobLocation> location =
-        is_blob_key(key) ? get_state().get_catalog().find_blob(key) : std::nullopt;
-    if (!location) return context_.has_failed ? ErrorCode::kIo : ErrorCode::kNotFound;
-    return *std::move(location);
+    if (!is_blob_key(key)) return ErrorCode::kNotFound;
+    return get_state().get_catalog().find_blob(key);
   }
 
   // `read` is a task of the current generation's BlobReader.

@@ -6,7 +6,8 @@
 // - A key that starts with kBlobKeyPrefix names a blob: an immutable payload of a log entry, which stays
 //   where the log wrote it unless it is tiny. Its value is a replica-local location.
 // - Keys that start with kFirstReservedKeyPrefix or a greater byte belong to the storage and Raft layers.
-// - A read never returns damaged data. A damaged index stops the replica before it replies again.
+// - A read never returns damaged data. One that fails stops the store: it and every later read fail with
+//   kUnavailable, and no write of the entry being applied, or of a later one, is ever saved.
 #pragma once
 
 #include <optional>
@@ -37,12 +38,15 @@ class Store {
   virtual ~Store() = default;
 
   // The result is valid until the next call of any method.
-  virtual std::optional<std::string_view> find(std::string_view key) = 0;
-  std::optional<std::string> get(std::string_view key) { return std::optional<std::string>(find(key)); }
-  // Visits [begin, end) in order. `visitor` may call find, but must not write.
-  virtual void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
+  virtual Result<std::optional<std::string_view>> find(std::string_view key) = 0;
+  Result<std::optional<std::string>> get(std::string_view key) {
+    SHOAL_ASSIGN(const std::optional<std::string_view> value, find(key));
+    return std::optional<std::string>(value);
+  }
+  // Visits [begin, end) in order. `visitor` may call find, but must not write. It may fail after some keys.
+  virtual Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
 
-  // True once the store is damaged. Reads may then omit keys, and no write takes effect.
+  // True once the store has stopped. A write can stop it too, since it may have to read.
   [[nodiscard]] virtual bool has_failed() const = 0;
 
   // Requires !is_blob_key(key).

@@ -91,8 +91,8 @@ class StorageBenchmark {
     engine_->begin_entry(index);
     const std::string entry_key = make_key('E', index);
     const std::string temporary_key = make_key('T', index);
-    SHOAL_CHECK(!engine_->get(entry_key) && !engine_->get(temporary_key));
-    engine_->put("counter", std::to_string(engine_->get("counter").value_or("").size() + index));
+    SHOAL_CHECK(!*engine_->get(entry_key) && !*engine_->get(temporary_key));
+    engine_->put("counter", std::to_string(engine_->get("counter")->value_or("").size() + index));
     engine_->put(entry_key, std::string(24, 'e'));
     engine_->put(make_key('I', index), std::string(80, 'i'));
     engine_->put(temporary_key, std::string(60, 't'));
@@ -157,7 +157,7 @@ class StorageBenchmark {
     for (std::uint64_t read_index = 0; read_index < kReadCount; ++read_index) {
       const std::string key = make_content_key(1 + loop_.generate_random() % options_.entry_count);
       const Bytes content = options_.stores_payloads_in_index
-                                ? Bytes(engine_->get(key).value_or(""))
+                                ? Bytes(engine_->get(key)->value_or(""))
                                 : *co_await engine_->read_blob(key, 0, UINT64_MAX);
       SHOAL_CHECK(content == payload_);
     }
@@ -176,7 +176,9 @@ class StorageBenchmark {
     }
     for (const std::string_view ordinal : {"first", "second"}) {
       const MonotonicTime start_time = loop_.now();
-      engine_->scan("E", "F", [](std::string_view, std::string_view) { return false; });
+      const Status scanned =
+          engine_->scan("E", "F", [](std::string_view, std::string_view) { return false; });
+      SHOAL_CHECK(scanned, "{}", scanned.error().to_string());
       fmt::print("{} scan of the emptied range: {} us\n", ordinal, (loop_.now() - start_time) / 1us);
     }
   }

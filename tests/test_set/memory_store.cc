@@ -20,14 +20,24 @@ void MemoryStore::set_payloads(std::vector<Bytes> payloads) {
   used_payload_indexes_.clear();
 }
 
-std::optional<std::string_view> MemoryStore::find(std::string_view key) {
+Status MemoryStore::count_read() {
+  has_failed_ = has_failed_ || remaining_read_count_-- == 0;
+  return has_failed_ ? ErrorCode::kUnavailable : Status();
+}
+
+Result<std::optional<std::string_view>> MemoryStore::find(std::string_view key) {
+  SHOAL_TRY(count_read());
+  read_log_.keys.emplace(key);
   const auto record = records_.find(key);
   return record == records_.end() ? std::nullopt : std::optional<std::string_view>(record->second);
 }
 
-void MemoryStore::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
+Status MemoryStore::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
+  SHOAL_TRY(count_read());
+  if (begin < end) read_log_.ranges.push_back({std::string(begin), std::string(end)});
   auto record = records_.lower_bound(begin);
   while (record != records_.end() && record->first < end && visitor(record->first, record->second)) ++record;
+  return {};
 }
 
 void MemoryStore::put(std::string_view key, std::string_view value) {

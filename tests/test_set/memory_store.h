@@ -3,8 +3,10 @@
 
 #include <map>
 #include <set>
+#include <utility>
 #include <vector>
 
+#include "namespace/read_set.h"
 #include "storage/store.h"
 
 namespace shoal {
@@ -13,14 +15,24 @@ class MemoryStore final : public Store {
  public:
   using RecordMap = std::map<std::string, std::string, std::less<>>;
 
+  struct ReadLog {
+    std::set<std::string> keys;
+    std::vector<KeyRange> ranges;
+  };
+
+  // Returns the reads since the last call.
+  ReadLog take_read_log() { return std::exchange(read_log_, {}); }
+  // The store stops at the first read after `read_count` further ones.
+  void fail_after_reads(std::size_t read_count) { remaining_read_count_ = read_count; }
+
   // Sets the payloads of the entry that is applied next.
   void set_payloads(std::vector<Bytes> payloads);
   // The value of a blob is its content.
   [[nodiscard]] const RecordMap& get_records() const { return records_; }
 
-  std::optional<std::string_view> find(std::string_view key) override;
-  void scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
-  [[nodiscard]] bool has_failed() const override { return false; }
+  Result<std::optional<std::string_view>> find(std::string_view key) override;
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
+  [[nodiscard]] bool has_failed() const override { return has_failed_; }
   void put(std::string_view key, std::string_view value) override;
   void put_blob(std::string_view key, std::size_t payload_index) override;
   void remove(std::string_view key) override;
@@ -32,7 +44,12 @@ class MemoryStore final : public Store {
   Future<Result<std::vector<Bytes>>> read_blobs(std::vector<BlobRecord> blobs) override;
 
  private:
+  Status count_read();
+
   RecordMap records_;
+  ReadLog read_log_;
+  std::size_t remaining_read_count_ = SIZE_MAX;
+  bool has_failed_ = false;
   std::vector<Bytes> payloads_;
   std::set<std::size_t> used_payload_indexes_;
 };

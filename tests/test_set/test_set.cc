@@ -5,6 +5,7 @@
 #include "routing/chunk_content.h"
 #include "server/record_reads.h"
 #include "server/request_validation.h"
+#include "test_set/read_set_check.h"
 
 namespace shoal {
 namespace {
@@ -27,7 +28,7 @@ pb::SetRequest parse_request(const std::string& text) { return parse_text<pb::Se
 pb::SetCommand parse_command(const std::string& text) { return parse_text<pb::SetCommand>(text); }
 
 TestSet::TestSet(SetId set_id, std::uint32_t widening_threshold) : machine_(set_id, store_) {
-  machine_.load();
+  reload();
   apply(
       parse_command(fmt::format("request {{ initialize_set {{ options {{ widening_threshold: {} }} "
                                 "assignments {{ end: {} set_id: 1 epoch: 1 }} }} }}",
@@ -57,6 +58,7 @@ SetReply TestSet::call(pb::SetRequest request, std::vector<Bytes> payloads, Role
 }
 
 SetReply TestSet::read(const pb::SetRequest& request) {
+  const ReadSetCheck check(store_, get_read_set(get_state(), request), request);
   SetReply reply;
   if (request.has_read_chunk()) {
     TaskScope().spawn(store_chunk_reply(get_state(), request.read_chunk(), reply));
@@ -73,6 +75,7 @@ pb::SetResponse TestSet::apply(pb::SetCommand command, std::vector<Bytes> payloa
   std::ranges::transform(payloads, payload_sizes.begin(), &Bytes::size);
   store_.set_payloads(std::move(payloads));
   pb::SetResponse response;
+  const ReadSetCheck check(store_, get_read_set(get_state(), command), command);
   machine_.apply(command, payload_sizes, response);
   return response;
 }

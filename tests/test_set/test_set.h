@@ -1,4 +1,5 @@
 // A replica set that validates each request and then applies it or answers it at once.
+// It aborts if a request or command reads outside its read set.
 #pragma once
 
 #include "routing/router.h"
@@ -27,7 +28,7 @@ class TestSet {
   // Applies a command without validation, as a leader's own work is.
   pb::SetResponse apply(pb::SetCommand command, std::vector<Bytes> payloads = {});
   // Replaces the state in memory with that in the store, as a restart does.
-  void reload() { machine_.load(); }
+  void reload() { SHOAL_CHECK(machine_.load()); }
 
   // These three must succeed. The file is in the root directory.
   InodeId create_file(const std::string& name, const std::string& content = {});
@@ -40,6 +41,7 @@ class TestSet {
   SetState& get_state() { return machine_.get_state(); }
   [[nodiscard]] const MoveState& get_moves() const { return machine_.get_moves(); }
   [[nodiscard]] const MemoryStore& get_store() const { return store_; }
+  MemoryStore& get_store() { return store_; }
 
  private:
   SetReply read(const pb::SetRequest& request);

@@ -10,8 +10,7 @@ void add_reads(const pb::SetCommand& /*command*/, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  context.moves.advance(command.advance_move());
-  return {};
+  return context.moves.advance(command.advance_move());
 }
 
 }  // namespace

@@ -8,8 +8,7 @@ namespace {
 void add_reads(const pb::SetCommand& command, ReadSet& reads) { reads.add_inode(command.begin_widening()); }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  begin_widening(context.state, command.begin_widening());
-  return {};
+  return begin_widening(context.state, command.begin_widening());
 }
 
 }  // namespace

@@ -15,8 +15,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  collect_garbage(context.state, command.collect_garbage());
-  return {};
+  return collect_garbage(context.state, command.collect_garbage());
 }
 
 }  // namespace

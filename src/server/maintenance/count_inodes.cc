@@ -9,8 +9,7 @@ void add_reads(const pb::SetCommand& /*command*/, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& /*command*/, const ApplyContext& context) {
-  context.inode_counter.count_next_page();
-  return {};
+  return context.inode_counter.count_next_page();
 }
 
 }  // namespace

@@ -12,8 +12,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  defragment_chunk(context.state, command.defragment_chunk());
-  return {};
+  return defragment_chunk(context.state, command.defragment_chunk());
 }
 
 }  // namespace

@@ -15,8 +15,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  expire_file_locks(context.state, command.expire_file_locks());
-  return {};
+  return expire_file_locks(context.state, command.expire_file_locks());
 }
 
 }  // namespace

@@ -11,8 +11,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  expire_open_writes(context.state, command.expire_open_writes());
-  return {};
+  return expire_open_writes(context.state, command.expire_open_writes());
 }
 
 }  // namespace

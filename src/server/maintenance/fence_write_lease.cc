@@ -11,8 +11,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  fence_write_lease(context.state, command.fence_write_lease());
-  return {};
+  return fence_write_lease(context.state, command.fence_write_lease());
 }
 
 }  // namespace

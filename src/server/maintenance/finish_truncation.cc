@@ -10,8 +10,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  finish_truncation(context.state, command.finish_truncation());
-  return {};
+  return finish_truncation(context.state, command.finish_truncation());
 }
 
 }  // namespace

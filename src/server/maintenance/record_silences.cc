@@ -12,8 +12,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  record_silences(context.state, command.record_silences());
-  return {};
+  return record_silences(context.state, command.record_silences());
 }
 
 }  // namespace

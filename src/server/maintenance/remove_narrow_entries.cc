@@ -10,8 +10,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  remove_narrow_entries(context.state, command.remove_narrow_entries());
-  return {};
+  return remove_narrow_entries(context.state, command.remove_narrow_entries());
 }
 
 }  // namespace

@@ -11,8 +11,9 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
-  *context.response.mutable_directory_share() =
-      describe_directory_share(context.state, request.describe_directory_share(), SlotSet(request.slots()));
+  SHOAL_ASSIGN(
+      *context.response.mutable_directory_share(),
+      describe_directory_share(context.state, request.describe_directory_share(), SlotSet(request.slots())));
   return {};
 }
 

@@ -12,7 +12,7 @@ Status fetch_directory(SetState& state, const pb::FetchDirectory& request, pb::S
   if (const std::optional<std::uint32_t> attempt_index =
           find_running_attempt(state, request.directory_id())) {
     response.set_widening_attempt_index(*attempt_index);
-    export_entries(state, request, response);
+    SHOAL_TRY(export_entries(state, request, response));
   }
   *response.mutable_outcome()->mutable_attributes() = std::move(*directory.mutable_attributes());
   return {};

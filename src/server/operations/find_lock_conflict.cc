@@ -16,8 +16,8 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   const pb::FindLockConflict& query = request.find_lock_conflict();
-  const std::optional<pb::FileLock> conflict =
-      find_lock_conflict(context.state, query.inode_id(), query.session_id(), query.lock());
+  SHOAL_ASSIGN(const std::optional<pb::FileLock> conflict,
+               find_lock_conflict(context.state, query.inode_id(), query.session_id(), query.lock()));
   if (conflict) *context.response.mutable_conflicting_lock() = *conflict;
   return {};
 }
@@ -25,7 +25,8 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const pb::FindLockConflict& query = call.request.find_lock_conflict();
   if (query.has_lock() && query.queue_change() == pb::FindLockConflict::NONE) {
-    co_await wait_for_announced_releases(leader, query.inode_id(), query.session_id(), query.lock());
+    SHOAL_CO_TRY(
+        co_await wait_for_announced_releases(leader, query.inode_id(), query.session_id(), query.lock()));
   } else if (query.queue_change() == pb::FindLockConflict::WAIT) {
     SHOAL_CO_TRY(leader.context.state.check_ownership(call.request));
     const bool may_try_lock = co_await leader.lock_queues.wait_for_turn(query);

@@ -12,17 +12,18 @@ constexpr std::size_t kMaxReplyBytes = 4 * kMiB;
 constexpr std::size_t kMaxBatchedAclSize = 128;
 
 // The attributes of a striped file can take kilobytes. A client asks separately for those that are omitted.
-void read_many_attributes(SetState& state, const pb::InodeList& inodes, pb::SetResponse& response) {
+Status read_many_attributes(SetState& state, const pb::InodeList& inodes, pb::SetResponse& response) {
   std::size_t byte_count = 0;
   for (const InodeId inode_id : inodes.inode_ids()) {
-    std::optional<pb::Attributes> attributes = find_settled_attributes(state, inode_id);
+    SHOAL_ASSIGN(std::optional<pb::Attributes> attributes, find_settled_attributes(state, inode_id));
     if (!attributes ||
         attributes->access_acl().size() + attributes->default_acl().size() > kMaxBatchedAclSize)
       continue;
     byte_count += attributes->ByteSizeLong();
-    if (byte_count > kMaxReplyBytes) return;
+    if (byte_count > kMaxReplyBytes) return {};
     *response.add_many_attributes() = *std::move(attributes);
   }
+  return {};
 }
 
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
@@ -34,8 +35,7 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
-  read_many_attributes(context.state, request.get_many_attributes(), context.response);
-  return {};
+  return read_many_attributes(context.state, request.get_many_attributes(), context.response);
 }
 
 }  // namespace

@@ -11,8 +11,7 @@ void add_reads(const pb::SetRequest& /*request*/, const SetState& /*state*/, Rea
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  context.state.initialize(request.initialize_set());
-  return {};
+  return context.state.initialize(request.initialize_set());
 }
 
 }  // namespace

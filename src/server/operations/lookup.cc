@@ -8,14 +8,13 @@ namespace shoal {
 namespace {
 
 Status look_up_name(SetState& state, const pb::EntryName& name, pb::Outcome& outcome) {
-  std::optional<pb::Entry> entry = find_entry(state, name);
+  SHOAL_ASSIGN(std::optional<pb::Entry> entry, find_entry(state, name));
   if (!entry) {
     SHOAL_TRY(check_directory_layout(state, name, outcome));
     return ErrorCode::kNotFound;
   }
-  if (std::optional<pb::Attributes> attributes = find_settled_attributes(state, entry->inode_id())) {
-    *outcome.mutable_attributes() = *std::move(attributes);
-  }
+  SHOAL_ASSIGN(std::optional<pb::Attributes> attributes, find_settled_attributes(state, entry->inode_id()));
+  if (attributes) *outcome.mutable_attributes() = *std::move(attributes);
   *outcome.mutable_entry() = *std::move(entry);
   return {};
 }

@@ -17,8 +17,7 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  release_write_lease(context.state, request.release_write_lease());
-  return {};
+  return release_write_lease(context.state, request.release_write_lease());
 }
 
 }  // namespace

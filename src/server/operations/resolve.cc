@@ -30,8 +30,7 @@ void add_reads(const pb::SetRequest& request, const SetState& state, ReadSet& re
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  resolve_intents(context.state, request.resolve());
-  return {};
+  return resolve_intents(context.state, request.resolve());
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {

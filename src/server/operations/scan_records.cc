@@ -11,11 +11,11 @@ namespace {
 
 constexpr std::size_t kMaxScanBytes = 4 * kMiB;
 
-void scan_records(SetState& state, const pb::ScanRecords& request, pb::SetResponse& response) {
+Status scan_records(SetState& state, const pb::ScanRecords& request, pb::SetResponse& response) {
   const std::string end = std::min(request.end(), std::string(1, static_cast<char>(kFirstReservedKeyPrefix)));
   std::uint32_t remaining_count = std::clamp(request.limit(), 1U, kMaxListingPageSize);
   std::size_t byte_count = 0;
-  state.store.scan(request.begin(), end, [&](std::string_view key, std::string_view value) {
+  return state.store.scan(request.begin(), end, [&](std::string_view key, std::string_view value) {
     if (remaining_count-- == 0 || byte_count >= kMaxScanBytes) {
       response.set_next_key(std::string(key));
       return false;
@@ -39,8 +39,7 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
-  scan_records(context.state, request.scan_records(), context.response);
-  return {};
+  return scan_records(context.state, request.scan_records(), context.response);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ void add_reads(const pb::SetRequest& /*request*/, const SetState& /*state*/, Rea
 }
 
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
-  *context.response.mutable_usage_page() = scan_usage(context.state, request.scan_usage());
+  SHOAL_ASSIGN(*context.response.mutable_usage_page(), scan_usage(context.state, request.scan_usage()));
   return {};
 }
 

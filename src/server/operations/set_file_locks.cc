@@ -8,17 +8,6 @@
 namespace shoal {
 namespace {
 
-Task<> propose_lock_change(SetLeader& leader, LeaderCall& call, Urgency urgency) {
-  const pb::SetFileLocks& change = call.request.set_file_locks();
-  const std::uint64_t session_id = call.request.retry_id().session_id();
-  if (change.has_acquired())
-    co_await wait_for_announced_releases(leader, change.inode_id(), session_id, change.acquired());
-  co_await propose_mutation(leader, call, urgency);
-  if (change.has_acquired() && call.reply.get_status())
-    leader.lock_queues.record_grant(change.inode_id(), session_id, change.acquired());
-  leader.lock_queues.wake_waiters(change.inode_id());
-}
-
 bool is_read_only(const pb::SetRequest& request) {
   return !has_exclusive_lock(request.set_file_locks().locks());
 }
@@ -42,7 +31,16 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
-  return run_mutation(leader, call, propose_lock_change, Urgency::kImmediate);
+  const pb::SetFileLocks& change = call.request.set_file_locks();
+  const std::uint64_t session_id = call.request.retry_id().session_id();
+  if (change.has_acquired())
+    SHOAL_CO_TRY(
+        co_await wait_for_announced_releases(leader, change.inode_id(), session_id, change.acquired()));
+  SHOAL_CO_TRY(co_await serve_mutation(leader, call));
+  if (change.has_acquired() && call.reply.get_status())
+    leader.lock_queues.record_grant(change.inode_id(), session_id, change.acquired());
+  leader.lock_queues.wake_waiters(change.inode_id());
+  co_return {};
 }
 
 }  // namespace

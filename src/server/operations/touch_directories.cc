@@ -18,8 +18,7 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  touch_directories(context.state, request.touch_directories());
-  return {};
+  return touch_directories(context.state, request.touch_directories());
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {

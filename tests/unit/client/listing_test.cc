@@ -120,7 +120,7 @@ TEST_F(ListingTest, AVersionIsRefusedByAnotherSetAndAfterAnAcquisition) {
             ErrorCode::kConflict);
   const std::string version = format_version();
   pin_directory();
-  set_.get_state().change_owner(SlotSet({0, 1}), 1, 2);
+  ASSERT_TRUE(set_.get_state().change_owner(SlotSet({0, 1}), 1, 2));
   EXPECT_EQ(list_names(version).code(), ErrorCode::kConflict);
 }
 

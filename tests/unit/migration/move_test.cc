@@ -35,7 +35,7 @@ struct TestMove {
 
   Import build_import(TestSet& set, ScanHistory& set_history) {
     ExportBatch output =
-        build_export_batch(set.get_state(), set.get_moves(), set_history, status.progress(), 1);
+        *build_export_batch(set.get_state(), set.get_moves(), set_history, status.progress(), 1);
     output.batch.mutable_next()->set_batch_id(++batch_count);
     set_history.begin_batch(output.batch, set.get_moves().get_last_change_id());
     Import import{.payloads = *set.get_state().store.read_blobs(std::move(output.blobs)).await_resume()};

@@ -15,8 +15,8 @@ TEST(InodeCountingStoreTest, CountsExistingInodesInPagesWhileTheyChange) {
   for (InodeId index = 0; index < kInodeCount; ++index) store.put(make_inode_key(2 * index), "old");
   EXPECT_EQ(records.get_records().size(), kInodeCount);
 
-  store.count_next_page();
-  EXPECT_FALSE(get_inode_count(records).is_complete());
+  ASSERT_TRUE(store.count_next_page());
+  EXPECT_FALSE(get_inode_count(records)->is_complete());
   for (const InodeId inode_id : {InodeId{10}, 2 * kInodeCount - 10}) {
     store.put(make_inode_key(inode_id), "changed");
     store.put(make_inode_key(inode_id + 1), "new");
@@ -26,11 +26,11 @@ TEST(InodeCountingStoreTest, CountsExistingInodesInPagesWhileTheyChange) {
   }
 
   InodeCountingStore reloaded(records);
-  reloaded.load();
-  while (!get_inode_count(records).is_complete()) reloaded.count_next_page();
-  reloaded.count_next_page();
+  ASSERT_TRUE(reloaded.load());
+  while (!get_inode_count(records)->is_complete()) ASSERT_TRUE(reloaded.count_next_page());
+  ASSERT_TRUE(reloaded.count_next_page());
   reloaded.put(make_chunk_key(1, 1), "chunk");
-  EXPECT_EQ(get_inode_count(records).count(), kInodeCount + 2);
+  EXPECT_EQ(get_inode_count(records)->count(), kInodeCount + 2);
 }
 
 }  // namespace

@@ -52,7 +52,7 @@ TEST_F(WideningTest, RemovalOfADirectoryThatCannotBeReadIsBlocked) {
   apply_command("begin_widening: 1");
   apply_command("abort_widening: 1");
   set_.get_state().store.remove(make_inode_key(kRootInodeId));
-  EXPECT_TRUE(find_blocker(set_.get_state(), parse_request("execute { steps { remove_directory: 1 } }")));
+  EXPECT_TRUE(*find_blocker(set_.get_state(), parse_request("execute { steps { remove_directory: 1 } }")));
 }
 
 TEST_F(WideningTest, OnlyARequestThatHasNotRunIsRefusedWithoutLogging) {

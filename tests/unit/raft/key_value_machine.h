@@ -128,8 +128,8 @@ class KeyValueMachine final : public StateMachine {
   static std::string get_counter_key(std::uint32_t key) { return fmt::format("k{}", key); }
 
   std::uint64_t read_number(std::string_view key) {
-    const std::optional<std::string> value = store_.get(key);
-    return value ? read_big_endian<std::uint64_t>(*value, 0) : 0;
+    const Result<std::optional<std::string>> value = store_.get(key);
+    return value && *value ? read_big_endian<std::uint64_t>(**value, 0) : 0;
   }
   void write_number(std::string_view key, std::uint64_t number) {
     std::string value;

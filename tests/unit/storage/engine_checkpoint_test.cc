@@ -37,7 +37,7 @@ TEST_F(EngineCheckpointTest, TransfersTheStateAtOneIndexWhileTheSourceChanges) {
   target.commit({{"key", "changed"}});
   simulation_.run_for(1s);
   target.restart();
-  EXPECT_EQ(target->get("key"), "changed");
+  EXPECT_EQ(*target->get("key"), "changed");
   EXPECT_NE(compute_digest(target), digest);
   EXPECT_EQ(target.get_machine().get_disk_image().get_indexes().size(), 1U);
 }

@@ -41,7 +41,7 @@ TEST_F(EngineDamageTest, BatchReadFailsWithoutAPeerAndOtherwiseReturnsEveryBlobI
   commit_on_both({{"Bcached", generate(4096)}});
   engine_.damage_blob("Bdamaged");
   std::vector<BlobRecord> blobs;
-  for (const auto& [key, content] : model_) blobs.push_back({key, engine_->get(key).value_or("")});
+  for (const auto& [key, content] : model_) blobs.push_back({key, engine_->get(key)->value_or("")});
   EXPECT_EQ(simulation_.run_task(engine_->read_blobs(blobs)).code(), ErrorCode::kCorruption);
   engine_.set_peer(peer_);
   const std::vector<Bytes> contents = *simulation_.run_task(engine_->read_blobs(blobs));
@@ -101,7 +101,7 @@ TEST_F(EngineDamageTest, ReportsADamagedEntryUntilTheLossIsCleared) {
   engine_.restart();
   EXPECT_FALSE(engine_->get_recovery_report().has_data_loss);
   EXPECT_EQ(engine_->get_last_index(), 3U);
-  EXPECT_EQ(engine_->get("key"), "value");
+  EXPECT_EQ(*engine_->get("key"), "value");
 }
 
 TEST_F(EngineDamageTest, DistinguishesADamagedLastEntryFromATornOneOnceIdle) {
@@ -117,7 +117,7 @@ TEST_F(EngineDamageTest, StopsOnADamagedIndexAndRestartsEmpty) {
   ASSERT_TRUE(simulation_.run_task(engine_->save_metadata("vote")));
   restart_cleanly();
   get_image().get_indexes().begin()->second->corrupt();
-  EXPECT_EQ(engine_->get("B0"), std::nullopt);
+  EXPECT_EQ(engine_->find("B0").code(), ErrorCode::kUnavailable);
   EXPECT_TRUE(engine_.get_fatal_error());
 
   engine_.restart();

@@ -81,11 +81,12 @@ void apply_entry(StorageEngine& engine, const LogEntry& entry) {
 
 Task<KeyValues> read_state(StorageEngine& engine) {
   KeyValues state;
-  engine.scan("", "\xFF\xFF", [&state](std::string_view key, std::string_view value) {
+  const Status scanned = engine.scan("", "\xFF\xFF", [&state](std::string_view key, std::string_view value) {
     SHOAL_CHECK(state.empty() || state.rbegin()->first < key);
     state.emplace(key, value);
     return true;
   });
+  SHOAL_CHECK(scanned, "{}", scanned.error().to_string());
   for (auto& [key, value] : state) {
     if (!is_blob_key(key)) continue;
     const Result<Bytes> content = co_await engine.read_blob(key, 0, UINT64_MAX);
@@ -163,7 +164,7 @@ Result<Bytes> EngineFixture::read_blob(const std::string& key, std::uint64_t off
 KeyValues EngineFixture::read_state() { return simulation_.run_task(storage::read_state(*engine_)); }
 
 void EngineFixture::damage_blob(const std::string& key, std::uint64_t offset) {
-  const BlobLocation location = decode_location(engine_->get(key).value_or("")).value_or(BlobLocation());
+  const BlobLocation location = decode_location(engine_->get(key)->value_or("")).value_or(BlobLocation());
   const auto node =
       machine_.get_disk_image().find_node(fmt::format("segments/1-{:016x}", location.position.segment_id));
   SHOAL_CHECK(node != nullptr, "key={}", key);

@@ -118,7 +118,7 @@ class ModelRun {
 
   Status check_key() {
     const std::string key = generate_key();
-    const std::optional<std::string> value = engine_->get(key);
+    const std::optional<std::string> value = *engine_->get(key);
     RETURN_UNLESS(value.has_value() == state_.contains(key));
     if (!value) return {};
     const std::string& expected = state_[key];
