@@ -68,6 +68,9 @@ Status MoveState::advance(const pb::AdvanceMove& request) {
 }
 
 Status MoveState::purge_batch() {
+  SHOAL_CHECK(state_.get_owned_slots().intersect(SlotSet(outgoing_->move().slots())).empty(),
+              "a set never removes the records of slots that it owns: set_id={} move_epoch={}",
+              state_.get_set_id(), outgoing_->move().epoch());
   Store& store = store_.get_unlogged_store();
   std::vector<std::string> keys;
   const auto collect_key = [&keys](std::string_view key, std::string_view /*value*/) {

@@ -41,6 +41,8 @@ void clear_range(SetState& state, Slot slot, pb::Chunk& chunk, Interval range) {
 void write_payload(SetState& state, Slot slot, pb::Chunk& chunk, Interval range) {
   if (range.begin >= range.end) return;
   clear_range(state, slot, chunk, range);
+  SHOAL_CHECK(range.end <= kChunkSize, "an extent lies within its chunk: begin={} end={}", range.begin,
+              range.end);
   auto& extents = *chunk.mutable_extents();
   pb::Extent& extent = *extents.Add();
   extent.set_offset(range.begin);

@@ -57,7 +57,8 @@ Status run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& out
     return {};
   }
   if (last_sequence > retry_id.sequence() || retry_id.started_at() < state.get_counters().retry_floor()) {
-    return ErrorCode::kRetryExpired;
+    set_status(outcome, ErrorCode::kRetryExpired);
+    return {};
   }
   const Status status = mutate();
   set_status(outcome, status);

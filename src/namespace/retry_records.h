@@ -9,8 +9,7 @@
 namespace shoal {
 
 // Runs `mutate` and records the outcome, unless the request has run before or may have. kBlocked,
-// kFragmented and kStalePlan are not recorded; every other result is final. The result of `mutate` is in
-// `outcome`; a failure of this function is kRetryExpired or that of a read.
+// kFragmented and kStalePlan are not recorded; every other result is final. Fails only if its own read does.
 Status run_once(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome,
                 absl::FunctionRef<Status()> mutate);
 

@@ -28,6 +28,8 @@ Status SetState::load() {
   SHOAL_CHECK(identity_.format_version() <= kSetFormatVersion,
               "the data has format version {}; this program reads up to {}", identity_.format_version(),
               kSetFormatVersion);
+  SHOAL_CHECK(!is_initialized() || identity_.set_id() == set_id_,
+              "a store holds one set: stored_set_id={} set_id={}", identity_.set_id(), set_id_);
   SHOAL_ASSIGN(counters_, get_record_or_default<pb::SetCounters>(store, make_key(Table::kCounters)));
   slot_map_ = {};
   for (const pb::SlotAssignment& assignment : identity_.assignments()) slot_map_.merge(assignment);
@@ -73,7 +75,12 @@ Status SetState::initialize(const pb::InitializeSet& request) {
   return {};
 }
 
-void SetState::start_command(const pb::SetCommand& command) { advance_clock(counters_, command); }
+void SetState::start_command(const pb::SetCommand& command) {
+  const Timestamp previous_clock = get_clock();
+  advance_clock(counters_, command);
+  SHOAL_CHECK(get_clock() >= previous_clock, "the logical clock never decreases: clock={} previous_clock={}",
+              get_clock(), previous_clock);
+}
 
 void SetState::skip_lost_ids(std::uint64_t revival_version) {
   // Ids have 45 bits, which allows thousands of revivals.

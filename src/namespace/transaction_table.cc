@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/escape.h"
 #include "namespace/records.h"
 
 namespace shoal {
@@ -76,8 +77,12 @@ void TransactionTable::release_locks(const pb::Intent& intent) {
   append_step_locks(intent.step(), locks);
   for (const Lock& lock : locks) {
     const auto position = locks_.find(lock.key);
+    SHOAL_CHECK(position != locks_.end(), "an intent's lock exists: key={}", escape_name(lock.key));
     auto& holders = position->second;
-    holders.erase(std::ranges::find(holders, &intent, &LockHolder::intent));
+    const auto* holder = std::ranges::find(holders, &intent, &LockHolder::intent);
+    SHOAL_CHECK(holder != holders.end(), "an intent holds its locks: key={} holder_count={}",
+                escape_name(lock.key), holders.size());
+    holders.erase(holder);
     if (holders.empty()) locks_.erase(position);
   }
 }
@@ -98,6 +103,9 @@ std::vector<pb::Intent> TransactionTable::take_intents(Slot slot, TransactionId 
     intents.push_back(std::move(position->second));
     position = intents_.erase(position);
   }
+  SHOAL_CHECK(intents_.empty() == locks_.empty(),
+              "exactly the intents hold locks: intent_count={} lock_count={}", intents_.size(),
+              locks_.size());
   return intents;
 }
 

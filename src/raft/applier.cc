@@ -80,6 +80,13 @@ Task<> Applier::continue_later() {
 }
 
 void Applier::apply_entry(const LogEntry& entry) {
+  const AppliedPosition& applied = node_.engine.get_applied_position();
+  SHOAL_CHECK(entry.index == applied.index + 1 && entry.term >= applied.term,
+              "entries apply in log order: index={} term={} applied_index={} applied_term={}", entry.index,
+              entry.term, applied.index, applied.term);
+  SHOAL_CHECK(entry.index <= std::min(commit_index_, node_.engine.get_durable_index()),
+              "only a committed and durable entry applies: index={} commit_index={} durable_index={}",
+              entry.index, commit_index_, node_.engine.get_durable_index());
   if (get_kind(entry) == EntryKind::kCommand && !prepare_known_command(node_, entry)) return;
   std::any result;
   node_.engine.begin_entry(entry.index);

@@ -41,11 +41,15 @@ void Follower::reject_append(const wire::Append& append, ReplyPath path) {
 }
 
 bool Follower::append_entries(std::vector<LogEntryPointer> entries) {
+  SHOAL_CHECK(!node_.leader, "a leader takes no entries from others: term={}", node_.get_term());
   for (LogEntryPointer& entry : entries) {
     if (entry->index <= node_.engine.get_last_index()) {
       const std::optional<Term> term = node_.engine.get_term(entry->index);
       if (!term || term == entry->term) continue;
       if (!check_leader_entry(node_, {entry->term, entry->index})) return false;
+      SHOAL_CHECK(entry->index > node_.applier.get_commit_index(),
+                  "a committed entry is never removed: index={} commit_index={}", entry->index,
+                  node_.applier.get_commit_index());
       node_.engine.truncate_suffix(entry->index);
       node_.rejoin.update_host_mark();
       node_.memberships.record_truncation(entry->index);

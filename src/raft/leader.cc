@@ -15,6 +15,12 @@ Leader::Leader(Node& node)
       membership_call_(node.loop, [this] { converge_membership(); }) {}
 
 void Leader::start(const Ballot& ballot) {
+  SHOAL_CHECK(node_.metadata.get().voted_for() == node_.get_id(),
+              "a leader has voted for itself: term={} voted_for={} member_id={}", node_.get_term(),
+              node_.metadata.get().voted_for(), node_.get_id());
+  SHOAL_CHECK(get_last_position(node_.engine).term < node_.get_term(),
+              "a term has one leader: term={} last_entry_term={}", node_.get_term(),
+              get_last_position(node_.engine).term);
   append_membership(node_.memberships.get_latest());
   quorum_.confirm_voters(ballot, first_index_);
   node_.load_meter.restart_window();
@@ -96,7 +102,15 @@ void Leader::advance_commit_index() {
   const auto index = quorum_.get_majority_value<LogIndex>(
       node_.engine.get_durable_index(), 0,
       [](const auto& member) { return member.replicator.get_match_index(); });
-  if (index >= first_index_) node_.applier.advance_commit_index(index);
+  if (index >= first_index_) {
+    // The log may have dropped the entry already.
+    const Term term = node_.engine.get_term(index).value_or(node_.get_term());
+    SHOAL_CHECK(
+        index <= node_.engine.get_last_index() && term == node_.get_term(),
+        "a leader commits only its own entries by majority: index={} entry_term={} last_index={} term={}",
+        index, term, node_.engine.get_last_index(), node_.get_term());
+    node_.applier.advance_commit_index(index);
+  }
   continue_transfer();
 }
 
@@ -116,6 +130,9 @@ void Leader::update_service() {
   if (node_.memberships.get_applied().is_disputed()) {
     if (is_serving_) node_.resign(std::nullopt);
   } else if (!std::exchange(is_serving_, true)) {
+    SHOAL_CHECK(node_.applier.get_applied_index() >= first_index_,
+                "a leader applies all earlier terms before it serves: applied_index={} first_index={}",
+                node_.applier.get_applied_index(), first_index_);
     node_.state_machine.start_leading();
   }
 }

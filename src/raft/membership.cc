@@ -48,11 +48,17 @@ Task<Status> MembershipLog::scan_log() {
 }
 
 void MembershipLog::record_append(const LogEntry& entry) {
+  SHOAL_CHECK(entry.index > memberships_.back().index(),
+              "memberships are in log order: index={} latest_index={}", entry.index,
+              memberships_.back().index());
   forced_.reset();
   memberships_.push_back(*decode_body<wire::Membership>(entry.command));
 }
 
 void MembershipLog::record_truncation(LogIndex first_removed_index) {
+  SHOAL_CHECK(first_removed_index > memberships_.front().index(),
+              "an applied membership is never removed: first_removed_index={} applied_index={}",
+              first_removed_index, memberships_.front().index());
   while (memberships_.back().index() >= first_removed_index) memberships_.pop_back();
 }
 

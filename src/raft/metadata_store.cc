@@ -26,6 +26,8 @@ Status MetadataStore::load() {
 }
 
 void MetadataStore::save() {
+  SHOAL_CHECK(metadata_.term() >= durable_term_, "the term never decreases: term={} durable_term={}",
+              metadata_.term(), durable_term_);
   metadata_.set_format_version(kFormatVersion);
   if (metadata_.SerializeAsString() == last_record_) return;
   metadata_.set_sequence(metadata_.sequence() + 1);

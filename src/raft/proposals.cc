@@ -107,10 +107,15 @@ void Proposals::flush() {
 }
 
 void Proposals::handle_applied_entry(LogIndex index, std::any result) {
-  if (appended_.empty() || appended_.front().index != index) return;
+  if (appended_.empty() || appended_.front().index > index) return;
+  SHOAL_CHECK(appended_.front().index == index,
+              "every proposal gets its result: proposal_index={} applied_index={}", appended_.front().index,
+              index);
   const std::uint64_t byte_count = appended_.front().byte_count;
   appended_.front().promise.set_value(std::move(result));
   appended_.pop_front();
+  SHOAL_CHECK(pending_bytes_ >= byte_count, "every proposal is counted: pending_bytes={} byte_count={}",
+              pending_bytes_, byte_count);
   pending_bytes_ -= byte_count;
   if (byte_count < kMinBulkBytes) return;
   appended_bulk_bytes_ -= byte_count;

@@ -74,6 +74,9 @@ Task<> Replicator::read_and_send() {
 }
 
 std::optional<Packet> Replicator::create_append() {
+  SHOAL_CHECK(match_index_ < next_index_ && next_index_ <= node_.engine.get_last_index() + 1,
+              "a member's progress is within the log: member={} match_index={} next_index={} last_index={}",
+              member_.name(), match_index_, next_index_, node_.engine.get_last_index());
   const std::optional<Term> previous_term = node_.engine.get_term(next_index_ - 1);
   if (!previous_term) {
     order_rebuild(node_.engine.get_first_index() - 1);

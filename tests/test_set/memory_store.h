@@ -3,7 +3,6 @@
 
 #include <map>
 #include <set>
-#include <utility>
 #include <vector>
 
 #include "namespace/read_set.h"
@@ -20,8 +19,8 @@ class MemoryStore final : public Store {
     std::vector<KeyRange> ranges;
   };
 
-  // Returns the reads since the last call.
-  ReadLog take_read_log() { return std::exchange(read_log_, {}); }
+  [[nodiscard]] const ReadLog& get_read_log() const { return read_log_; }
+  void clear_read_log() { read_log_ = {}; }
   // The store stops at the first read after `read_count` further ones.
   void fail_after_reads(std::size_t read_count) { remaining_read_count_ = read_count; }
 

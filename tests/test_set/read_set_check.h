@@ -22,16 +22,17 @@ class ReadSetCheck {
         keys_.insert(make_inode_key(parse_record<pb::Entry>(record->second).inode_id()));
     }
     last_id_ = get_last_id();
-    store.take_read_log();
+    store.clear_read_log();
   }
   ReadSetCheck(const ReadSetCheck&) = delete;
   ReadSetCheck& operator=(const ReadSetCheck&) = delete;
 
   ~ReadSetCheck() {
-    const MemoryStore::ReadLog log = store_.take_read_log();
+    const MemoryStore::ReadLog& log = store_.get_read_log();
     for (const std::string& key : log.keys) {
-      SHOAL_CHECK(keys_.contains(key) || is_created_inode(key), "a read is outside the read set: key={} {}",
-                  escape_name(key), message_.ShortDebugString());
+      const auto covers_key = [&](const KeyRange& range) { return range.begin <= key && key < range.end; };
+      SHOAL_CHECK(keys_.contains(key) || std::ranges::any_of(ranges_, covers_key) || is_created_inode(key),
+                  "a read is outside the read set: key={} {}", escape_name(key), message_.ShortDebugString());
     }
     for (const KeyRange& scanned : log.ranges) {
       const auto covers_scan = [&](const KeyRange& range) {

@@ -76,10 +76,10 @@ TEST(Move, RequestThatRanAtTheSourceDoesNotRunAtADestinationThatKnowsAnEarlierOn
   const auto run = [&](TestSet& set, std::uint64_t sequence) {
     request.mutable_retry_id()->set_sequence(sequence);
     pb::Outcome outcome;
-    run_once(set.get_state(), request, outcome, [&] {
+    EXPECT_TRUE(run_once(set.get_state(), request, outcome, [&] {
       ++run_count;
       return Status();
-    });
+    }));
   };
   run(move.destination, 1);
   run(move.source, 2);

@@ -19,8 +19,8 @@ class LinkIntentsTest : public testing::Test {
                     .get_status());
   }
   void set_link_count(std::uint32_t count) {
-    update_inode(set_.get_state(), inode_id_,
-                 [=](pb::Inode& inode) { inode.mutable_attributes()->set_link_count(count); });
+    EXPECT_TRUE(update_inode(set_.get_state(), inode_id_,
+                             [=](pb::Inode& inode) { inode.mutable_attributes()->set_link_count(count); }));
   }
 
   TestSet set_;
