@@ -23,4 +23,7 @@ more often than that never verified its last keys. `fsck --scrub` dropped the co
   has changed.
 - `fsck` repeats a comparison while a member lags. The repetition finds nothing to repair, so the counts of all attempts are added.
 
+On a running cluster `fsck` first reported 22 repairs and the status 24, because the background pass ran at the same time. A
+requested pass now includes every repair made while it runs, and two concurrent repairs of one blob count once.
+
 `fsck` exits with 0 after a repair, because no fault remains and scripts stop on any other code.

@@ -72,12 +72,13 @@ void BlobCatalog::remove_blob(std::string_view key) {
   }
 }
 
-void BlobCatalog::move_blob(std::string_view key, SegmentPosition source, SegmentPosition destination) {
+bool BlobCatalog::move_blob(std::string_view key, SegmentPosition source, SegmentPosition destination) {
   Result<BlobLocation> location = find_blob(key);
-  if (!location || location->position != source || location->is_inline()) return;
+  if (!location || location->position != source || location->is_inline()) return false;
   remove_extent(*location);
   location->position = destination;
   add_extent(key, *location);
+  return true;
 }
 
 void BlobCatalog::add_extent(std::string_view key, const BlobLocation& location) {

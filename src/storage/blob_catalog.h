@@ -69,7 +69,8 @@ class BlobCatalog {
   void put_blob(std::string_view key, const BlobLocation& location);
   void remove_blob(std::string_view key);
   // Points `key` to `destination`, a synced copy, unless the blob at `source` was removed or replaced.
-  void move_blob(std::string_view key, SegmentPosition source, SegmentPosition destination);
+  // Returns true if it did.
+  bool move_blob(std::string_view key, SegmentPosition source, SegmentPosition destination);
 
   [[nodiscard]] const UsageTable& get_usage_table() const { return usage_table_; }
   // Takes constant time.

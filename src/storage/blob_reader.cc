@@ -116,7 +116,7 @@ Task<> BlobReader::store_copy(std::string key, BlobContent blob) {
     context_.loop.get_logger().warn("cannot store a repaired blob: {}", written.error().to_string());
     co_return;
   }
-  catalog.move_blob(key, blob.location.position, written->locations.front().position);
+  if (!catalog.move_blob(key, blob.location.position, written->locations.front().position)) co_return;
   ++context_.statistics.repair_count;
   context_.loop.get_logger().info("repaired blob: key={} size={}", escape_name(key), blob.location.size);
 }

@@ -91,11 +91,15 @@ Task<> Scrubber::run_background_batch() {
 Task<Result<ScrubReport>> Scrubber::run_requested_pass() {
   const auto report = std::make_shared<ScrubReport>();
   requested_report_ = report;
+  const std::uint64_t initial_repair_count = context_.statistics.repair_count;
   for (std::optional<std::string> next_key = ""; next_key;) {
     SHOAL_CO_ASSIGN(ScrubbedBatch batch,
                     co_await scrub_batch(context_, generations_.get_current(), *next_key, *report));
     next_key = std::move(batch.next_key);
   }
+  // A read or the background pass may have reached a damaged blob first.
+  report->repaired_count =
+      std::max(report->repaired_count, context_.statistics.repair_count - initial_repair_count);
   finish_pass(report->unrepairable_count);
   SHOAL_CO_TRY(co_await save_record());
   co_return *report;

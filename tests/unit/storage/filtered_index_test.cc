@@ -29,7 +29,8 @@ class FilteredIndexTest : public testing::Test {
   int count_unfiltered_misses(Index& index) {
     base_->corrupt();
     int count = 0;
-    for (int number = 0; number < 1000; ++number) count += index.get(fmt::format("absent{}", number)) ? 0 : 1;
+    for (int number = 0; number < 1000; ++number)
+      count += to_status(index.get(fmt::format("absent{}", number))) ? 0 : 1;
     return count;
   }
 

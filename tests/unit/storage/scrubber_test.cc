@@ -111,6 +111,15 @@ TEST_F(ScrubberTest, ARequestedPassReplacesTheFindingsOfTheBackgroundPass) {
   EXPECT_EQ(get_status().unrepairable_count(), 0);
 }
 
+TEST_F(ScrubberTest, ARequestedPassCountsEachRepairByConcurrentReadsOnce) {
+  scrubbed_.set_peer(engine_);
+  scrubbed_.damage_blob("B4999");
+  const auto first_read = scrubbed_->read_blob("B4999", 0, kBlobSize);
+  const auto second_read = scrubbed_->read_blob("B4999", 0, kBlobSize);
+  EXPECT_EQ(simulation_.run_task(scrubbed_->scrub())->repaired_count, 1);
+  EXPECT_EQ(get_status().repaired_count(), 1);
+}
+
 TEST_F(ScrubberTest, CountsRepairsByReadsAndRecoveriesFromADamagedLog) {
   scrubbed_.set_peer(engine_);
   scrubbed_.damage_blob("B0007");
