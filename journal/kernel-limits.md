@@ -35,7 +35,17 @@ descriptor would leave a race with a later `open`. The mount no longer implement
 ## The old size during a change of leader
 
 The watchdog leaves a size alone for 0.7 s after a reply, but a new leader waited only 0.3 s. A shorter delay would let a throttled `stat`
-report the watchdog's size. The leader now waits 0.96 s. A message that arrives late still restarts the watchdog's delay.
+report the watchdog's size. The leader now waits 0.96 s.
+
+Counting that delay from each reply was wrong. A late message restarted it, and an `fsync` every 20 ms kept a cut-off mount's size indefinitely.
+The size now expires 0.45 s after the watch, which counts from the sending of its request. A reply with a size first renews an expired watch, and
+fails if it cannot. The size stays unknown until a renewal succeeds; before, a timeout restored the last known one, and an append could wait for ever.
+
+## An unanswered READ blocks the watchdog
+
+`invalidate_inode_pages2_range` locks each page in order. One READ that a stopped mount had not answered kept every later page and the old size:
+`sendfile` returned old bytes and a false end of file. The watchdog cannot know which pages are locked, so it bisects each range whose invalidation
+blocks. That costs about two waiting calls for each locked page.
 
 ## `stat` during `truncate`
 
@@ -75,7 +85,10 @@ Reads and `generic_write_checks_count` use one size. Reads need it raised, which
 Appends that already wait for the lock get it before the watchdog. So its holder's reply waits until the size is right. The first version missed a
 correction in progress, and 25 appends failed in six outages of 3 s. Now none of 40,855 does, and every position is right.
 
-Three cases remain, with no proof that they must: a descriptor that the watchdog cannot find in time, `O_APPEND` from `fcntl`, and a delayed message.
+That lock fails for a descriptor that the watchdog cannot find, and after a timeout. `setfl` sends no request, so `O_APPEND` from `fcntl` is unknown until
+its first write. Positions were 4 or 2 PiB instead of 7. Correctness therefore no longer depends on the lock. The size is raised on time if the file has a
+reader, and an append with that offset fails. Without a reader it is not raised, and an append fails only if the size has changed. An append that was
+queued before the expiry must not fail, and a stopped mount does not know when a request was queued. So the watchdog puts a marker into the kernel's queue.
 
 ## `syncfs`
 
@@ -97,11 +110,17 @@ copy from `open_tree`, which `umount` does not count. The barrier above does not
 
 ## Direct reads into a mapping
 
-Before it replies, the mount finds the buffer from the caller's system call, vectors included, and checks it in `pagemap`. It does so if it has
-removed a writable page in the last 30 s, or if a writeback arrived during the read. That writeback is the only sign that `fuse_file_mmap` has
-removed a page. A page that was mapped again looks present, but its READ during the direct read proves the removal. The check and the reply are not
-atomic, and after 8 checks that each overlapped a removal the mount replies. Delaying removals until reads end was rejected on paper: two mounts that
-read each other's pages would deadlock.
+The mount finds the buffer from the caller's system call, vectors included.
+
+| Option | Result |
+|---|---|
+| Check the pages in `pagemap`, and fail with `EBUSY` | Built first. It missed a page that was replaced before the request arrived, or removed after the check |
+| Delay removals until the reply | Rejected on paper. `fuse_file_mmap` and `fuse_direct_io` remove pages themselves, and two mounts that read each other's pages would deadlock |
+| Store the content through `/proc/ID/mem`, read it back, and then reply (chosen) | The read succeeds, whichever page the kernel has pinned |
+
+A pinned page is modified, so its removal needs a writeback. Each thread is therefore checked once after each writeback, and the mount no longer counts
+its removals. Before Linux 6.16 a writeback copies the page before the mount sees it. Every direct read is then checked while a file on the mount has
+cached pages and an `O_RDWR` descriptor. That cost is not measured.
 
 ## Calls that send only a GETATTR
 
@@ -125,7 +144,8 @@ in alternating runs of 1 s at a load average of 12 to 24:
 | Case | Evidence and attempts |
 |---|---|
 | The position after overlapping appends | `fuse_direct_io` adds the reply's length to the offset that it had. Failing the append would break every shared log |
-| A direct read into a mapping | `fuse_get_user_pages` pins the page, and `invalidate_complete_folio2` ignores pins. A read from another file system sends this mount no request. A READ has no address, so an asynchronous or untraceable one looks like a read into private memory: a daemon could fail it only together with those. A page that is replaced between the pin and the request gives the same requests as one that is replaced before the call |
+| A direct read into a mapping | `fuse_get_user_pages` pins the page, and `invalidate_complete_folio2` ignores pins. A read from another file system sends this mount no request. A READ has no address, so an asynchronous or untraceable one looks like a read into private memory: a daemon could fail it only together with those |
+| `inotify` of other clients' writes and creations | No notification in `fs/fuse` of 6.12 reports them to `fsnotify` |
 | Locks on a directory | `fuse_dir_operations` has neither `flock` nor `lock`, so the `flock` system call and `vfs_lock_file` lock locally |
 | `/proc/locks` | `fuse_file_flock` records a lock only if the daemon implements none |
 | FIFOs and sockets | `fuse_init_inode` calls `init_special_inode`, so no OPEN is sent |
@@ -133,6 +153,15 @@ in alternating runs of 1 s at a load average of 12 to 24:
 | `EPERM` for a new owner | `fuse_do_setattr` calls `setattr_prepare` before any request |
 | `access` and `chdir` of a squashed root that the mount may not trace | With `default_permissions`, `fuse_permission` sends the GETATTR of a `stat`, and no ACCESS. Failing that would fail every walk through a directory that is not writable |
 | A read reports a mapping's writeback error | A failed WRITE calls `mapping_set_error`. Since 6.6, `fuse_direct_io` returns the result of `filemap_write_and_wait_range`, which includes that error, before any request. A daemon avoids it only by acknowledging the failed WRITE. `sync_file_range`, which sends no request, would then report lost stores as written. Rejected on paper |
+
+## Open cases without a proof
+
+| Case | Possible remedy, not built |
+|---|---|
+| The [limits of the watchdog](../docs/page-cache.md#watches) | For a reply that a stop delays: a `SIGCONT` handler that turns it into an error |
+| Previous permissions, if the mount's root is covered or unmounted | Reach the root through a caller's descriptor. Failing every overlapping check would make a busy file unusable |
+| A lookup of an old name detaches mounts that only an invisible process sees | Always answer `EINTR` until the directory has moved |
+| A creation event for a failed create; `stat` beside an untraceable `truncate` | Serial creates, and a watch for each `stat`. Their costs are above |
 
 ## What a daemon could do, at too high a cost
 

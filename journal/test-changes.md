@@ -159,4 +159,9 @@ the limit is thus stricter than the design, and could rarely fail a correct moun
 
 The fault injector no longer restores an old disk in a set that already has a damaged member. A second reader agreed: the fault model allows
 one, and the logs of seeds 1 to 400 are unchanged. Before Linux 6.6, the tests of shared mappings now pass `page_cache`, which was that kernel's
-default; their assertions are unchanged. No second reader has checked that.
+default; their assertions are unchanged. A second reader checked `ad56962`: it adds only calls of `enable_shared_mappings`, which does nothing from 6.6 on.
+Before 6.6 it gives both mounts and all later ones the former default, so those tests are as strict as before. On such kernels the private mapping of
+`AMappingShowsAnotherMountsWritesAndAppends` and the random operations are not tested with the new default.
+
+Four `MappedBufferTest` cases expected `EBUSY` and then a successful repetition. They now require the first read to succeed, and its bytes in the mapping
+and on the other mount. No second reader has checked that.

@@ -2,10 +2,14 @@
 #pragma once
 
 #include "client/types.h"
+#include "layout/file_cache_rules.h"
 #include "layout/page_ranges.h"
 #include "runtime/task.h"
 
 namespace shoal {
+
+// A cache may use its size for this long after its watch has expired.
+constexpr Duration kSizeGracePeriod = kMinSizeLifetime - kShortWatchTerm;
 
 class FileCache {
  public:

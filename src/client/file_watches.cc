@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kRenewalCheckPeriod = kShortWatchTerm / 5;
 constexpr Duration kListingAge = 2s;
+// After this many grants that have expired on arrival, a watch is listed at once.
+constexpr int kMaxLateGrantCount = 2;
 constexpr std::size_t kCreatedIdCapacity = 256;
 constexpr std::size_t kUnusedGrantCapacity = 1024;
 
@@ -54,8 +56,17 @@ Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache>
     if (grant && now < grant->send_time + kShortWatchTerm - 2 * kRenewalCheckPeriod)
       apply_grant(watch, grant->attributes, grant->send_time, /*is_long=*/false);
   }
-  if (now < watch->expiry_time) co_return {};
-  co_return co_await request_watch(watch, options.reads_content);
+  for (int index = 0; session_.get_loop().now() >= watch->expiry_time; ++index) {
+    if (session_.get_loop().now() - now >= session_.router.get_request_timeout())
+      co_return make_error(ErrorCode::kTimeout, "each watch of inode {} expired before its grant arrived",
+                           inode_id);
+    if (index == kMaxLateGrantCount && !watch->is_listed) co_await set_listed(watch, true);
+    const MonotonicTime previous_expiry_time = watch->expiry_time;
+    SHOAL_CO_TRY(co_await request_watch(watch, options.reads_content));
+    // The watch was refused or stopped.
+    if (watch->expiry_time == previous_expiry_time || watch->cache.expired()) break;
+  }
+  co_return {};
 }
 
 void FileWatches::stop_watch(InodeId inode_id) {
@@ -92,8 +103,8 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
   request.set_write_lease_id(write_lease_id);
   request.set_session_id(session_.id);
   request.mutable_watch_interest()->set_is_long(is_long);
-  const MonotonicTime send_time = session_.get_loop().now();
   const SetReply reply = co_await session_.router.call_slot(get_slot(watch->inode_id), std::move(request));
+  const MonotonicTime send_time = reply.send_time;
   // A new file's watchers must be listed at once.
   if (reply.response.is_watch_refused() && !watch->is_long && !watch->cache.expired()) {
     co_await set_listed(watch, true);
@@ -131,7 +142,8 @@ void FileWatches::apply_grant(const std::shared_ptr<Watch>& watch,
   constexpr Duration kLongPeriod = kLongWatchTerm / 2;
   watch->renewal_time = send_time + (is_long ? kLongPeriod - send_time.time_since_epoch() % kLongPeriod
                                              : 2 * kRenewalCheckPeriod);
-  watch->expiry_time = std::max(watch->expiry_time, send_time + (is_long ? kLongWatchTerm : kShortWatchTerm));
+  watch->expiry_time = std::max(watch->expiry_time,
+                                send_time + (is_long ? kLongWatchTerm - kSizeGracePeriod : kShortWatchTerm));
   watch->is_renewing = false;
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
   if (!cache) return;

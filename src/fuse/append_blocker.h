@@ -20,12 +20,12 @@ class AppendBlocker {
   AppendBlocker(EventLoop& loop, KernelCaller& kernel, dev_t device)
       : loop_(loop), kernel_(kernel), device_(device) {}
 
-  // Returns true if a thread holds the inode's lock or waits for it. Otherwise it begins an attempt, which
-  // fails if no process that it may trace has a descriptor of the file.
-  bool try_block_appends(InodeId inode_id);
+  // Call it repeatedly. An attempt fails if no process that it may trace has a descriptor of the file. The
+  // mount then refuses an append that has a wrong position.
+  void block_appends(InodeId inode_id);
 
  private:
-  enum class State : std::uint8_t { kQueued, kAttempted, kBlocked };
+  enum class State : std::uint8_t { kQueued, kAttempted };
 
   Task<> run_searches();
   Task<> hold_lock(InodeId inode_id, std::filesystem::path descriptor_path);

@@ -4,7 +4,6 @@
 #include <fcntl.h>
 
 #include "fuse/thread_status.h"
-#include "layout/file_cache_rules.h"
 
 namespace shoal {
 namespace {
@@ -15,8 +14,6 @@ constexpr Duration kBlockedRemovalTimeout = 1s;
 constexpr Duration kGrowingTruncationTimeout = 3s;
 // A write's offset is computed at most this long before its request arrives.
 constexpr Duration kMaxOffsetAge = 5s;
-// After a reply, the next holder of the inode's lock reads the size within this time.
-constexpr Duration kLockHandoverTimeout = 100ms;
 
 bool is_read_write(int flags) { return (flags & O_ACCMODE) == O_RDWR; }
 bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
@@ -50,7 +47,6 @@ void CachedFile::add_handle(NodeId node_id, int flags) {
   readable_handle_count_ += is_readable(flags) ? 1 : 0;
   kernel_file_.add_handle(node_id);
   lease_->set_cache(weak_from_this());
-  delay_watchdog();
   update_size_use();
 }
 
@@ -98,28 +94,6 @@ void CachedFile::replace_size(std::uint64_t size) {
   if (continuation_offset) former_sizes_.add_size(*continuation_offset);
 }
 
-// A caller that has not applied its reply yet could take kUnknownFileSize for the size.
-bool CachedFile::delay_watchdog() {
-  return kernel_file_.delay_watchdog(kernel_.loop.now() + kMinSizeLifetime);
-}
-
-void CachedFile::update_size_use() {
-  const SizeUse appending_use = readable_handle_count_ == 0 ? SizeUse::kAppends : SizeUse::kReadsAndAppends;
-  kernel_file_.set_size_use(inode_id_, append_handle_count_ == 0 ? SizeUse::kReads : appending_use);
-}
-
-Task<> CachedFile::restore_size_for_appends() {
-  const auto may_be_unknown = [&] {
-    return kernel_file_.delay_watchdog(kernel_.loop.now() + kLockHandoverTimeout) ||
-           (was_size_unknown_ && is_kernel_size_greater_);
-  };
-  while (append_handle_count_ != 0 && may_be_unknown()) {
-    request_synchronization();
-    co_await wait_for_pass(/*may_block_removal=*/false);
-    co_await finish_deferred_lowering();
-  }
-}
-
 void CachedFile::record_attributes(const Attributes& attributes) {
   if (attributes.version > attributes_.version || attributes.has_open_writes ||
       attributes.has_writable_pages) {
@@ -155,7 +129,7 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
     co_await wait_until_applied();
     while (is_kernel_size_greater_) co_await finish_deferred_lowering();
   }
-  if (is_raise_pending() ||
+  if (is_raise_pending() || kernel_file_.has_size_expired() ||
       (is_lowering ? is_extending_file() || is_truncating_file() : is_kernel_size_greater_)) {
     // The kernel then discards the reply, as it would if the pending change of its size came first.
     for (const NodeId node_id : kernel_file_.list_node_ids()) kernel_.caller.invalidate_attributes(node_id);
@@ -240,15 +214,8 @@ void CachedFile::record_write_reply(WriteReply reply) {
 }
 
 Task<> CachedFile::lower_kernel_size() {
+  if (kernel_file_.has_size_expired()) co_await restore_expired_size();
   if (std::exchange(may_have_shrunk_, false)) co_await fetch_size();
-  if (delay_watchdog()) {
-    is_kernel_size_greater_ = true;
-    const bool is_raised = co_await kernel_file_.take_watchdog_raise();
-    was_size_unknown_ |= is_raised;
-    co_await fetch_size();
-    // The watchdog has removed the last page, and the calls that wait must not see the former size.
-    if (is_raised) replace_size(std::max(size_, attributes_.size));
-  }
   // Every pass checks the kernel's size until the writer has applied its reply.
   if (write_reply_.end > size_) {
     is_kernel_size_greater_ = true;
@@ -257,12 +224,13 @@ Task<> CachedFile::lower_kernel_size() {
   }
   // The lowering could wait for a READ that waits for the change, and then zero the new bytes.
   while (is_kernel_size_greater_ && !is_extending_file()) {
-    const ActivityGuard removal = start_removal();
     size_correction_time_ = kernel_.loop.now();
     const std::uint64_t size = size_;
     co_await raise_kernel_size();
     const auto is_outdated = [&] { return size != size_ || is_extending_file() || is_raise_pending(); };
-    const std::function<bool()> is_cancelled = [&] { return is_outdated() || is_truncating_file(); };
+    const std::function<bool()> is_cancelled = [&] {
+      return is_outdated() || is_truncating_file() || kernel_file_.has_size_expired();
+    };
     if (!is_cancelled()) co_await lowerer_.lower_size(kernel_file_.list_node_ids(), size, is_cancelled);
     has_skipped_lowering_ |= is_truncating_file();
     is_kernel_size_greater_ = is_outdated();
@@ -326,7 +294,6 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   is_truncation_unconfirmed_ &= is_open;  // The caller holds the inode's lock.
   if (size > size_) SHOAL_CO_TRY(co_await wait_until_growth_is_safe(kGrowingTruncationTimeout));
   const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
-  const ActivityGuard removal = start_removal();
   continuation_offset_.reset();
   if (is_open) co_await remove_changed_pages(get_pages(size));
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
@@ -335,7 +302,9 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   write_reply_ = {};
   record_attributes(attributes);
   add_attributes(attributes_);
-  if (const Status status = co_await lease_->wait_for_deferred_watchers(); !status) {
+  Status status = co_await lease_->wait_for_deferred_watchers();
+  if (status && !may_send_size()) status = co_await renew_watch();
+  if (!status) {
     is_kernel_size_smaller_ = is_kernel_size_greater_ = true;
     request_synchronization();
     co_return status.error();

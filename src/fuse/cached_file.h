@@ -11,7 +11,8 @@
 // - The kernel has no page that a change by this mount is modifying, unless that page shows the change.
 // - No pass of a synchronization waits for a READ that is waiting. A READ, and a change that delays READs,
 // wait only for a pass, never for wait_until_applied (journal/page-cache-deadlocks.md). The definitions are
-// in cached_file.cc (attributes and size), cached_file_growth.cc and cached_file_io.cc (content).
+// in cached_file.cc (attributes and size), cached_file_expiry.cc, cached_file_growth.cc and cached_file_io.cc
+// (content).
 #pragma once
 
 #include <list>
@@ -70,8 +71,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   }
   Task<> wait_for_own_threads();
   // True for an offset that the kernel has derived from kUnknownFileSize.
-  [[nodiscard]] bool is_unknown_offset(std::uint64_t offset) {
-    return offset >= kUnknownFileSize && (was_size_unknown_ || delay_watchdog());
+  [[nodiscard]] bool is_unknown_offset(std::uint64_t offset) const {
+    return offset >= kUnknownFileSize && (was_size_unknown_ || kernel_file_.has_size_expired());
   }
   // Call it before a reply whose caller holds the inode's lock, because an append may be the next to get it.
   Task<> restore_size_for_appends();
@@ -87,6 +88,10 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool is_probing_thread(pid_t thread_id) const { return probe_.is_probing_thread(thread_id); }
   [[nodiscard]] bool is_lowering_thread(pid_t thread_id) const {
     return lowerer_.is_lowering_thread(thread_id);
+  }
+  // False if a caller could take the watchdog's size for that of a reply, or a reply could replace it.
+  [[nodiscard]] bool may_send_size() const {
+    return kernel_file_.is_size_current_at(kernel_.loop.now() + kSizeGracePeriod);
   }
   // Returns the attributes to send to `thread_id`, without suspending again.
   Task<Attributes> prepare_reply(pid_t thread_id, Attributes attributes);
@@ -150,7 +155,11 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Status> wait_until_growth_is_safe(Duration timeout);
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
   void repeat_raise_later();
-  bool delay_watchdog();
+  [[nodiscard]] bool has_appenders() const { return append_handle_count_ != 0 || has_appended_; }
+  // Ends the expiry of the size, unless the watch cannot be renewed.
+  Task<> restore_expired_size();
+  // Fails with kBusy if the kernel has taken the append's position from an expired size that is wrong.
+  Task<Status> check_append_position(const KernelWrite& write);
   void update_size_use();
   void request_synchronization();
   Task<> run_synchronizations();
@@ -173,8 +182,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   void record_written_end(std::uint64_t end);
   // For a change that the kernel does not make under the inode's lock.
   void replace_size(std::uint64_t size);
-  // Counts a removal in the mount's PageRemovals while the result exists.
-  ActivityGuard start_removal();
 
   ActivityGuard start_activity(Activity::Type type, PageRange pages);
   [[nodiscard]] bool has_activity(Activity::Type type, const PageRanges& pages,
@@ -216,6 +223,9 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   MonotonicTime unconditional_reply_time_;
   bool has_filled_ = false;
   bool was_size_unknown_ = false;
+  bool has_appended_ = false;  // Neither fcntl nor RWF_APPEND shows in the flags of open.
+  // The size at the last expiry, if it has changed during that and no append has followed.
+  std::optional<std::uint64_t> outdated_size_;
 
   // The work of the next synchronization.
   bool has_outdated_pages_ = false;

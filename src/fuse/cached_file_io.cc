@@ -36,15 +36,6 @@ CachedFile::ActivityGuard CachedFile::start_activity(Activity::Type type, PageRa
           }};
 }
 
-CachedFile::ActivityGuard CachedFile::start_removal() {
-  if (!lease_->is_writable()) return nullptr;
-  ++kernel_.caller.get_page_removals().running_count;
-  return {this, [kernel = kernel_](void* /*pointer*/) {
-            --kernel.caller.get_page_removals().running_count;
-            kernel.caller.get_page_removals().last_end_time = kernel.loop.now();
-          }};
-}
-
 bool CachedFile::has_activity(Activity::Type type, const PageRanges& pages,
                               std::uint64_t max_sequence) const {
   return std::ranges::any_of(activities_, [&](const Activity& activity) {
@@ -115,6 +106,7 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
   // Another READ may have locked the pages, and a removal must not wait for that one.
   if (request.is_answered()) co_return {};
   const ActivityGuard fill = start_activity(Activity::Type::kFill, pages);
+  update_size_use();
   node.add_pages(pages);
   writable_pages_ = hull(writable_pages_, pages);
   Task<Result<Bytes>> read =
@@ -126,7 +118,7 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
   const bool is_short = content.size() < length(pages);
   if (is_short && pages.lower() + content.size() < size_) co_return ErrorCode::kStaleDataEpoch;
   if (pages.upper() > size_) {
-    if (is_kernel_size_greater_ || delay_watchdog() ||
+    if (is_kernel_size_greater_ || kernel_file_.has_size_expired() ||
         may_be_unapplied(truncation_reply_, request.get_thread_id()))
       co_return ErrorCode::kStaleDataEpoch;
   }
@@ -186,13 +178,11 @@ Task<> CachedFile::wait_for_writeback(PageRanges pages) {
 }
 
 Task<> CachedFile::remove_pages(PageRanges pages) {
-  const ActivityGuard removal = start_removal();
   co_await kernel_file_.remove_pages(pages);
   if (lease_->is_writable() && !kernel_.caller.waits_for_writeback()) co_await wait_for_writeback(pages);
 }
 
 Task<> CachedFile::remove_accessed_pages(PageRanges pages) {
-  const ActivityGuard removal = start_removal();
   co_await kernel_file_.remove_pages(pages);
   if (lease_->is_writable() && !kernel_.caller.waits_for_writeback()) co_await wait_for_sent_writeback(pages);
 }
@@ -261,11 +251,7 @@ Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
 }
 
 Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
-  if (write.is_append && append_handle_count_ != 0 && is_unknown_offset(write.offset)) {
-    // The append has overtaken the watchdog's lock, and its position would be wrong.
-    if (!write.is_in_page_cache) co_await restore_size_for_appends();
-    co_return ErrorCode::kBusy;
-  }
+  if (write.is_append) SHOAL_CO_TRY(co_await check_append_position(write));
   const std::size_t length = write.content.size();
   const PageRange written_pages = get_kernel_pages(write.offset, length);
   const bool is_extending = write.is_append || write.offset + length > size_;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "client/file_status.h"
+
 namespace shoal {
 namespace {
 
@@ -47,10 +49,17 @@ std::shared_ptr<CachedFile> FileTable::find_cache(InodeId inode_id) const {
   return inode == inodes_.end() ? nullptr : inode->second->cache;
 }
 
-Task<Attributes> FileTable::prepare_reply(pid_t thread_id, Attributes attributes) {
+Task<Result<Attributes>> FileTable::prepare_reply(pid_t thread_id, Attributes attributes) {
   if (!S_ISREG(attributes.mode)) co_return attributes;
-  if (const std::shared_ptr<CachedFile> cache = find_cache(attributes.inode_id))
-    attributes = co_await cache->prepare_reply(thread_id, attributes);
+  if (const std::shared_ptr<CachedFile> cache = find_cache(attributes.inode_id)) {
+    const auto needs_watch = [&] {
+      return !cache->may_send_size() && !KernelCaller::is_own_thread(thread_id);
+    };
+    do {
+      if (needs_watch()) SHOAL_CO_TRY(map_missing_inode(co_await cache->renew_watch()));
+      attributes = co_await cache->prepare_reply(thread_id, attributes);
+    } while (needs_watch());
+  }
   const ReplyHistory* history = reply_histories_.find(attributes.inode_id);
   const std::uint64_t previous_size = history != nullptr ? history->size : attributes.size;
   reply_histories_[attributes.inode_id] = {attributes.size, previous_size};

@@ -57,7 +57,8 @@ class FileTable {
   // Returns null unless the inode is open.
   [[nodiscard]] std::shared_ptr<CachedFile> find_cache(InodeId inode_id) const;
   // Every reply with a regular file's attributes sends the result, without suspending again.
-  Task<Attributes> prepare_reply(pid_t thread_id, Attributes attributes);
+  // Fails if the file is open and its watch cannot be renewed.
+  Task<Result<Attributes>> prepare_reply(pid_t thread_id, Attributes attributes);
   void record_creation(InodeId inode_id) { reply_histories_[inode_id] = {0, 0}; }
   // For a closed file whose size in the kernel may still be `size`. The next open corrects that.
   void record_retained_size(InodeId inode_id, std::uint64_t size);

@@ -159,7 +159,8 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   }
   if (!is_own) SHOAL_CO_TRY(co_await open_before_truncation(request, node_id, *attributes));
   files_.update_permissions(*attributes);
-  reply_attributes(request, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
+  SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
+  reply_attributes(request, sent);
   co_return {};
 }
 
@@ -208,7 +209,7 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
                                                               /*is_open=*/false));
   } else {
     SHOAL_CO_ASSIGN(attributes, co_await change);
-    attributes = co_await files_.prepare_reply(thread_id, attributes);
+    SHOAL_CO_ASSIGN(attributes, co_await files_.prepare_reply(thread_id, attributes));
     if (cache) cache->record_unconditional_reply(attributes.size);
   }
   permissions_.record_applied_permissions(node_id, attributes, request.get_thread_id());

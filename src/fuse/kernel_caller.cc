@@ -142,6 +142,22 @@ Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::vector<ByteRan
   co_await call(notify);
 }
 
+Task<bool> KernelCaller::try_invalidate_pages(std::uint64_t node_id, ByteRange range) {
+  const fuse_notify_inval_inode_out body{node_id, static_cast<off_t>(range.offset),
+                                         static_cast<off_t>(range.length)};
+  const std::function<int()> notify = [device = device_.get(), body] {
+    return write_notification(device, FUSE_NOTIFY_INVAL_INODE, body);
+  };
+  const std::function<bool()> has_taken_effect = [] { return true; };
+  const std::optional<int> result = co_await call_until_blocked(notify, has_taken_effect);
+  co_return result.has_value();
+}
+
+bool KernelCaller::queue_marker(std::uint64_t marker_id) const {
+  const fuse_notify_retrieve_out body{.notify_unique = marker_id, .nodeid = FUSE_ROOT_ID};
+  return write_notification(device_.get(), FUSE_NOTIFY_RETRIEVE, body) == 0;
+}
+
 Task<std::string> KernelCaller::retrieve_content(std::uint64_t node_id, ByteRange range) {
   const fuse_notify_retrieve_out body{.notify_unique = ++last_retrieval_id_,
                                       .nodeid = node_id,

@@ -23,12 +23,6 @@
 
 namespace shoal {
 
-// The mount's removals of pages that a shared writable mapping may have; see read_buffer.h.
-struct PageRemovals {
-  std::size_t running_count = 0;
-  std::optional<MonotonicTime> last_end_time;
-};
-
 class KernelCaller {
  public:
   struct ByteRange {
@@ -45,8 +39,8 @@ class KernelCaller {
   [[nodiscard]] bool waits_for_writeback() const { return protocol_minor_ >= 45; }
   [[nodiscard]] int get_device() const { return device_.get(); }
   [[nodiscard]] const MountPoint& get_mount_point() const { return mount_point_; }
-  PageRemovals& get_page_removals() { return page_removals_; }
   [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }
+  [[nodiscard]] std::size_t get_running_call_count() const { return running_count_; }
   [[nodiscard]] static bool is_own_thread(pid_t thread_id);
 
   // `function` must own its data, because it continues if the task is cancelled.
@@ -61,6 +55,8 @@ class KernelCaller {
   void invalidate_attributes(std::uint64_t node_id) const;
   // Also unmaps, writes back and removes the pages in `ranges`.
   Task<> invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges);
+  // Returns false if the invalidation waits, as for a locked page. It then continues.
+  Task<bool> try_invalidate_pages(std::uint64_t node_id, ByteRange range);
   // Raises the size that the kernel has for a file, and changes no page.
   Task<> raise_size(std::uint64_t node_id, std::uint64_t size);
 
@@ -68,6 +64,8 @@ class KernelCaller {
   Task<std::string> retrieve_content(std::uint64_t node_id, ByteRange range);
   // Returns once the mount has read the requests that the kernel has queued.
   Task<> wait_for_queued_requests();
+  // Adds a FUSE_NOTIFY_REPLY with the id `marker_id` to the kernel's queue. Returns false on failure.
+  [[nodiscard]] bool queue_marker(std::uint64_t marker_id) const;
   // Takes a FUSE_NOTIFY_REPLY.
   void handle_retrieved_content(std::string_view request);
   // Call it when the mount stops reading requests.
@@ -77,7 +75,6 @@ class KernelCaller {
   AsioEventLoop& loop_;
   FileDescriptor device_;
   MountPoint mount_point_;
-  PageRemovals page_removals_;
   std::size_t running_count_ = 0;
   unsigned protocol_minor_ = 0;
   bool is_detached_ = false;

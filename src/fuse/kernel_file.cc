@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
+#include "client/file_cache.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -64,14 +67,19 @@ void KernelFile::set_size_use(InodeId inode_id, SizeUse use) {
   }
 }
 
-bool KernelFile::delay_watchdog(MonotonicTime time) {
-  bool has_begun = false;
-  for (const auto& [node_id, node] : nodes_) {
-    node.watchdog_entry->earliest_raise_time =
-        std::max(time, node.watchdog_entry->earliest_raise_time.load());
-    has_begun |= node.watchdog_entry->size_state != WatchdogEntry::SizeState::kUnchanged;
-  }
-  return has_begun;
+bool KernelFile::is_size_current_at(MonotonicTime time) const {
+  return nodes_.empty() || (time - kSizeGracePeriod < expiry_time_ && !has_size_expired());
+}
+
+bool KernelFile::has_size_expired() const {
+  return std::ranges::any_of(nodes_, [](const auto& node) {
+    return node.second.watchdog_entry->size_state != WatchdogEntry::SizeState::kCurrent;
+  });
+}
+
+bool KernelFile::is_marker_queued() const {
+  return std::ranges::any_of(
+      nodes_, [](const auto& node) { return node.second.watchdog_entry->is_marker_queued.load(); });
 }
 
 Task<bool> KernelFile::take_watchdog_raise() {
@@ -82,7 +90,7 @@ Task<bool> KernelFile::take_watchdog_raise() {
   for (const auto& node : nodes) {
     auto& state = node.second.watchdog_entry->size_state;
     while (state == kRaising && kernel_.loop.now() < deadline) co_await sleep_for(kernel_.loop, 1ms);
-    is_raised |= state.exchange(kUnchanged) != kUnchanged;
+    is_raised |= state.exchange(kCurrent) >= kRaising;
   }
   co_return is_raised;
 }

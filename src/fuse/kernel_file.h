@@ -38,8 +38,12 @@ class KernelFile {
 
   void set_expiry_time(MonotonicTime expiry_time);
   void set_size_use(InodeId inode_id, SizeUse use);
-  // Keeps the watchdog from raising the size before `time`. Returns true if it has begun to.
-  bool delay_watchdog(MonotonicTime time);
+  // True if the watchdog leaves the size alone until `time`.
+  [[nodiscard]] bool is_size_current_at(MonotonicTime time) const;
+  // True from the watchdog's expiry of the size until take_watchdog_raise.
+  [[nodiscard]] bool has_size_expired() const;
+  // True while the mount reads the requests that were queued before that expiry.
+  [[nodiscard]] bool is_marker_queued() const;
   // Returns true if the watchdog has raised the size since the last call.
   Task<bool> take_watchdog_raise();
 

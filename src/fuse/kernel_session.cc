@@ -116,6 +116,7 @@ void KernelSession::read_requests() {
     }
     const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
     if (header->opcode == FUSE_NOTIFY_REPLY) {
+      watchdog_.record_marker(header->unique);
       kernel_.handle_retrieved_content({static_cast<const char*>(buffer_.mem), header->len});
       continue;
     }

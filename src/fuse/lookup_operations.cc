@@ -54,7 +54,10 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   files_.update_permissions(attributes);
   create_conflicts_.record_found_name(thread.thread_id, location);
   lookup_history_.record_lookup(thread, location, node_id, loop_.now());
-  reply_entry(request, node_id, co_await files_.prepare_reply(thread.thread_id, attributes));
+  const Result<Attributes> sent = co_await files_.prepare_reply(thread.thread_id, attributes);
+  if (!sent) forget_node(node_id, 1);
+  SHOAL_CO_TRY(sent);
+  reply_entry(request, node_id, *sent);
   co_return {};
 }
 
@@ -84,7 +87,7 @@ Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation l
   if (files_.find_cache(attributes->inode_id)) {
     kernel_.invalidate_attributes(node_id);
   } else {
-    attributes = co_await files_.prepare_reply(request.get_thread_id(), *attributes);
+    SHOAL_CO_ASSIGN(attributes, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
   }
   reply_entry(request, node_id, *attributes);
   co_return {};

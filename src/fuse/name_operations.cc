@@ -37,9 +37,10 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(std::move(location)));
   SHOAL_CO_ASSIGN(const Attributes attributes,
                   co_await posix::create_link(client_, request.get_caller(), source, name));
+  SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), attributes));
   nodes_.count_lookup(node_id);
-  permissions_.record_applied_permissions(node_id, attributes, request.get_thread_id());
-  reply_entry(request, node_id, co_await files_.prepare_reply(request.get_thread_id(), attributes));
+  permissions_.record_applied_permissions(node_id, sent, request.get_thread_id());
+  reply_entry(request, node_id, sent);
   co_return {};
 }
 

@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <csignal>
 
+#include "client/file_cache.h"
 #include "fuse/append_blocker.h"
 #include "fuse/kernel_caller.h"
 #include "runtime/async.h"
@@ -31,6 +32,11 @@ constexpr int kMemoryDescriptor = 1;
 constexpr int kDeviceDescriptor = 2;
 constexpr Duration kMaxCheckPeriod = 100ms;
 constexpr Duration kMinCheckPeriod = 10ms;
+// This long after a watch's expiry, the watchdog begins the costly steps that must precede the size's expiry.
+constexpr Duration kPreparationDelay = 150ms;
+// Each blocked invalidation needs a thread of the KernelCaller, and so do the watchdog's other calls.
+constexpr std::size_t kMaxBisectionCallCount = 3072;
+constexpr std::uint64_t kFirstMarkerId = std::uint64_t{1} << 62;
 constexpr std::size_t kRequestBufferSize = 2 * kChunkSize;
 
 Watchdog::SharedMemory* map_memory(int descriptor) {
@@ -43,50 +49,91 @@ Task<> remove_pages(KernelCaller& kernel, std::uint64_t node_id) {
   return kernel.invalidate_pages(node_id, {{0, kUnknownFileSize}});
 }
 
-Task<> raise_size_if_due(EventLoop& loop, KernelCaller& kernel, AppendBlocker& blocker,
-                         WatchdogEntry& entry) {
-  using enum WatchdogEntry::SizeState;
-  const auto is_due = [&] {
-    if (loop.now() < std::max(entry.expiry_time.load(), entry.earliest_raise_time.load())) return false;
-    const SizeUse use = entry.size_use;
-    return use == SizeUse::kReads || (blocker.try_block_appends(entry.inode_id) && use != SizeUse::kAppends);
+// An invalidation of [begin, end) waits at the first page that an unanswered request has locked. This removes
+// the other pages by bisection, and leaves an invalidation waiting for each locked one.
+Task<> remove_unlocked_pages(EventLoop& loop, KernelCaller& kernel, std::uint64_t node_id,
+                             std::uint64_t begin, std::uint64_t end) {
+  if (end - begin <= static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE)) ||
+      kernel.get_running_call_count() >= kMaxBisectionCallCount)
+    co_return;
+  const auto remove_part = [&](std::uint64_t part_begin, std::uint64_t part_end) -> Task<bool> {
+    const bool is_removed =
+        co_await kernel.try_invalidate_pages(node_id, {part_begin, part_end - part_begin});
+    if (!is_removed) co_await remove_unlocked_pages(loop, kernel, node_id, part_begin, part_end);
+    co_return is_removed;
   };
-  if (entry.size_state != kUnchanged || !is_due()) co_return;
-  entry.size_state = kRaising;
-  const std::uint64_t node_id = entry.node_id;
-  const bool is_raised = is_due();
-  if (is_raised) co_await kernel.raise_size(node_id, kUnknownFileSize);
-  entry.size_state = is_raised ? kRaised : kUnchanged;
+  // Most files are short, so the first parts double in length.
+  const std::uint64_t middle =
+      end == kUnknownFileSize && 2 * begin < end ? std::max(2 * begin, kChunkSize) : (begin + end) / 2;
+  std::vector<Task<bool>> parts;
+  parts.push_back(remove_part(begin, middle));
+  parts.push_back(remove_part(middle, end));
+  co_await await_all(loop, std::move(parts));
 }
 
+void mark_size_expired(const KernelCaller& kernel, WatchdogEntry& entry, std::size_t index) {
+  auto state = WatchdogEntry::SizeState::kCurrent;
+  if (!entry.size_state.compare_exchange_strong(state, WatchdogEntry::SizeState::kExpired)) return;
+  entry.is_marker_queued = true;
+  if (!kernel.queue_marker(kFirstMarkerId + index)) entry.is_marker_queued = false;
+}
+
+Task<> raise_expired_size(KernelCaller& kernel, WatchdogEntry& entry, MonotonicTime expiry_time) {
+  using enum WatchdogEntry::SizeState;
+  if (auto state = kExpired; !entry.size_state.compare_exchange_strong(state, kRaising)) co_return;
+  const std::uint64_t node_id = entry.node_id;
+  const bool is_raised = entry.expiry_time.load() == expiry_time;
+  if (is_raised) co_await kernel.raise_size(node_id, kUnknownFileSize);
+  entry.size_state = is_raised ? kRaised : kExpired;
+}
+
+// The latest expiry of an entry for which the removal of its pages has reached each step.
+struct RemovalProgress {
+  MonotonicTime started;
+  MonotonicTime finished;
+  MonotonicTime bisection_started;
+  MonotonicTime bisection_finished;
+};
+
 Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory) {
-  // The latest expiry of an entry for which a removal has started, and for which one has finished.
-  std::vector<std::pair<MonotonicTime, MonotonicTime>> removals;
-  const auto handle_expiry = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
-    removals[index].first = expiry_time;
+  std::vector<RemovalProgress> removals;
+  const auto run_removal = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
+    removals[index].started = expiry_time;
     co_await remove_pages(kernel, memory.entries[index].node_id);
-    removals[index].second = std::max(removals[index].second, expiry_time);
+    removals[index].finished = std::max(removals[index].finished, expiry_time);
+  };
+  const auto run_bisection = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
+    removals[index].bisection_started = expiry_time;
+    co_await remove_unlocked_pages(loop, kernel, memory.entries[index].node_id, 0, kUnknownFileSize);
+    removals[index].bisection_finished = std::max(removals[index].bisection_finished, expiry_time);
   };
   AppendBlocker blocker(loop, kernel, memory.file_system_device);
   TaskScope tasks;
+  const auto handle_expiry = [&](std::size_t index, MonotonicTime expiry_time, Duration age) {
+    WatchdogEntry& entry = memory.entries[index];
+    const RemovalProgress& removal = removals[index];
+    const SizeUse use = entry.size_use;
+    if (removal.started != expiry_time) tasks.spawn(run_removal(index, expiry_time));
+    if (age < kPreparationDelay) return;
+    if (use.has_appenders) blocker.block_appends(entry.inode_id);
+    if (removal.finished != expiry_time && removal.bisection_started != expiry_time)
+      tasks.spawn(run_bisection(index, expiry_time));
+    if (age < kSizeGracePeriod) return;
+    mark_size_expired(kernel, entry, index);
+    // Before the removal, the greater size would expose the padding of the last page.
+    const bool has_no_valid_page = removal.finished == expiry_time ||
+                                   (removal.bisection_finished == expiry_time && !use.has_writable_lease);
+    if (use.has_readers && has_no_valid_page && entry.size_state == WatchdogEntry::SizeState::kExpired)
+      tasks.spawn(raise_expired_size(kernel, entry, expiry_time));
+  };
   while (true) {
     Duration delay = kMaxCheckPeriod;
     const MonotonicTime now = loop.now();
     removals.resize(memory.entry_count);
     for (std::size_t index = 0; index < removals.size(); ++index) {
       const MonotonicTime expiry_time = memory.entries[index].expiry_time;
-      if (now < expiry_time) {
-        delay = std::min(delay, expiry_time - now);
-      } else if (removals[index].first != expiry_time) {
-        tasks.spawn(handle_expiry(index, expiry_time));
-        delay = kMinCheckPeriod;
-      } else if (removals[index].second == expiry_time) {
-        // Before the removal, the greater size would expose the padding of the last page.
-        tasks.spawn(raise_size_if_due(loop, kernel, blocker, memory.entries[index]));
-        const MonotonicTime raise_time = memory.entries[index].earliest_raise_time;
-        if (memory.entries[index].size_state != WatchdogEntry::SizeState::kRaised)
-          delay = std::min(delay, raise_time - now);
-      }
+      if (now >= expiry_time) handle_expiry(index, expiry_time, now - expiry_time);
+      delay = std::min(delay, expiry_time - now);
     }
     co_await sleep_for(loop, std::max(delay, kMinCheckPeriod));
   }
@@ -178,6 +225,10 @@ Status Watchdog::start_process(int device, dev_t file_system_device) {
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   return error_number == 0 ? Status() : make_system_error(error_number, "starting the watchdog");
+}
+
+void Watchdog::record_marker(std::uint64_t request_id) {
+  if (request_id >= kFirstMarkerId) memory_->entries.at(request_id - kFirstMarkerId).is_marker_queued = false;
 }
 
 std::shared_ptr<WatchdogEntry> Watchdog::add_entry(std::uint64_t node_id) {

@@ -20,20 +20,25 @@ namespace shoal {
 
 constexpr std::uint64_t kUnknownFileSize = 2 * kMaxFileSize;
 
-// What the handles of a file need the kernel's size for. Appends must be blocked before it is raised; see
-// append_blocker.h.
-enum class SizeUse : std::uint8_t { kReads, kAppends, kReadsAndAppends };
+// What the handles of a file need the kernel's size for.
+struct alignas(4) SizeUse {
+  bool has_readers = false;    // Otherwise the size is not raised.
+  bool has_appenders = false;  // They should wait instead of failing; see append_blocker.h.
+  // A locked page can then be valid, and other clients change the file only after fencing this mount.
+  bool has_writable_lease = false;
+};
 
 // One open node, in memory that both processes share.
 struct WatchdogEntry {
-  enum class SizeState : std::uint8_t { kUnchanged, kRaising, kRaised };
+  enum class SizeState : std::uint8_t { kCurrent, kExpired, kRaising, kRaised };
 
   std::atomic<std::uint64_t> node_id;  // 0 if the entry is unused.
-  std::atomic<MonotonicTime> expiry_time;
-  // The size is not raised before this time. The watchdog reads it after it has set kRaising, and the mount
+  // Of the watch. Nothing else delays the watchdog. It reads this after it has set kRaising, and the mount
   // reads size_state after it has set this.
-  std::atomic<MonotonicTime> earliest_raise_time;
+  std::atomic<MonotonicTime> expiry_time;
   std::atomic<SizeState> size_state;
+  // The watchdog queues a marker when the size expires. The requests before it began with a current size.
+  std::atomic<bool> is_marker_queued;
   std::atomic<InodeId> inode_id;
   std::atomic<SizeUse> size_use;
 };
@@ -55,6 +60,8 @@ class Watchdog {
   std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);
   // Call it when the mount stops reading requests. Descriptors can outlive the mount's handles from then on.
   void keep_entries() { keeps_entries_ = true; }
+  // Call it for each FUSE_NOTIFY_REPLY.
+  void record_marker(std::uint64_t request_id);
 
   struct SharedMemory;
 

@@ -1,0 +1,155 @@
+// Calls that use the kernel's pages and size of a file after its watch has expired.
+#include <linux/capability.h>
+#include <sys/prctl.h>
+#include <sys/sendfile.h>
+#include <sys/uio.h>
+
+#include <atomic>
+#include <csignal>
+#include <regex>
+
+#include "mount/page_cache_test.h"
+
+namespace shoal::mount_test {
+namespace {
+
+using Check = std::function<void(const FileDescriptor&)>;
+
+// The file has 6 bytes. The first call of `append` may fail, but must then write nothing.
+void verify_append(const FileDescriptor& file, const std::function<long()>& append) {
+  if (const int error_number = get_errno(append()); error_number != 0) {
+    EXPECT_EQ(error_number, EBUSY);
+    EXPECT_EQ(append(), 1);
+  }
+  EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 7);
+  EXPECT_EQ(::lseek(file.get(), 0, SEEK_END), 7);
+}
+
+void check_append(const FileDescriptor& file) {
+  verify_append(file, [&] { return ::write(file.get(), "+", 1); });
+}
+
+void check_append_after_fcntl(const FileDescriptor& file) {
+  ASSERT_EQ(::fcntl(file.get(), F_SETFL, O_APPEND), 0);
+  check_append(file);
+}
+
+void check_append_flag(const FileDescriptor& file) {
+  char content = '+';
+  const iovec part{&content, 1};
+  verify_append(file, [&] { return ::pwritev2(file.get(), &part, 1, -1, RWF_APPEND); });
+}
+
+void check_sendfile(const FileDescriptor& file) { EXPECT_EQ(read_with_sendfile(file, 3, 10), "new"); }
+
+class WatchExpiryTest : public PageCacheTest {
+ protected:
+  // Opens a file with the flags of each case. Its check begins after another mount has extended that file.
+  void verify_stopped_mount(const path& mount_point, const std::vector<std::pair<int, Check>>& cases) {
+    std::vector<FileDescriptor> files;
+    for (std::size_t index = 0; index < cases.size(); ++index) {
+      write_file(second_ / std::to_string(index), "old");
+      files.push_back(open_file(mount_point / std::to_string(index), cases[index].first));
+    }
+    ASSERT_EQ(::kill(get_mount_process(mount_point), SIGSTOP), 0);
+    run_threads(cases.size(), [&](std::size_t index) {
+      write_at(open_file(second_ / std::to_string(index), O_WRONLY), 3, "new");
+    });
+    std::vector<std::jthread> threads;
+    threads.reserve(cases.size());
+    for (std::size_t index = 0; index < cases.size(); ++index)
+      threads.emplace_back(cases[index].second, std::cref(files[index]));
+    std::this_thread::sleep_for(500ms);
+    ASSERT_EQ(::kill(get_mount_process(mount_point), SIGCONT), 0);
+  }
+
+  path add_mount_with_short_timeout() {
+    const path settings_path = cluster_.get_path() / "client.toml";
+    const std::string settings =
+        std::regex_replace(read_file(settings_path), std::regex("request_timeout.*"), "");
+    write_file(settings_path, "request_timeout = \"2s\"\n" + settings);
+    return add_mount(GetParam() ? std::vector<std::string>{"-o", "page_cache"} : std::vector<std::string>());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(PageCacheOption, WatchExpiryTest, testing::Bool());
+
+TEST_P(WatchExpiryTest, AnAppendWithoutAnOpenFlagHasTheRightPositionOrFails) {
+  verify_stopped_mount(first_, {{O_WRONLY, check_append_after_fcntl},
+                                {O_RDWR, check_append_after_fcntl},
+                                {O_WRONLY, check_append_flag},
+                                {O_RDWR, check_append_flag}});
+}
+
+TEST_P(WatchExpiryTest, AnAppendDescriptorThatTheWatchdogCannotFindUsesNoOldSize) {
+  if (::geteuid() != 0) GTEST_SKIP() << "dropping a capability needs root";
+  path mount_point;
+  std::jthread([&] {
+    ASSERT_EQ(get_errno(::prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE)), 0);
+    mount_point = GetParam() ? add_mount({"-o", "page_cache"}) : add_mount();
+  }).join();
+  verify_stopped_mount(mount_point, {{O_WRONLY | O_APPEND, check_append},
+                                     {O_RDWR | O_APPEND, check_append},
+                                     {O_RDWR | O_APPEND, check_sendfile}});
+}
+
+TEST_P(WatchExpiryTest, AnUnblockedAppendSucceedsIfTheSizeIsUnchanged) {
+  write_file(second_ / "file", "old");
+  const FileDescriptor file = open_file(first_ / "file", O_WRONLY);
+  ASSERT_EQ(::fcntl(file.get(), F_SETFL, O_APPEND), 0);
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+  write_at(open_file(second_ / "file", O_WRONLY), 0, "new");
+  std::jthread appender([&] { EXPECT_EQ(::write(file.get(), "+", 1), 1); });
+  std::this_thread::sleep_for(200ms);
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
+  appender.join();
+  EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 4);
+}
+
+// The kernel's invalidation waits at the first locked page.
+TEST_P(WatchExpiryTest, AnUnansweredReadKeepsNoOtherPageAndNoOldSize) {
+  constexpr off_t kOffset = 512 * kKiB;
+  write_file(second_ / "file", std::string(kOffset, '-') + "old");
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  EXPECT_EQ(read_with_sendfile(file, kOffset, 3), "old");
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+  const std::jthread first_reader([&] { EXPECT_EQ(read_with_sendfile(file, 0, 1), "-"); });
+  write_at(open_file(second_ / "file", O_WRONLY), kOffset, "newend");
+  const std::jthread page_reader([&] { EXPECT_EQ(read_with_sendfile(file, kOffset, 3), "new"); });
+  const std::jthread end_reader([&] { EXPECT_EQ(read_with_sendfile(file, kOffset + 3, 10), "end"); });
+  std::this_thread::sleep_for(500ms);
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
+}
+
+// The mount cannot tell stopped servers from a partition, during which other clients extend the files.
+TEST_P(WatchExpiryTest, NeitherRepliesNorTimeoutsKeepTheSizeOfACutOffMount) {
+  const path mount_point = add_mount_with_short_timeout();
+  std::vector<FileDescriptor> files;
+  for (const char* name : {"synced", "idle"}) {
+    write_file(second_ / name, "old");
+    files.push_back(open_file(mount_point / name, O_RDWR | O_APPEND));
+  }
+  const FileDescriptor output = open_file("/dev/null", O_WRONLY);
+  cluster_.signal_nodes(cluster_.list_nodes(), SIGSTOP);
+  std::vector<std::jthread> threads;
+  threads.emplace_back([&](const std::stop_token& token) {
+    for (; !token.stop_requested(); std::this_thread::sleep_for(20ms)) ::fsync(files[0].get());
+  });
+  std::this_thread::sleep_for(3s);
+  std::atomic<bool> is_cut_off = true;
+  for (const FileDescriptor& file : files) {
+    threads.emplace_back([&] {
+      for (off_t offset = 3; is_cut_off;) {
+        const long result = ::sendfile(output.get(), file.get(), &offset, 1);
+        ASSERT_TRUE(result < 0 || !is_cut_off) << "descriptor " << file.get() << " returned " << result;
+      }
+    });
+  }
+  for (int count = 0; count < 2; ++count) EXPECT_LT(::write(files[1].get(), "+", 1), 0);
+  is_cut_off = false;
+  cluster_.signal_nodes(cluster_.list_nodes(), SIGCONT);
+  threads.clear();
+}
+
+}  // namespace
+}  // namespace shoal::mount_test
