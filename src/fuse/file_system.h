@@ -32,9 +32,9 @@ namespace shoal {
 
 struct FileSystemOptions {
   bool squashes_root = false;
-  // Every handle that can be mapped uses the page cache. It is off because reads and unaligned writes are
-  // then not atomic, and a write can be lost beside another client's truncation. Turn it on for shared
-  // mappings before Linux 6.6 (journal/page-cache.md).
+  // Read-only handles use the page cache, and before Linux 6.6 also those with O_RDWR. It is off because
+  // their reads and unaligned writes are then not atomic. Turn it on for shared mappings before Linux 6.6
+  // (journal/page-cache.md).
   bool uses_page_cache = false;
 };
 

@@ -20,7 +20,9 @@ constexpr std::uint64_t kRefuseFileHandles = std::uint64_t{1} << 38;
 constexpr std::uint64_t kReceiveSyncfs = std::uint64_t{1} << 44;
 // FUSE_HANDLE_KILLPRIV_V2 leaves the clearing of setuid and setgid to the mount.
 // FUSE_SETXATTR_EXT tells whether setting an ACL clears setgid.
-constexpr std::uint64_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
+// FUSE_EXPLICIT_INVAL_DATA keeps the pages before a new size, unless FUSE_AUTO_INVAL_DATA is set.
+constexpr std::uint64_t kExtraInitFlags = FUSE_EXPLICIT_INVAL_DATA | FUSE_PARALLEL_DIROPS |
+                                          FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
                                           kAllowMmapWithDirectIo | kRefuseFileHandles | kReceiveSyncfs;
 constexpr int kSecondFlagsShift = 32;
 constexpr int kMaxRequestsPerIteration = 64;

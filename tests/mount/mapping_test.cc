@@ -253,6 +253,29 @@ TEST_P(PageCacheTest, AWriteBesideATruncationReachesAMountThatFaultsOnTheLastPag
   }
 }
 
+// The growing truncation waits for the lowering, which therefore must not wait for the first page's
+// writeback.
+TEST_F(MountTest, AGrowingTruncationSucceedsBesideAnotherMountsShrinkingOne) {
+  if (!can_map_direct_io()) GTEST_SKIP() << "with the option page_cache, the call may fail with EBUSY";
+  write_file(first_ / "file", std::string(3 * kPageSize, '\0'));
+  const FileDescriptor file = open_file(first_ / "file", O_RDWR);
+  const FileDescriptor other = open_file(second_ / "file", O_RDWR);
+  const Mapping mapping(file, kPageSize);
+  const std::jthread storing_thread([&](const std::stop_token& stop) {
+    for (std::uint64_t expected = 0; !stop.stop_requested(); ++expected) {
+      ASSERT_EQ(get_counter(mapping, 0)++, expected);
+      std::this_thread::sleep_for(100us);
+    }
+  });
+  for (int round = 0; round < 200; ++round) {
+    ASSERT_EQ(get_errno(::ftruncate(file.get(), 3 * kPageSize)), 0);
+    const std::jthread truncating_thread(
+        [&] { EXPECT_EQ(get_errno(::ftruncate(other.get(), kPageSize + 100)), 0); });
+    std::this_thread::sleep_for(round % 40 * 250us);
+    ASSERT_EQ(get_errno(::ftruncate(file.get(), 4 * kPageSize)), 0) << "round " << round;
+  }
+}
+
 TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {
   enable_shared_mappings();
   write_file(first_ / "file", "----");
