@@ -15,6 +15,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "mount/kernel_features.h"
 #include "promises/file_system.h"
 
 namespace shoal::promises {
@@ -127,6 +128,8 @@ class MountFileSystem final : public FileSystem {
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, int flags,
                                           std::uint32_t permissions) override {
+    // Such a mount has the option page_cache, with which only direct reads and writes are atomic.
+    if (!mount_test::can_map_direct_io() && (flags & O_DIRECTORY) == 0) flags |= O_DIRECT;
     SHOAL_ASSIGN(const int descriptor, open_descriptor(path, flags, permissions));
     return std::unique_ptr<File>(std::make_unique<MountFile>(descriptor));
   }

@@ -37,8 +37,19 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
     return loop_.now() < expiry_time_ ? std::optional(attributes_.size) : std::nullopt;
   }
 
+  // From now on a greater size is applied only after a page fault, as during a lowering of a kernel's size.
+  void defer_growth() { defers_growth_ = true; }
+
   void add_attributes(const Attributes& attributes) override {
-    if (attributes.version >= attributes_.version) attributes_ = attributes;
+    if (defers_growth_ && attributes.size > attributes_.size) {
+      growths_.spawn(apply_growth(attributes));
+    } else if (attributes.version >= attributes_.version) {
+      attributes_ = attributes;
+    }
+  }
+  Task<bool> try_wait_until_applied() override {
+    if (!growths_.empty()) co_await sleep_for(loop_, 1ms);
+    co_return growths_.empty();
   }
   Task<> wait_until_applied() override { co_return; }
   void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
@@ -69,6 +80,11 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
   }
 
  private:
+  Task<> apply_growth(Attributes attributes) {
+    expect_value(co_await file_->read(0, kCachedLength), "read");
+    if (attributes.version >= attributes_.version) attributes_ = attributes;
+  }
+
   Client& client_;
   EventLoop& loop_;
   InodeId inode_id_;
@@ -78,6 +94,8 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
   MonotonicTime expiry_time_;
   std::map<std::uint64_t, std::string> pages_;
   Status writeback_status_;
+  bool defers_growth_ = false;
+  TaskScope growths_;
 };
 
 constexpr std::array<std::uint64_t, 2> kPageOffsets{0, 2 * kChunkSize};
@@ -290,7 +308,31 @@ void run_conditional_appends(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A write returns only after a watcher has its size, also if the watcher first needs the written page.
+void run_deferred_watcher(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  std::unique_ptr<OpenFile> file = test_bed.get_client().open_file(inode_id);
+  write_content(test_bed, *file, 0, "x");
+  ModelCache& cache = ModelCache::create(test_bed.connect_client("mapper"), inode_id);
+  expect_value(simulation.run_task(cache.start_watch()), "watch");
+  expect_value(simulation.run_task(cache.increment_byte(0)), "store");
+  cache.defer_growth();
+  for (std::uint64_t size = 2; size <= 8; ++size) {
+    if (size == 5) move_file_authority(test_bed, inode_id);
+    write_content(test_bed, *file, size - 1, "x");
+    expect_true(cache.find_cached_size().value_or(size) == size,
+                "a watcher has an outdated size after write {}", size);
+  }
+  cache.stop_watch();
+  cache.get_lease().request_end();
+  cache.close_file();
+  file.reset();
+  test_bed.verify_convergence();
+}
+
 const DirectedScenarios kScenarios{{"cut-off-watcher", run_cut_off_watcher},
+                                   {"deferred-watcher", run_deferred_watcher},
                                    {"handover-during-publish", run_handover_during_publish},
                                    {"conditional-appends", run_conditional_appends},
                                    {"contended-pages", run_contended_pages},
