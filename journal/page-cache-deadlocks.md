@@ -35,7 +35,7 @@ A pass is one run of `synchronize_once`. Growth is its raising of the size. The 
 | 3 | Append or truncation → pass → lookup → READ of the tail → that change | A pass defers growth. Changes and READs wait only for a pass |
 | 4 | The last close ends the lease, and a new open has new `NodePages`. End → the old removal → a new READ → end | The last close ends the removals, since the next open discards the pages |
 | 5 | Truncation with a lost lease, or cached append → pass → removal → the writeback or page that the call holds | The call waits 1 s for that removal |
-| 6 | Append's pin → watcher's growth → lookup → READ of the tail → page lease → that pin | Remains for a READ of one page. It ends with the watch's term, within 2.9 s |
+| 6 | Append's pin → watcher's growth → lookup → READ of the tail → page lease → that pin | At first it ended with the watch's term, within 2.9 s. The writer now [releases the pin](size-lowering.md) |
 | 7 | Two truncations → each other's modified pages | Remains. `EBUSY` after 15 s |
 
 Cycles 1, 2, 3 and 5 come from reading the code; the stacks fit 1 and 3. With only those removed, 3 of 176 runs still hung. A dump of the
@@ -52,6 +52,8 @@ That zeroing could also hit this mount's own append. The size is now not lowered
 first waits for a lowering.
 
 ## A positional write beside a lowering
+
+These attempts left data loss. [size-lowering.md](size-lowering.md) has the design that replaced them.
 
 `verify_writes_beside_truncations` writes 100 bytes at the size to which another mount is truncating, beside stores to that page.
 It confirmed that acknowledged bytes became zeros. A run has 60 rounds. On Linux 7.3, with 8 cores and a load average of 20 to 45:
@@ -73,12 +75,12 @@ check for 50 ms must find the lookup asleep. That is a timing assumption, not a 
 | Wait until the lookup ends | It goes on to invalidate every page, so cycle 6 would include every READ |
 | Suppress that invalidation with `FUSE_EXPLICIT_INVAL_DATA` | Not tried. It is thought to exclude `FUSE_AUTO_INVAL_DATA`, which cached reads need |
 
-**Direct writes had a third cause, and still rarely lose data.** In a trace, the lookup had ended before the write. Without the other mount's truncation,
+**Direct writes had a third cause, and still rarely lost data.** In a trace, the lookup had ended before the write. Without the other mount's truncation,
 13 of 69 runs on 2 busy cores failed. A READ is probably answered before the writer applies the new size, and writeback then zeroes the page
 beyond the old size. That may also explain the three traces above, and may affect appends. With a raise of the size before the READ's reply,
 which the mount now makes, 0 of 69 such runs failed. With the truncation, 1 of 49 still failed, for an unknown reason.
 
-**Cached writes still lose data.** `DISABLED_ACachedWriteIsKeptBesideAnotherMountsTruncation/1` reproduces it. In 8 failed runs, 6 WRITEs
+**Cached writes still lost data.** `ACachedWriteIsKeptBesideAnotherMountsTruncation/1` reproduced it. In 8 failed runs, 6 WRITEs
 already began with a zero when they arrived. So the lookup zeroes the page between the kernel's copy and the request, and no wait in the
 handler can help. The other two were probably zeroed later, since a cached write does not wait for a lowering.
 
