@@ -52,7 +52,8 @@ class CredentialChangeTest : public TcpTransportTest {
     start_server(*TlsContext::parse_credential(server_pem_));
     start_client_with(client_pem_);
   }
-  ~CredentialChangeTest() override {
+
+  void TearDown() override {
     client_.reset();
     loop_.get_logger().sinks().pop_back();
   }
