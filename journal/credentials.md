@@ -40,6 +40,16 @@ A client cannot simply fail its calls when it is refused. A change that it sent 
 The server therefore keeps answering earlier requests for 0.5 s, and its refusal states the greatest call id that it has run. Later calls
 are known not to have run, and fail at once.
 
+## Measured on a local cluster
+
+One run each, with six storage servers, on a 32-core machine with a load average of 66 to 82.
+
+| Run | Result |
+|---|---|
+| A whole rotation of credentials from 0.2.1, while a mount published for 35 s and copied files of 16 MiB | No error, no wrong answer and no election. The slowest publish took 127 ms, before the rotation began |
+| Revocation of a second mount under load | `touch`, `ls` and `df` failed with `EACCES` after 0.74, 0.26 and 0.51 s |
+| A new server credential under 2,000 library clients with 9,304 connections, at 400 publishes a second | No error. The p99 of one second rose from at most 78 ms to 277 ms, and was back after 3 s |
+
 ## OpenSSL's tickets
 
 `handshake_benchmark` runs 12,000 handshakes in memory on two threads, as a server has, with OpenSSL 3.0.19. The table has the CPU time of the

@@ -92,7 +92,7 @@ A standalone program ran both sides of a handshake in memory, with the productio
 
 OpenSSL 3.0 builds a decoder from all of its algorithms for each certificate, under locks that threads contend for. Filtering the
 provider removes only part of that, and was not kept. OpenSSL's own tickets were not tried: they contain the certificate, so the server
-decodes it again, and a follower could not read its leader's tickets without shared keys anyway.
+decodes it again, and a follower could not read its leader's tickets without shared keys anyway. [credentials.md](credentials.md#openssls-tickets) measures them.
 
 Kept: tickets that are pre-shared keys ([security](../docs/security.md#tickets)). `transport_benchmark connections`, alternating:
 
