@@ -89,6 +89,7 @@ That lock fails for a descriptor that the watchdog cannot find, and after a time
 its first write. Positions were 4 or 2 PiB instead of 7. Correctness therefore no longer depends on the lock. The size is raised on time if the file has a
 reader, and an append with that offset fails. Without a reader it is not raised, and an append fails only if the size has changed. An append that was
 queued before the expiry must not fail, and a stopped mount does not know when a request was queued. So the watchdog puts a marker into the kernel's queue.
+The first marker was a retrieval from the root, and the promise checker found the resulting `EBUSY`. In recent kernels `fuse_notify_retrieve` refuses a directory.
 
 ## `syncfs`
 

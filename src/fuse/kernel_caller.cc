@@ -153,8 +153,8 @@ Task<bool> KernelCaller::try_invalidate_pages(std::uint64_t node_id, ByteRange r
   co_return result.has_value();
 }
 
-bool KernelCaller::queue_marker(std::uint64_t marker_id) const {
-  const fuse_notify_retrieve_out body{.notify_unique = marker_id, .nodeid = FUSE_ROOT_ID};
+bool KernelCaller::queue_marker(std::uint64_t file_node_id, std::uint64_t marker_id) const {
+  const fuse_notify_retrieve_out body{.notify_unique = marker_id, .nodeid = file_node_id};
   return write_notification(device_.get(), FUSE_NOTIFY_RETRIEVE, body) == 0;
 }
 

@@ -65,7 +65,7 @@ class KernelCaller {
   // Returns once the mount has read the requests that the kernel has queued.
   Task<> wait_for_queued_requests();
   // Adds a FUSE_NOTIFY_REPLY with the id `marker_id` to the kernel's queue. Returns false on failure.
-  [[nodiscard]] bool queue_marker(std::uint64_t marker_id) const;
+  [[nodiscard]] bool queue_marker(std::uint64_t file_node_id, std::uint64_t marker_id) const;
   // Takes a FUSE_NOTIFY_REPLY.
   void handle_retrieved_content(std::string_view request);
   // Call it when the mount stops reading requests.

@@ -75,7 +75,7 @@ void mark_size_expired(const KernelCaller& kernel, WatchdogEntry& entry, std::si
   auto state = WatchdogEntry::SizeState::kCurrent;
   if (!entry.size_state.compare_exchange_strong(state, WatchdogEntry::SizeState::kExpired)) return;
   entry.is_marker_queued = true;
-  if (!kernel.queue_marker(kFirstMarkerId + index)) entry.is_marker_queued = false;
+  if (!kernel.queue_marker(entry.node_id, kFirstMarkerId + index)) entry.is_marker_queued = false;
 }
 
 Task<> raise_expired_size(KernelCaller& kernel, WatchdogEntry& entry, MonotonicTime expiry_time) {

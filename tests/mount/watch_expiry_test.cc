@@ -106,6 +106,18 @@ TEST_P(WatchExpiryTest, AnUnblockedAppendSucceedsIfTheSizeIsUnchanged) {
   EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 4);
 }
 
+TEST_P(WatchExpiryTest, AnAppendThatWasQueuedBeforeTheExpirySucceeds) {
+  write_file(second_ / "file", "old");
+  const FileDescriptor file = open_file(first_ / "file", O_WRONLY | O_APPEND);
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+  std::this_thread::sleep_for(20ms);
+  std::jthread appender([&] { EXPECT_EQ(get_errno(::write(file.get(), "+", 1)), 0); });
+  write_at(open_file(second_ / "file", O_WRONLY | O_APPEND), 0, "new");
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
+  appender.join();
+  EXPECT_EQ(get_status(second_ / "file").st_size, 7);
+}
+
 // The kernel's invalidation waits at the first locked page.
 TEST_P(WatchExpiryTest, AnUnansweredReadKeepsNoOtherPageAndNoOldSize) {
   constexpr off_t kOffset = 512 * kKiB;

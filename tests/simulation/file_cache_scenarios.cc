@@ -53,9 +53,7 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
   }
   Task<> wait_until_applied() override { co_return; }
   void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
-  void extend_watch(MonotonicTime expiry_time) override {
-    expiry_time_ = std::max(expiry_time, loop_.now() + kMinSizeLifetime);
-  }
+  void extend_watch(MonotonicTime expiry_time) override { expiry_time_ = expiry_time + kSizeGracePeriod; }
 
   Task<> remove_pages(PageRanges pages) override {
     std::map<std::uint64_t, std::string> removed;
