@@ -51,7 +51,10 @@ class LibraryFileSystem final : public FileSystem {
                 {.seed_addresses = settings.servers, .request_timeout = settings.request_timeout}),
         create_with_content_(create_with_content) {}
 
-  Task<Status> connect() override { return client_.connect(kConnectTimeout); }
+  Task<Status> connect() override {
+    client_.describe_process();
+    return client_.connect(kConnectTimeout);
+  }
 
   Task<Status> disconnect() override {
     co_await client_.disconnect(kDisconnectTimeout);

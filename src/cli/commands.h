@@ -16,6 +16,8 @@ void add_bench_command(CLI::App& parent);
 
 // Administration.
 void add_status_commands(CLI::App& parent);
+void add_clients_command(CLI::App& parent);
+void add_top_command(CLI::App& parent);
 void add_fsck_command(CLI::App& parent);
 void add_rebalance_command(CLI::App& parent);
 void add_locate_command(CLI::App& parent);

@@ -24,6 +24,8 @@ void add_commands(CLI::App& application) {
 
   // Administration.
   add_status_commands(application);
+  add_clients_command(application);
+  add_top_command(application);
   add_fsck_command(application);
   add_rebalance_command(application);
   add_locate_command(application);

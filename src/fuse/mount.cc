@@ -82,6 +82,9 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
     co_return make_error(status.code(), "cannot {} the servers in {}: {}", action,
                          options.config_path.string(), status.error().to_string());
   }
+  client.describe_process(options.mount_point.string());
+  TaskScope presence;
+  presence.spawn(client.send_presence_pings());
   RequestTimer timer;
   const auto collect_metrics = [&](MetricSnapshot& snapshot) {
     collect_mount_metrics(timer, client.get_router(), snapshot);

@@ -68,6 +68,8 @@ Status add_changed_records(Store& store, const ScanHistory& history, std::uint64
 void add_handoff(const SetState& state, pb::ImportBatch& batch) {
   pb::ImportBatch::Handoff& handoff = *batch.mutable_handoff();
   *handoff.mutable_counters() = state.get_counters();
+  for (const std::uint64_t client_id : state.evicted_clients.get_ids())
+    handoff.add_evicted_client_ids(client_id);
   for (auto [pin_id, pin] : state.pins.get_all()) {
     const SlotSet slots = SlotSet(pin.slots()).intersect(SlotSet(batch.move().slots()));
     *pin.mutable_slots() = slots.to_slot_list();

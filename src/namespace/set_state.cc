@@ -34,6 +34,7 @@ Status SetState::load() {
   slot_map_ = {};
   for (const pb::SlotAssignment& assignment : identity_.assignments()) slot_map_.merge(assignment);
   SHOAL_TRY(pins.load());
+  SHOAL_TRY(evicted_clients.load());
   retry_sequence_bounds = decltype(retry_sequence_bounds)(kRetrySequenceCacheSize);
   directory_versions.reset(get_clock());
   return load_slot_records();

@@ -10,6 +10,7 @@
 #include "common/generation_cache.h"
 #include "layout/slot_map.h"
 #include "namespace/directory_versions.h"
+#include "namespace/evicted_clients.h"
 #include "namespace/lease_marks.h"
 #include "namespace/listing_pins.h"
 #include "namespace/slot_growth.h"
@@ -59,6 +60,7 @@ class SetState {
   TransactionTable transactions;
   ListingPins pins;
   LeaseMarks leases;
+  EvictedClients evicted_clients{store};
   DirectoryVersions directory_versions;
   absl::btree_map<InodeId, pb::Widening> widening_directories;
 

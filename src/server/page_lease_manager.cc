@@ -70,6 +70,21 @@ Status PageLeaseManager::check_read_only_request(const pb::SetRequest& request) 
   return Error{ErrorCode::kLockExpired, "the read-only client has not released its recalled pages"};
 }
 
+std::map<std::uint64_t, std::uint32_t> PageLeaseManager::count_leases() const {
+  std::map<std::uint64_t, std::uint32_t> counts;
+  for (const auto& [lease_id, holder] : holders_) {
+    if (holder.session_id != 0 && holder.missed_renewal_count < kMaxMissedPageRenewalCount)
+      ++counts[holder.session_id];
+  }
+  return counts;
+}
+
+void PageLeaseManager::expire_leases(std::uint64_t session_id) {
+  for (auto& [lease_id, holder] : holders_) {
+    if (holder.session_id == session_id) holder.missed_renewal_count = kAbandonedRenewalCount;
+  }
+}
+
 Status PageLeaseManager::renew_lease(ConnectionId connection_id, const pb::SetRequest& request,
                                      pb::Outcome& outcome) {
   SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(context_.state, request.renew_page_lease()));

@@ -21,6 +21,10 @@ class PageLeaseManager {
   // Call it before each request of a read-only client. Fails with kLockExpired if the request would keep a
   // lease that has blocked other clients for too long. That lease then falls silent, and is fenced.
   [[nodiscard]] Status check_read_only_request(const pb::SetRequest& request) const;
+  // Returns the number of leases that cannot be fenced yet, by session id.
+  [[nodiscard]] std::map<std::uint64_t, std::uint32_t> count_leases() const;
+  // The session's leases are fenced as soon as another client uses their files.
+  void expire_leases(std::uint64_t session_id);
 
  private:
   struct Holder {

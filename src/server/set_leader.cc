@@ -18,6 +18,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       proposer(context, gate, space_gate, leases),
       file_watches(context, transport),
       page_leases(context, transport, proposer),
+      clients(context, transport, leases, page_leases),
       widener(context, leases),
       directory_times(context),
       lock_queues(context.loop,

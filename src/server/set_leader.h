@@ -3,6 +3,7 @@
 
 #include "server/append_batcher.h"
 #include "server/chunk_collector.h"
+#include "server/client_manager.h"
 #include "server/closed_file_collector.h"
 #include "server/directory_time_reporter.h"
 #include "server/directory_widener.h"
@@ -60,6 +61,7 @@ class SetLeader {
   ReplacementBatcher replacements{context, proposer};
   FileWatchManager file_watches;
   PageLeaseManager page_leases;
+  ClientManager clients;
   DirectoryWidener widener;
   DirectoryTimeReporter directory_times;
   MutationMix mutation_mix;

@@ -178,6 +178,8 @@ class ReplicaSetService final : public SetService {
           validate_request(*request, message.payloads, peer.role, transport_.get_loop().get_wall_time_ns());
     if (status && should_hold_probe(*request))
       co_await leading_started_.wait_for(request->ping().is_long_poll() ? kLongPollDuration : kMaxProbeWait);
+    if (status && leader_ && is_for_this_set(*request) && !request->has_read_blobs())
+      status = leader_->clients.start_request(peer, *request, message.payloads);
     if (status) status = check_recipient(*request);
     if (status && leader_ && peer.role == Role::kReadOnlyClient)
       status = leader_->page_leases.check_read_only_request(*request);
@@ -203,6 +205,7 @@ class ReplicaSetService final : public SetService {
     SetReply reply;
     LeaderCall call{peer.connection_id, *request, std::move(message.payloads), reply};
     co_await leader_->handle_request(call);
+    leader_->clients.finish_request(peer, *request, reply);
     send_reply(context, reply);
     request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
   }

@@ -1,5 +1,6 @@
 #include "server/set_state_machine.h"
 
+#include "common/safety_rule.h"
 #include "layout/outcome.h"
 #include "namespace/blockers.h"
 #include "namespace/file_locks.h"
@@ -67,6 +68,8 @@ Status SetStateMachine::run_command(const ApplyContext& context) {
 Status SetStateMachine::apply_mutation(const ApplyContext& context) {
   const pb::SetCommand& command = context.command;
   const pb::SetRequest& request = command.request();
+  if (is_enforced(SafetyRule::kRefuseEvictedMutation))
+    SHOAL_TRY(state_.evicted_clients.check_client(request.retry_id().session_id()));
   if (command.refusal_code() != 0) return static_cast<ErrorCode>(command.refusal_code());
   for (const pb::Attachment& attachment : command.attachments())
     SHOAL_TRY(attach_directory(state_, attachment));

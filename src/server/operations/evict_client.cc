@@ -1,0 +1,36 @@
+// Makes the owner of the slots, and each later one, refuse a client.
+#include "server/field_validation.h"
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  return require(request.evict_client() != 0, "evict_client is 0");
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  return context.state.evicted_clients.evict_client(request.evict_client());
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  SHOAL_CO_TRY(co_await serve_proposal(leader, call));
+  call.reply.response.set_cache_lifetime_ms(leader.clients.get_cache_lifetime(call.request.evict_client()) /
+                                            1ms);
+  // A slot that has left since the proposal may have taken a write lease with it.
+  co_return leader.context.state.check_ownership(call.request);
+}
+
+}  // namespace
+
+constinit const Operation kEvictClientOperation{
+    .operation_case = pb::SetRequest::kEvictClient,
+    .roles = kAdministratorRoles,
+    .slot_scope = SlotScope::kSlotList,
+    .validate = validate_fields,
+    .apply = apply_request,
+    .serve = serve_request,
+};
+
+}  // namespace shoal
