@@ -35,7 +35,7 @@ struct Handshakes {
       const std::string received = std::exchange(flight, {});
       std::string_view input = received;
       const Duration start_time = get_thread_cpu_time();
-      SHOAL_CHECK(session->advance_handshake(input, flight));
+      SHOAL_CHECK(to_status(session->advance_handshake(input, flight)));
       if (session == &server) cpu_time += get_thread_cpu_time() - start_time;
     }
     SHOAL_CHECK(ticket.has_value() != server.issue_ticket().has_value());
