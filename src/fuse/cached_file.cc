@@ -88,6 +88,7 @@ bool CachedFile::record_write_request(std::uint64_t offset, std::uint64_t length
 
 void CachedFile::replace_size(std::uint64_t size) {
   const std::uint64_t former_size = std::exchange(size_, size);
+  raised_size_ = std::min(raised_size_, size);
   const std::optional<std::uint64_t> continuation_offset = std::exchange(continuation_offset_, std::nullopt);
   if (positional_write_handle_count_ == 0) return;
   former_sizes_.add_size(former_size);
@@ -217,13 +218,16 @@ Task<> CachedFile::lower_kernel_size() {
   if (kernel_file_.has_size_expired()) co_await restore_expired_size();
   if (std::exchange(may_have_shrunk_, false)) co_await fetch_size();
   // Every pass checks the kernel's size until the writer has applied its reply.
-  if (write_reply_.end > size_) {
-    is_kernel_size_greater_ = true;
+  bool needs_check = write_reply_.end > size_;
+  if (needs_check) {
     co_await kernel_.caller.wait_for_queued_requests();  // The reply has then woken the writer.
-    if (write_reply_.end > size_ && !is_runnable(write_reply_.thread_id)) write_reply_ = {};
+    if (write_reply_.end > size_ && !is_runnable(write_reply_.thread_id)) {
+      write_reply_ = {};
+      is_kernel_size_greater_ = true;
+    }
   }
   // The lowering could wait for a READ that waits for the change, and then zero the new bytes.
-  while (is_kernel_size_greater_ && !is_extending_file()) {
+  while ((std::exchange(needs_check, false) || is_kernel_size_greater_) && !is_extending_file()) {
     size_correction_time_ = kernel_.loop.now();
     const std::uint64_t size = size_;
     co_await raise_kernel_size();
@@ -243,7 +247,9 @@ Task<> CachedFile::raise_kernel_size() {
   size_correction_time_ = kernel_.loop.now();
   if (size_correction_time_ < unconditional_reply_time_ + kRaiseRepeatDelay) repeat_raise_later();
   is_raising_size_ = true;
-  co_await kernel_file_.raise_size(size_);
+  const std::uint64_t size = size_;
+  co_await kernel_file_.raise_size(size);
+  raised_size_ = std::min(size, size_);
   is_raising_size_ = false;
 }
 
@@ -299,6 +305,7 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
   ++truncation_count_;
   size_ = attributes.size;
+  raised_size_ = std::min(raised_size_, size_);
   write_reply_ = {};
   record_attributes(attributes);
   add_attributes(attributes_);

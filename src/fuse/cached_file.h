@@ -175,6 +175,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool is_extending_file() const;
   [[nodiscard]] bool is_truncating_file() const;
   [[nodiscard]] bool is_raise_pending() const { return is_kernel_size_smaller_ || is_raising_size_; }
+  [[nodiscard]] bool needs_raise(std::uint64_t end) const { return is_raise_pending() && end > raised_size_; }
   void record_write_reply(WriteReply reply);
   // Waits for the changes that defer the lowering, if there are any, and then for a pass.
   Task<> finish_deferred_lowering();
@@ -216,6 +217,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Attributes attributes_;  // The newest.
   std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content_;
   std::uint64_t size_;
+  std::uint64_t raised_size_ = 0;  // The kernel's size is at least this, also while a raise is pending.
   std::uint64_t written_end_ = 0;  // Of this mount's writes since fetch_size sent its request.
   std::optional<std::uint64_t> continuation_offset_;  // The end of the last WRITE, if that may be an append.
   std::uint64_t truncation_count_ = 0;

@@ -109,6 +109,11 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
   update_size_use();
   node.add_pages(pages);
   writable_pages_ = hull(writable_pages_, pages);
+  // Appends now wait for this READ, so they cannot outdate the raise.
+  if (allows_writable_mapping() && needs_raise(pages.upper())) {
+    request_synchronization();
+    co_await wait_for_pass(/*may_block_removal=*/true);
+  }
   Task<Result<Bytes>> read =
       small_content_ && pages.lower() < small_content_->second.size() && !allows_writable_mapping()
           ? make_ready_task(Result<Bytes>(small_content_->second.slice(pages.lower(), length(pages))))
@@ -124,7 +129,8 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
   }
   // A lowering and writeback zero a page beyond the kernel's size. A store would then save those zeros.
   const bool exceeds_size = !content.empty() && pages.lower() + content.size() > size_;
-  if (allows_writable_mapping() && (is_raise_pending() || (exceeds_size && !may_zero_last_page())))
+  if (allows_writable_mapping() &&
+      (needs_raise(pages.lower() + content.size()) || (exceeds_size && !may_zero_last_page())))
     co_return ErrorCode::kStaleDataEpoch;
   if (exceeds_size && may_zero_last_page()) {
     content = content.slice(0, size_ - std::min(size_, pages.lower()));
