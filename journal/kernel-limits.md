@@ -93,15 +93,7 @@ The first marker was a retrieval from the root, and the promise checker found th
 
 ## `syncfs`
 
-| What `syncfs` waits for | Result |
-|---|---|
-| `sync_inodes_sb`, with a dirty sentinel page | Recent kernels mark FUSE with `SB_I_NO_DATA_INTEGRITY`, and only wake the flusher. With the mount stopped, `syncfs` returned in 0.2 ms |
-| `sync_blockdev` | A `fuse` mount has no block device |
-| `s_umount` | Not tried. The mount would have to hold it for writing while it buffers |
-| `fuse_sync_fs` with `fuseblk`, from Linux 6.18 | It works: after `syncfs` and `SIGKILL`, files had 1,000 of 1,000 bytes, against 20. Not adopted. It needs root and a loop device, and the mount table then shows `/dev/loopN` and `fuseblk.shoal` in place of the fstab line's source and `fuse.shoal` |
-| `fuse_sync_fs` with `FUSE_HAS_SYNCFS` of protocol 7.47 (chosen) | The mount requests it. Its value comes from patches on the FUSE mailing list. Linux 7.3 has 7.46, so only the `fuseblk` run has exercised the handler |
-
-Never buffering would be right on every kernel. Writes of 4 KiB then reach 1.4 to 2.2 MB/s, against 120 to 134.
+See [syncfs.md](syncfs.md).
 
 ## Calls through the mount point
 

@@ -64,6 +64,7 @@ Task<Status> FileSystem::create_file(Request& request, NodeLocation location, st
   SHOAL_CO_ASSIGN(FileCreation creation, co_await prepare_creation(request, location, mode));
   creation.open_flags = flags;
   SHOAL_CO_ASSIGN(const Attributes attributes, co_await commit_until_decided(creation));
+  if ((flags & O_ACCMODE) == O_RDWR) co_await sync_barrier_.try_arm(kLockedWaitTimeout);
   const fuse_entry_param entry = make_entry(add_new_node(location, attributes), attributes);
   files_.record_creation(attributes.inode_id);
   SHOAL_CO_ASSIGN(const fuse_file_info info,

@@ -121,7 +121,11 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   const Status status = map_missing_inode(co_await ordered);
   if (!status) handle->failed_writer_id = request.get_thread_id();
   SHOAL_CO_TRY(status);
-  if ((info.flags & O_DSYNC) != 0) SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
+  bool needs_sync = (info.flags & O_DSYNC) != 0;
+  // Only the holder of the write lease buffers.
+  if (!needs_sync && !sync_barrier_.is_armed() && handle->file->is_only_writer())
+    needs_sync = !co_await sync_barrier_.try_arm(kLockedWaitTimeout);
+  if (needs_sync) SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
   request.send_reply(fuse_reply_write, length);
   co_return {};
 }
@@ -146,6 +150,7 @@ Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, st
 }
 
 Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id) {
+  if (handle_id == WritebackProbe::kHandleId) co_return {};
   if (handle_id == kAllHandlesId) co_return map_missing_inode(co_await files_.sync_all_handles());
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));

@@ -22,6 +22,7 @@
 #include "fuse/read_buffer.h"
 #include "fuse/request.h"
 #include "fuse/request_flags.h"
+#include "fuse/sync_barrier.h"
 #include "fuse/truncation_tracker.h"
 #include "posix/attribute_changes.h"
 #include "posix/name_changes.h"
@@ -45,6 +46,7 @@ class FileSystem {
 
   void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
   [[nodiscard]] bool reads_through_page_cache() const { return options_.uses_page_cache; }
+  SyncBarrier& get_sync_barrier() { return sync_barrier_; }
   [[nodiscard]] bool has_mapped_files() const { return read_buffers_.has_mapped_files(); }
 
   // Runs `operation` up to its first suspension. The reply is sent when it finishes.
@@ -113,6 +115,8 @@ class FileSystem {
  private:
   // How long a request waits for an own thread if its caller may hold a lock that the thread needs.
   static constexpr Duration kLockedWaitTimeout = 50ms;
+  // The same for arming the sync barrier, if the request has no alternative.
+  static constexpr Duration kArmTimeout = 2s;
 
   template <typename... Parameters>
   Task<> run_operation(fuse_req_t handle, RequestFlags flags,
@@ -192,6 +196,9 @@ class FileSystem {
   Task<Status> clear_privilege_bits(const Caller& caller, const OpenInode& inode);
   Task<> close_file_handle(std::uint64_t handle_id);
 
+  Task<Status> write_back_mappings(std::shared_ptr<OpenInode> inode, NodeId node_id);
+  Task<Status> save_all_writes();
+
   EventLoop& loop_;
   Client& client_;
   KernelCaller& kernel_;
@@ -214,6 +221,7 @@ class FileSystem {
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
   bool can_map_direct_io_ = false;
   bool is_closing_ = false;
+  SyncBarrier sync_barrier_{loop_, kernel_, [this] { return save_all_writes(); }};
   Notifier operation_finished_;
   TaskScope tasks_;
 };

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "client/file_status.h"
 
 namespace shoal {
@@ -96,6 +98,19 @@ std::vector<std::uint64_t> FileTable::list_handle_ids() const {
   handle_ids.reserve(handles_.size());
   for (const auto& [handle_id, handle] : handles_) handle_ids.push_back(handle_id);
   return handle_ids;
+}
+
+bool FileTable::allows_writable_mapping() const {
+  return std::ranges::any_of(
+      inodes_, [](const auto& inode) { return inode.second->cache->allows_writable_mapping(); });
+}
+
+absl::flat_hash_map<NodeId, std::shared_ptr<OpenInode>> FileTable::list_nodes_with_writable_pages() const {
+  absl::flat_hash_map<NodeId, std::shared_ptr<OpenInode>> nodes;
+  for (const auto& [handle_id, handle] : handles_) {
+    if (handle->inode->mapping_registration) nodes.emplace(handle->node_id, handle->inode);
+  }
+  return nodes;
 }
 
 }  // namespace shoal

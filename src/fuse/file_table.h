@@ -27,6 +27,8 @@ struct OpenInode {
   ReadBufferWriter::Registration mapping_registration;
   AppendQueue appends;
   std::size_t handle_count = 0;
+  // An error that the mount's own fsync has taken from the kernel. The next close reports it.
+  Status writeback_status;
 };
 
 // One open file description.
@@ -66,6 +68,9 @@ class FileTable {
   // Has no effect unless the inode is open.
   void update_permissions(const Attributes& permissions);
   [[nodiscard]] std::vector<std::uint64_t> list_handle_ids() const;
+  [[nodiscard]] bool allows_writable_mapping() const;
+  [[nodiscard]] absl::flat_hash_map<NodeId, std::shared_ptr<OpenInode>> list_nodes_with_writable_pages()
+      const;
 
  private:
   KernelAccess kernel_;

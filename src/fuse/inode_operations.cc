@@ -131,7 +131,8 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   const std::shared_ptr<CachedFile> cache =
       is_own ? files_.find_cache(nodes_.get_inode_id(node_id)) : nullptr;
   const bool is_lowering = cache && cache->is_lowering_thread(request.get_thread_id());
-  if (cache && cache->is_probing_thread(request.get_thread_id())) {
+  if (cache && (cache->is_probing_thread(request.get_thread_id()) ||
+                sync_barrier_.is_syncing_thread(request.get_thread_id()))) {
     const auto [mode, uid, gid] = nodes_.find_state(node_id)->sent_permissions;
     known = {.inode_id = nodes_.get_inode_id(node_id), .mode = mode, .uid = uid, .gid = gid};
     kernel_.invalidate_attributes(node_id);  // The kernel then discards the reply.

@@ -104,6 +104,8 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   // Otherwise the kernel would remove every page of a mapping whenever a writeback changes the modification
   // time.
   if (!file_system_->reads_through_page_cache()) connection.want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  file_system_->get_sync_barrier().configure_connection(fuse_session_fd(session_),
+                                                        (extra_init_flags_ & kReceiveSyncfs) != 0);
   kernel_.set_protocol_minor(connection.proto_minor);
   initialized_.set_value({});
 }
@@ -122,6 +124,7 @@ void KernelSession::read_requests() {
       kernel_.handle_retrieved_content({static_cast<const char*>(buffer_.mem), header->len});
       continue;
     }
+    if (file_system_->get_sync_barrier().handle_request(*header)) continue;
     if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
     reply_writer_->record_request(*header);
     request_flags_ = extract_request_flags(buffer_);

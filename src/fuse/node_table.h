@@ -28,6 +28,8 @@ constexpr NodeId kDirectoryBit = NodeId{1} << (kSlotShift - 1);
 // With an inode id: a second node of that inode, for the destination of a rename. It has no state.
 constexpr NodeId kAliasBit = NodeId{1} << (kSlotShift - 2);
 constexpr NodeId kCreatedFileBit = NodeId{1} << (kSlotShift - 3);
+// A node of sentinel_inode.h. It has no state here.
+constexpr NodeId kSentinelBit = NodeId{1} << (kSlotShift - 4);
 
 // A name in a directory node.
 struct NodeLocation {

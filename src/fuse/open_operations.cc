@@ -50,6 +50,9 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeI
 
 Task<Status> FileSystem::reply_open(Request& request, NodeId node_id, Attributes permissions, int flags) {
   create_conflicts_.record_success(request.get_thread_id());
+  // With O_TRUNC, the caller holds the inode's lock.
+  if ((flags & O_ACCMODE) == O_RDWR)
+    co_await sync_barrier_.try_arm((flags & O_TRUNC) != 0 ? kLockedWaitTimeout : kArmTimeout);
   SHOAL_CO_ASSIGN(const fuse_file_info info,
                   co_await add_file_handle(request, node_id, std::move(permissions), flags));
   if (!request.send_reply(fuse_reply_open, &info)) files_.remove_handle(info.fh);
@@ -95,6 +98,8 @@ Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
   }
   co_await handle->inode->cache->restore_size_for_appends();
   co_await handle->inode->cache->wait_for_own_threads();
+  co_await sync_barrier_.wait_for_attempt(kArmTimeout);
+  if (handle->is_writable) SHOAL_CO_TRY(std::exchange(handle->inode->writeback_status, {}));
   co_return synced;
 }
 

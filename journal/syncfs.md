@@ -1,0 +1,70 @@
+# Making `syncfs` wait for the mount
+
+## Problem
+
+After `syncfs` and `SIGKILL` of the mount, open files had 20 of 1,000 bytes. The kernel sends SYNCFS only for `fuseblk`, for virtiofs,
+or from protocol 7.47. Functions named here are those of Debian's Linux 6.1. The source of 7.3 was not available, so that kernel was only run.
+
+## Options
+
+| What `syncfs` waits for | Result |
+|---|---|
+| Nothing, because the mount never buffers | Writes of 4 KiB reach 1.4 to 2.2 MB/s, against 120 to 134 |
+| `sync_inodes_sb`, with a dirty sentinel page | Recent kernels mark FUSE with `SB_I_NO_DATA_INTEGRITY`, and only wake the flusher. With the mount stopped, `syncfs` returned in 0.2 ms |
+| `sync_blockdev` | A `fuse` mount has no block device |
+| `s_umount` | Not tried. The mount would have to hold it for writing while it buffers |
+| `fuse_sync_fs` with `fuseblk`, from Linux 6.18 | It works, but needs root and a loop device. The mount table then shows `/dev/loopN` and `fuseblk.shoal` |
+| `fuse_sync_fs` with `FUSE_HAS_SYNCFS` (used where offered) | The flag's value comes from patches on the FUSE mailing list. Linux 7.3 has protocol 7.46, so only the `fuseblk` run has exercised the handler |
+| `writeback_inodes_sb`, with a dirty page that stays locked | Rejected on paper. `fuse_writepages` skips the page at `congestion_threshold`. It needs a blocked thread, and an open file that makes an unprivileged `umount` fail |
+| `writeback_inodes_sb`, with a dirty inode (chosen) | The flusher calls `fuse_write_inode`, which waits for a SETATTR in every sync mode. A prototype delayed that reply by 300 ms, and `syncfs` took 301 ms |
+
+## Making an inode dirty
+
+Without the writeback cache, every FUSE inode has `S_NOATIME` and `S_NOCMTIME`, so no time makes it dirty. The one call of
+`mark_inode_dirty` that was found reachable is in `generic_file_direct_write`, for a write that ends beyond the size. `fuse_direct_IO` has
+already raised the size by then. But `invalidate_inode_pages2_range` runs between the two, and waits for a locked page. A short READ lowers
+the size meanwhile. `src/fuse/sentinel_inode.h` has the steps. Each size is checked, so on a kernel that takes other steps the attempt fails,
+and the mount saves each write before its reply.
+
+FUSE evicts an inode with its last dentry. A descriptor would prevent that, but would have to be closed before `umount`.
+`fuse_file_release` holds the inode, and not the mount, until RELEASE is answered. So that reply is withheld, and `close` need not disarm the barrier.
+Sentinel requests bypass the `ReplyWriter`, because an unanswered request would turn the [reply thread](reply-thread.md) off.
+
+A second `syncfs` during the SETATTR waits too. The inode stays on `b_io`, and one worker runs all the writeback of a mount.
+
+## What arms it
+
+| Event | Reason |
+|---|---|
+| A write under the write lease | Only those are buffered. A file's first write takes no lease, so a publish through `O_WRONLY` never arms it |
+| An `O_RDWR` open, and each writeback while such a handle exists | Stores send no request. Arming at the READ was rejected on paper: it would hold a page lock of which `CachedFile` does not know |
+
+A create commits before `open` returns, so it needs nothing.
+
+The flusher takes inodes in the order in which they became dirty, and on Linux 7.3 nothing waits for their WRITEs. So during the SETATTR a thread
+calls `fsync` on each file that may have modified pages. That clears the error that `close` would report, so the mount keeps it for the FLUSH.
+
+`syncfs` ignores the SETATTR's error, and reports those of `mapping_set_error`. To report a lost write, the mount makes another sentinel dirty and
+calls `fallocate`, whose `fuse_flush_time_update` records a failed SETATTR. The first version failed the WRITE of a mapped page, and deadlocked in one of three runs:
+the mount process must not map its own files, because the kernel then waits for a reply under that process's `mmap_lock`.
+
+## Cost
+
+Linux 7.3, three servers, one thread, eight alternating runs on a 32-core machine at a load average of 51. The differences are within that noise.
+
+| | Before | After |
+|---|---|---|
+| Publishes a second, for 0.4 s | 191, 182, 185, 124, 136, 143, 139, 164 | 224, 212, 139, 132, 141, 171, 147, 146 |
+| MB/s of 32 MiB in writes of 4 KiB, with one arming | 101, 163, 174, 178, 235, 163, 165, 160 | 106, 144, 168, 168, 146, 167, 163, 155 |
+| Median of the first write after `syncfs` | 0.01 ms | 4.1 ms |
+
+Periodic writeback disarms the barrier after about 30 s. Background writeback would do so continuously, so saves are at least 20 ms apart.
+
+## What remains
+
+| Case | Cause |
+|---|---|
+| `sync` does not wait on recent kernels | It calls only `sync_inodes_sb`. It does start the save |
+| Stores to mappings, if the barrier cannot be armed | No path leads to the mount's root, or the mount has the option `sync`, with which the arming write cleans the inode |
+| The flusher can stop before the sentinel | `wb_writeback` ends after as many pages as the host had dirty pages and inodes in use. Mappings of this mount would have to modify more during the call. From reading only |
+| A FUSE request timeout of the host below about 40 s | The unanswered RELEASE would exceed it, as a wait for a lock can. Not run |

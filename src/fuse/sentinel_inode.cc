@@ -1,0 +1,159 @@
+#include "fuse/sentinel_inode.h"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <string>
+#include <thread>
+#include <utility>
+
+#include "fuse/node_paths.h"
+
+namespace shoal {
+namespace {
+
+// The ioctl commands with which make_sentinel_dirty waits for step 1, and requests step 4.
+constexpr unsigned kWaitForWrite = _IO('s', 1);
+constexpr unsigned kFinishSteps = _IO('s', 2);
+constexpr std::uint32_t kWriteSize = 2;
+constexpr std::uint64_t kAttributeTimeoutSeconds = 86'400;
+constexpr Duration kPollInterval = 50us;
+constexpr int kMaxPollCount = 20'000;
+
+off_t get_page_size() { return ::sysconf(_SC_PAGESIZE); }
+
+FileDescriptor open_sentinel(const FileDescriptor& directory, NodeId node_id) {
+  return FileDescriptor(
+      ::openat(directory.get(), make_private_name(node_id).c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
+}
+
+bool has_size(const FileDescriptor& file, off_t expected_size) {
+  struct statx status = {};
+  return ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) == 0 &&
+         std::cmp_equal(status.stx_size, expected_size);
+}
+
+// Starts a READ of the page at `offset`. Returns false if the size does not become `expected_size`.
+bool read_ahead_and_wait(const FileDescriptor& file, off_t offset, off_t expected_size) {
+  if (::posix_fadvise(file.get(), offset, 1, POSIX_FADV_WILLNEED) != 0) return false;
+  for (int index = 0; index < kMaxPollCount; ++index) {
+    if (has_size(file, expected_size)) return true;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return false;
+}
+
+}  // namespace
+
+int make_sentinel_dirty(const FileDescriptor& sentinel_directory, NodeId node_id) {
+  const FileDescriptor file = open_sentinel(sentinel_directory, node_id);
+  if (!file) return errno;
+  const off_t page_size = get_page_size();
+  int write_error_number = 0;
+  std::jthread writer([&] {
+    const std::array<char, kWriteSize> content{};
+    if (::pwrite(file.get(), content.data(), content.size(), page_size - 1) >= 0) return;
+    write_error_number = errno;
+    ::ioctl(file.get(), kFinishSteps, nullptr);
+  });
+  const bool is_lowered = ::ioctl(file.get(), kWaitForWrite, nullptr) == 0 &&
+                          read_ahead_and_wait(file, 0, page_size + 1) &&
+                          read_ahead_and_wait(file, page_size, page_size);
+  ::ioctl(file.get(), kFinishSteps, nullptr);
+  writer.join();
+  if (write_error_number != 0) return write_error_number;
+  return is_lowered && has_size(file, page_size + 1) ? 0 : EPROTO;
+}
+
+int write_back_sentinel(const FileDescriptor& sentinel_directory, NodeId node_id) {
+  if (const int error_number = make_sentinel_dirty(sentinel_directory, node_id)) return error_number;
+  // The FALLOCATE fails, but the kernel then writes the inode back and records the result.
+  std::ignore = ::fallocate(open_sentinel(sentinel_directory, node_id).get(), FALLOC_FL_KEEP_SIZE, 0, 1);
+  return 0;
+}
+
+SentinelInode::~SentinelInode() {
+  finish_steps();
+  finish_writeback();
+  send_reply(release_request_id_, {});
+}
+
+void SentinelInode::send_reply(std::uint64_t& request_id, std::string_view body, int error_number) const {
+  if (request_id == 0) return;
+  const fuse_out_header header{static_cast<std::uint32_t>(sizeof(header) + body.size()), -error_number,
+                               std::exchange(request_id, 0)};
+  std::string reply(reinterpret_cast<const char*>(&header), sizeof(header));
+  reply += body;
+  std::ignore = ::write(device_, reply.data(), reply.size());
+}
+
+fuse_attr SentinelInode::get_attributes() const {
+  return {.ino = node_id_,
+          .size = static_cast<std::uint64_t>(get_page_size()),
+          .mode = static_cast<mode_t>((node_id_ == kSentinelDirectoryId ? S_IFDIR : S_IFREG) | S_IRWXU),
+          .nlink = 1,
+          .uid = ::geteuid(),
+          .gid = ::getegid()};
+}
+
+void SentinelInode::finish_steps() {
+  has_finished_steps_ = true;
+  send_struct(ioctl_request_id_, fuse_ioctl_out{.result = -ECANCELED});
+  send_struct(write_request_id_, fuse_write_out{.size = kWriteSize});
+  send_reply(read_request_id_, std::string(get_page_size(), '\0'));
+}
+
+void SentinelInode::finish_writeback() {
+  if (writeback_error_number_ != 0) return send_reply(setattr_request_id_, {}, writeback_error_number_);
+  send_struct(setattr_request_id_, fuse_attr_out{.attr = get_attributes()});
+}
+
+void SentinelInode::handle_request(const fuse_in_header& header) {
+  std::uint64_t request_id = header.unique;
+  const void* const body = &header + 1;
+  switch (header.opcode) {
+    case FUSE_LOOKUP:
+      return send_struct(request_id, fuse_entry_out{.nodeid = node_id_,
+                                                    .attr_valid = kAttributeTimeoutSeconds,
+                                                    .attr = get_attributes()});
+    case FUSE_GETATTR:
+      return send_struct(request_id,
+                         fuse_attr_out{.attr_valid = kAttributeTimeoutSeconds, .attr = get_attributes()});
+    case FUSE_GETXATTR:
+      return send_reply(request_id, {}, ENODATA);
+    case FUSE_OPEN:
+      return send_struct(request_id, fuse_open_out{.open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH});
+    case FUSE_WRITE:
+      write_request_id_ = request_id;
+      break;
+    case FUSE_IOCTL:
+      ioctl_request_id_ = std::exchange(request_id, ioctl_request_id_);
+      send_reply(request_id, {}, ECANCELED);
+      has_finished_steps_ |= static_cast<const fuse_ioctl_in*>(body)->cmd != kWaitForWrite;
+      break;
+    case FUSE_READ:
+      if (static_cast<const fuse_read_in*>(body)->offset != 0) return send_reply(request_id, {});
+      if (write_request_id_ == 0) return send_reply(request_id, std::string(get_page_size(), '\0'));
+      read_request_id_ = request_id;
+      return send_struct(write_request_id_, fuse_write_out{.size = kWriteSize});
+    case FUSE_RELEASE:
+      // A fanotify listener opens the file too.
+      std::swap(request_id, release_request_id_);
+      return send_reply(request_id, {});
+    case FUSE_SETATTR:
+      finish_writeback();
+      setattr_request_id_ = request_id;
+      has_writeback_begun_ = true;
+      return;
+    default:
+      // ENOSYS would disable the operation for every file.
+      return send_reply(request_id, {}, EOPNOTSUPP);
+  }
+  if (has_finished_steps_) finish_steps();
+  if (write_request_id_ != 0) send_struct(ioctl_request_id_, fuse_ioctl_out{});
+}
+
+}  // namespace shoal

@@ -1,0 +1,127 @@
+#include <sys/inotify.h>
+#include <sys/mount.h>
+
+#include <array>
+#include <atomic>
+
+#include "mount/page_cache_test.h"
+
+namespace shoal::mount_test {
+namespace {
+
+constexpr std::size_t kRecordSize = 100;
+
+void write_records(const FileDescriptor& file, std::string_view content) {
+  for (std::size_t offset = 0; offset < content.size(); offset += kRecordSize)
+    write_at(file, static_cast<off_t>(offset), content.substr(offset, kRecordSize));
+}
+
+class SyncfsTest : public PageCacheTest {
+ protected:
+  static void kill_mount(pid_t process_id) {
+    ::kill(process_id, SIGKILL);
+    wait_for_process_end(process_id);
+  }
+
+  const std::string content_ = generate_content(20 * kRecordSize, 0);
+};
+
+TEST_P(SyncfsTest, SavesEveryOpenFile) {
+  const pid_t process_id = get_mount_process(first_);
+  const FileDescriptor root = open_file(first_, O_RDONLY);
+  const std::array files{open_file(first_ / "0", O_CREAT | O_WRONLY),
+                         open_file(first_ / "1", O_CREAT | O_RDWR)};
+  for (const std::string& content : {generate_content(content_.size(), 1), content_}) {
+    ASSERT_EQ(get_errno(::syncfs(root.get())), 0);
+    for (const FileDescriptor& file : files) write_records(file, content);
+  }
+  const FileDescriptor log = open_file(first_ / "log", O_CREAT | O_WRONLY | O_APPEND);
+  write_records(log, content_);
+  const FileDescriptor empty = open_file(first_ / "empty", O_CREAT | O_WRONLY);
+  ASSERT_EQ(get_errno(::syncfs(root.get())), 0);
+  kill_mount(process_id);
+  for (const char* name : {"0", "1", "log"}) EXPECT_TRUE(read_file(second_ / name) == content_) << name;
+  EXPECT_EQ(read_file(second_ / "empty"), "");
+}
+
+TEST_P(SyncfsTest, ConcurrentCallsEachSaveTheEarlierWrites) {
+  constexpr std::size_t kThreadCount = 4;
+  const pid_t process_id = get_mount_process(first_);
+  std::vector<FileDescriptor> files(kThreadCount);
+  for (std::size_t index = 0; index < kThreadCount; ++index)
+    files[index] = open_file(first_ / std::to_string(index), O_CREAT | O_WRONLY);
+  std::array<off_t, kThreadCount> synced_sizes{};
+  std::atomic<int> remaining_call_count = 200;
+  run_threads(kThreadCount, [&](std::size_t index) {
+    while (::write(files[index].get(), "x", 1) == 1 && ::syncfs(files[index].get()) == 0) {
+      const int call_count = --remaining_call_count;
+      if (call_count == 0) ::kill(process_id, SIGKILL);
+      if (call_count < 0) break;
+      ++synced_sizes[index];
+    }
+  });
+  ASSERT_LE(remaining_call_count, 0);
+  for (std::size_t index = 0; index < kThreadCount; ++index)
+    EXPECT_GE(get_status(second_ / std::to_string(index)).st_size, synced_sizes[index]) << index;
+}
+
+TEST_P(SyncfsTest, SavesRepeatedStoresToAMapping) {
+  enable_shared_mappings();
+  const pid_t process_id = get_mount_process(first_);
+  write_file(second_ / "file", std::string(content_.size(), '\0'));
+  const FileDescriptor file = open_file(first_ / "file", O_RDWR);
+  const Mapping mapping(file, content_.size());
+  for (const unsigned seed : {2, 1, 0}) {
+    mapping.store_bytes(0, generate_content(content_.size(), seed));
+    ASSERT_EQ(get_errno(::syncfs(file.get())), 0);
+  }
+  kill_mount(process_id);
+  EXPECT_TRUE(read_file(second_ / "file") == content_);
+}
+
+TEST_P(SyncfsTest, SavesWritesAfterALazyUnmount) {
+  const pid_t process_id = get_mount_process(first_);
+  const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_WRONLY);
+  unmount(first_);
+  write_records(file, content_);
+  ASSERT_EQ(get_errno(::syncfs(file.get())), 0);
+  kill_mount(process_id);
+  EXPECT_TRUE(read_file(second_ / "file") == content_);
+}
+
+TEST_P(SyncfsTest, ReportsLostWrites) {
+  const pid_t process_id = get_mount_process(first_);
+  const FileDescriptor root = open_file(first_, O_RDONLY);
+  const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_WRONLY);
+  write_records(file, content_);
+  ::kill(process_id, SIGSTOP);
+  write_file(second_ / "file", "written after the write lease has expired");
+  ::kill(process_id, SIGCONT);
+  EXPECT_EQ(get_errno(::syncfs(root.get())), EIO);
+  EXPECT_EQ(get_errno(::fsync(file.get())), EIO);
+}
+
+TEST_P(SyncfsTest, UnmountSucceedsJustAfterTheLastClose) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the test requires root";
+  write_records(open_file(first_ / "file", O_CREAT | O_WRONLY), content_);
+  ASSERT_EQ(get_errno(::umount(first_.c_str())), 0);
+  wait_for_process_end(get_mount_process(first_));
+}
+
+TEST_P(SyncfsTest, SentinelCausesNoEventInTheRoot) {
+  create_directory(first_ / "directory");
+  const FileDescriptor file = open_file(first_ / "directory/file", O_CREAT | O_WRONLY);
+  const FileDescriptor events(::inotify_init1(IN_NONBLOCK));
+  ASSERT_GE(
+      ::inotify_add_watch(events.get(), first_.c_str(), IN_CREATE | IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE),
+      0);
+  write_records(file, content_);
+  ASSERT_EQ(get_errno(::syncfs(file.get())), 0);
+  std::array<char, kPageSize> buffer{};
+  EXPECT_EQ(get_errno(::read(events.get(), buffer.data(), buffer.size())), EAGAIN);
+}
+
+INSTANTIATE_TEST_SUITE_P(Mounts, SyncfsTest, testing::Bool());
+
+}  // namespace
+}  // namespace shoal::mount_test
