@@ -220,7 +220,8 @@ Task<> CachedFile::lower_kernel_size() {
   // Every pass checks the kernel's size until the writer has applied its reply.
   bool needs_check = write_reply_.end > size_;
   if (needs_check) {
-    co_await kernel_.caller.wait_for_queued_requests();  // The reply has then woken the writer.
+    co_await kernel_.caller.wait_for_queued_requests(
+        kernel_file_.list_node_ids());  // The reply has then woken the writer.
     if (write_reply_.end > size_ && !is_runnable(write_reply_.thread_id)) {
       write_reply_ = {};
       is_kernel_size_greater_ = true;

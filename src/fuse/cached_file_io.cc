@@ -145,7 +145,7 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
 
 Task<> CachedFile::wait_for_sent_writeback(PageRanges pages) {
   const PageRanges all_pages(get_pages(0));
-  co_await kernel_.caller.wait_for_queued_requests();
+  co_await kernel_.caller.wait_for_queued_requests(kernel_file_.list_node_ids());
   do {
     const std::uint64_t sequence = last_activity_sequence_;
     while (has_activity(Activity::Type::kWriteback, all_pages, sequence) ||
@@ -153,7 +153,7 @@ Task<> CachedFile::wait_for_sent_writeback(PageRanges pages) {
       co_await changed_.wait();
     }
     while (may_be_unapplied(truncation_reply_, 0)) co_await sleep_for(kernel_.loop, kPollInterval);
-    co_await kernel_.caller.wait_for_queued_requests();
+    co_await kernel_.caller.wait_for_queued_requests(kernel_file_.list_node_ids());
   } while (has_activity(Activity::Type::kWriteback, pages));
 }
 

@@ -68,7 +68,7 @@ Task<> FormerSizes::run_expiry() {
       return 0;
     };
     co_await kernel_.call(lock_nodes);
-    co_await kernel_.wait_for_queued_requests();
+    co_await kernel_.wait_for_queued_requests(node_ids_);
     sizes_.erase(sizes_.begin(), sizes_.begin() + static_cast<std::ptrdiff_t>(count));
     replaced_count_ -= count;
     expired_.notify_all();

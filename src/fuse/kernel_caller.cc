@@ -167,8 +167,10 @@ Task<std::string> KernelCaller::retrieve_content(std::uint64_t node_id, ByteRang
   co_return co_await retrievals_.try_emplace(body.notify_unique, loop_).first->second.get_future();
 }
 
-// The answer to a retrieval joins the same queue.
-Task<> KernelCaller::wait_for_queued_requests() { co_await retrieve_content(FUSE_ROOT_ID, {}); }
+// The answer to a retrieval joins the same queue. Recent kernels refuse one for a directory.
+Task<> KernelCaller::wait_for_queued_requests(std::vector<std::uint64_t> file_node_ids) {
+  if (!file_node_ids.empty()) co_await retrieve_content(file_node_ids.front(), {});
+}
 
 void KernelCaller::handle_retrieved_content(std::string_view request) {
   const auto* header = reinterpret_cast<const fuse_in_header*>(request.data());
