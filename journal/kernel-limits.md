@@ -115,6 +115,11 @@ A pinned page is modified, so its removal needs a writeback. Each thread is ther
 its removals. Before Linux 6.16 a writeback copies the page before the mount sees it. Every direct read is then checked while a file on the mount has
 cached pages and an `O_RDWR` descriptor. That cost is not measured.
 
+The test of this deadlocked a mount. After an asynchronous READ, `fuse_aio_complete_req` locks the buffer's pages inside the daemon's `write`.
+`fuse_launder_folio` held that lock and waited for a writeback, which the blocked event loop could not read. A request does not say whether it is
+asynchronous. So while a file may have a writable mapping, a new thread writes the reply to each direct READ. Giving up `FUSE_ASYNC_DIO` would
+serialize AIO on every mount, and was rejected on paper.
+
 ## Calls that send only a GETATTR
 
 `access`, `chdir`, `inotify_add_watch` and the use of a FIFO or socket send only the GETATTR of their permission check. The mount identifies them in `/proc`.

@@ -37,6 +37,11 @@ std::uint64_t get_kernel_flags(const fuse_buf& init_request) {
   return init->flags | second_flags << kSecondFlagsShift;
 }
 
+bool is_direct_read(const fuse_in_header* header) {
+  return header->opcode == FUSE_READ &&
+         (reinterpret_cast<const fuse_read_in*>(header + 1)->read_flags & FUSE_READ_LOCKOWNER) != 0;
+}
+
 }  // namespace
 
 KernelSession::~KernelSession() {
@@ -127,6 +132,7 @@ void KernelSession::read_requests() {
     if (file_system_->get_sync_barrier().handle_request(*header)) continue;
     if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
     reply_writer_->record_request(*header);
+    if (is_direct_read(header)) direct_read_ids_.insert(header->unique);
     request_flags_ = extract_request_flags(buffer_);
     fuse_session_process_buf(session_, &buffer_);
   }
@@ -140,9 +146,9 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   }
   const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
   if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
-  // A writeback must not overtake the reply to a READ; see read_buffer.h.
-  const bool is_urgent = reply_writer_->is_last_request_read() && file_system_->has_mapped_files();
-  return reply_writer_->write_reply(parts, is_urgent ? 0s : loop_.get_spin_duration());
+  if (direct_read_ids_.erase(header->unique) != 0 && file_system_->has_mapped_files())
+    return reply_writer_->write_blocking_reply(parts);
+  return reply_writer_->write_reply(parts, loop_.get_spin_duration());
 }
 
 }  // namespace shoal

@@ -56,6 +56,7 @@ class KernelSession {
   RequestFlags request_flags_;  // Of the request in `buffer_`.
   std::unique_ptr<DescriptorWatch> watch_;
   std::optional<ReplyWriter> reply_writer_;
+  absl::flat_hash_set<std::uint64_t> direct_read_ids_;  // The unanswered ones.
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.
   std::uint64_t extra_init_flags_ = 0;
   Promise<Status> initialized_;

@@ -3,6 +3,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <future>
+
+#include "fuse/thread_status.h"
 
 namespace shoal {
 namespace {
@@ -10,6 +14,7 @@ namespace {
 // Keeps the two copies of a reply much cheaper than a wakeup.
 constexpr std::size_t kMaxSubmittedSize = 17 * kKiB;
 constexpr Duration kFlushTimeout = 30us;
+constexpr Duration kPollInterval = 500us;
 
 }  // namespace
 
@@ -47,6 +52,26 @@ ssize_t ReplyWriter::write_reply(std::span<const iovec> parts, Duration spin_dur
   if (uses_thread && written_size > 0)
     thread_.start_polling(static_cast<pid_t>(last_caller_request_.pid), 2 * spin_duration);
   return written_size;
+}
+
+ssize_t ReplyWriter::write_blocking_reply(std::span<const iovec> parts) {
+  flush_reply();
+  const auto* header = static_cast<const fuse_out_header*>(parts.front().iov_base);
+  unanswered_request_ids_.erase(header->unique);
+  std::string reply;
+  for (const iovec& part : parts) reply.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  const auto thread_id = std::make_shared<std::atomic<pid_t>>();
+  std::packaged_task<int()> write_task([descriptor = descriptor_, reply = std::move(reply), thread_id] {
+    *thread_id = ::gettid();
+    return ::write(descriptor, reply.data(), reply.size()) < 0 ? errno : 0;
+  });
+  std::future<int> error_number = write_task.get_future();
+  std::thread(std::move(write_task)).detach();
+  while (error_number.wait_for(kPollInterval) != std::future_status::ready) {
+    if (*thread_id != 0 && !is_runnable(*thread_id)) return header->len;
+  }
+  errno = error_number.get();
+  return errno == 0 ? ssize_t{header->len} : -1;
 }
 
 void ReplyWriter::finish_writes() {

@@ -25,10 +25,14 @@ class ReplyWriter {
 
   // Call it before the request is handled.
   void record_request(const fuse_in_header& header);
-  [[nodiscard]] bool is_last_request_read() const { return last_caller_request_.opcode == FUSE_READ; }
   // Returns as writev does; a reply that is passed to the thread counts as written. `spin_duration` is the
   // event loop's current one. If it is 0, the thread is not used.
   ssize_t write_reply(std::span<const iovec> parts, Duration spin_duration);
+  // For a direct READ whose buffer may be in a mapping of this mount. After copying an asynchronous one's
+  // reply, the kernel locks those pages, which can wait for their writeback. So another thread writes the
+  // reply, and this returns once that thread has finished or sleeps. No writeback can overtake the copy; see
+  // read_buffer.h.
+  ssize_t write_blocking_reply(std::span<const iovec> parts);
   // Call it after the last reply. Then close the descriptor, and then destroy this object.
   void finish_writes();
 
