@@ -29,6 +29,34 @@ void FileCreations::set_result(FileCreation& creation, Result<Attributes> result
   finished_.notify_all();
 }
 
+std::vector<std::shared_ptr<FileCreation>> FileCreations::list_overdue_creations() const {
+  std::vector<std::shared_ptr<FileCreation>> overdue;
+  for (const auto& [node_id, creation] : creations_) {
+    if (!creation->is_started && loop_.now() - creation->added_at >= kStartTimeout)
+      overdue.push_back(creation);
+  }
+  return overdue;
+}
+
+void FileCreations::begin_retraction(const NodeLocation& location) {
+  Retraction& retraction = retractions_[location];
+  ++retraction.task_count;
+  retraction.is_cancelled = false;
+}
+
+void FileCreations::end_retraction(const NodeLocation& location) {
+  if (--retractions_.at(location).task_count == 0) retractions_.erase(location);
+}
+
+void FileCreations::cancel_retraction(const NodeLocation& location) {
+  if (Retraction* retraction = find_retraction(location)) retraction->is_cancelled = true;
+}
+
+FileCreations::Retraction* FileCreations::find_retraction(const NodeLocation& location) {
+  const auto position = retractions_.find(location);
+  return position == retractions_.end() ? nullptr : &position->second;
+}
+
 Task<> FileCreations::wait_for_results(NodeId parent, std::optional<std::string_view> name) {
   std::vector<std::shared_ptr<FileCreation>> awaited;
   for (auto key = index_.lower_bound(IndexKey(parent, name.value_or(""), 0)); key != index_.end(); ++key) {

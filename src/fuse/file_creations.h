@@ -2,7 +2,8 @@
 //
 // The kernel reports the new name to inotify watchers after MKNOD, when the file may not exist yet. So
 // lookups and listings wait for the creations that concern them. A caller that is killed sends no OPEN; its
-// creation never starts, and delays others for at most kStartTimeout.
+// creation never starts, and delays others for at most kStartTimeout. If a reported name does not come to
+// exist, the mount retracts it: it makes the kernel report a removal.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -12,6 +13,7 @@
 #include <optional>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "fuse/node_table.h"
 #include "runtime/async.h"
@@ -50,12 +52,29 @@ class FileCreations {
   // Waits for the present creations of `name`, or of any name, in `parent`.
   Task<> wait_for_results(NodeId parent, std::optional<std::string_view> name = std::nullopt);
 
+  // Returns the creations that have not started within kStartTimeout.
+  [[nodiscard]] std::vector<std::shared_ptr<FileCreation>> list_overdue_creations() const;
+  [[nodiscard]] bool empty() const { return creations_.empty(); }
+
+  struct Retraction {
+    int task_count = 0;
+    bool is_cancelled = false;
+  };
+
+  void begin_retraction(const NodeLocation& location);
+  void end_retraction(const NodeLocation& location);
+  // The kernel is about to report the name again, and no outdated removal may follow that.
+  void cancel_retraction(const NodeLocation& location);
+  // Returns null if there is none.
+  [[nodiscard]] Retraction* find_retraction(const NodeLocation& location);
+
  private:
   using IndexKey = std::tuple<NodeId /*parent*/, std::string_view /*name*/, NodeId>;
 
   EventLoop& loop_;
   absl::flat_hash_map<NodeId, std::shared_ptr<FileCreation>> creations_;
   absl::btree_set<IndexKey> index_;  // The names refer to `creations_`.
+  absl::flat_hash_map<NodeLocation, Retraction> retractions_;
   Notifier finished_;
 };
 

@@ -34,10 +34,11 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
   if (options_.squashes_root) {
     SHOAL_CO_ASSIGN(source, co_await get_permissions(node_id));
   }
-  SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(std::move(location)));
+  SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
   SHOAL_CO_ASSIGN(const Attributes attributes,
                   co_await posix::create_link(client_, request.get_caller(), source, name));
   SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), attributes));
+  creations_.cancel_retraction(location);
   nodes_.count_lookup(node_id);
   permissions_.record_applied_permissions(node_id, sent, request.get_thread_id());
   reply_entry(request, node_id, sent);
@@ -81,6 +82,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   const Status status = co_await posix::rename_entry(client_, request.get_caller(), old_name, new_name, mode);
   mover_.pause_after_rename(thread.thread_id);
   SHOAL_CO_TRY(status);
+  creations_.cancel_retraction(destination);
   nodes_.retire_directory(replaced_id);
   nodes_.set_location(moved_id, destination);
   mover_.confirm_parent(moved_id, new_name.directory.inode_id);
