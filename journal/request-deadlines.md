@@ -23,4 +23,21 @@ Writes of later chunks at first carried no deadline, because that round trip wou
 concurrent writers share an epoch, so a timed-out write could replace a later acknowledged one (`chunk-write-after-timeout`). They now carry one, and a client
 with no recent reply from the set first sends a ping. After a change of leader, the writes in flight are still sent once more.
 
-Bytes beyond the size that reached their chunk in time stay there until the open write expires. That is long before the default timeout, unless the inode's set is down.
+## Bytes beyond the end of the file
+
+Bytes beyond the size that reached their chunk in time stayed there until the open write expired, after about 10 s. Meanwhile a write,
+`fallocate` or a truncation could raise the size over them (`extension-after-timeout`).
+
+| Option | Verdict |
+|---|---|
+| The client abandons the write after its timeout | Rejected on paper. That request cannot reach the set either |
+| Every extension over an open write fences it | Rejected on paper. Parallel writers of disjoint ranges would send their bytes twice |
+| Store the deadlines in the inode | Rejected on paper. They mean nothing on the next leader's clock |
+| The leader keeps each reservation's range and deadline in memory | Chosen. The state machine and the formats are unchanged |
+
+The leader checks just before it proposes a greater size. A check at the extending write's reservation would miss a write that was already open.
+If a write below the new size is overdue, the leader fences first. Otherwise the proposal takes that write's deadline, so that no read
+passes it after the timeout. A new leader does not know the deadlines, and fences once.
+
+Two calls that each outlast their deadline, 4 minutes by default, could fence each other indefinitely. The client therefore fails after four
+slow attempts. No test covers that limit. The check reads the inode twice more for each write beyond the first chunk; that cost is not measured.

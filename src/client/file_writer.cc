@@ -14,6 +14,8 @@ constexpr ChunkIndex kMaxReservedAheadCount = 256;
 // These bound the memory and the log entry of one step of punching a hole.
 constexpr std::size_t kMaxHoleStepChunkCount = 4096;
 constexpr std::uint32_t kMaxHoleStepRangeCount = 256;
+// Writes that outlast their reservations' deadlines could fence one another indefinitely.
+constexpr int kMaxSlowAttemptCount = 4;
 constexpr Duration kSpaceCheckPeriod = 100ms;
 // An unlink across sets reaches the inode within this time.
 constexpr Duration kUnlinkResolutionDelay = 300ms;
@@ -216,12 +218,19 @@ Task<Result<pb::Outcome>> FileWriter::modify_without_lease(Modification modifica
   // The block map can cover chunks that were never reserved, and that must get no record.
   const IntervalSet reserved(reservation.attributes().stripes().reserved_bounds());
   std::erase_if(ranges, [&](const ChunkRange& range) { return !reserved.contains(range.index); });
-  while (true) {
+  for (int slow_attempt_count = 0;;) {
+    const MonotonicTime start_time = session_.get_loop().now();
     const pb::StripeState stripes = reservation.attributes().stripes();
     const std::vector<Status> statuses = co_await modify_later_chunks(modification, stripes, ranges);
     const Status status = combine_statuses(statuses);
     Result<pb::Outcome> outcome = status ? co_await modify_inode(modification, &stripes) : status.error();
     if (outcome || outcome.code() == ErrorCode::kTimeout) co_return outcome;
+    if (session_.get_loop().now() - start_time > session_.router.get_request_timeout() / 2 &&
+        ++slow_attempt_count == kMaxSlowAttemptCount && outcome.code() == ErrorCode::kStaleDataEpoch) {
+      outcome = make_error(ErrorCode::kTimeout,
+                           "{} attempts of a write to inode {} were fenced after half of request_timeout",
+                           slow_attempt_count, inode_id_);
+    }
     if (outcome.code() != ErrorCode::kStaleDataEpoch) {
       // If this fails too, the inode's leader fences the write after a timeout.
       static_cast<void>(

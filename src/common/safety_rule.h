@@ -44,6 +44,7 @@ enum class SafetyRule : std::uint8_t {
   kRefuseEvictedMutation,
   kMoveEvictions,
   kWaitOutEvictedCaches,
+  kFenceOverdueWrite,
 };
 
 inline SafetyRule disabled_safety_rule = SafetyRule::kNone;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "layout/file_lock_rules.h"
 #include "namespace/extents.h"
 #include "namespace/file_data.h"
 #include "namespace/leases.h"
@@ -91,12 +92,22 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     }
     if (const Status timely = context_.deadlines.check_deadline(request); !timely)
       co_return set_refusal(response, timely);
+    const MonotonicTime exposure_deadline =
+        status ? open_writes_.find_exposure_deadline(request) : MonotonicTime::max();
+    if (exposure_deadline <= context_.loop.now()) {
+      const Status fenced = co_await open_writes_.fence_open_writes(find_written_inode(request));
+      if (!fenced) co_return set_refusal(response, ErrorCode::kUnavailable);
+      continue;
+    }
+    const OpenWriteDeadlines::PendingToken reservation =
+        status ? open_writes_.record_proposal(request) : nullptr;
     const std::uint64_t leader_token = request.leader_token();
     request.clear_leader_token();  // The log does not need it.
     Future<Result<std::any>> result = context_.start_proposal(command, payloads, urgency);
     request.set_leader_token(leader_token);
     {
-      const RequestDeadlines::Proposal pending(context_.deadlines, request);
+      const RequestDeadlines::Proposal pending(context_.deadlines,
+                                               std::min(get_deadline(request), exposure_deadline));
       LeaderContext::take_response(co_await result, response);
     }
     const ErrorCode code = get_error_code(response.outcome());

@@ -11,6 +11,7 @@
 #include "server/attachment_fetcher.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
+#include "server/open_write_deadlines.h"
 #include "server/refusal_fence.h"
 #include "server/request_gate.h"
 #include "server/space_gate.h"
@@ -40,6 +41,7 @@ class MutationProposer {
   Task<Status> rewrite_chunk(InodeId inode_id, ChunkIndex chunk_index);
 
   LeaderContext& context_;
+  OpenWriteDeadlines open_writes_{context_};
   RequestGate& gate_;
   SpaceGate& space_gate_;
   LeaseManager& leases_;

@@ -3,17 +3,14 @@
 #include "common/safety_rule.h"
 
 namespace shoal {
-namespace {
 
 MonotonicTime get_deadline(const pb::SetRequest& request) {
   return request.has_deadline() ? MonotonicTime(Duration(request.deadline().time_ns()))
                                 : MonotonicTime::max();
 }
 
-}  // namespace
-
-RequestDeadlines::Proposal::Proposal(RequestDeadlines& deadlines, const pb::SetRequest& request)
-    : deadlines_(deadlines), position_(deadlines.proposed_.insert(get_deadline(request))) {}
+RequestDeadlines::Proposal::Proposal(RequestDeadlines& deadlines, MonotonicTime deadline)
+    : deadlines_(deadlines), position_(deadlines.proposed_.insert(deadline)) {}
 
 pb::LeaderTime RequestDeadlines::get_time() const {
   pb::LeaderTime time;

@@ -14,12 +14,15 @@
 
 namespace shoal {
 
+// Returns the maximum if `request` has no deadline.
+MonotonicTime get_deadline(const pb::SetRequest& request);
+
 class RequestDeadlines {
  public:
   // Exists from a request's proposal until it has been applied.
   class Proposal {
    public:
-    Proposal(RequestDeadlines& deadlines, const pb::SetRequest& request);
+    Proposal(RequestDeadlines& deadlines, MonotonicTime deadline);
     Proposal(const Proposal&) = delete;
     Proposal& operator=(const Proposal&) = delete;
     ~Proposal() { deadlines_.proposed_.erase(position_); }

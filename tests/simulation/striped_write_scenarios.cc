@@ -113,6 +113,58 @@ void run_chunk_write_after_timeout(Simulation& simulation) {
   file.test_bed.verify_convergence();
 }
 
+// A write times out with its bytes in their chunk, beyond the end of the file. The size then rises over them.
+void run_extension_after_timeout(Simulation& simulation) {
+  enum class Extension : std::uint8_t { kLaterWrite, kConcurrentWrite, kTruncation, kAllocation };
+  const auto extension = static_cast<Extension>(simulation.get_seed() % 4);
+  const bool restarts_servers = simulation.get_seed() / 4 % 2 == 1;
+  constexpr std::uint64_t kLateOffset = kChunkSize + 8;
+  constexpr std::uint64_t kFinalSize = kChunkSize + 32;
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), {0, 0});
+  Client& client = test_bed.get_client();
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  expect_value(simulation.run_task(write_and_sync(client, inode_id, kChunkSize, "0")), "write");
+  const ClientConnection sender = test_bed.connect_client("sender", 2s);
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(Request::kWriteInode); });
+  bool is_extended = false;
+  const auto write_last_byte = [&]() -> Task<> {
+    const auto result = co_await write_and_sync(client, inode_id, kFinalSize - 1, "x");
+    is_extended = result.code() == ErrorCode::kOk;
+  };
+  TaskScope writes;
+  if (extension == Extension::kConcurrentWrite) writes.spawn(write_last_byte());
+  expect_code(simulation.run_task(write_and_sync(sender.client, inode_id, kLateOffset, "late")),
+              ErrorCode::kTimeout, "write");
+  const auto get_size = [&] {
+    return expect_value(simulation.run_task(client.get_attributes(inode_id)), "stat").size;
+  };
+  expect_true(get_size() == kChunkSize + 1, "the size has changed before the extension");
+  if (restarts_servers) {
+    for (Node* node : test_bed.get_cluster().list_storage_nodes()) node->machine.crash();
+    test_bed.get_cluster().start_all_nodes();
+  }
+  gate.release();
+  std::unique_ptr<OpenFile> file = client.open_file(inode_id);
+  if (extension == Extension::kTruncation) {
+    expect_value(simulation.run_task(client.set_attributes(inode_id, {.size = kFinalSize})), "truncate");
+  } else if (extension == Extension::kAllocation) {
+    expect_code(simulation.run_task(file->allocate_range(0, kFinalSize, {})), ErrorCode::kOk, "fallocate");
+  } else {
+    if (extension == Extension::kLaterWrite) writes.spawn(write_last_byte());
+    expect_true(simulation.run_until([&] { return is_extended; }, 60s),
+                "the extending write did not succeed");
+  }
+  expect_true(get_size() == kFinalSize, "expected the size {}", kFinalSize);
+  const Bytes content = expect_value(simulation.run_task(file->read(kLateOffset, 64)), "read");
+  expect_true(!content.view().starts_with("late"), "a timed-out write appeared in a hole");
+  std::string expected(kFinalSize - kLateOffset, '\0');
+  if (is_extended) expected.back() = 'x';
+  expect_true(content.view() == expected, "the extended range has wrong content");
+  file.reset();
+  test_bed.verify_convergence();
+}
+
 // A chunk is written after its file was removed, and every leader forgets that before it has checked.
 void run_chunk_after_removal(Simulation& simulation) {
   StripedFile file(simulation);
@@ -156,6 +208,7 @@ const DirectedScenarios kScenarios{{"overwritten-open-write", run_overwritten_op
                                    {"truncated-open-write", run_truncated_open_write},
                                    {"late-buffered-write", run_late_buffered_write},
                                    {"chunk-write-after-timeout", run_chunk_write_after_timeout},
+                                   {"extension-after-timeout", run_extension_after_timeout},
                                    {"chunk-after-removal", run_chunk_after_removal},
                                    {"huge-sparse-file", run_huge_sparse_file}};
 
