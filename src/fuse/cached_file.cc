@@ -88,6 +88,7 @@ bool CachedFile::record_write_request(std::uint64_t offset, std::uint64_t length
 
 void CachedFile::replace_size(std::uint64_t size) {
   const std::uint64_t former_size = std::exchange(size_, size);
+  update_size_use();
   raised_size_ = std::min(raised_size_, size);
   const std::optional<std::uint64_t> continuation_offset = std::exchange(continuation_offset_, std::nullopt);
   if (positional_write_handle_count_ == 0) return;
@@ -114,6 +115,7 @@ void CachedFile::add_content(std::uint64_t version, Bytes content) {
 
 void CachedFile::record_written_end(std::uint64_t end) {
   size_ = std::max(size_, end);
+  update_size_use();
   written_end_ = std::max(written_end_, end);
 }
 
@@ -306,6 +308,7 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
   ++truncation_count_;
   size_ = attributes.size;
+  update_size_use();
   raised_size_ = std::min(raised_size_, size_);
   write_reply_ = {};
   record_attributes(attributes);
@@ -313,8 +316,7 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   Status status = co_await lease_->wait_for_deferred_watchers();
   if (status && !may_send_size()) status = co_await renew_watch();
   if (!status) {
-    is_kernel_size_smaller_ = is_kernel_size_greater_ = true;
-    request_synchronization();
+    record_unsent_size();
     co_return status.error();
   }
   co_await wait_for_pass(/*may_block_removal=*/!is_open);

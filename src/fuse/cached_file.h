@@ -97,6 +97,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Attributes> prepare_reply(pid_t thread_id, Attributes attributes);
   // For SETATTR and O_TRUNC, whose size the kernel applies even if it has been raised meanwhile.
   void record_unconditional_reply(std::uint64_t size);
+  // For a truncation that has taken effect, but whose request fails.
+  void record_unsent_size();
 
   // Answers a READ into the page cache.
   Task<Status> fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,

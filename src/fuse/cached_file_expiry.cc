@@ -10,9 +10,16 @@ constexpr Duration kLockHandoverTimeout = 100ms;
 }  // namespace
 
 void CachedFile::update_size_use() {
-  kernel_file_.set_size_use(inode_id_, {.has_readers = readable_handle_count_ != 0,
-                                        .has_appenders = has_appenders(),
-                                        .has_writable_lease = lease_->is_writable()});
+  kernel_file_.set_size_use(inode_id_,
+                            {.has_readers = readable_handle_count_ != 0,
+                             .has_appenders = has_appenders(),
+                             .has_writable_lease = lease_->is_writable()},
+                            size_, writable_pages_);
+}
+
+void CachedFile::record_unsent_size() {
+  is_kernel_size_smaller_ = is_kernel_size_greater_ = true;
+  request_synchronization();
 }
 
 Task<> CachedFile::restore_expired_size() {

@@ -106,9 +106,9 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
   // Another READ may have locked the pages, and a removal must not wait for that one.
   if (request.is_answered()) co_return {};
   const ActivityGuard fill = start_activity(Activity::Type::kFill, pages);
-  update_size_use();
   node.add_pages(pages);
   writable_pages_ = hull(writable_pages_, pages);
+  update_size_use();
   // Appends now wait for this READ, so they cannot outdate the raise.
   if (allows_writable_mapping() && needs_raise(pages.upper())) {
     request_synchronization();
@@ -119,6 +119,9 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
           ? make_ready_task(Result<Bytes>(small_content_->second.slice(pages.lower(), length(pages))))
           : file.read_pages(pages.lower(), length(pages));
   SHOAL_CO_ASSIGN(Bytes content, co_await read);
+  // The watchdog may have skipped these pages.
+  if (!kernel_file_.is_size_current_at(kernel_.loop.now() + kSizeGracePeriod - kPreparationDelay))
+    co_return ErrorCode::kStaleDataEpoch;
   // The kernel pads a short reply with zeros, and returns them as data if its size is too great.
   const bool is_short = content.size() < length(pages);
   if (is_short && pages.lower() + content.size() < size_) co_return ErrorCode::kStaleDataEpoch;
@@ -265,6 +268,7 @@ Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
   if (write.is_in_page_cache && write.offset + length <= kMaxFileSize) {
     cached_write = start_activity(Activity::Type::kCachedWrite, written_pages);
     writable_pages_ = hull(writable_pages_, written_pages);
+    update_size_use();
     Status status = may_have_been_zeroed(write) ? Status(ErrorCode::kBusy) : Status();
     if (status && is_extending) status = co_await wait_until_growth_is_safe(kGrowingCachedWriteTimeout);
     if (!status) {

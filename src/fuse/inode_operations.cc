@@ -11,9 +11,9 @@ namespace {
 // For this long after a change, servers do not lease the times of a narrow directory.
 constexpr Duration kBusyPeriod = 1s;
 
-void reply_attributes(Request& request, const Attributes& attributes) {
+bool reply_attributes(Request& request, const Attributes& attributes) {
   const struct stat status = to_stat(attributes);
-  request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+  return request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
 }
 
 }  // namespace
@@ -213,8 +213,11 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
     SHOAL_CO_ASSIGN(attributes, co_await files_.prepare_reply(thread_id, attributes));
     if (cache) cache->record_unconditional_reply(attributes.size);
   }
-  permissions_.record_applied_permissions(node_id, attributes, request.get_thread_id());
-  reply_attributes(request, attributes);
+  if (reply_attributes(request, attributes)) {
+    permissions_.record_applied_permissions(node_id, attributes, thread_id);
+  } else if (cache) {
+    cache->record_unsent_size();
+  }
   co_return {};
 }
 

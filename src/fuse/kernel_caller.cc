@@ -49,6 +49,18 @@ int write_notification(int device, fuse_notify_code code, Body body, std::uint32
   return ::syscall(SYS_writev, device, parts.data(), parts.size()) < 0 ? errno : 0;
 }
 
+std::function<int()> make_invalidation(int device, std::uint64_t node_id,
+                                       std::vector<KernelCaller::ByteRange> ranges) {
+  return [device, node_id, ranges = std::move(ranges)] {
+    for (const KernelCaller::ByteRange& range : ranges) {
+      const fuse_notify_inval_inode_out body{node_id, static_cast<off_t>(range.offset),
+                                             static_cast<off_t>(range.length)};
+      write_notification(device, FUSE_NOTIFY_INVAL_INODE, body);
+    }
+    return 0;
+  };
+}
+
 }  // namespace
 
 KernelCaller::KernelCaller(AsioEventLoop& loop)
@@ -131,23 +143,11 @@ void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
 }
 
 Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges) {
-  const std::function<int()> notify = [device = device_.get(), node_id, ranges = std::move(ranges)] {
-    for (const ByteRange& range : ranges) {
-      const fuse_notify_inval_inode_out body{node_id, static_cast<off_t>(range.offset),
-                                             static_cast<off_t>(range.length)};
-      write_notification(device, FUSE_NOTIFY_INVAL_INODE, body);
-    }
-    return 0;
-  };
-  co_await call(notify);
+  co_await call(make_invalidation(device_.get(), node_id, std::move(ranges)));
 }
 
-Task<bool> KernelCaller::try_invalidate_pages(std::uint64_t node_id, ByteRange range) {
-  const fuse_notify_inval_inode_out body{node_id, static_cast<off_t>(range.offset),
-                                         static_cast<off_t>(range.length)};
-  const std::function<int()> notify = [device = device_.get(), body] {
-    return write_notification(device, FUSE_NOTIFY_INVAL_INODE, body);
-  };
+Task<bool> KernelCaller::try_invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges) {
+  const std::function<int()> notify = make_invalidation(device_.get(), node_id, std::move(ranges));
   const std::function<bool()> has_taken_effect = [] { return true; };
   const std::optional<int> result = co_await call_until_blocked(notify, has_taken_effect);
   co_return result.has_value();

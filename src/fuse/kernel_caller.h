@@ -56,7 +56,7 @@ class KernelCaller {
   // Also unmaps, writes back and removes the pages in `ranges`.
   Task<> invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges);
   // Returns false if the invalidation waits, as for a locked page. It then continues.
-  Task<bool> try_invalidate_pages(std::uint64_t node_id, ByteRange range);
+  Task<bool> try_invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges);
   // Raises the size that the kernel has for a file, and changes no page.
   Task<> raise_size(std::uint64_t node_id, std::uint64_t size);
 

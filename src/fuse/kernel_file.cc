@@ -60,10 +60,13 @@ void KernelFile::set_expiry_time(MonotonicTime expiry_time) {
   for (const auto& [node_id, node] : nodes_) node.watchdog_entry->expiry_time = expiry_time;
 }
 
-void KernelFile::set_size_use(InodeId inode_id, SizeUse use) {
+void KernelFile::set_size_use(InodeId inode_id, SizeUse use, std::uint64_t size, PageRange cached_pages) {
   for (const auto& [node_id, node] : nodes_) {
     node.watchdog_entry->inode_id = inode_id;
     node.watchdog_entry->size_use = use;
+    node.watchdog_entry->file_size = size;
+    node.watchdog_entry->cached_begin = cached_pages.lower();
+    node.watchdog_entry->cached_end = cached_pages.upper();
   }
 }
 

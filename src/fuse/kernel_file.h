@@ -37,7 +37,7 @@ class KernelFile {
   Task<> raise_size(std::uint64_t size);
 
   void set_expiry_time(MonotonicTime expiry_time);
-  void set_size_use(InodeId inode_id, SizeUse use);
+  void set_size_use(InodeId inode_id, SizeUse use, std::uint64_t size, PageRange cached_pages);
   // True if the watchdog leaves the size alone until `time`.
   [[nodiscard]] bool is_size_current_at(MonotonicTime time) const;
   // True from the watchdog's expiry of the size until take_watchdog_raise.

@@ -77,13 +77,23 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
           [](int /*descriptor*/, iovec* parts, int part_count, void* session) {
             return static_cast<KernelSession*>(session)->write_reply(std::span(parts, part_count));
           },
-      .read = [](int descriptor, void* buffer, std::size_t size,
-                 void* /*session*/) { return ::read(descriptor, buffer, size); }};
+      .read =
+          [](int /*descriptor*/, void* buffer, std::size_t size, void* session) {
+            return static_cast<KernelSession*>(session)->request_reader_->read_request(
+                {static_cast<char*>(buffer), size});
+          }};
   const int descriptor = fuse_session_fd(session_);
   SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
   SHOAL_CO_TRY(kernel_.attach_device(descriptor, mount_point));
-  SHOAL_CO_TRY(watchdog_.start_process(kernel_.get_device(), kernel_.get_mount_point().device));
+  SHOAL_CO_TRY(watchdog_.start_process(descriptor, kernel_.get_mount_point().device));
+  request_reader_.emplace(watchdog_.get_shared_requests(), descriptor);
   reply_writer_.emplace(loop_, descriptor);
+  size_reply_guard_.emplace(loop_, watchdog_, descriptor, [this](SizeReplyGuard::GetattrRequest request) {
+    if (!watch_) return;
+    fuse_buf buffer = {.size = sizeof(request), .mem = &request};
+    request_flags_ = extract_request_flags(buffer);
+    fuse_session_process_buf(session_, &buffer);
+  });
   watch_ = loop_.watch_descriptor(descriptor, [this] { read_requests(); });
   co_return co_await initialized_.get_future();
 }
@@ -116,7 +126,9 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
 }
 
 void KernelSession::read_requests() {
-  for (int request_index = 0; request_index < kMaxRequestsPerIteration; ++request_index) {
+  for (int request_index = 0;
+       request_index < kMaxRequestsPerIteration || request_reader_->has_forwarded_request();
+       ++request_index) {
     const int size = fuse_session_receive_buf(session_, &buffer_);
     if (size == -EAGAIN || size == -EINTR) return;
     if (size <= 0) {
@@ -132,6 +144,7 @@ void KernelSession::read_requests() {
     if (file_system_->get_sync_barrier().handle_request(*header)) continue;
     if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
     reply_writer_->record_request(*header);
+    size_reply_guard_->record_request(header);
     if (is_direct_read(header)) direct_read_ids_.insert(header->unique);
     request_flags_ = extract_request_flags(buffer_);
     fuse_session_process_buf(session_, &buffer_);
@@ -146,6 +159,9 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   }
   const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
   if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
+  request_reader_->record_reply(header->unique);
+  reply_writer_->record_reply(header->unique);
+  if (const std::optional<ssize_t> size = size_reply_guard_->try_write_reply(parts)) return *size;
   if (direct_read_ids_.erase(header->unique) != 0 && file_system_->has_mapped_files())
     return reply_writer_->write_blocking_reply(parts);
   return reply_writer_->write_reply(parts, loop_.get_spin_duration());

@@ -14,6 +14,8 @@
 #include "fuse/libfuse.h"
 #include "fuse/reply_writer.h"
 #include "fuse/request_timer.h"
+#include "fuse/shared_requests.h"
+#include "fuse/size_reply_guard.h"
 #include "runtime/asio_event_loop.h"
 
 namespace shoal {
@@ -55,7 +57,9 @@ class KernelSession {
   fuse_buf buffer_ = {};
   RequestFlags request_flags_;  // Of the request in `buffer_`.
   std::unique_ptr<DescriptorWatch> watch_;
+  std::optional<RequestReader> request_reader_;
   std::optional<ReplyWriter> reply_writer_;
+  std::optional<SizeReplyGuard> size_reply_guard_;
   absl::flat_hash_set<std::uint64_t> direct_read_ids_;  // The unanswered ones.
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.
   std::uint64_t extra_init_flags_ = 0;

@@ -55,7 +55,9 @@ Task<Status> FileSystem::reply_open(Request& request, NodeId node_id, Attributes
     co_await sync_barrier_.try_arm((flags & O_TRUNC) != 0 ? kLockedWaitTimeout : kArmTimeout);
   SHOAL_CO_ASSIGN(const fuse_file_info info,
                   co_await add_file_handle(request, node_id, std::move(permissions), flags));
-  if (!request.send_reply(fuse_reply_open, &info)) files_.remove_handle(info.fh);
+  if (request.send_reply(fuse_reply_open, &info)) co_return {};
+  if ((flags & O_TRUNC) != 0) files_.get_handle(info.fh)->inode->cache->record_unsent_size();
+  files_.remove_handle(info.fh);
   co_return {};
 }
 

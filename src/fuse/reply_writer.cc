@@ -29,10 +29,14 @@ void ReplyWriter::record_request(const fuse_in_header& header) {
   consecutive_request_count_ = std::min(consecutive_request_count_ + 1, kMinConsecutiveRequestCount);
 }
 
-ssize_t ReplyWriter::write_reply(std::span<const iovec> parts, Duration spin_duration) {
+void ReplyWriter::record_reply(std::uint64_t request_id) {
   flush_reply();
+  unanswered_request_ids_.erase(request_id);
+}
+
+ssize_t ReplyWriter::write_reply(std::span<const iovec> parts, Duration spin_duration) {
   const auto* header = static_cast<const fuse_out_header*>(parts.front().iov_base);
-  unanswered_request_ids_.erase(header->unique);
+  record_reply(header->unique);
   const bool is_only_caller = unanswered_request_ids_.empty() &&
                               header->unique == last_caller_request_.unique &&
                               consecutive_request_count_ == kMinConsecutiveRequestCount;
@@ -55,9 +59,8 @@ ssize_t ReplyWriter::write_reply(std::span<const iovec> parts, Duration spin_dur
 }
 
 ssize_t ReplyWriter::write_blocking_reply(std::span<const iovec> parts) {
-  flush_reply();
   const auto* header = static_cast<const fuse_out_header*>(parts.front().iov_base);
-  unanswered_request_ids_.erase(header->unique);
+  record_reply(header->unique);
   std::string reply;
   for (const iovec& part : parts) reply.append(static_cast<const char*>(part.iov_base), part.iov_len);
   const auto thread_id = std::make_shared<std::atomic<pid_t>>();

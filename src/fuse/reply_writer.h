@@ -25,6 +25,8 @@ class ReplyWriter {
 
   // Call it before the request is handled.
   void record_request(const fuse_in_header& header);
+  // Call it before a reply that another object may write. The functions below also call it.
+  void record_reply(std::uint64_t request_id);
   // Returns as writev does; a reply that is passed to the thread counts as written. `spin_duration` is the
   // event loop's current one. If it is 0, the thread is not used.
   ssize_t write_reply(std::span<const iovec> parts, Duration spin_duration);

@@ -12,6 +12,7 @@
 
 #include "client/file_cache.h"
 #include "fuse/append_blocker.h"
+#include "fuse/expired_page_remover.h"
 #include "fuse/kernel_caller.h"
 #include "runtime/async.h"
 
@@ -22,6 +23,7 @@ struct Watchdog::SharedMemory {
   dev_t file_system_device;
   std::atomic<std::size_t> entry_count;
   std::array<WatchdogEntry, std::size_t{1} << 22> entries;
+  SharedRequests requests;
 };
 
 namespace {
@@ -32,12 +34,6 @@ constexpr int kMemoryDescriptor = 1;
 constexpr int kDeviceDescriptor = 2;
 constexpr Duration kMaxCheckPeriod = 100ms;
 constexpr Duration kMinCheckPeriod = 10ms;
-// This long after a watch's expiry, the watchdog begins the costly steps that must precede the size's expiry.
-constexpr Duration kPreparationDelay = 150ms;
-// Each blocked invalidation needs a thread of the KernelCaller, and so do the watchdog's other calls.
-constexpr std::size_t kMaxBisectionCallCount = 3072;
-constexpr std::uint64_t kFirstMarkerId = std::uint64_t{1} << 62;
-constexpr std::size_t kRequestBufferSize = 2 * kChunkSize;
 
 Watchdog::SharedMemory* map_memory(int descriptor) {
   void* address =
@@ -47,28 +43,6 @@ Watchdog::SharedMemory* map_memory(int descriptor) {
 
 Task<> remove_pages(KernelCaller& kernel, std::uint64_t node_id) {
   return kernel.invalidate_pages(node_id, {{0, kUnknownFileSize}});
-}
-
-// An invalidation of [begin, end) waits at the first page that an unanswered request has locked. This removes
-// the other pages by bisection, and leaves an invalidation waiting for each locked one.
-Task<> remove_unlocked_pages(EventLoop& loop, KernelCaller& kernel, std::uint64_t node_id,
-                             std::uint64_t begin, std::uint64_t end) {
-  if (end - begin <= static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE)) ||
-      kernel.get_running_call_count() >= kMaxBisectionCallCount)
-    co_return;
-  const auto remove_part = [&](std::uint64_t part_begin, std::uint64_t part_end) -> Task<bool> {
-    const bool is_removed =
-        co_await kernel.try_invalidate_pages(node_id, {part_begin, part_end - part_begin});
-    if (!is_removed) co_await remove_unlocked_pages(loop, kernel, node_id, part_begin, part_end);
-    co_return is_removed;
-  };
-  // Most files are short, so the first parts double in length.
-  const std::uint64_t middle =
-      end == kUnknownFileSize && 2 * begin < end ? std::max(2 * begin, kChunkSize) : (begin + end) / 2;
-  std::vector<Task<bool>> parts;
-  parts.push_back(remove_part(begin, middle));
-  parts.push_back(remove_part(middle, end));
-  co_await await_all(loop, std::move(parts));
 }
 
 void mark_size_expired(const KernelCaller& kernel, WatchdogEntry& entry, std::size_t index) {
@@ -92,10 +66,12 @@ struct RemovalProgress {
   MonotonicTime started;
   MonotonicTime finished;
   MonotonicTime bisection_started;
-  MonotonicTime bisection_finished;
+  MonotonicTime padding_removed;
 };
 
-Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory) {
+Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory,
+                     int mount_device) {
+  ExpiredPageRemover remover(loop, kernel, memory.requests, mount_device);
   std::vector<RemovalProgress> removals;
   const auto run_removal = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
     removals[index].started = expiry_time;
@@ -104,8 +80,14 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
   };
   const auto run_bisection = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
     removals[index].bisection_started = expiry_time;
-    co_await remove_unlocked_pages(loop, kernel, memory.entries[index].node_id, 0, kUnknownFileSize);
-    removals[index].bisection_finished = std::max(removals[index].bisection_finished, expiry_time);
+    co_await remover.remove_unlocked_pages(memory.entries[index], 0, kUnknownFileSize);
+    if (!memory.entries[index].size_use.load().has_writable_lease)
+      removals[index].padding_removed = std::max(removals[index].padding_removed, expiry_time);
+  };
+  // The other pages of a writable lease are current until the mount is fenced.
+  const auto run_padding_removal = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
+    co_await remover.remove_padded_page(memory.entries[index]);
+    removals[index].padding_removed = std::max(removals[index].padding_removed, expiry_time);
   };
   AppendBlocker blocker(loop, kernel, memory.file_system_device);
   TaskScope tasks;
@@ -116,14 +98,15 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
     if (removal.started != expiry_time) tasks.spawn(run_removal(index, expiry_time));
     if (age < kPreparationDelay) return;
     if (use.has_appenders) blocker.block_appends(entry.inode_id);
-    if (removal.finished != expiry_time && removal.bisection_started != expiry_time)
+    if (removal.finished != expiry_time && removal.bisection_started != expiry_time) {
       tasks.spawn(run_bisection(index, expiry_time));
+      if (use.has_writable_lease) tasks.spawn(run_padding_removal(index, expiry_time));
+    }
     if (age < kSizeGracePeriod) return;
     mark_size_expired(kernel, entry, index);
     // Before the removal, the greater size would expose the padding of the last page.
-    const bool has_no_valid_page = removal.finished == expiry_time ||
-                                   (removal.bisection_finished == expiry_time && !use.has_writable_lease);
-    if (use.has_readers && has_no_valid_page && entry.size_state == WatchdogEntry::SizeState::kExpired)
+    const bool has_no_padding = removal.finished == expiry_time || removal.padding_removed == expiry_time;
+    if (use.has_readers && has_no_padding && entry.size_state == WatchdogEntry::SizeState::kExpired)
       tasks.spawn(raise_expired_size(kernel, entry, expiry_time));
   };
   while (true) {
@@ -158,10 +141,13 @@ bool fail_requests(int device, std::vector<char>& buffer) {
   return errno != ENODEV;
 }
 
-Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory) {
+Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory,
+                   int mount_device) {
   {
+    // Closing it ends the requests that the mount has read.
+    const FileDescriptor device(mount_device);
     TaskScope checks;
-    checks.spawn(check_entries(loop, kernel, memory));
+    checks.spawn(check_entries(loop, kernel, memory, mount_device));
     const Promise<bool> ended(loop);
     const auto pipe_watch = loop.watch_descriptor(kPipeDescriptor, [&ended] { ended.set_value(true); });
     co_await ended.get_future();
@@ -184,9 +170,10 @@ int Watchdog::run_process() {
   KernelCaller kernel(loop);
   SharedMemory* memory = map_memory(kMemoryDescriptor);
   if (memory == nullptr || !kernel.attach_device(kDeviceDescriptor, {})) return EXIT_FAILURE;
+  const int mount_device = ::dup(kDeviceDescriptor);
   // No output may reach the shared memory or the device.
   for (const int descriptor : {kMemoryDescriptor, kDeviceDescriptor}) ::dup2(kPipeDescriptor, descriptor);
-  loop.run_until_complete(watch_mount(loop, kernel, *memory));
+  loop.run_until_complete(watch_mount(loop, kernel, *memory, mount_device));
   return EXIT_SUCCESS;
 }
 
@@ -227,8 +214,15 @@ Status Watchdog::start_process(int device, dev_t file_system_device) {
   return error_number == 0 ? Status() : make_system_error(error_number, "starting the watchdog");
 }
 
+SharedRequests& Watchdog::get_shared_requests() const { return memory_->requests; }
+
 void Watchdog::record_marker(std::uint64_t request_id) {
   if (request_id >= kFirstMarkerId) memory_->entries.at(request_id - kFirstMarkerId).is_marker_queued = false;
+}
+
+MonotonicTime Watchdog::get_expiry_time(std::uint64_t node_id) const {
+  const auto entry = newest_entries_.find(node_id);
+  return entry == newest_entries_.end() ? MonotonicTime::max() : entry->second->expiry_time.load();
 }
 
 std::shared_ptr<WatchdogEntry> Watchdog::add_entry(std::uint64_t node_id) {
@@ -241,8 +235,12 @@ std::shared_ptr<WatchdogEntry> Watchdog::add_entry(std::uint64_t node_id) {
   WatchdogEntry* entry = free_entries_.back();
   free_entries_.pop_back();
   entry->node_id = node_id;
-  return {entry, [this](WatchdogEntry* unused_entry) {
+  newest_entries_[node_id] = entry;
+  return {entry, [this, node_id](WatchdogEntry* unused_entry) {
             if (keeps_entries_) return;
+            const auto newest = newest_entries_.find(node_id);
+            if (newest != newest_entries_.end() && newest->second == unused_entry)
+              newest_entries_.erase(newest);
             unused_entry->expiry_time = MonotonicTime::max();
             unused_entry->node_id = 0;
             free_entries_.push_back(unused_entry);

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -19,6 +20,8 @@
 namespace shoal {
 
 constexpr std::uint64_t kUnknownFileSize = 2 * kMaxFileSize;
+// This long after a watch's expiry, the watchdog begins the costly steps that must precede the size's expiry.
+constexpr Duration kPreparationDelay = 150ms;
 
 // What the handles of a file need the kernel's size for.
 struct alignas(4) SizeUse {
@@ -41,7 +44,13 @@ struct WatchdogEntry {
   std::atomic<bool> is_marker_queued;
   std::atomic<InodeId> inode_id;
   std::atomic<SizeUse> size_use;
+  std::atomic<std::uint64_t> file_size;
+  // No page outside [cached_begin, cached_end) is valid.
+  std::atomic<std::uint64_t> cached_begin;
+  std::atomic<std::uint64_t> cached_end;
 };
+
+struct SharedRequests;
 
 class Watchdog {
  public:
@@ -55,9 +64,13 @@ class Watchdog {
   // Destroy it before the KernelCaller, and after every entry.
   ~Watchdog();
 
+  // `device` is the descriptor from which the mount reads requests.
   Status start_process(int device, dev_t file_system_device);
+  [[nodiscard]] SharedRequests& get_shared_requests() const;
   // If millions of files are open, the watchdog does not see the entry.
   std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);
+  // Returns MonotonicTime::max() if the node has no entry.
+  [[nodiscard]] MonotonicTime get_expiry_time(std::uint64_t node_id) const;
   // Call it when the mount stops reading requests. Descriptors can outlive the mount's handles from then on.
   void keep_entries() { keeps_entries_ = true; }
   // Call it for each FUSE_NOTIFY_REPLY.
@@ -68,6 +81,7 @@ class Watchdog {
  private:
   SharedMemory* memory_ = nullptr;
   std::vector<WatchdogEntry*> free_entries_;
+  std::map<std::uint64_t, WatchdogEntry*> newest_entries_;  // By node id.
   bool keeps_entries_ = false;
   FileDescriptor pipe_;  // Its closing tells the watchdog that the mount has ended.
 };

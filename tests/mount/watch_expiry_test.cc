@@ -1,8 +1,11 @@
 // Calls that use the kernel's pages and size of a file after its watch has expired.
 #include <linux/capability.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/sendfile.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <atomic>
 #include <csignal>
@@ -42,6 +45,18 @@ void check_append_flag(const FileDescriptor& file) {
 
 void check_sendfile(const FileDescriptor& file) { EXPECT_EQ(read_with_sendfile(file, 3, 10), "new"); }
 
+// Runs the traced and stopped mount until it has armed the timer for a reply, its last step before the write.
+void run_until_reply(pid_t process_id) {
+  const auto deadline = std::chrono::steady_clock::now() + 20s;
+  for (__ptrace_syscall_info call = {};
+       call.op != PTRACE_SYSCALL_INFO_ENTRY || call.entry.nr != SYS_timer_settime;) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    ASSERT_EQ(::ptrace(PTRACE_SYSCALL, process_id, 0L, 0L), 0);
+    ASSERT_EQ(::waitpid(process_id, nullptr, __WALL), process_id);
+    ASSERT_GT(::ptrace(PTRACE_GET_SYSCALL_INFO, process_id, sizeof(call), &call), 0);
+  }
+}
+
 class WatchExpiryTest : public PageCacheTest {
  protected:
   // Opens a file with the flags of each case. Its check begins after another mount has extended that file.
@@ -61,6 +76,46 @@ class WatchExpiryTest : public PageCacheTest {
       threads.emplace_back(cases[index].second, std::cref(files[index]));
     std::this_thread::sleep_for(500ms);
     ASSERT_EQ(::kill(get_mount_process(mount_point), SIGCONT), 0);
+  }
+
+  // Stops the mount just before its reply to `call`, while another mount extends the file.
+  void verify_late_reply(const Check& call) {
+    if (::geteuid() != 0) GTEST_SKIP() << "tracing the mount needs root";
+    write_file(second_ / "file", "old");
+    const FileDescriptor file = open_file(first_ / "file", O_RDWR);
+    const pid_t process_id = get_mount_process(first_);
+    ASSERT_EQ(::ptrace(PTRACE_SEIZE, process_id, 0L, long{PTRACE_O_TRACESYSGOOD}), 0);
+    ASSERT_EQ(::ptrace(PTRACE_INTERRUPT, process_id, 0L, 0L), 0);
+    ASSERT_EQ(::waitpid(process_id, nullptr, __WALL), process_id);
+    const std::jthread caller([&] {
+      call(file);
+      check_sendfile(file);
+    });
+    run_until_reply(process_id);
+    write_at(open_file(second_ / "file", O_WRONLY), 3, "new");
+    ASSERT_EQ(::ptrace(PTRACE_DETACH, process_id, 0L, 0L), 0);
+  }
+
+  // Locks about 4,000 pages between cached ones, with READs of `read_size` bytes.
+  void verify_locked_pages(off_t read_size) {
+    const off_t stride = read_size + off_t{kPageSize};
+    const off_t size = off_t{16 * kMiB} / read_size * stride;
+    write_file(second_ / "file", std::string(size, 'o'));
+    const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+    ASSERT_EQ(::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM), 0);
+    const Mapping mapping(file, size, PROT_READ, MAP_PRIVATE);
+    ASSERT_EQ(::madvise(mapping.get_data(), size, MADV_RANDOM), 0);
+    const off_t last_offset = size - stride;
+    for (const off_t offset : {off_t{0}, last_offset}) EXPECT_EQ(mapping.load_bytes(offset, 3), "ooo");
+    ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+    std::this_thread::sleep_for(20ms);
+    const std::jthread forwarded_caller([&] { write_file(first_ / "other", "content"); });
+    for (off_t offset = kPageSize; offset < size; offset += stride)
+      EXPECT_EQ(::posix_fadvise(file.get(), offset, read_size, POSIX_FADV_WILLNEED), 0);
+    write_at(open_file(second_ / "file", O_WRONLY), last_offset, "new");
+    const std::jthread reader([&] { EXPECT_EQ(read_with_sendfile(file, last_offset, 3), "new"); });
+    std::this_thread::sleep_for(500ms);
+    ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
   }
 
   path add_mount_with_short_timeout() {
@@ -129,6 +184,38 @@ TEST_P(WatchExpiryTest, AnUnansweredReadKeepsNoOtherPageAndNoOldSize) {
   write_at(open_file(second_ / "file", O_WRONLY), kOffset, "newend");
   const std::jthread page_reader([&] { EXPECT_EQ(read_with_sendfile(file, kOffset, 3), "new"); });
   const std::jthread end_reader([&] { EXPECT_EQ(read_with_sendfile(file, kOffset + 3, 10), "end"); });
+  std::this_thread::sleep_for(500ms);
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
+}
+
+TEST_P(WatchExpiryTest, ALateTruncationReplyFailsAndRestoresNoOldSize) {
+  verify_late_reply(
+      [](const FileDescriptor& file) { EXPECT_EQ(get_errno(::ftruncate(file.get(), 3)), ETIMEDOUT); });
+}
+
+TEST_P(WatchExpiryTest, ALateReplyToLseekIsRepeated) {
+  verify_late_reply([](const FileDescriptor& file) { EXPECT_EQ(::lseek(file.get(), 0, SEEK_END), 6); });
+}
+
+TEST_P(WatchExpiryTest, ThousandsOfPagesOfReadAheadKeepNoOldPage) { verify_locked_pages(128 * kKiB); }
+
+TEST_P(WatchExpiryTest, ThousandsOfReadsOfOnePageKeepNoOldPage) { verify_locked_pages(kPageSize); }
+
+TEST_P(WatchExpiryTest, AnUnansweredWritebackKeepsNoOldSizeOnAFencedMount) {
+  constexpr off_t kSize = 2 * kPageSize + 3;
+  enable_shared_mappings();
+  write_file(second_ / "file", std::string(kSize, '-'));
+  const FileDescriptor file = open_file(first_ / "file", O_RDWR);
+  const FileDescriptor output = open_file("/dev/null", O_WRONLY);
+  const Mapping mapping(file, kPageSize);
+  mapping.store_bytes(0, "lost");
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+  write_at(open_file(second_ / "file", O_WRONLY), 0, std::string(kSize + 3, '+'));
+  const std::jthread reader([&] {
+    off_t offset = kSize;
+    const long size = ::sendfile(output.get(), file.get(), &offset, 10);
+    EXPECT_TRUE(size == 3 || size == -1) << size;
+  });
   std::this_thread::sleep_for(500ms);
   ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
 }

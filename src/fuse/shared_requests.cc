@@ -1,0 +1,107 @@
+#include "fuse/shared_requests.h"
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+#include <optional>
+#include <utility>
+
+#include "runtime/monotonic_clock.h"
+
+namespace shoal {
+namespace {
+
+template <typename Value>
+Value load_unaligned(const char* address) {
+  Value value = {};
+  std::memcpy(&value, address, sizeof(value));
+  return value;
+}
+
+std::optional<PageRead> parse_page_read(const char* request) {
+  const auto header = load_unaligned<fuse_in_header>(request);
+  if (header.opcode != FUSE_READ) return std::nullopt;
+  const auto body = load_unaligned<fuse_read_in>(request + sizeof(header));
+  if ((body.read_flags & FUSE_READ_LOCKOWNER) != 0) return std::nullopt;
+  return PageRead{header.nodeid, body.offset, body.size};
+}
+
+}  // namespace
+
+std::vector<PageRead> list_unanswered_reads(SharedRequests& shared, int device) {
+  while (shared.forwarded_size - shared.consumed_size + kRequestBufferSize <= SharedRequests::kRingSize) {
+    shared.drain_deadline = read_monotonic_clock() + 1s;
+    const ssize_t size =
+        ::read(device, &shared.ring[shared.forwarded_size % SharedRequests::kRingSize], kRequestBufferSize);
+    if (size <= 0) break;
+    shared.forwarded_size += size;
+  }
+  shared.drain_deadline = MonotonicTime();
+  std::vector<PageRead> reads;
+  for (std::uint64_t offset = shared.consumed_size; offset != shared.forwarded_size;) {
+    const char* request = &shared.ring[offset % SharedRequests::kRingSize];
+    if (const std::optional<PageRead> read = parse_page_read(request)) reads.push_back(*read);
+    offset += load_unaligned<fuse_in_header>(request).len;
+  }
+  for (const SharedRequests::Slot& slot : std::span(shared.slots).first(shared.slot_count)) {
+    const std::uint64_t request_id = slot.request_id;
+    const PageRead read = slot.read;
+    if (request_id != 0 && slot.request_id == request_id) reads.push_back(read);
+  }
+  return reads;
+}
+
+bool RequestReader::is_draining() const {
+  const MonotonicTime deadline = shared_.drain_deadline;
+  return deadline != MonotonicTime() && read_monotonic_clock() < deadline;
+}
+
+bool RequestReader::has_forwarded_request() const {
+  return shared_.consumed_size != shared_.forwarded_size || !deferred_retrieval_.empty();
+}
+
+ssize_t RequestReader::read_next_request(std::span<char> buffer) {
+  while (!is_draining()) {
+    if (shared_.consumed_size != shared_.forwarded_size) {
+      const char* request = &shared_.ring[shared_.consumed_size % SharedRequests::kRingSize];
+      const std::uint32_t size = load_unaligned<fuse_in_header>(request).len;
+      std::memcpy(buffer.data(), request, size);
+      shared_.consumed_size += size;
+      return size;
+    }
+    if (!deferred_retrieval_.empty())
+      return static_cast<ssize_t>(std::exchange(deferred_retrieval_, {}).copy(buffer.data(), buffer.size()));
+    const ssize_t size = ::read(device_, buffer.data(), buffer.size());
+    if (size <= 0 || (!is_draining() && !has_forwarded_request())) return size;
+    const auto header = load_unaligned<fuse_in_header>(buffer.data());
+    if (header.opcode != FUSE_NOTIFY_REPLY || header.unique >= kFirstMarkerId) return size;
+    deferred_retrieval_.assign(buffer.data(), size);
+  }
+  errno = EAGAIN;
+  return -1;
+}
+
+ssize_t RequestReader::read_request(std::span<char> buffer) {
+  const ssize_t size = read_next_request(buffer);
+  const std::optional<PageRead> read = size > 0 ? parse_page_read(buffer.data()) : std::nullopt;
+  if (!read || slot_indexes_.size() == shared_.slots.size()) return size;
+  if (free_slot_indexes_.empty()) free_slot_indexes_.push_back(shared_.slot_count++);
+  const std::size_t index = free_slot_indexes_.back();
+  free_slot_indexes_.pop_back();
+  const std::uint64_t request_id = load_unaligned<fuse_in_header>(buffer.data()).unique;
+  slot_indexes_[request_id] = index;
+  shared_.slots[index].read = *read;
+  shared_.slots[index].request_id = request_id;
+  return size;
+}
+
+void RequestReader::record_reply(std::uint64_t request_id) {
+  const auto entry = slot_indexes_.extract(request_id);
+  if (!entry) return;
+  shared_.slots[entry.mapped()].request_id = 0;
+  free_slot_indexes_.push_back(entry.mapped());
+}
+
+}  // namespace shoal

@@ -1,0 +1,69 @@
+#include "fuse/size_reply_guard.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "client/file_cache.h"
+#include "fuse/kernel_caller.h"
+
+namespace shoal {
+namespace {
+
+// The caller has at least this long to apply a reply before the size expires.
+constexpr Duration kReplyMargin = 100ms;
+
+}  // namespace
+
+void SizeReplyGuard::record_request(const fuse_in_header* header) {
+  const void* body = header + 1;
+  GuardedRequest request{.node_id = header->nodeid, .thread_id = static_cast<pid_t>(header->pid)};
+  switch (header->opcode) {
+    case FUSE_GETATTR:
+      // Without a handle, the caller uses the reply's size and not the inode's.
+      request.repetition = {*header, *static_cast<const fuse_getattr_in*>(body)};
+      if ((request.repetition->body.getattr_flags & FUSE_GETATTR_FH) == 0) return;
+      break;
+    case FUSE_OPEN:
+      if ((static_cast<const fuse_open_in*>(body)->flags & O_TRUNC) == 0) return;
+      break;
+    case FUSE_LINK:
+      request.node_id = static_cast<const fuse_link_in*>(body)->oldnodeid;
+      break;
+    case FUSE_SETATTR:
+      break;
+    default:
+      return;
+  }
+  requests_[header->unique] = request;
+}
+
+std::optional<ssize_t> SizeReplyGuard::try_write_reply(std::span<const iovec> parts) {
+  const auto* header = static_cast<const fuse_out_header*>(parts.front().iov_base);
+  auto entry = requests_.extract(header->unique);
+  if (!entry || header->error != 0) return std::nullopt;
+  const GuardedRequest& request = entry.mapped();
+  const MonotonicTime expiry_time = watchdog_.get_expiry_time(request.node_id);
+  if (expiry_time == MonotonicTime::max() || KernelCaller::is_own_thread(request.thread_id))
+    return std::nullopt;
+  if (const auto size =
+          writer_.write_before(expiry_time + kSizeGracePeriod - kReplyMargin, descriptor_, parts))
+    return size;
+  if (request.repetition) {
+    requests_[header->unique] = {.node_id = request.node_id, .thread_id = request.thread_id};
+    repetitions_.spawn(repeat_later(*request.repetition));
+  } else {
+    const fuse_out_header failure{sizeof(failure), -ETIMEDOUT, header->unique};
+    std::ignore = ::write(descriptor_, &failure, sizeof(failure));
+  }
+  errno = ENOENT;
+  return -1;
+}
+
+Task<> SizeReplyGuard::repeat_later(GetattrRequest request) {
+  co_await sleep_for(loop_, 1ms);  // libfuse is still sending the first reply.
+  repeat_request_(request);
+}
+
+}  // namespace shoal

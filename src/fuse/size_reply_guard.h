@@ -1,0 +1,57 @@
+// Withholds the replies that would be wrong after the watchdog has expired a file's size.
+//
+// The kernel applies the size from SETATTR, LINK and O_TRUNC even if it has been raised meanwhile. Such a
+// late reply becomes ETIMEDOUT. It discards the size from a GETATTR, after which lseek would return the
+// watchdog's. That request is handled once more.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <linux/fuse.h>
+
+#include <functional>
+
+#include "fuse/deadline_writer.h"
+#include "fuse/watchdog.h"
+#include "runtime/async.h"
+
+namespace shoal {
+
+class SizeReplyGuard {
+ public:
+  struct GetattrRequest {
+    fuse_in_header header;
+    fuse_getattr_in body;
+  };
+  using RepeatFunction = std::function<void(GetattrRequest)>;
+
+  SizeReplyGuard(EventLoop& loop, const Watchdog& watchdog, int descriptor, RepeatFunction repeat_request)
+      : loop_(loop),
+        watchdog_(watchdog),
+        descriptor_(descriptor),
+        repeat_request_(std::move(repeat_request)) {}
+
+  // Call it before the request is handled. Its body follows `header`.
+  void record_request(const fuse_in_header* header);
+  // Returns no value, and writes nothing, if the reply has no deadline. Otherwise it returns as writev does,
+  // with ENOENT for a late reply.
+  std::optional<ssize_t> try_write_reply(std::span<const iovec> parts);
+
+ private:
+  struct GuardedRequest {
+    std::uint64_t node_id = 0;
+    pid_t thread_id = 0;
+    std::optional<GetattrRequest> repetition;
+  };
+
+  Task<> repeat_later(GetattrRequest request);
+
+  EventLoop& loop_;
+  const Watchdog& watchdog_;
+  int descriptor_;
+  RepeatFunction repeat_request_;
+  DeadlineWriter writer_;
+  absl::flat_hash_map<std::uint64_t, GuardedRequest> requests_;
+  TaskScope repetitions_;
+};
+
+}  // namespace shoal
