@@ -18,6 +18,11 @@ The third option needs the fourth to close its gaps, and the fourth is enough al
 total order. The command writes to every server, and each server polls five others with a digest. At 400 servers that is 133 small calls a second
 at each configuration server. Servers only pull, so the holder of a server credential cannot add or reinstate a name by a request.
 
+At first the configuration leader polled only the first healthy set. An independent review found that a revocation during an outage of the store
+and of that set never reached either of them, although a majority of the storage servers had it and the command had succeeded. In
+`StoreAndSetThatBothMissedARevocationFetchIt`, the set still accepted the credential after 60 s. The leader now polls three random live
+storage servers, so a poll misses a majority with a probability below 1/8. Visiting them in order could take 200 s at 400 servers.
+
 The list holds names and not serial numbers. An administrator who has lost a laptop no longer has its certificate, and a renewed
 credential must stay revoked.
 

@@ -79,6 +79,26 @@ TEST_F(CredentialsTest, ServerThatWasDownRefusesFromItsFirstAnswerWhileTheStoreI
   cluster.signal_nodes(config_servers, SIGCONT);
 }
 
+TEST_F(CredentialsTest, StoreAndSetThatBothMissedARevocationFetchIt) {
+  files.issue_file("client", "node17");
+  ASSERT_THAT(cluster.grow(4), Succeeds());
+  ASSERT_THAT(cluster.run_admin({"rebalance", "wait"}), Succeeds());
+  ASSERT_THAT(run_credentials({"revoke", "node17", "--allow-unused"}), Prints("on 10 of 10 servers"));
+  // Four of seven storage servers keep the name, which is enough for the command to succeed.
+  std::vector<std::string> names = config_servers;
+  names.insert(names.end(), {"server-1", "server-2", "server-3"});
+  cluster.kill_nodes(names);
+  for (const std::string& name : names)
+    ASSERT_TRUE(fs::remove(cluster.get_node_path(name) / "data/revocations"));
+  ASSERT_THAT(cluster.start(), Succeeds());
+  for (const Address& address : settings.servers) {
+    ASSERT_TRUE(wait_until(loop, [&] {
+      return testing::Value(request_layout("node17", address),
+                            IsError(ErrorCode::kAccessDenied, "is revoked"));
+    }));
+  }
+}
+
 TEST_F(CredentialsTest, OneIntactListRepairsAllOthers) {
   files.issue_file("administrator", "alice");
   ASSERT_THAT(run_credentials({"revoke", "alice", "--allow-unused"}), Succeeds());

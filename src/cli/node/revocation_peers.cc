@@ -1,9 +1,12 @@
 #include "cli/node/revocation_peers.h"
 
 #include <algorithm>
+#include <random>
 
 namespace shoal {
 namespace {
+
+constexpr std::size_t kSampledServerCount = 3;
 
 void add_member_addresses(const google::protobuf::RepeatedPtrField<pb::MemberStatus>& members,
                           std::vector<Address>& addresses) {
@@ -24,8 +27,12 @@ std::vector<Address> list_revocation_peers(const ConfigServer& server) {
   std::vector<Address> addresses;
   add_member_addresses(server.get_status().replica().members(), addresses);
   if (const std::optional<pb::ClusterStatus> cluster = server.get_cluster_status()) {
-    const auto set = std::ranges::max_element(cluster->sets(), {}, &pb::SetStatus::health);
-    if (set != cluster->sets().end()) add_member_addresses(set->members(), addresses);
+    std::vector<Address> live_addresses;
+    for (const pb::ServerStatus& status : cluster->servers()) {
+      if (status.is_alive()) live_addresses.push_back(status.server().address());
+    }
+    std::ranges::sample(live_addresses, std::back_inserter(addresses), kSampledServerCount,
+                        std::mt19937(std::random_device()()));
   }
   return addresses;
 }
