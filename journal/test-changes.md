@@ -163,5 +163,23 @@ default; their assertions are unchanged. A second reader checked `ad56962`: it a
 Before 6.6 it gives both mounts and all later ones the former default, so those tests are as strict as before. On such kernels the private mapping of
 `AMappingShowsAnotherMountsWritesAndAppends` and the random operations are not tested with the new default.
 
-Four `MappedBufferTest` cases expected `EBUSY` and then a successful repetition. They now require the first read to succeed, and its bytes in the mapping
-and on the other mount. No second reader has checked that.
+### From `05fad18` to `d5c21fe`
+
+A reader who wrote none of these commits checked every change to an existing test and to the promise checker.
+
+| Change | Verdict |
+|---|---|
+| Four `MappedBufferTest` cases require the first read to succeed, in place of `EBUSY` and a repetition. They also check the bytes in the mapping | Stricter |
+| `ACachedWriteIsKeptBesideAnotherMountsTruncation` is enabled. Before Linux 6.6 it allows `EBUSY`, and then requires the repetition to succeed | Stricter. The other callers of its helper allow no error |
+| `CommandLineTest` expects exit code 2, not 1, for ten invalid server configurations | Intended: that code stops systemd's restarts. The expected messages are unchanged |
+| `QuantityTest` no longer expects `1.5GiB`, `1MB`, `1 MiB` and `1m30s` to fail | Intended. Each of these forms has a case with an exact value, and every other rejection remains |
+| `SessionTicketTest` requires a truncated identity to yield another key, not no ticket. The case for `decode_ticket` is gone with that function | Justified: an identity has a variable length, so a prefix can parse. Only the key authenticates |
+| `LaterCallsGoToTheOtherMembers` gave its router a session, so it no longer covered a server's router | **Mended:** there is one test for each |
+| `StopsOnADamagedIndexAndRestartsEmpty` expects `kUnavailable`, not a missing key. `TestSet` aborts on a read outside the read set | Stricter |
+| The random requests of `RequestSequence` get their slot list from the operation's descriptor | The same operations get one, and the two of eviction |
+| `ModelCache` keeps a size until the watch's expiry plus `kSizeGracePeriod` | Intended: it follows the mount's new rule. The assertions are unchanged |
+| The fault injector also changes configuration servers | No fault or limit is removed, but the random seeds draw other schedules |
+| Before Linux 6.6, the checker's mounts have `page_cache`, and it opens files with `O_DIRECT` | Unchanged from 6.6 on. **Weaker before:** the checker covers neither a default mount nor a cached descriptor there. Its mapping workloads need that option, and cached reads are not atomic. Not mended, since no such kernel was available |
+| Renames, and reads that return a `Result` | The same values and assertions. No assertion now tests success where it tested a value |
+
+The new `DirectReadsAreKeptWhileTheirBufferIsReplacedContinuously` would have passed if every read had failed with `EBUSY`. It now requires a successful one.

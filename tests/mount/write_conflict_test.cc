@@ -208,13 +208,16 @@ TEST_P(MappedBufferTest, DirectReadsAreKeptWhileTheirBufferIsReplacedContinuousl
       ASSERT_EQ(buffer.load_bytes(0, 1) + buffer.load_bytes(2 * kPageSize - 1, 1), "--");
     }
   });
+  int success_count = 0;
   for (int index = 0; index < kReadCount; ++index) {
     const long result = ::pread(source.get(), buffer.get_data() + kBufferOffset, kLength, index * kLength);
     if (get_errno(result) == EBUSY) continue;
     ASSERT_EQ(result, kLength);
     ASSERT_EQ(buffer.load_bytes(kBufferOffset - 1, kLength + 2),
               "-" + content.substr(index * kLength, kLength) + "-");
+    ++success_count;
   }
+  EXPECT_GT(success_count, 0) << "every read failed with EBUSY";
 }
 
 // These truncations fail, so the size only rises.

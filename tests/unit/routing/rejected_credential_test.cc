@@ -57,7 +57,13 @@ TEST_F(RejectedCredentialTest, FirstContactFailsAtOnce) {
   EXPECT_EQ(simulation_.run_task(router_.fetch_layout(1min)).code(), ErrorCode::kAccessDenied);
 }
 
-TEST_F(RejectedCredentialTest, LaterCallsGoToTheOtherMembers) {
+TEST_F(RejectedCredentialTest, LaterCallsOfAServerGoToTheOtherMembers) {
+  set_members({"foreign", "leader"});
+  EXPECT_TRUE(simulation_.run_task(router_.call_slot(0, {})).get_status());
+  EXPECT_TRUE(simulation_.run_task(router_.fetch_layout(1min)));
+}
+
+TEST_F(RejectedCredentialTest, LaterCallsOfAClientGoToTheOtherMembers) {
   set_members({"foreign", "leader"});
   router_.set_session_id(1);
   EXPECT_TRUE(simulation_.run_task(router_.call_slot(0, {})).get_status());
