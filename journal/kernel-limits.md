@@ -47,6 +47,31 @@ fails if it cannot. The size stays unknown until a renewal succeeds; before, a t
 `sendfile` returned old bytes and a false end of file. The watchdog cannot know which pages are locked, so it bisects each range whose invalidation
 blocks. That costs about two waiting calls for each locked page.
 
+With 4,000 pages of read-ahead, that exceeded both the threads and the time.
+
+| Option | Result |
+|---|---|
+| `POSIX_FADV_DONTNEED`, which skips locked pages | Rejected on paper. It needs another process's descriptor, and skips mapped pages too |
+| Abort the connection | Rejected on paper. A short pause would end the mount |
+| Fail the READs once a bisection needs too many calls | Built first. It passed with READs of 128 KiB, and left an old page with 4,096 READs of one page. It also turns waits into `SIGBUS` |
+| List the READs, and skip their pages (chosen) | Both cases pass, and no call fails |
+
+The watchdog shares the mount's open device. After every 32 blocked calls, it moves the kernel's queue into a shared ring of 256 MiB, which the mount
+reads first. The mount lists the READs that it has read itself. READs behind a full ring are still found by bisection.
+
+Under a writable page lease, any locked page kept the old size, because a greater one exposes the padding of a valid last page.
+The watchdog now waits only for that page, and only if no READ has locked it.
+
+## A reply that a stop delays
+
+`fuse_do_setattr` applies the reply's size even after the watchdog's raise. A GETATTR's is discarded, and `lseek` then returns the watchdog's.
+A check of the clock cannot exclude a stop after it. A `SIGCONT` handler would miss a freezer, a debugger and starvation.
+`DeadlineWriter` arms a timer, whose handler empties the vector of the write. A late GETATTR is handled again. Any other late reply becomes `ETIMEDOUT`,
+because repeating a truncation could remove another client's write.
+
+Such a reply for an open file costs three more system calls, and cannot use the [reply thread](reply-thread.md). With the option `page_cache`, that
+includes the GETATTR of each `read`. The cost is not measured.
+
 ## `stat` during `truncate`
 
 The mount finds `truncate` in `/proc` at its permission check, and opens the file until the call has ended. That costs one read of `/proc` for
@@ -142,6 +167,8 @@ in alternating runs of 1 s at a load average of 12 to 24:
 | Case | Evidence and attempts |
 |---|---|
 | The position after overlapping appends | `fuse_direct_io` adds the reply's length to the offset that it had. Failing the append would break every shared log |
+| `lseek` that stalls after its reply while the watch expires | `fuse_file_llseek` reads `i_size` after the GETATTR, and sends nothing more. `filemap_splice_read` reads the same field with no request, so the old size is a false end of file. A cut-off daemon does not know the new size. No size makes `lseek` to the end fail: `vfs_setpos` accepts all up to `s_maxbytes`, which is `MAX_LFS_FILESIZE`. `stat` was suspected too, wrongly: `fuse_fillattr` reports the reply's size |
+| A SETATTR whose caller stalls likewise | `fuse_do_setattr` calls `i_size_write` in the caller's thread. A newer `attr_version` only zeroes the timeout, so no notification revokes the reply. Repeated raises would shorten the time with the old size but not remove it, and are not built |
 | A direct read into a mapping | `fuse_get_user_pages` pins the page, and `invalidate_complete_folio2` ignores pins. A read from another file system sends this mount no request. A READ has no address, so an asynchronous or untraceable one looks like a read into private memory: a daemon could fail it only together with those |
 | `inotify` of other clients' writes and creations | No notification in `fs/fuse` of 6.12 reports them to `fsnotify` |
 | Locks on a directory | `fuse_dir_operations` has neither `flock` nor `lock`, so the `flock` system call and `vfs_lock_file` lock locally |
@@ -156,7 +183,7 @@ in alternating runs of 1 s at a load average of 12 to 24:
 
 | Case | Possible remedy, not built |
 |---|---|
-| The [limits of the watchdog](../docs/page-cache.md#watches) | For a reply that a stop delays: a `SIGCONT` handler that turns it into an error |
+| A fenced mount's modified pages, and the [watchdog's threads](../docs/page-cache.md#watches) | `invalidate_inode_pages2_range` keeps a page valid until its WRITE is answered, and `filemap_get_pages` takes no lock for it. The watchdog could fail those WRITEs after about 10 s. It cannot know whether the mount is fenced, so every such outage would discard stores that are now saved. Acknowledging them would let `sync_file_range` report lost stores as written |
 | Previous permissions, if the mount's root is covered or unmounted | Reach the root through a caller's descriptor. Failing every overlapping check would make a busy file unusable |
 | A lookup of an old name detaches mounts that only an invisible process sees | Always answer `EINTR` until the directory has moved |
 | A creation event for a failed create; `stat` beside an untraceable `truncate` | Serial creates, and a watch for each `stat`. Their costs are above |
