@@ -2,13 +2,43 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <glob.h>
 #include <linux/openat2.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
 
+#include <cerrno>
 #include <charconv>
+#include <fstream>
+#include <set>
 
 namespace shoal {
+namespace {
+
+using std::filesystem::path;
+
+// Returns the paths in /proc that may lead to `device`.
+std::vector<path> list_process_paths(dev_t device) {
+  glob_t matches = {};
+  ::glob("/proc/[0-9]*/{root,cwd,fd/*}", GLOB_NOSORT | GLOB_BRACE, nullptr, &matches);
+  const std::vector<path> links(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
+  ::globfree(&matches);
+  std::vector<path> paths;
+  std::set<FileId> namespaces;
+  for (const path& link : links) {
+    if (get_file_id(AT_FDCWD, link).first == device) paths.push_back(link);
+    if (link.filename() != "root" ||
+        !namespaces.insert(get_file_id(AT_FDCWD, link.parent_path() / "ns/mnt")).second)
+      continue;
+    std::ifstream text(link.parent_path() / "mountinfo");
+    for (const auto& [mount_id, mount] : parse_mount_records(text)) {
+      if (mount.device == device) paths.emplace_back(link.string() + mount.mount_point);
+    }
+  }
+  return paths;
+}
+
+}  // namespace
 
 std::string make_private_name(NodeId node_id) { return fmt::format("{:0{}}", node_id, kMaxNameLength + 1); }
 
@@ -35,6 +65,24 @@ FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::
     if (descriptor) descriptor = open_name(descriptor, name);
   }
   return descriptor;
+}
+
+FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
+                                 std::optional<InodeId> inode_id) {
+  const std::string name = make_private_name(node_id);
+  if (FileDescriptor node = open_names(mount_point, {name}); node || (errno != ENODEV && errno != EACCES))
+    return node;
+  int error_number = ENODEV;
+  for (const path& process_path : list_process_paths(mount_point.device)) {
+    FileDescriptor file(::open(process_path.c_str(), O_PATH | O_CLOEXEC));
+    const auto [device, found_inode_id] = get_file_id(file.get(), "");
+    if (device != mount_point.device) continue;
+    if (found_inode_id == inode_id) return file;
+    if (FileDescriptor node = open_name(file, name)) return node;
+    if (errno == ESTALE) error_number = ESTALE;
+  }
+  errno = error_number;
+  return {};
 }
 
 }  // namespace shoal

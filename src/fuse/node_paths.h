@@ -23,5 +23,10 @@ FileDescriptor open_name(const FileDescriptor& directory, const std::string& nam
 // Opens `names` below the root, whatever their total length. A process that may mount uses a detached copy of
 // the mount, in which no name is covered and which does not make umount fail with EBUSY.
 FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::string>& names);
+// Opens a node by its private name. If the root has no path or may not be searched, this uses a directory
+// that a process in /proc has reached, or a descriptor of `inode_id`, which can be of another node of that
+// inode. Fails with ENODEV if there is neither.
+FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
+                                 std::optional<InodeId> inode_id = std::nullopt);
 
 }  // namespace shoal

@@ -15,9 +15,11 @@
 namespace shoal {
 namespace {
 
-// The ioctl commands with which make_sentinel_dirty waits for step 1, and requests step 4.
+// The ioctl commands with which make_sentinel_dirty waits for step 1, requests step 4, and requests the
+// invalid reply.
 constexpr unsigned kWaitForWrite = _IO('s', 1);
 constexpr unsigned kFinishSteps = _IO('s', 2);
+constexpr unsigned kMarkAsBad = _IO('s', 3);
 constexpr std::uint32_t kWriteSize = 2;
 constexpr std::uint64_t kAttributeTimeoutSeconds = 86'400;
 constexpr Duration kPollInterval = 50us;
@@ -30,10 +32,10 @@ FileDescriptor open_sentinel(const FileDescriptor& directory, NodeId node_id) {
       ::openat(directory.get(), make_private_name(node_id).c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
 }
 
+// FIONREAD reads the size without a call of the file system, so it also works for a bad inode.
 bool has_size(const FileDescriptor& file, off_t expected_size) {
-  struct statx status = {};
-  return ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) == 0 &&
-         std::cmp_equal(status.stx_size, expected_size);
+  int size = 0;
+  return ::ioctl(file.get(), FIONREAD, &size) == 0 && size == expected_size;
 }
 
 // Starts a READ of the page at `offset`. Returns false if the size does not become `expected_size`.
@@ -46,10 +48,15 @@ bool read_ahead_and_wait(const FileDescriptor& file, off_t offset, off_t expecte
   return false;
 }
 
-}  // namespace
+// Also requests step 4. Returns false unless the inode is bad and hashed.
+bool mark_as_bad(const FileDescriptor& directory, NodeId node_id, const FileDescriptor& file) {
+  if (::ioctl(file.get(), kMarkAsBad, nullptr) != 0) return false;
+  struct statx status = {};
+  const bool is_bad = ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0;
+  return !open_name(directory, make_private_name(node_id)) && errno == ENOENT && is_bad;
+}
 
-int make_sentinel_dirty(const FileDescriptor& sentinel_directory, NodeId node_id) {
-  const FileDescriptor file = open_sentinel(sentinel_directory, node_id);
+int run_steps(const FileDescriptor& directory, NodeId node_id, const FileDescriptor& file, bool skips_fsync) {
   if (!file) return errno;
   const off_t page_size = get_page_size();
   int write_error_number = 0;
@@ -62,16 +69,24 @@ int make_sentinel_dirty(const FileDescriptor& sentinel_directory, NodeId node_id
   const bool is_lowered = ::ioctl(file.get(), kWaitForWrite, nullptr) == 0 &&
                           read_ahead_and_wait(file, 0, page_size + 1) &&
                           read_ahead_and_wait(file, page_size, page_size);
+  const bool is_bad = is_lowered && skips_fsync && mark_as_bad(directory, node_id, file);
   ::ioctl(file.get(), kFinishSteps, nullptr);
   writer.join();
-  if (write_error_number != 0) return write_error_number;
+  if (write_error_number != 0 && (!is_bad || write_error_number != EIO)) return write_error_number;
   return is_lowered && has_size(file, page_size + 1) ? 0 : EPROTO;
 }
 
-int write_back_sentinel(const FileDescriptor& sentinel_directory, NodeId node_id) {
-  if (const int error_number = make_sentinel_dirty(sentinel_directory, node_id)) return error_number;
+}  // namespace
+
+int make_sentinel_dirty(const FileDescriptor& sentinel_directory, NodeId node_id, bool skips_fsync) {
+  return run_steps(sentinel_directory, node_id, open_sentinel(sentinel_directory, node_id), skips_fsync);
+}
+
+int write_back_sentinel(const FileDescriptor& sentinel_directory, NodeId node_id, bool skips_fsync) {
+  const FileDescriptor file = open_sentinel(sentinel_directory, node_id);
+  if (const int error_number = run_steps(sentinel_directory, node_id, file, skips_fsync)) return error_number;
   // The FALLOCATE fails, but the kernel then writes the inode back and records the result.
-  std::ignore = ::fallocate(open_sentinel(sentinel_directory, node_id).get(), FALLOC_FL_KEEP_SIZE, 0, 1);
+  std::ignore = ::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, 1);
   return 0;
 }
 
@@ -106,6 +121,14 @@ void SentinelInode::finish_steps() {
   send_reply(read_request_id_, std::string(get_page_size(), '\0'));
 }
 
+bool SentinelInode::is_hashed() const {
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out body;
+  } notification{{sizeof(notification), FUSE_NOTIFY_INVAL_INODE, 0}, {node_id_, -1, 0}};
+  return ::write(device_, &notification, sizeof(notification)) >= 0;
+}
+
 void SentinelInode::finish_writeback() {
   if (writeback_error_number_ != 0) return send_reply(setattr_request_id_, {}, writeback_error_number_);
   send_struct(setattr_request_id_, fuse_attr_out{.attr = get_attributes()});
@@ -116,10 +139,15 @@ void SentinelInode::handle_request(const fuse_in_header& header) {
   const void* const body = &header + 1;
   switch (header.opcode) {
     case FUSE_LOOKUP:
+      if (is_bad_) {
+        finish_steps();
+        return send_reply(request_id, {}, is_hashed() ? ENOENT : EPROTO);
+      }
       return send_struct(request_id, fuse_entry_out{.nodeid = node_id_,
                                                     .attr_valid = kAttributeTimeoutSeconds,
                                                     .attr = get_attributes()});
     case FUSE_GETATTR:
+      if (is_bad_) return send_struct(request_id, fuse_attr_out{});
       return send_struct(request_id,
                          fuse_attr_out{.attr_valid = kAttributeTimeoutSeconds, .attr = get_attributes()});
     case FUSE_GETXATTR:
@@ -130,6 +158,10 @@ void SentinelInode::handle_request(const fuse_in_header& header) {
       write_request_id_ = request_id;
       break;
     case FUSE_IOCTL:
+      if (static_cast<const fuse_ioctl_in*>(body)->cmd == kMarkAsBad) {
+        is_bad_ = true;
+        return send_struct(request_id, fuse_ioctl_out{});
+      }
       ioctl_request_id_ = std::exchange(request_id, ioctl_request_id_);
       send_reply(request_id, {}, ECANCELED);
       has_finished_steps_ |= static_cast<const fuse_ioctl_in*>(body)->cmd != kWaitForWrite;

@@ -9,6 +9,10 @@
 // 3. An empty reply to a READ of the second page lowers the size.
 // 4. The first READ is answered. The writer raises the size again, which proves that the inode is dirty.
 // An unanswered RELEASE then keeps the inode in memory. Unlike a descriptor, it does not make umount fail.
+//
+// With the mount option sync, the write ends with an fsync, which would clean the inode. So with
+// `skips_fsync`, an invalid reply to a GETATTR marks the inode as bad before step 4. fuse_fsync then fails at
+// once, but fuse_write_inode still sends its SETATTR. A bad inode refuses ioctl, so a LOOKUP requests step 4.
 #pragma once
 
 #include <linux/fuse.h>
@@ -25,9 +29,9 @@ namespace shoal {
 constexpr NodeId kSentinelDirectoryId = kSentinelBit;
 
 // These block, need a `node_id` with kSentinelBit that has not been used, and return an error number or 0.
-int make_sentinel_dirty(const FileDescriptor& sentinel_directory, NodeId node_id);
+int make_sentinel_dirty(const FileDescriptor& sentinel_directory, NodeId node_id, bool skips_fsync);
 // Makes a sentinel dirty and writes it back. The kernel reports the error of that SETATTR to the next syncfs.
-int write_back_sentinel(const FileDescriptor& sentinel_directory, NodeId node_id);
+int write_back_sentinel(const FileDescriptor& sentinel_directory, NodeId node_id, bool skips_fsync);
 
 // Answers the requests for one sentinel, or for their directory.
 class SentinelInode {
@@ -56,10 +60,13 @@ class SentinelInode {
   }
   [[nodiscard]] fuse_attr get_attributes() const;
   void finish_steps();
+  // Some kernels remove a bad inode from the inode hash table, and then do not write it back.
+  [[nodiscard]] bool is_hashed() const;
 
   int device_;
   NodeId node_id_;
   int writeback_error_number_;
+  bool is_bad_ = false;
   bool has_finished_steps_ = false;
   bool has_writeback_begun_ = false;
   // The unanswered requests, or 0.

@@ -1,9 +1,11 @@
 #include "fuse/sync_barrier.h"
 
 #include <fcntl.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 
 #include "fuse/node_paths.h"
 
@@ -11,11 +13,13 @@ namespace shoal {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kRootReleaseInterval = 100ms;
+constexpr int kMaxFailureCount = 5;
 // While the host is above its threshold of dirty pages, the kernel writes each new sentinel back at once.
 constexpr Duration kMinSaveInterval = 20ms;
 
 FileDescriptor open_sentinel_directory(const MountPoint& mount_point) {
-  return open_names(mount_point, {make_private_name(kSentinelDirectoryId)});
+  return open_private_name(mount_point, kSentinelDirectoryId);
 }
 
 // Returns the node that the request is for, or that an own thread looks up by its private name.
@@ -70,26 +74,74 @@ Task<> SyncBarrier::wait_for_attempt(Duration timeout) {
   while (is_arming_ && loop_.now() < deadline) co_await changed_.wait_for(deadline - loop_.now());
 }
 
+Task<> SyncBarrier::retain_root(std::function<bool()> is_needed) {
+  if (!receives_syncfs_ && !is_holding_root_) tasks_.spawn(hold_root(std::move(is_needed)));
+  const MonotonicTime deadline = loop_.now() + kRetryInterval;
+  while (is_holding_root_ && !held_root_path_ && loop_.now() < deadline)
+    co_await changed_.wait_for(deadline - loop_.now());
+}
+
+// Closing the copy can wait for this mount, so the descriptor belongs to an own thread.
+Task<> SyncBarrier::hold_root(std::function<bool()> is_needed) {
+  is_holding_root_ = true;
+  std::promise<void> release;  // Its destruction ends the thread.
+  const auto root_path = std::make_shared<std::filesystem::path>();
+  const auto is_open = std::make_shared<std::atomic<bool>>();
+  const std::function<int()> hold = [mount_point = kernel_.get_mount_point(), root_path, is_open,
+                                     released = release.get_future().share()] {
+    const FileDescriptor copy(::open_tree(open_mount_root(mount_point).get(), "",
+                                          AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+    if (!copy) return errno;
+    std::error_code error;
+    *root_path = "/proc" / std::filesystem::read_symlink("/proc/thread-self", error) / "fd" /
+                 std::to_string(copy.get()) / "";
+    *is_open = true;
+    released.wait();
+    return 0;
+  };
+  const std::function<bool()> has_opened = [is_open] { return is_open->load(); };
+  co_await kernel_.call_until_blocked(hold, has_opened);
+  held_root_path_ = *root_path;
+  changed_.notify_all();
+  while (is_needed()) co_await sleep_for(loop_, kRootReleaseInterval);
+  held_root_path_.reset();
+  is_holding_root_ = false;
+}
+
+MountPoint SyncBarrier::get_mount_point() const {
+  MountPoint mount_point = kernel_.get_mount_point();
+  if (held_root_path_ && !held_root_path_->empty()) mount_point.initial_path = *held_root_path_;
+  return mount_point;
+}
+
 SentinelInode& SyncBarrier::add_sentinel(int writeback_error_number) {
   ++last_node_id_;
   return sentinels_.try_emplace(last_node_id_, device_, last_node_id_, writeback_error_number).first->second;
 }
 
-Task<> SyncBarrier::run_sentinel() {
+Task<> SyncBarrier::run_sentinel(int failure_count) {
   const SentinelInode& sentinel = add_sentinel();
   const NodeId node_id = sentinel.get_node_id();
-  const std::function<int()> make_dirty = [mount_point = kernel_.get_mount_point(), node_id] {
+  const std::function<int()> make_dirty = [mount_point = get_mount_point(), node_id,
+                                           skips_fsync = skips_fsync_] {
     const FileDescriptor directory = open_sentinel_directory(mount_point);
-    return directory ? make_sentinel_dirty(directory, node_id) : errno;
+    return directory ? make_sentinel_dirty(directory, node_id, skips_fsync) : errno;
   };
   is_arming_ = true;
   attempt_time_ = loop_.now();
   const int error_number = co_await kernel_.call(make_dirty);
+  // A sentinel answers FSYNC with EOPNOTSUPP.
+  if (error_number != 0) skips_fsync_ = error_number == EOPNOTSUPP;
+  if (error_number != 0 && error_number != ENODEV && failure_count < kMaxFailureCount) {
+    sentinels_.erase(node_id);
+    co_return co_await run_sentinel(failure_count + 1);
+  }
   is_arming_ = false;
   if (error_number == 0 && !sentinel.has_writeback_begun()) armed_node_id_ = node_id;
   if (std::exchange(attempt_error_number_, error_number) == 0 && error_number != 0) {
-    loop_.get_logger().warn("writes are not buffered, and syncfs does not wait for stores to mappings: {}",
-                            make_system_error(error_number, "arming the sync barrier").to_string());
+    loop_.get_logger().warn(
+        "writes are not buffered, and page faults fail in files that are open with O_RDWR: {}",
+        make_system_error(error_number, "arming the sync barrier").to_string());
   }
   changed_.notify_all();
   if (error_number == 0) {
@@ -103,12 +155,16 @@ Task<> SyncBarrier::run_sentinel() {
 }
 
 Task<> SyncBarrier::report_error(int error_number) {
-  const NodeId node_id = add_sentinel(error_number).get_node_id();
-  const std::function<int(const FileDescriptor&)> write_back = [node_id](const FileDescriptor& directory) {
-    return write_back_sentinel(directory, node_id);
-  };
-  co_await call_during_writeback(write_back);
-  sentinels_.erase(node_id);
+  for (const bool skips_fsync : {false, true}) {
+    const NodeId node_id = add_sentinel(error_number).get_node_id();
+    const std::function<int(const FileDescriptor&)> write_back =
+        [node_id, skips_fsync](const FileDescriptor& directory) {
+          return write_back_sentinel(directory, node_id, skips_fsync);
+        };
+    const int result = co_await call_during_writeback(write_back);
+    sentinels_.erase(node_id);
+    if (result == 0) break;
+  }
 }
 
 Task<std::optional<int>> SyncBarrier::sync_node(NodeId node_id) {
@@ -130,7 +186,7 @@ bool SyncBarrier::is_syncing_thread(pid_t thread_id) const {
 // does not wait for a blocked close.
 Task<int> SyncBarrier::call_during_writeback(std::function<int(const FileDescriptor&)> function) {
   const auto call = std::make_shared<Call>();
-  const std::function<int()> run = [mount_point = kernel_.get_mount_point(), function, call] {
+  const std::function<int()> run = [mount_point = get_mount_point(), function, call] {
     call->thread_id = ::gettid();
     const FileDescriptor directory = open_sentinel_directory(mount_point);
     call->result = function(directory);

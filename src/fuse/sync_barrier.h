@@ -3,7 +3,8 @@
 // The barrier is armed while the kernel has a dirty SentinelInode. Its writeback, whatever the cause, disarms
 // the barrier, and ends only after `save_writes`.
 // Invariant: the mount acknowledges a write that it has not saved only while the barrier is armed. It also
-// keeps it armed while a handle allows a shared writable mapping.
+// keeps it armed while a handle allows a shared writable mapping. While is_unavailable, it gives the kernel
+// no page of such a file.
 #pragma once
 
 #include <atomic>
@@ -36,6 +37,12 @@ class SyncBarrier {
   Task<bool> try_arm(Duration timeout);
   // Waits until the attempt to arm has closed its descriptors, or has run for `timeout`.
   Task<> wait_for_attempt(Duration timeout);
+  // True if the barrier cannot be armed: no directory of the mount is reachable, or consecutive attempts
+  // failed.
+  [[nodiscard]] bool is_unavailable() const { return attempt_error_number_ != 0; }
+  // Keeps a detached copy of the mount while `is_needed` returns true, so that the barrier can be armed after
+  // the root is covered or unmounted. Has no effect without CAP_SYS_ADMIN.
+  Task<> retain_root(std::function<bool()> is_needed);
 
   // For `save_writes`. Calls fsync on an open file from an own thread, and returns the error number or 0.
   // Returns no value if it cannot open the file.
@@ -52,9 +59,11 @@ class SyncBarrier {
 
   // `function` gets the sentinels' directory.
   Task<int> call_during_writeback(std::function<int(const FileDescriptor&)> function);
+  Task<> hold_root(std::function<bool()> is_needed);
+  [[nodiscard]] MountPoint get_mount_point() const;
   SentinelInode& add_sentinel(int writeback_error_number = 0);
   // Arms the barrier, and handles the writeback.
-  Task<> run_sentinel();
+  Task<> run_sentinel(int failure_count = 0);
   Task<> report_error(int error_number);
 
   EventLoop& loop_;
@@ -66,6 +75,9 @@ class SyncBarrier {
   NodeId last_node_id_ = kSentinelDirectoryId;
   NodeId armed_node_id_ = 0;
   bool is_arming_ = false;
+  bool skips_fsync_ = false;  // See sentinel_inode.h.
+  bool is_holding_root_ = false;
+  std::optional<std::filesystem::path> held_root_path_;  // Empty if hold_root has failed to copy the mount.
   MonotonicTime save_time_;
   MonotonicTime attempt_time_;
   int attempt_error_number_ = 0;  // Of the last attempt that has ended.

@@ -23,6 +23,30 @@ class SyncfsTest : public PageCacheTest {
     wait_for_process_end(process_id);
   }
 
+  // syncfs must not return while the mount process is stopped.
+  void expect_syncfs_to_save_stores(const std::function<void()>& change_mount) {
+    const pid_t process_id = get_mount_process(first_);
+    write_file(second_ / "file", std::string(content_.size(), '\0'));
+    const FileDescriptor file = open_file(first_ / "file", O_RDWR);
+    const Mapping mapping(file, content_.size());
+    mapping.store_bytes(0, "first");
+    change_mount();
+    ASSERT_EQ(get_errno(::syncfs(file.get())), 0);
+    mapping.store_bytes(0, content_);
+    std::atomic<bool> is_stopped = true;
+    ::kill(process_id, SIGSTOP);
+    std::jthread resumer([&] {
+      std::this_thread::sleep_for(100ms);
+      is_stopped = false;
+      ::kill(process_id, SIGCONT);
+    });
+    EXPECT_EQ(get_errno(::syncfs(file.get())), 0);
+    EXPECT_FALSE(is_stopped);
+    resumer.join();
+    kill_mount(process_id);
+    EXPECT_TRUE(read_file(second_ / "file") == content_);
+  }
+
   const std::string content_ = generate_content(20 * kRecordSize, 0);
 };
 
@@ -87,6 +111,33 @@ TEST_P(SyncfsTest, SavesWritesAfterALazyUnmount) {
   ASSERT_EQ(get_errno(::syncfs(file.get())), 0);
   kill_mount(process_id);
   EXPECT_TRUE(read_file(second_ / "file") == content_);
+}
+
+TEST_P(SyncfsTest, SavesStoresWithTheOptionSync) {
+  enable_shared_mappings();
+  first_ = add_mount({"-o", GetParam() ? "sync,page_cache" : "sync"});
+  expect_syncfs_to_save_stores([] {});
+}
+
+TEST_P(SyncfsTest, SavesStoresAfterALazyUnmount) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the test requires root";
+  enable_shared_mappings();
+  expect_syncfs_to_save_stores([&] { unmount(first_); });
+}
+
+TEST_P(SyncfsTest, NewMappingAfterALazyUnmountNeedsAnOpenDirectory) {
+  enable_shared_mappings();
+  write_file(second_ / "file", content_);
+  for (const bool has_directory : {true, false}) {
+    const path& mount_point = has_directory ? first_ : second_;
+    const FileDescriptor directory = has_directory ? open_file(mount_point, O_PATH) : FileDescriptor();
+    const FileDescriptor file = open_file(mount_point / "file", O_RDWR);
+    unmount(mount_point);
+    ASSERT_EQ(get_errno(::syncfs(file.get())), 0);
+    const Mapping mapping(file, content_.size());
+    EXPECT_EQ(get_errno(::madvise(mapping.get_data(), kPageSize, MADV_POPULATE_WRITE)),
+              has_directory ? 0 : EFAULT);
+  }
 }
 
 TEST_P(SyncfsTest, ReportsLostWrites) {
