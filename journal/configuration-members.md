@@ -43,6 +43,18 @@ three empty disks with one list, and would form a second, empty store at the add
 Reinstalled hosts can still form an empty store there. A node therefore goes on searching while its store has no volume.
 It cannot ignore such a store, because a restore needs the heartbeats.
 
+That rule first covered only the server that bootstraps. A removed server still answered another's probe as an empty disk. So a
+member with a wiped disk, whose list had only removed peers, formed a second store with them (simulator seed 750203).
+
+| Option | Verdict |
+|---|---|
+| Probe the members that the removed servers name | Rejected. They may be down or have moved again, so their silence proves nothing |
+| Wait for a leader's heartbeat before bootstrapping | Rejected. In that seed the store had no leader for 5 s |
+| **A removed server refuses the probe** | Chosen. One such server in the list is enough. The probes go on, so a restore proceeds once it is emptied |
+| A member of a store without a volume erases itself when another store's leader calls | Not built. Both leaders list its address, and would compete for each new disk |
+
+If every listed disk is emptied, nothing tells the case from a restore. The real store's status then names the member that it has lost.
+
 ## The status
 
 Following every redirect fixes the reported case. A firewall between the storage servers and one configuration server gives

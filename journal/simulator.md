@@ -101,6 +101,7 @@ timeout that looked like a harmless wait for a lease; only a trace of the reques
 | 1d9c8d1 | 349534 | A handoff of one slot had 37 MB, nearly all of it gaps of the file use log. A source kept the uses and gaps that it had exported, and imported them again when the slot returned, so each round trip multiplied them. The slot kept returning because the move that restores the slot counts undid each leveling move between two sets below their share | Both fixed. An acquisition erases the older records of its slots, and the gaps have a bound. With only that change, the seed has the same trace up to the former abort, and passes after 50 moves. Erasing at the export was rejected, since a handoff batch can be built again. A source below its share now gives at most half of its lead: in the unit test, leveling moves 1% of the bytes, not 16% |
 | 1d9c8d1 | 383933 | A founder of set 4 lost power before the founding, and returned after the leader was destroyed. The set rightly waited for a confirmation. But that disk belonged to no group, so the status gave no cause and `confirm-disks` skipped it | Fixed. Such a disk is reported as unproven once a candidate asks for its vote, and is confirmed with the group that lists it. Counting its vote without a confirmation was rejected: it may be a snapshot from before the founding |
 | d2e60f2 | 594764 | A configuration server got back a disk that had been replaced, with a damaged index. It started without a membership, so it sent no pre-vote, which was the only way to learn of a removal. The leader saw the removed id at a member's address and ignored it. The store ran on two members for good | Fixed: the leader sends that disk a removal notice, and it erases itself and joins as a new member. A copy from before the disk's first leader message had the same fault, and also ignored notices. Adding the old id again was rejected: the peers have dropped the marks that could refute its proof |
+| 81771e1 | 750203, 792141, 800853 | Two of the three initial configuration servers were moved, and kept running. The third was wiped, found three disks without a group in its `config_servers`, and bootstrapped a second store. It never rejoined the real one, and the administrator's client stayed with it | Fixed: a removed server refuses to be an initial member ([configuration-members.md](configuration-members.md#removed-servers)) |
 
 The directed scenarios passed 48 seeds each on 88cd2a6, and all 68 passed 256 seeds each on 1db9e36, as did 1,024 seeds of
 `corrupt-requests`. On 4315d69, with those fixes, 100,800 random seeds and 112 seeds of each directed scenario passed.

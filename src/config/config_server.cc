@@ -93,6 +93,7 @@ class ConfigNode {
   ReplicaOptions make_replica_options() {
     ReplicaOptions options = options_.replica;
     options.replace_empty_disks = true;
+    options.is_former_member = !former_addresses_.empty();
     options.on_fatal_error = options_.on_fatal_error;
     return options;
   }

@@ -24,7 +24,7 @@ struct ConfigServerOptions {
   std::vector<Address> config_addresses;  // They form the store if none of them belongs to one.
   std::string authority;                  // Names the issuer of the credential.
   StorageOptions storage;
-  ReplicaOptions replica;  // The server sets replace_empty_disks and on_status_change.
+  ReplicaOptions replica;  // The server sets replace_empty_disks, is_former_member and on_status_change.
   ControllerOptions controller;
   // Called after a storage failure, possibly inside a read that then returns no data. It must end the
   // process before any further message is sent, and must not destroy the server.

@@ -17,6 +17,9 @@ constexpr std::size_t kMinMemberCount = 3;
 constexpr std::size_t kMaxMemberCount = 7;
 constexpr Duration kProbeTimeout = 1500ms;
 constexpr Duration kSettingsPollInterval = 2s;
+constexpr std::string_view kForeignStoreMessage =
+    "belongs to another configuration store. Start it with an empty data_directory, and with a current "
+    "member in config_servers";
 
 std::vector<Address> list_addresses(const DesiredMembers& desired) {
   std::vector<Address> addresses;
@@ -57,11 +60,7 @@ Result<pb::RaftMember> make_new_member(const Address& address, const Result<pb::
   if (node->name() != address) return make_refusal("it advertises the address " + escape_name(node->name()));
   if (node->replica().group_id() == group_id)
     return make_refusal("it has the data of a former member. Start it with an empty data_directory");
-  if (node->replica().group_id() != 0) {
-    return make_refusal(
-        "it belongs to another configuration store. Start it with an empty data_directory, and with a "
-        "current member in config_servers");
-  }
+  if (node->replica().group_id() != 0) return make_refusal(fmt::format("it {}", kForeignStoreMessage));
   pb::RaftMember member;
   member.set_id(node->replica().member_id());
   member.set_name(address);
@@ -165,6 +164,9 @@ void StoreMembership::add_warnings(pb::ClusterStatus& status) const {
     status.add_warnings(
         fmt::format("the configuration servers are being changed to {}", fmt::join(addresses, ", ")));
   }
+  for (const Address& address : foreign_addresses_)
+    status.add_warnings(
+        fmt::format("{} {}. Stop that store's other members first", address, kForeignStoreMessage));
   std::vector<Address> differing_addresses;
   for (const Address& address : addresses) {
     const auto configured = configured_addresses_.find(address);
@@ -184,8 +186,13 @@ Task<> StoreMembership::poll_settings_periodically() {
     const std::vector<Address> addresses = list_addresses(replica_.get_desired_members());
     const auto nodes = co_await fetch_node_statuses(transport_, addresses, kProbeTimeout);
     configured_addresses_.clear();
+    foreign_addresses_.clear();
+    const std::uint64_t own_group_id = replica_.get_status().group_id();
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       if (!nodes[index]) continue;
+      const std::uint64_t group_id = nodes[index]->replica().group_id();
+      if (nodes[index]->is_config_server() && group_id != 0 && group_id != own_group_id)
+        foreign_addresses_.push_back(addresses[index]);
       const auto& configured = nodes[index]->configured_addresses();
       configured_addresses_[addresses[index]].assign(configured.begin(), configured.end());
     }

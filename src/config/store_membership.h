@@ -21,7 +21,8 @@ class StoreMembership {
   // Returns once the change is in this leader's log; it is then neither committed nor complete. Refuses a new
   // server that is not an empty configuration server, and members that would be too few to be safe.
   Task<Status> change_members(pb::SetConfigServers request, bool is_dry_run);
-  // Names an unfinished change, and each member whose setting config_servers differs from the members.
+  // Names an unfinished change, each member that runs in another store, and each member whose setting
+  // config_servers differs from the members.
   void add_warnings(pb::ClusterStatus& status) const;
 
  private:
@@ -30,6 +31,7 @@ class StoreMembership {
   Transport& transport_;
   Replica& replica_;
   std::map<Address, std::vector<Address>> configured_addresses_;  // By member.
+  std::vector<Address> foreign_addresses_;                        // Of members that run in another store.
   TaskScope tasks_;
 };
 

@@ -1,5 +1,7 @@
 #include "raft/bootstrap.h"
 
+#include <set>
+
 #include "raft/node.h"
 
 namespace shoal::raft {
@@ -7,7 +9,8 @@ namespace {
 
 constexpr Duration kProbeTimeout = 1s;
 
-// No member has id 0, so the reply carries only the identity of the disk at `address`.
+// No member has id 0, so the reply carries only the identity of the disk at `address`. Fails with
+// kExists for a member of a group, and with kNotPermitted for a former member.
 Task<Result<pb::RaftMember>> identify_empty_disk(Node& node, Address address) {
   pb::RaftMember member;
   member.set_name(address);
@@ -15,6 +18,8 @@ Task<Result<pb::RaftMember>> identify_empty_disk(Node& node, Address address) {
   SHOAL_CO_ASSIGN(const Packet reply,
                   co_await node.messenger.call_address(member, Channel::kHeartbeat, {}, kProbeTimeout));
   if (reply.envelope.group_id() != 0) co_return ErrorCode::kExists;
+  if (reply.envelope.has_failure())
+    co_return Error{ErrorCode::kNotPermitted, address + " was removed from an existing group"};
   member.set_id(reply.envelope.sender_id());
   co_return member;
 }
@@ -48,6 +53,7 @@ Status bootstrap_group(Node& node, std::uint64_t group_id,
 Task<> bootstrap_group_by_addresses(Node& node, std::vector<Address> addresses, Address own_address) {
   std::ranges::sort(addresses);
   if (addresses.empty() || addresses.front() != own_address) co_return;
+  std::set<std::string> logged_refusals;
   for (Backoff backoff(node.loop, 20ms, 500ms); node.get_group_id() == 0; co_await backoff.wait()) {
     std::vector<Task<Result<pb::RaftMember>>> probes;
     probes.reserve(addresses.size());
@@ -55,6 +61,11 @@ Task<> bootstrap_group_by_addresses(Node& node, std::vector<Address> addresses, 
     std::vector<pb::RaftMember> initial_members;
     for (const Result<pb::RaftMember>& initial_member : co_await await_all(node.loop, std::move(probes))) {
       if (initial_member.code() == ErrorCode::kExists) co_return;
+      if (initial_member.code() == ErrorCode::kNotPermitted &&
+          logged_refusals.insert(initial_member.error().message).second) {
+        node.loop.get_logger().warn("raft: {}, so no new group forms until its data directory is emptied",
+                                    initial_member.error().message);
+      }
       if (initial_member) initial_members.push_back(*initial_member);
     }
     if (initial_members.size() != addresses.size() || node.get_group_id() != 0) continue;

@@ -91,7 +91,10 @@ void Node::handle_message(const Peer& peer, Message message, Responder responder
   } else if (is_addressed_by(*envelope)) {
     dispatch({*std::move(envelope), std::move(message.payloads)}, std::move(path));
   } else if (path.responder) {
-    messenger.reply(std::move(path), {});
+    const bool refuses_bootstrap = envelope->recipient_id() == 0 && options.is_former_member;
+    messenger.reply(std::move(path), refuses_bootstrap
+                                         ? make_failure({ErrorCode::kNotPermitted, "a former member"})
+                                         : Packet());
   }
 }
 

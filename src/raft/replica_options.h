@@ -40,6 +40,9 @@ struct ReplicaOptions {
 
   // The leader replaces a member by itself when an empty disk answers at the member's address.
   bool replace_empty_disks = false;
+  // This server erased its replica after a removal. That group may still exist, so no peer bootstraps another
+  // one by addresses with this server.
+  bool is_former_member = false;
 
   // Memory of the host that outlives the process and is zero after a boot, for the mark of raft/host_mark.h.
   // If it is empty, a restarted replica has no proof of its disk.

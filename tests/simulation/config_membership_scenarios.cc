@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "admin/silent_set_check.h"
+#include "config/server_monitor.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/test_bed.h"
@@ -147,6 +148,77 @@ void run_former_members(Simulation& simulation) {
   expect_all_heartbeats(cluster);
 }
 
+// Returns the initial members. The first has the least address and remains a member, but its setting lists
+// no other current member.
+NodeList move_all_but_first_member(TestBed& test_bed) {
+  Cluster& cluster = test_bed.get_cluster();
+  NodeList nodes = cluster.list_config_nodes();
+  for (const Node* node : {nodes[1], nodes[2]})
+    expect_value(change_member(test_bed, node, &cluster.start_config_node()),
+                 "moving a configuration server");
+  test_bed.get_simulation().run_for(5s);
+  return nodes;
+}
+
+void expect_working_voter(Cluster& cluster, const Node& node) {
+  const pb::ClusterStatus status = cluster.fetch_status();
+  const pb::MemberStatus* member =
+      find_member_status(status.config_replica(), node.get_status().replica().member_id());
+  expect_true(status.has_volume() && member != nullptr && is_working_voter(*member),
+              "{} has not rejoined the store", node.name);
+}
+
+void run_empty_disk_beside_former_members(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation));
+  Cluster& cluster = test_bed.get_cluster();
+  simulator::Random& random = simulation.get_random();
+  const NodeList nodes = move_all_but_first_member(test_bed);
+  // One former member that has kept its disk is enough, also after a restart.
+  if (random.generate_bool()) Cluster::erase_disk(*nodes[random.generate_between(1, 2)]);
+  if (random.generate_bool()) {
+    for (Node* node : {nodes[1], nodes[2]}) node->machine.lose_power();
+  }
+  for (const Node* node : cluster.list_config_nodes()) {
+    if (std::ranges::count(nodes, node) == 0)
+      simulation.get_network().block_link(node->get_address(), nodes[0]->get_address());
+  }
+  Cluster::erase_disk(*nodes[0]);
+  cluster.start_all_nodes();
+  simulation.run_for(10s);
+  for (const Node* node : nodes)
+    expect_true(node->get_status().replica().group_id() == 0, "{} belongs to a second store", node->name);
+  simulation.get_network().heal();
+  simulation.run_for(10s);
+  expect_working_voter(cluster, *nodes[0]);
+  expect_value(change_member(test_bed, nullptr, nodes[1]), "adding a former member");
+  test_bed.verify_convergence();
+}
+
+// With every listed disk emptied, a second store forms, as it must for a restore.
+void run_member_in_second_store(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation));
+  Cluster& cluster = test_bed.get_cluster();
+  const NodeList nodes = move_all_but_first_member(test_bed);
+  for (Node* node : nodes) Cluster::erase_disk(*node);
+  const Address leader_address = cluster.fetch_status().config_replica().leader().address();
+  simulation.get_network().block_link(leader_address, nodes[0]->get_address());
+  cluster.start_all_nodes();
+  simulation.run_for(5s);
+  simulation.get_network().heal();
+  simulation.run_for(10s);
+  const std::string expected_text = nodes[0]->get_address() + " belongs to another configuration store";
+  const pb::ClusterStatus status = cluster.fetch_status();
+  expect_true(std::ranges::any_of(status.warnings(),
+                                  [&](const auto& text) { return text.starts_with(expected_text); }),
+              "the status omits \"{}\"", expected_text);
+  for (Node* node : nodes) Cluster::erase_disk(*node);
+  nodes[0]->config_addresses = {nodes[0]->get_address(), leader_address};
+  cluster.start_all_nodes();
+  simulation.run_for(10s);
+  expect_working_voter(cluster, *nodes[0]);
+  test_bed.verify_convergence();
+}
+
 void run_unlisted_leader(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation), kNoWorkers);
   Cluster& cluster = test_bed.get_cluster();
@@ -241,6 +313,8 @@ const DirectedScenarios kScenarios{
     {"empty-disk-after-config-move", run_return_after_move<ServerReturn::kWithEmptyDisk>},
     {"new-address-after-config-move", run_return_after_move<ServerReturn::kAtNewAddress>},
     {"former-config-servers", run_former_members},
+    {"empty-disk-beside-former-config-servers", run_empty_disk_beside_former_members},
+    {"member-in-second-config-store", run_member_in_second_store},
     {"unlisted-config-leader", run_unlisted_leader},
     {"unreachable-config-leader", run_unreachable_leader},
     {"refused-config-changes", run_refused_changes},
