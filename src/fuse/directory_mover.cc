@@ -35,13 +35,22 @@ DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& ke
   tasks_.spawn(check_used_directories());
 }
 
+bool DirectoryMover::may_have_invisible_mount(NodeId node_id) {
+  const NodeState* node = nodes_.find_state(node_id);
+  return node != nullptr && node->may_have_invisible_mount;
+}
+
+bool DirectoryMover::may_be_used(const DirectoryUses& uses, NodeId node_id) {
+  return uses.used_nodes.contains(node_id) || may_have_invisible_mount(node_id);
+}
+
 Task<> DirectoryMover::handle_announcement(InodeId directory_id, Location destination) {
   const NodeId node_id = nodes_.find_node(directory_id);
   if (node_id == 0) co_return;
   name_hints_[directory_id] = destination.name;
   const DirectoryUses uses = co_await scanner_.scan_uses();
   // The sender holds its own kernel's rename mutex meanwhile, so it must not wait for a descriptor's move.
-  if (!uses.used_nodes.contains(node_id)) {
+  if (!may_be_used(uses, node_id)) {
     // That spares the next lookup of the old name a scan.
     const NodeLocation location = nodes_.get_location(node_id);
     const bool is_outdated = Location{nodes_.get_inode_id(location.parent), location.name} != destination;
@@ -92,8 +101,7 @@ Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const A
   }
   const DirectoryUses uses = co_await scanner_.scan_uses();
   // A new node needs no lock, so the lookup cannot fail.
-  if (!is_elsewhere() || !uses.used_nodes.contains(node_id))
-    co_return nodes_.add_directory(location, attributes);
+  if (!is_elsewhere() || !may_be_used(uses, node_id)) co_return nodes_.add_directory(location, attributes);
   if (is_superseded(node_id, location, fetch_time)) co_return 0;
   // The reply makes the kernel try the move. An own thread finds out whether it succeeded.
   nodes_.count_lookup(node_id);
@@ -118,8 +126,8 @@ Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
   const Result<Attributes> attributes = co_await client_.get_permissions(inode_id);
   if (attributes.code() == ErrorCode::kNotFound) co_return true;
   const DirectoryUses uses = co_await scanner_.scan_uses();
-  if (!uses.nodes_with_mounts.contains(node_id)) {
-    if (uses.used_nodes.contains(node_id)) tasks_.spawn(restore_entry(node_id));
+  if (!uses.nodes_with_mounts.contains(node_id) && !may_have_invisible_mount(node_id)) {
+    if (may_be_used(uses, node_id)) tasks_.spawn(restore_entry(node_id));
     co_return true;
   }
   // Then the caller's next attempt no longer finds the dentry at the old name.
@@ -292,7 +300,7 @@ Task<Status> DirectoryMover::try_move(NodeId node_id) {
     plan.emplace_back(location, planned_id);
     if (occupant == 0 || occupant == planned_id) continue;
     const DirectoryUses uses = co_await scanner_.scan_uses();
-    if (!uses.used_nodes.contains(occupant)) continue;
+    if (!may_be_used(uses, occupant)) continue;
     // Two nodes of one directory are in use, and only one of them can have its name.
     if (is_same_directory) {
       plan.back().first.name = make_private_name(planned_id);

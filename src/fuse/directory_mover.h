@@ -88,6 +88,8 @@ class DirectoryMover {
   void record_departure(NodeId node_id, const NodeLocation& destination);
   // True if the node has a parent other than that of `location`, and it was confirmed after `fetch_time`.
   bool is_superseded(NodeId node_id, const NodeLocation& location, MonotonicTime fetch_time);
+  bool may_have_invisible_mount(NodeId node_id);
+  bool may_be_used(const DirectoryUses& uses, NodeId node_id);
   std::string get_name_hint(InodeId directory_id);
 
   EventLoop& loop_;

@@ -1,10 +1,13 @@
 #include "fuse/directory_uses.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <cctype>
 #include <fstream>
 #include <map>
+
+#include "fuse/thread_status.h"
 
 namespace shoal {
 namespace {
@@ -28,12 +31,12 @@ ProcessUses scan_processes(dev_t device) {
        process.increment(error)) {
     if (std::isdigit(process->path().filename().native().front()) == 0) continue;
     const auto [directory_device, inode_id] = get_file_id(AT_FDCWD, process->path() / "cwd");
-    if (directory_device == 0) continue;
     if (directory_device == device) uses.working_directories.push_back(inode_id);
-    if (!views
-             .emplace(get_file_id(AT_FDCWD, process->path() / "ns/mnt"),
-                      get_file_id(AT_FDCWD, process->path() / "root"))
-             .second)
+    // The view of a process that the mount may not inspect is unknown, but its mountinfo is readable.
+    if (directory_device != 0 && !views
+                                      .emplace(get_file_id(AT_FDCWD, process->path() / "ns/mnt"),
+                                               get_file_id(AT_FDCWD, process->path() / "root"))
+                                      .second)
       continue;
     std::ifstream mounts(process->path() / "mountinfo");
     std::ranges::move(parse_mount_points(mounts, device), std::back_inserter(uses.mount_points));
@@ -53,6 +56,13 @@ std::vector<path> parse_mount_points(std::istream& text, dev_t device) {
     mount_points.push_back((parent->second.root / relative_path).lexically_normal().relative_path());
   }
   return mount_points;
+}
+
+bool has_visible_mounts(pid_t thread_id, uid_t uid) {
+  static const uid_t kOwnUid = ::geteuid();
+  return is_visible_in_proc(thread_id) &&
+         (kOwnUid == 0 || kOwnUid == uid ||
+          ::access(make_thread_file_path(thread_id, "mountinfo").c_str(), R_OK) == 0);
 }
 
 Task<DirectoryUses> DirectoryUseScanner::scan_uses() {

@@ -1,6 +1,7 @@
 // The directories whose place in the kernel's tree matters to a process: working directories, mount points,
 // and their ancestors. The kernel reports neither chdir nor mount, so they are read from /proc. Processes
-// that are outside the mount's pid namespace, or that the mount may not inspect, are not seen.
+// that are outside the mount's pid namespace or hidden by hidepid are not seen. Of those that the mount may
+// not inspect, only the mount points are.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -23,6 +24,9 @@ struct DirectoryUses {
 
 // `text` is the content of /proc/ID/mountinfo. Returns the mount points on `device`, relative to its root.
 std::vector<std::filesystem::path> parse_mount_points(std::istream& text, dev_t device);
+
+// False if a scan cannot read the mounts of a request's caller.
+bool has_visible_mounts(pid_t thread_id, uid_t uid);
 
 class DirectoryUseScanner {
  public:

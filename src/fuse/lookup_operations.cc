@@ -49,8 +49,12 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     node_id = nodes_.add_file(inode_id);
   }
   // The rules for owners and sticky directories use the attributes of this reply, without a GETATTR.
-  if (!permissions_.record_permissions(node_id, attributes))
+  if (!permissions_.record_permissions(node_id, attributes)) {
     co_await permissions_.wait_for_installation(node_id, kLockedWaitTimeout);
+    permissions_.record_caller(node_id, thread.thread_id);
+  }
+  if (!request.is_answered() && !has_visible_mounts(thread.thread_id, thread.uid))
+    nodes_.record_invisible_caller(S_ISDIR(attributes.mode) ? node_id : location.parent);
   files_.update_permissions(attributes);
   create_conflicts_.record_found_name(thread.thread_id, location);
   lookup_history_.record_lookup(thread, location, node_id, loop_.now());

@@ -120,6 +120,11 @@ void NodeTable::update_attributes(NodeId node_id, const Attributes& attributes) 
   if (directory != directories_.end()) directory->second.attributes = attributes;
 }
 
+void NodeTable::record_invisible_caller(NodeId node_id) {
+  while (directories_.contains(node_id) && !std::exchange(nodes_.at(node_id).may_have_invisible_mount, true))
+    node_id = directories_.at(node_id).location.parent;
+}
+
 void NodeTable::set_location(NodeId node_id, const NodeLocation& location) {
   const auto directory = directories_.find(node_id);
   if (directory == directories_.end()) return;
@@ -128,6 +133,7 @@ void NodeTable::set_location(NodeId node_id, const NodeLocation& location) {
     directory->second.location = location;
   }
   directories_by_location_[location] = node_id;
+  if (nodes_.at(node_id).may_have_invisible_mount) record_invisible_caller(location.parent);
   // A node with a private name (node_paths.h) does not replace the one that lookups find.
   if (location.name.size() <= kMaxNameLength)
     nodes_by_inode_[directory->second.attributes.inode_id] = node_id;

@@ -60,6 +60,8 @@ struct NodeState {
   bool has_installed_permissions = true;  // Otherwise the kernel may have older ones.
   bool is_retired = false;
   bool may_have_event_watch = false;  // Of inotify or fanotify, on a directory.
+  // A process whose mounts are not in /proc has looked up this directory, or a name below it.
+  bool may_have_invisible_mount = false;
   // When the dentry of a directory was last known to have the right parent.
   MonotonicTime parent_confirmation_time;
 };
@@ -99,6 +101,8 @@ class NodeTable {
   // The attributes that the kernel last received for a directory node.
   [[nodiscard]] std::optional<Attributes> find_attributes(NodeId node_id) const;
   void update_attributes(NodeId node_id, const Attributes& attributes);
+  // Sets may_have_invisible_mount for a directory and its ancestors.
+  void record_invisible_caller(NodeId node_id);
 
   // These mirror what the kernel does to its dentries. A dentry whose entry is dropped keeps its parent.
   void set_location(NodeId node_id, const NodeLocation& location);

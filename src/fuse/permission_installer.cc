@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <cerrno>
 #include <fstream>
 
+#include "fuse/caller_memory.h"
 #include "fuse/node_paths.h"
+#include "fuse/system_call.h"
 #include "fuse/thread_status.h"
 
 namespace shoal {
@@ -14,8 +17,10 @@ namespace {
 
 // A thread that stays runnable for this long after a reply is taken to have applied it.
 constexpr Duration kResumeTimeout = 50ms;
-// A thread takes at most this long from the kernel's check of the owner to its request.
+// A thread takes at most this long from the kernel's check of the owner, or its read of the attribute
+// version, to its request.
 constexpr Duration kCheckLifetime = 2s;
+constexpr Duration kRefreshRetryInterval = 2s;
 constexpr int kMaxDiscardCount = 10000;
 // statx reports this for an owner or group that the mount's user namespace does not map.
 constexpr std::uint32_t kOverflowId = 65534;
@@ -38,9 +43,7 @@ bool is_reported_as(PermissionBits sent, PermissionBits reported) {
 }
 
 // Blocks. Causes a GETATTR, and then reads the kernel's inode into `status`. Returns an errno or 0.
-int refresh_inode(const MountPoint& mount_point, const std::vector<std::string>& names,
-                  struct statx& status) {
-  const FileDescriptor node = open_names(mount_point, names);
+int refresh_inode(const FileDescriptor& node, struct statx& status) {
   if (!node) return errno;
   for (const int sync_flag : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
     if (::statx(node.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status) != 0) return errno;
@@ -54,7 +57,10 @@ bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& a
   NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr) return true;
   const PermissionBits previous = std::exchange(node->sent_permissions, PermissionBits::extract(attributes));
-  if (previous.mode != 0 && previous != node->sent_permissions) node->has_installed_permissions = false;
+  if (previous.mode != 0 && previous != node->sent_permissions) {
+    node->has_installed_permissions = false;
+    invalidations_.erase(node_id);
+  }
   if (previous.mode != 0 && previous.uid != attributes.uid)
     former_owners_[node_id] = {previous.uid, loop_.now()};
   nodes_.update_attributes(node_id, attributes);
@@ -63,8 +69,9 @@ bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& a
 
 void PermissionInstaller::record_refresh(NodeId node_id, const Attributes& attributes) {
   record_permissions(node_id, attributes);
-  if (is_installing(node_id))
-    installations_.at(node_id)->refreshed_permissions = PermissionBits::extract(attributes);
+  if (!is_installing(node_id)) return;
+  installations_.at(node_id)->refreshed_permissions = PermissionBits::extract(attributes);
+  installations_.at(node_id)->has_refreshed = true;
 }
 
 void PermissionInstaller::record_applied_permissions(NodeId node_id, const Attributes& attributes,
@@ -73,7 +80,7 @@ void PermissionInstaller::record_applied_permissions(NodeId node_id, const Attri
   if (node == nullptr) return;
   node->sent_permissions = PermissionBits::extract(attributes);
   nodes_.update_attributes(node_id, attributes);
-  applied_replies_[node_id] = {thread_id, loop_.now()};
+  applied_replies_[node_id] = {thread_id, loop_.now() + kResumeTimeout};
 }
 
 std::optional<std::uint32_t> PermissionInstaller::find_checked_uid(NodeId node_id, uid_t caller_uid) {
@@ -91,6 +98,9 @@ bool PermissionInstaller::needs_installation(NodeId node_id) {
 }
 
 Task<bool> PermissionInstaller::wait_for_installation(NodeId node_id, Duration timeout) {
+  if (const Invalidation* invalidation = invalidations_.find(node_id);
+      invalidation != nullptr && loop_.now() < invalidation->next_refresh_time)
+    co_return false;
   const bool is_first = !is_installing(node_id);
   if (is_first) installations_.emplace(node_id, std::make_shared<Installation>(loop_));
   const std::shared_ptr<Installation> installation = installations_.at(node_id);
@@ -105,48 +115,94 @@ Task<bool> PermissionInstaller::wait_for_installation(NodeId node_id, Duration t
   co_return installation->released_count >= waiter_number;
 }
 
+Task<bool> PermissionInstaller::prepare_check(NodeId node_id, pid_t thread_id, MonotonicTime arrival_time) {
+  const bool is_installed = co_await wait_for_installation(node_id, kTimeout);
+  if (is_installed) co_return true;
+  if (Invalidation* invalidation = invalidations_.find(node_id);
+      invalidation != nullptr && (invalidation->answered_thread_ids.contains(thread_id) ||
+                                  arrival_time >= invalidation->sent_at + kCheckLifetime)) {
+    if (!std::exchange(invalidation->has_allowed_check, true))
+      first_check_replies_[node_id] = {thread_id, loop_.now() + kCheckLifetime};
+    co_return true;
+  }
+  record_caller(node_id, thread_id);
+  co_return co_await is_calling_fstat(thread_id);
+}
+
+void PermissionInstaller::record_caller(NodeId node_id, pid_t thread_id) {
+  Invalidation* invalidation = invalidations_.find(node_id);
+  if (invalidation != nullptr && thread_id != 0 && loop_.now() < invalidation->sent_at + kCheckLifetime)
+    invalidation->answered_thread_ids.insert(thread_id);
+}
+
+// fstat checks no permission, and reports the reply even if the kernel discards it.
+Task<bool> PermissionInstaller::is_calling_fstat(pid_t thread_id) {
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, 1s);
+  if (!call || !call->is_fstat()) co_return false;
+  if (call->number == SYS_fstat || call->arguments[1] == 0) co_return true;
+  const std::function<int()> check_path = [thread_id, address = call->arguments[1]] {
+    return read_caller_path(thread_id, address) == std::filesystem::path() ? 0 : ESTALE;
+  };
+  const int error_number = co_await kernel_.call(check_path);
+  co_return error_number == 0;
+}
+
 Task<> PermissionInstaller::delay_write(NodeId node_id) {
   const std::shared_ptr<Installation> installation = installations_.at(node_id);
   co_await installation->advanced.wait_for(loop_.now() - installation->start_time + kResumeTimeout);
 }
 
-// Such a reply would overwrite the installed permissions.
-Task<> PermissionInstaller::wait_for_applied_reply(NodeId node_id) {
-  const AppliedReply* found = applied_replies_.find(node_id);
+Task<> PermissionInstaller::wait_for_applied_reply(const AppliedReply* found) {
   if (found == nullptr) co_return;
   const AppliedReply reply = *found;
-  while (loop_.now() < reply.sent_at + kResumeTimeout && is_runnable(reply.thread_id))
+  while (loop_.now() < reply.deadline &&
+         (!is_visible_in_proc(reply.thread_id) || is_runnable(reply.thread_id)))
     co_await sleep_for(loop_, 200us);
 }
 
 Task<int> PermissionInstaller::refresh_permissions(NodeId node_id) {
-  const std::optional<std::vector<std::string>> names =
-      nodes_.find_attributes(node_id) ? nodes_.find_path(node_id) : std::vector{make_private_name(node_id)};
-  if (!names) co_return ENOENT;
+  const std::optional<std::vector<std::string>> names = nodes_.find_path(node_id);
+  if (!names && nodes_.find_attributes(node_id)) co_return ENOENT;
+  const InodeId inode_id = nodes_.get_inode_id(node_id);
+  installations_.at(node_id)->has_refreshed = false;
   const auto status = std::make_shared<struct statx>();
-  const std::function<int()> refresh = [mount_point = kernel_.get_mount_point(), names = *names, status] {
-    return refresh_inode(mount_point, names, *status);
+  const std::function<int()> refresh = [mount_point = kernel_.get_mount_point(), names, node_id, inode_id,
+                                        status] {
+    return refresh_inode(
+        names ? open_names(mount_point, *names) : open_private_name(mount_point, node_id, inode_id), *status);
   };
   const int error_number = co_await kernel_.call(refresh);
   if (error_number != 0) co_return error_number;
-  if (status->stx_ino != nodes_.get_inode_id(node_id)) co_return EXDEV;
+  if (names ? status->stx_ino != inode_id : !installations_.at(node_id)->has_refreshed) co_return EXDEV;
   const PermissionBits reported{status->stx_mode, status->stx_uid, status->stx_gid};
   co_return is_reported_as(installations_.at(node_id)->refreshed_permissions, reported) ? 0 : EAGAIN;
+}
+
+Task<> PermissionInstaller::invalidate_directory(NodeId node_id) {
+  if (invalidations_.find(node_id) == nullptr) {
+    // The kernel must not discard the reply on which the earlier checks depend.
+    co_await wait_for_applied_reply(first_check_replies_.find(node_id));
+    kernel_.invalidate_attributes(node_id);
+    invalidations_[node_id].sent_at = loop_.now();
+  }
+  invalidations_[node_id].next_refresh_time = loop_.now() + kRefreshRetryInterval;
 }
 
 Task<> PermissionInstaller::install_permissions(NodeId node_id) {
   const std::shared_ptr<Installation> installation = installations_.at(node_id);
   int discard_count = 0;
   while (needs_installation(node_id) || installation->released_count < installation->waiter_count) {
-    co_await wait_for_applied_reply(node_id);
+    // Such a reply would overwrite the installed permissions.
+    co_await wait_for_applied_reply(applied_replies_.find(node_id));
     const std::uint64_t waiter_count = installation->waiter_count;
     if (const NodeState* node = nodes_.find_state(node_id))
       installation->refreshed_permissions = node->sent_permissions;
     const int error_number = co_await refresh_permissions(node_id);
     if (error_number == EAGAIN && ++discard_count < kMaxDiscardCount) continue;
-    if (error_number == EAGAIN || error_number == ETIMEDOUT || error_number == EIO) break;
-    // Without a path to the node, the older replies get time to be applied before a new one is sent.
-    if (error_number != 0) co_await sleep_for(loop_, kResumeTimeout);
+    if (error_number != 0) {
+      if (nodes_.find_attributes(node_id)) co_await invalidate_directory(node_id);
+      break;
+    }
     if (NodeState* node = nodes_.find_state(node_id))
       node->has_installed_permissions = node->sent_permissions == installation->refreshed_permissions;
     discard_count = 0;

@@ -5,7 +5,14 @@
 // after a node's permissions change, an own thread refreshes them and reads them back from the kernel's
 // inode. Until then, GETATTR replies wait. Older replies that arrive afterwards are discarded by the same
 // rule.
+//
+// If that thread cannot reach a directory, a notification makes the kernel discard every reply in flight. A
+// check then succeeds only if its request was created after the notification, because only a reply with the
+// same permissions can supersede its reply. Writes and notifications can supersede the reply for any other
+// node, so its checks fail while the thread cannot reach it.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 
@@ -38,6 +45,11 @@ class PermissionInstaller {
   // Starts an installation if one is needed. Returns false if it has not succeeded within `timeout`, which
   // happens if the waiting caller holds a lock that the own thread needs.
   Task<bool> wait_for_installation(NodeId node_id, Duration timeout);
+  // For a GETATTR that arrived at `arrival_time`, if record_permissions has returned false. Returns false if
+  // a permission check could use older permissions after the reply.
+  Task<bool> prepare_check(NodeId node_id, pid_t thread_id, MonotonicTime arrival_time);
+  // Call it before a reply to the thread. Its next request is then known to follow the node's invalidation.
+  void record_caller(NodeId node_id, pid_t thread_id);
   // The end of each write makes the kernel discard the installing reply. But that reply can also wait for the
   // write's pages, so a write waits only about as long as the installation has taken so far. Requires
   // is_installing.
@@ -47,7 +59,15 @@ class PermissionInstaller {
  private:
   struct AppliedReply {
     pid_t thread_id = 0;
+    MonotonicTime deadline;  // Of the wait for that thread.
+  };
+
+  // The notification for a directory's current permissions.
+  struct Invalidation {
     MonotonicTime sent_at;
+    MonotonicTime next_refresh_time;
+    absl::flat_hash_set<pid_t> answered_thread_ids;
+    bool has_allowed_check = false;
   };
 
   struct Installation {
@@ -58,6 +78,7 @@ class PermissionInstaller {
     std::uint64_t waiter_count = 0;
     std::uint64_t released_count = 0;
     PermissionBits refreshed_permissions;
+    bool has_refreshed = false;  // The running refresh has sent a GETATTR for this node.
   };
 
   struct FormerOwner {
@@ -68,7 +89,10 @@ class PermissionInstaller {
   // Returns 0 if the kernel has applied a new reply, EAGAIN if it has discarded it, and else an errno.
   Task<int> refresh_permissions(NodeId node_id);
   Task<> install_permissions(NodeId node_id);
-  Task<> wait_for_applied_reply(NodeId node_id);
+  Task<> invalidate_directory(NodeId node_id);
+  // `found` can be null.
+  Task<> wait_for_applied_reply(const AppliedReply* found);
+  Task<bool> is_calling_fstat(pid_t thread_id);
   [[nodiscard]] bool needs_installation(NodeId node_id);
 
   EventLoop& loop_;
@@ -76,6 +100,8 @@ class PermissionInstaller {
   OwnRequestClock& clock_;
   NodeTable& nodes_;
   GenerationCache<NodeId, AppliedReply> applied_replies_{1024};
+  GenerationCache<NodeId, Invalidation> invalidations_{1024};
+  GenerationCache<NodeId, AppliedReply> first_check_replies_{1024};  // After the last invalidation.
   GenerationCache<NodeId, FormerOwner> former_owners_{1024};
   absl::flat_hash_map<NodeId, std::shared_ptr<Installation>> installations_;
   TaskScope tasks_;

@@ -166,6 +166,31 @@ TEST_F(DirectoryMoveTest, BindMountSurvivesALookupOfTheOldNameAfterTheMountWasSt
   EXPECT_EQ(read_file(first_ / "running/job/output/marker"), "bound");
 }
 
+TEST_F(DirectoryMoveTest, MountOfAProcessOutsideThePidNamespaceSurvivesALookupOfTheOldName) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the test requires root";
+  const path mount_point = mount_directory_.get_path() / "isolated";
+  create_directories(mount_point);
+  ChildProcess caller([&] {
+    if (::unshare(CLONE_NEWPID | CLONE_NEWNS) != 0 ||
+        ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0)
+      std::abort();
+    const ChildProcess mount_process([&] {
+      if (::mount("proc", "/proc", "proc", 0, nullptr) != 0) std::abort();
+      return run_mount(mount_point, {"--foreground"}).exit_code;
+    });
+    const path output = mount_point / "queued/job/output";
+    for (int poll_index = 0; poll_index < 6000 && try_open(output, O_PATH) != 0; ++poll_index)
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    if (::unshare(CLONE_NEWNS) != 0 || ::mount("results", output.c_str(), "tmpfs", 0, nullptr) != 0)
+      return EPERM;
+    write_file(output / "marker", "");
+    rename_remotely("queued/job", "running/job");
+    if (try_open(mount_point / "queued/job", O_PATH) == 0) return EEXIST;
+    return try_open(mount_point / "running/job/output/marker", O_PATH);
+  });
+  EXPECT_EQ(caller.wait_for_exit(), 0);
+}
+
 TEST_F(DirectoryMoveTest, MoveSucceedsWhileOtherThreadsKeepRenaming) {
   std::vector<std::jthread> renamers;
   for (const char* name : {"a", "b", "c"}) {
