@@ -76,6 +76,17 @@ Such a LOOKUP holds the directory's dentry, wherever it has moved meanwhile. `fu
 With a mount below it, the reply is `EINTR`. Otherwise it is `ENOENT`, and a second lookup of the new name restores the dentry. A LOOKUP
 that arrives more than 20 ms after the move is taken as a new one, so a thread that stalls for longer in the kernel can still detach a mount.
 
+## Mounts of invisible processes
+
+`mountinfo` is readable without permission to trace, so only another pid namespace or `hidepid` hides a process's mounts. A process must resolve a
+mount point, and its LOOKUP shows whether it is hidden. Each directory that such a process has looked up counts as a mount point, with its ancestors.
+
+| Other option | Verdict |
+|---|---|
+| Recognize `mount` by a LOOKUP without a following GETATTR | Rejected on paper. A descriptor or working directory can be the target |
+| Ask the kernel with `FUSE_NOTIFY_DELETE` | `fuse_reverse_inval_entry` calls `d_invalidate` before it tests `d_mountpoint` |
+| Count every directory | Rejected on paper. It would also cover a namespace that has no process, but on every host a lookup of an old name could fail with `EINTR` |
+
 ## What stays
 
 `getcwd` cannot be right while the mount process is stopped. A directory that was moved and then removed has no parent on any server, so

@@ -60,8 +60,16 @@ The second version made replies wait until the kernel had the newest mode, with 
 1.5 million calls fail, during a partition and a `chmod` every 50 ms. A reply now needs only one refresh that started after it, and
 the time that servers take does not count.
 
-That thread reaches a file by a 256-byte name, which no entry can have. If it has no path to the node, replies wait 50 ms instead,
-which only narrows the race.
+That thread reaches a file by a 256-byte name, which no entry can have.
+
+Without a path to the node, replies first waited 50 ms, which only narrowed the race. The options for that case:
+
+| Option | Verdict |
+|---|---|
+| Keep a descriptor of the root | Rejected on paper. `umount` would fail, or never end the connection |
+| Use a directory or descriptor of another process | Chosen for non-directories. A private name would move a directory's dentry |
+| `notify_inval_inode`, and then fail each check whose request may be older | Chosen for directories. A thread's request is newer if it has had a reply since, so the kernel's retry after `ESTALE` succeeds. Any request counts as newer after 2 s |
+| The same for files | Rejected on paper. Writes, unlinks and the watchdog raise the version too. Their checks fail instead |
 
 `fuse_setattr` checks the owner without any GETATTR. A former owner's `fchmod` through an old descriptor passed the kernel. The
 change now carries the owner that the kernel had, and the server refuses another. The opposite case has no remedy: the kernel refuses a

@@ -48,6 +48,17 @@ calls `fsync` on each file that may have modified pages. That clears the error t
 calls `fallocate`, whose `fuse_flush_time_update` records a failed SETATTR. The first version failed the WRITE of a mapped page, and deadlocked in one of three runs:
 the mount process must not map its own files, because the kernel then waits for a reply under that process's `mmap_lock`.
 
+## Mounts that could not arm it
+
+| Case | Remedy |
+|---|---|
+| With the option `sync`, the arming write calls `fuse_fsync`, which cleans the inode | An invalid reply to a GETATTR marks the sentinel as bad first. `fuse_fsync` checks that, and `fuse_write_inode` does not. Hiding the option from the kernel was rejected on paper: a remount can set it |
+| The root has no path, or may not be searched | A private name resolves in any directory, so the mount searches `/proc` for one |
+| No directory is reachable, or six consecutive attempts fail | READs into the page cache fail for a file with an `O_RDWR` handle, and its pages are removed |
+
+`syncfs` itself cannot be made to fail there: it reports only `s_wb_err`, which needs a failed writeback. `fuse_file_mmap` and
+`fuse_page_mkwrite` send no request of their own, so only the page fault is left.
+
 ## Cost
 
 Linux 7.3, three servers, one thread, eight alternating runs on a 32-core machine at a load average of 51. The differences are within that noise.
@@ -65,6 +76,6 @@ Periodic writeback disarms the barrier after about 30 s. Background writeback wo
 | Case | Cause |
 |---|---|
 | `sync` does not wait on recent kernels | It calls only `sync_inodes_sb`. It does start the save |
-| Stores to mappings, if the barrier cannot be armed | No path leads to the mount's root, or the mount has the option `sync`, with which the arming write cleans the inode |
+| Stores to mappings while an attempt to arm is blocked | `open` waits 2 s for it, or 50 ms if it holds a lock. From reading only |
 | The flusher can stop before the sentinel | `wb_writeback` ends after as many pages as the host had dirty pages and inodes in use. Mappings of this mount would have to modify more during the call. From reading only |
 | A FUSE request timeout of the host below about 40 s | The unanswered RELEASE would exceed it, as a wait for a lock can. Not run |
