@@ -32,7 +32,7 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"StopServingAtHandoff", kStopServingAtHandoff},
           {"RefuseDuplicateImport", kRefuseDuplicateImport},
           {"KnowEveryOpener", kKnowEveryOpener},
-          {"FenceOverdueWrite", SafetyRule::kFenceOverdueWrite},
+          {"FenceOverdueWrite", kFenceOverdueWrite},
           {"FenceUnloggedRefusal", kFenceUnloggedRefusal},
           {"RebuildFromOneIndex", kRebuildFromOneIndex},
           {"ConfirmTermBeforeRejoin", kConfirmTermBeforeRejoin},
