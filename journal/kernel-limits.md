@@ -162,6 +162,21 @@ in alternating runs of 1 s at a load average of 12 to 24:
 | 1 | 239, 285, 319 | 245, 268, 333 |
 | 16 | 529, 526, 367 | 479, 485, 438 |
 
+## Creation events of failed creates
+
+The mount cannot detect every watcher, and serial creates cost too much. So it retracts a reported name that does not come to exist: its own thread
+unlinks the name, and no server sees that. This first covered only `ENOSPC` and `ENOENT`.
+
+| Outcome | Retraction |
+|---|---|
+| Another mount has created the name | None, since the name exists |
+| A timeout | In the background, once a lookup finds no such name. The create may have taken effect |
+| Any other error | Before the reply |
+| No OPEN, because the caller was killed or refused | As for a timeout, when the kernel forgets the node or `/proc` shows that the call has ended. A fixed delay would fail a slow caller |
+
+A newer creation of the name on this mount cancels the retraction. The thread's walk fails if the mount's root is covered, or if a lookup has
+dropped a directory that another client removed. The first tests passed without the fix: their `fanotify` mark made the directory's creates serial.
+
 ## What no daemon can make right or fail
 
 | Case | Evidence and attempts |
@@ -186,7 +201,8 @@ in alternating runs of 1 s at a load average of 12 to 24:
 | A fenced mount's modified pages, and the [watchdog's threads](../docs/page-cache.md#watches) | `invalidate_inode_pages2_range` keeps a page valid until its WRITE is answered, and `filemap_get_pages` takes no lock for it. The watchdog could fail those WRITEs after about 10 s. It cannot know whether the mount is fenced, so every such outage would discard stores that are now saved. Acknowledging them would let `sync_file_range` report lost stores as written |
 | Previous permissions, if the mount's root is covered or unmounted | Reach the root through a caller's descriptor. Failing every overlapping check would make a busy file unusable |
 | A lookup of an old name detaches mounts that only an invisible process sees | Always answer `EINTR` until the directory has moved |
-| A creation event for a failed create; `stat` beside an untraceable `truncate` | Serial creates, and a watch for each `stat`. Their costs are above |
+| `stat` beside an untraceable `truncate` | A watch for each `stat`. Its cost is above |
+| No removal event for a failed create in a directory that no path reaches | Reach the directory by a private name |
 
 ## What a daemon could do, at too high a cost
 

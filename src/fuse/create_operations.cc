@@ -1,6 +1,7 @@
 // open(O_CREAT). The kernel holds the directory's lock during CREATE, so one mount would commit one create at
 // a time. Once CREATE has been refused, the kernel sends MKNOD under the lock and OPEN after it, and the
 // mount commits in OPEN. mknod(2) sends the same MKNOD and no OPEN, so that needs the caller's system call.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include <cerrno>
@@ -43,16 +44,38 @@ Task<Result<Attributes>> FileSystem::commit_until_decided(const FileCreation& cr
   }
 }
 
-Task<> FileSystem::retract_creation(NodeId node_id, NodeLocation location) {
+Task<> FileSystem::retract_creation(NodeLocation location, bool may_exist) {
+  creations_.begin_retraction(location);
+  const absl::Cleanup end_retraction = [&] { creations_.end_retraction(location); };
+  while (may_exist && nodes_.find_state(location.parent) != nullptr) {
+    const Result<Resolved> found = co_await client_.resolve(to_location(location));
+    if (found) co_return;
+    may_exist = found.code() == ErrorCode::kTimeout;
+  }
   const std::optional<std::vector<std::string>> names = nodes_.find_path(location.parent);
-  if (!names) co_return;
+  if (!names || is_closing_) co_return;
   const std::function<int()> remove = [mount_point = kernel_.get_mount_point(), names = *names,
                                        name = location.name] {
     return ::unlinkat(open_names(mount_point, names).get(), name.c_str(), 0);
   };
-  retracted_creations_[location] = node_id;
   co_await kernel_.call(remove);
-  retracted_creations_.erase(location);
+}
+
+void FileSystem::abandon_creation(FileCreation& creation) {
+  creation.is_started = true;
+  creations_.set_result(creation, ErrorCode::kStaleHandle);
+  retraction_tasks_.spawn(retract_creation(creation.location, /*may_exist=*/true));
+}
+
+Task<> FileSystem::poll_overdue_creations() {
+  while (!creations_.empty()) {
+    co_await sleep_for(loop_, FileCreations::kStartTimeout);
+    for (const std::shared_ptr<FileCreation>& creation : creations_.list_overdue_creations()) {
+      // A running thread shows no system call, and can go to sleep between two of these reads.
+      const auto is_opening = [&] { return find_creating_call(creation->thread_id).open_flags.has_value(); };
+      if (!is_opening() && !is_runnable(creation->thread_id) && !is_opening()) abandon_creation(*creation);
+    }
+  }
 }
 
 Task<Status> FileSystem::create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags) {
@@ -101,7 +124,9 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
   const NodeId node_id = nodes_.add_created_file();
   const Attributes attributes = creation.get_attributes();
   permissions_.record_permissions(node_id, attributes);
+  creations_.cancel_retraction(creation.location);
   creations_.add(node_id, std::move(creation));
+  if (creation_poller_.empty()) creation_poller_.spawn(poll_overdue_creations());
   reply_entry(request, node_id, attributes);
   co_return {};
 }
@@ -112,8 +137,13 @@ Task<Result<bool>> FileSystem::open_created_file(Request& request, NodeId node_i
   if (!std::exchange(creation->is_started, true)) {
     const Result<Attributes> created = co_await commit_until_decided(*creation);
     creations_.set_result(*creation, created);
-    if (created.code() == ErrorCode::kNoSpace || created.code() == ErrorCode::kNotFound)
-      co_await retract_creation(node_id, creation->location);
+    const bool name_exists =
+        created || created.code() == ErrorCode::kExists || created.code() == ErrorCode::kStaleHandle;
+    if (created.code() == ErrorCode::kTimeout) {
+      retraction_tasks_.spawn(retract_creation(creation->location, /*may_exist=*/true));
+    } else if (!name_exists) {
+      co_await retract_creation(creation->location, /*may_exist=*/false);
+    }
   }
   // A fanotify listener opens the file first, while the creator waits.
   const bool is_creator = request.get_thread_id() == creation->thread_id;

@@ -49,7 +49,11 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
 
 void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
   nodes_.forget_node(node_id, lookup_count);
-  if (nodes_.find_state(node_id) == nullptr) creations_.remove(node_id);
+  if (nodes_.find_state(node_id) != nullptr) return;
+  if (const std::shared_ptr<FileCreation> creation = creations_.find(node_id);
+      creation && !creation->is_started)
+    abandon_creation(*creation);
+  creations_.remove(node_id);
 }
 
 Task<> FileSystem::close_all_files() {
@@ -97,6 +101,7 @@ Task<Status> FileSystem::check_node_access(const Caller& caller, NodeId node_id,
 }
 
 NodeId FileSystem::add_new_node(const NodeLocation& location, const Attributes& attributes) {
+  creations_.cancel_retraction(location);
   const NodeId node_id = S_ISDIR(attributes.mode) ? nodes_.add_directory(location, attributes)
                                                   : nodes_.add_file(attributes.inode_id);
   permissions_.record_permissions(node_id, attributes);

@@ -181,7 +181,11 @@ class FileSystem {
   Task<Status> wait_for_removal(const FileCreation& creation);
   Task<Result<Attributes>> commit_until_decided(const FileCreation& creation);
   // Makes the kernel report the removal of a file whose creation it has reported, and which does not exist.
-  Task<> retract_creation(NodeId node_id, NodeLocation location);
+  // With `may_exist`, it first waits until the servers say whether the name exists.
+  Task<> retract_creation(NodeLocation location, bool may_exist);
+  // Fails and retracts a creation whose caller has been killed or refused before its OPEN.
+  void abandon_creation(FileCreation& creation);
+  Task<> poll_overdue_creations();
   // Finishes the creation of `node_id`, if it has one. Returns true if it has answered the request.
   Task<Result<bool>> open_created_file(Request& request, NodeId node_id, int flags);
   [[nodiscard]] bool uses_direct_io(int flags) const;
@@ -212,7 +216,6 @@ class FileSystem {
   FileTable files_;
   ReadBufferWriter read_buffers_;
   FileCreations creations_;
-  absl::flat_hash_map<NodeLocation, NodeId> retracted_creations_;
   CreateConflicts create_conflicts_;
   TruncationTracker truncations_;
   std::size_t truncation_handle_count_ = 0;
@@ -223,6 +226,8 @@ class FileSystem {
   bool is_closing_ = false;
   SyncBarrier sync_barrier_{loop_, kernel_, [this] { return save_all_writes(); }};
   Notifier operation_finished_;
+  TaskScope retraction_tasks_;
+  TaskScope creation_poller_;
   TaskScope tasks_;
 };
 

@@ -67,13 +67,17 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
 
 // An own thread walks the kernel's present tree, whatever the servers have, and so invalidates no dentry.
 Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation location) {
+  if (const FileCreations::Retraction* retraction = creations_.find_retraction(location);
+      retraction != nullptr && !nodes_.find_directory(location)) {
+    // The kernel keeps the dentry of the newer file after EINTR.
+    if (retraction->is_cancelled) co_return ErrorCode::kInterrupted;
+    reply_entry(request, nodes_.add_created_file(),
+                {.mode = S_IFREG, .uid = request.get_thread().uid, .link_count = 1});
+    co_return {};
+  }
   NodeId node_id = mover_.answer_own_lookup(location);
   std::optional<Attributes> attributes = nodes_.find_attributes(node_id);
-  if (const auto retracted = retracted_creations_.find(location); retracted != retracted_creations_.end()) {
-    node_id = retracted->second;
-    attributes = creations_.find(node_id)->get_attributes();
-  } else if (const std::optional<NodeId> file_id = parse_private_name(location.name);
-             file_id && !attributes) {
+  if (const std::optional<NodeId> file_id = parse_private_name(location.name); file_id && !attributes) {
     node_id = *file_id;
     const NodeState* node = nodes_.find_state(node_id);
     if (node != nullptr && files_.find_cache(node->inode_id)) {

@@ -1,0 +1,145 @@
+// The events of an open(O_CREAT) that fails after the kernel has reported its name.
+#include <poll.h>
+#include <sys/fanotify.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <future>
+#include <regex>
+#include <thread>
+
+#include "mount/mount_test.h"
+
+namespace shoal::mount_test {
+namespace {
+
+constexpr int kEventTimeoutSeconds = 30;
+// The mount finds a killed creator within 2 s.
+constexpr int kQuietPeriodSeconds = 3;
+
+// F_NOTIFY sends no request, so the mount does not know of these watches, and commits after the report.
+class CreationEventsTest : public MountTest {
+ protected:
+  void SetUp() override {
+    MountTest::SetUp();
+    if (IsSkipped() || HasFatalFailure()) return;
+    const path settings_path = cluster_.get_path() / "client.toml";
+    write_file(settings_path,
+               "request_timeout = \"3s\"\n" +
+                   std::regex_replace(read_file(settings_path), std::regex("request_timeout.*"), ""));
+    directory_ = add_mount() / "watched";
+    std::filesystem::create_directory(directory_);
+    // This switches the mount from CREATE to MKNOD and OPEN.
+    for (int index = 0; index < 10; ++index) write_file(directory_ / std::to_string(index), "");
+    open_gate_ = FileDescriptor(::fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY));
+    if (!open_gate_) GTEST_SKIP() << "fanotify permission events need CAP_SYS_ADMIN";
+    ASSERT_EQ(get_errno(::fanotify_mark(open_gate_.get(), FAN_MARK_ADD | FAN_MARK_FILESYSTEM, FAN_OPEN_PERM,
+                                        AT_FDCWD, directory_.parent_path().c_str())),
+              0);
+    ::sigaddset(&signals_, SIGRTMIN);
+    ::pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+    creation_watch_ = add_watch(DN_CREATE);
+    removal_watch_ = add_watch(DN_DELETE);
+  }
+
+  void TearDown() override {
+    open_gate_ = {};
+    creation_watch_ = {};
+    removal_watch_ = {};
+    while (read_event(0) != "none") ADD_FAILURE() << "unexpected event";
+    ::pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr);
+    MountTest::TearDown();
+  }
+
+  FileDescriptor add_watch(unsigned event_mask) {
+    FileDescriptor watch = open_file(directory_, O_DIRECTORY | O_CLOEXEC);
+    const f_owner_ex owner{F_OWNER_TID, ::gettid()};
+    EXPECT_EQ(get_errno(::fcntl(watch.get(), F_SETSIG, SIGRTMIN)), 0);
+    EXPECT_EQ(get_errno(::fcntl(watch.get(), F_NOTIFY, event_mask | DN_MULTISHOT)), 0);
+    EXPECT_EQ(get_errno(::fcntl(watch.get(), F_SETOWN_EX, &owner)), 0);
+    return watch;
+  }
+
+  std::string read_event(int timeout_seconds = kEventTimeoutSeconds) {
+    siginfo_t event{};
+    const timespec timeout{timeout_seconds, 0};
+    if (TEMP_FAILURE_RETRY(::sigtimedwait(&signals_, &event, &timeout)) < 0) return "none";
+    return event.si_fd == creation_watch_.get() ? "creation" : "removal";
+  }
+
+  // The creator is then blocked between MKNOD and OPEN, until `open_gate_` is closed.
+  void wait_for_blocked_creator() {
+    pollfd gate{open_gate_.get(), POLLIN, 0};
+    EXPECT_EQ(::poll(&gate, 1, kEventTimeoutSeconds * 1000), 1);
+    EXPECT_EQ(read_event(), "creation");
+  }
+
+  void kill_blocked_creator() {
+    const path file_path = directory_ / "file";
+    const pid_t process_id = ::fork();
+    ASSERT_GE(process_id, 0);
+    if (process_id == 0) ::_exit(::open(file_path.c_str(), O_CREAT | O_WRONLY, 0644));
+    wait_for_blocked_creator();
+    ::kill(process_id, SIGKILL);
+    ::waitpid(process_id, nullptr, 0);
+    open_gate_ = {};
+  }
+
+  // A create commits before its report if the caller was still running when the mount read its system call.
+  void expect_removal_unless_file_exists() {
+    if (std::filesystem::exists(second_ / "watched/file")) {
+      EXPECT_EQ(read_event(kQuietPeriodSeconds), "none");
+    } else {
+      EXPECT_EQ(read_event(), "removal");
+    }
+  }
+
+  path directory_;
+  sigset_t signals_{};
+  FileDescriptor open_gate_;
+  FileDescriptor creation_watch_;
+  FileDescriptor removal_watch_;
+};
+
+TEST_F(CreationEventsTest, RemovalFollowsTheCreationOfAKilledCaller) {
+  kill_blocked_creator();
+  expect_removal_unless_file_exists();
+}
+
+TEST_F(CreationEventsTest, RemovalFollowsIfALookupEvictsTheNodeOfAKilledCaller) {
+  kill_blocked_creator();
+  try_open(directory_ / "file", O_RDONLY);
+  expect_removal_unless_file_exists();
+}
+
+TEST_F(CreationEventsTest, NoRemovalFollowsALaterCreationOfTheName) {
+  kill_blocked_creator();
+  write_file(directory_ / "file", "content");
+  std::string last_event = "creation";
+  for (std::string event; (event = read_event(kQuietPeriodSeconds)) != "none";) last_event = event;
+  EXPECT_EQ(last_event, "creation");
+  EXPECT_EQ(read_file(second_ / "watched/file"), "content");
+}
+
+TEST_F(CreationEventsTest, NoRemovalFollowsIfAnotherMountHasCreatedTheName) {
+  auto creator = std::async(std::launch::async, try_open, directory_ / "file", O_CREAT | O_EXCL);
+  wait_for_blocked_creator();
+  const int other_result = try_open(second_ / "watched/file", O_CREAT | O_EXCL);
+  open_gate_ = {};
+  EXPECT_EQ(std::multiset({creator.get(), other_result}), std::multiset({0, EEXIST}));
+  EXPECT_EQ(read_event(kQuietPeriodSeconds), "none");
+}
+
+TEST_F(CreationEventsTest, RemovalFollowsACreationThatTimedOut) {
+  auto creator = std::async(std::launch::async, try_open, directory_ / "file", O_CREAT | O_EXCL);
+  wait_for_blocked_creator();
+  cluster_.signal_nodes(cluster_.list_nodes(), SIGSTOP);
+  open_gate_ = {};
+  const int error_number = creator.get();
+  cluster_.signal_nodes(cluster_.list_nodes(), SIGCONT);
+  EXPECT_TRUE(error_number == ETIMEDOUT || std::filesystem::exists(second_ / "watched/file")) << error_number;
+  expect_removal_unless_file_exists();
+}
+
+}  // namespace
+}  // namespace shoal::mount_test
