@@ -34,8 +34,11 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       truncated_sizes_(kernel.loop, kernel.caller),
       probe_(kernel.caller),
       size_(history.size),
-      is_kernel_size_smaller_(history.previous_size < history.size),
-      is_kernel_size_greater_(history.previous_size > history.size),
+      is_kernel_size_smaller_(history.may_be_smaller),
+      is_kernel_size_greater_(history.may_be_greater),
+      is_truncation_unconfirmed_(history.truncating_thread_id.has_value()),
+      truncating_thread_id_(history.truncating_thread_id.value_or(0)),
+      lowering_replies_(std::move(history.lowering_replies)),
       changed_(kernel.loop),
       raise_timer_(kernel.loop) {}
 
@@ -126,28 +129,51 @@ void CachedFile::add_attributes(const Attributes& attributes) {
 
 Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attributes) {
   const bool is_lowering = is_lowering_thread(thread_id);
+  lowering_replies_.record_request(thread_id);
+  if (thread_id != 0 && thread_id == truncating_thread_id_) confirm_truncation();
   if (!is_lowering && (finished_synchronization_count_ == requested_synchronization_count_ ||
                        !KernelCaller::is_own_thread(thread_id))) {
     add_attributes(attributes);
     co_await wait_until_applied();
     while (is_kernel_size_greater_) co_await finish_deferred_lowering();
   }
-  if (is_raise_pending() || kernel_file_.has_size_expired() ||
+  // A writer may have raised the kernel's size after the last pass.
+  const bool may_follow_late_raise = write_reply_.end > size_ && !KernelCaller::is_own_thread(thread_id);
+  if (may_follow_late_raise || is_raise_pending() || kernel_file_.has_size_expired() ||
       (is_lowering ? is_extending_file() || is_truncating_file() : is_kernel_size_greater_)) {
     // The kernel then discards the reply, as it would if the pending change of its size came first.
     for (const NodeId node_id : kernel_file_.list_node_ids()) kernel_.caller.invalidate_attributes(node_id);
   } else if (is_lowering) {
     lowerer_.record_reply(thread_id);
     if (allows_cached_writes_) lowered_sizes_.add_size(size_);
+  } else if (has_lowering_failed_ || write_reply_.end > size_) {
+    lowering_replies_.add_reply(thread_id, size_);
   }
   if (attributes.version < attributes_.version) attributes = attributes_;
   attributes.size = size_;
   co_return attributes;
 }
 
-void CachedFile::record_unconditional_reply(std::uint64_t size) {
+void CachedFile::record_unconditional_reply(pid_t thread_id) {
   unconditional_reply_time_ = kernel_.loop.now();
-  if (size < size_) repeat_raise_later();
+  is_truncation_unconfirmed_ = true;
+  truncating_thread_id_ = thread_id;
+  truncation_barrier_deadline_.reset();
+}
+
+ReplyHistory CachedFile::get_reply_history() const {
+  const bool is_unknown = !synchronizer_.empty() || kernel_file_.has_size_expired();
+  ReplyHistory history{.size = size_,
+                       .version = attributes_.version,
+                       .may_be_smaller = is_unknown || is_raise_pending(),
+                       .may_be_greater = is_unknown || is_kernel_size_greater_ || has_lowering_failed_ ||
+                                         write_reply_.end > size_,
+                       .lowering_replies = lowering_replies_};
+  if (is_truncation_unconfirmed_ || is_truncation_barrier_overdue_)
+    history.truncating_thread_id = truncating_thread_id_;
+  for (const pid_t thread_id : lowerer_.list_applying_threads())
+    history.lowering_replies.add_reply(thread_id, size_);
+  return history;
 }
 
 void CachedFile::repeat_raise_later() {
@@ -238,7 +264,11 @@ Task<> CachedFile::lower_kernel_size() {
     const std::function<bool()> is_cancelled = [&] {
       return is_outdated() || is_truncating_file() || kernel_file_.has_size_expired();
     };
-    if (!is_cancelled()) co_await lowerer_.lower_size(kernel_file_.list_node_ids(), size, is_cancelled);
+    if (!is_cancelled()) {
+      const bool is_confirmed =
+          co_await lowerer_.lower_size(kernel_file_.list_node_ids(), size, is_cancelled);
+      if (is_confirmed || !is_cancelled()) has_lowering_failed_ = !is_confirmed;
+    }
     has_skipped_lowering_ |= is_truncating_file();
     is_kernel_size_greater_ = is_outdated();
     changed_.notify_all();
@@ -290,21 +320,18 @@ Task<bool> CachedFile::synchronize_once() {
 }
 
 Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<Attributes>> truncation,
-                                                   std::uint64_t size, bool is_open) {
-  ActivityGuard blocked_writeback =
-      is_open ? nullptr : start_activity(Activity::Type::kTruncation, get_pages(0));
+                                                   std::uint64_t size) {
+  ActivityGuard blocked_writeback = start_activity(Activity::Type::kTruncation, get_pages(0));
   // After a failure, no reply sets the kernel's size.
   const absl::Cleanup resume_lowering = [&] {
     blocked_writeback.reset();
-    if (is_open || !std::exchange(has_skipped_lowering_, false)) return;
+    if (!std::exchange(has_skipped_lowering_, false)) return;
     is_kernel_size_greater_ = true;
     request_synchronization();
   };
-  is_truncation_unconfirmed_ &= is_open;  // The caller holds the inode's lock.
   if (size > size_) SHOAL_CO_TRY(co_await wait_until_growth_is_safe(kGrowingTruncationTimeout));
   const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
   continuation_offset_.reset();
-  if (is_open) co_await remove_changed_pages(get_pages(size));
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
   ++truncation_count_;
   size_ = attributes.size;
@@ -319,15 +346,10 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
     record_unsent_size();
     co_return status.error();
   }
-  co_await wait_for_pass(/*may_block_removal=*/!is_open);
+  co_await wait_for_pass(/*may_block_removal=*/true);
   attributes.size = size_;
   truncation_reply_ = {thread_id, kernel_.loop.now()};
-  if (!is_open) {
-    has_skipped_lowering_ = false;
-    is_truncation_unconfirmed_ = readable_handle_count_ != 0;
-    truncation_barrier_deadline_.reset();
-  }
-  record_unconditional_reply(is_open ? 0 : size_);
+  has_skipped_lowering_ = false;
   co_return attributes;
 }
 

@@ -5,7 +5,8 @@
 // - Every reply has size_. It rises only after the padded last page is removed.
 // - A reply that changes the kernel's size makes its caller zero the last page. Only the replies to the
 // SizeLowerer and to a truncation may do that. Until their calls have returned, size_ does not rise, and no
-// page is filled beyond it (journal/size-lowering.md).
+// page is filled beyond it (journal/size-lowering.md). If that cannot be confirmed, size_ rises, and
+// requests that would cache content beyond the former size wait or fail.
 // - While a handle allows a shared writable mapping, the kernel has only pages of the session's writable
 // lease.
 // - The kernel has no page that a change by this mount is modifying, unless that page shows the change.
@@ -22,16 +23,21 @@
 #include "client/page_lease.h"
 #include "fuse/former_sizes.h"
 #include "fuse/kernel_file.h"
+#include "fuse/lowering_replies.h"
 #include "fuse/request.h"
 #include "fuse/size_lowerer.h"
 #include "fuse/writeback_probe.h"
 
 namespace shoal {
 
-// The sizes in the last two replies for a file. The kernel has one of them.
+// What the mount knows of the kernel's size of a closed file.
 struct ReplyHistory {
   std::uint64_t size = 0;
-  std::uint64_t previous_size = kUnknownFileSize;
+  std::uint64_t version = 0;
+  bool may_be_smaller = false;
+  bool may_be_greater = false;
+  std::optional<pid_t> truncating_thread_id;  // It may still be applying an unconditional reply.
+  LoweringReplies lowering_replies;
 };
 
 struct KernelWrite {
@@ -95,10 +101,16 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   }
   // Returns the attributes to send to `thread_id`, without suspending again.
   Task<Attributes> prepare_reply(pid_t thread_id, Attributes attributes);
-  // For SETATTR and O_TRUNC, whose size the kernel applies even if it has been raised meanwhile.
-  void record_unconditional_reply(std::uint64_t size);
+  // For SETATTR and LINK, whose size the kernel applies even if it has been raised meanwhile. Their callers
+  // hold the inode's lock, and count as truncations.
+  void record_unconditional_reply(pid_t thread_id);
+  // Call it for a request whose caller holds the inode's lock, which proves that earlier truncations have
+  // returned.
+  void confirm_truncation();
   // For a truncation that has taken effect, but whose request fails.
   void record_unsent_size();
+  // Call it before the last remove_handle.
+  [[nodiscard]] ReplyHistory get_reply_history() const;
 
   // Answers a READ into the page cache.
   Task<Status> fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
@@ -107,9 +119,9 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Status> write_content(OpenFile& file, KernelWrite write);
   Task<Status> allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
                               AllocationMode mode);
-  // Runs `truncation`. During a SETATTR, unlike an OPEN, the kernel holds back the file's writeback.
+  // Runs `truncation`. Meanwhile the kernel holds back the file's writeback.
   Task<Result<Attributes>> truncate_file(pid_t thread_id, Task<Result<Attributes>> truncation,
-                                         std::uint64_t size, bool is_open);
+                                         std::uint64_t size);
 
  private:
   static constexpr Duration kPollInterval = 200us;
@@ -148,6 +160,10 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool may_have_been_zeroed(const KernelWrite& write) const;
   // Confirms that the last truncation has released the inode's lock.
   void poll_truncation_barrier();
+  // True while a call that growth has not waited for may discard cached content below `end`.
+  [[nodiscard]] bool may_discard_content(std::uint64_t end) const;
+  // Fails with kBusy if may_discard_content stays true.
+  Task<Status> wait_until_caching_is_safe(pid_t thread_id, std::uint64_t end);
   // Returns true once every lowering has returned, and the clipped pages are removed.
   bool poll_lowering();
   // Returns false while a greater size would expose the zeros that a lowering of the size leaves in a page.
@@ -245,7 +261,11 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   bool is_removing_outdated_pages_ = false;
 
   PageRanges clipped_pages_;  // Filled without their content beyond size_.
-  bool is_truncation_unconfirmed_ = false;
+  bool is_truncation_unconfirmed_;
+  pid_t truncating_thread_id_;
+  LoweringReplies lowering_replies_;
+  bool is_truncation_barrier_overdue_ = false;
+  bool has_lowering_failed_ = false;
   std::optional<MonotonicTime> truncation_barrier_deadline_;
   bool allows_cached_writes_ = false;
   WriteReply write_reply_;  // The last.

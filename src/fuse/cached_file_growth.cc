@@ -3,6 +3,7 @@
 #include <array>
 
 #include "fuse/cached_file.h"
+#include "fuse/thread_status.h"
 
 namespace shoal {
 namespace {
@@ -11,6 +12,9 @@ namespace {
 constexpr Duration kAcknowledgementTimeout = 20ms;
 // The next holder of the inode's lock, or the holder of the root's lock, can wait for the growth.
 constexpr Duration kTruncationBarrierTimeout = 1s;
+// A barrier that takes this long probably waits for a later holder of the lock.
+constexpr Duration kThreadCheckDelay = 10ms;
+constexpr Duration kCachingTimeout = 3s;
 
 }  // namespace
 
@@ -21,7 +25,8 @@ bool CachedFile::may_zero_last_page() const {
 void CachedFile::poll_truncation_barrier() {
   if (!is_truncation_unconfirmed_) return;
   const MonotonicTime now = kernel_.loop.now();
-  if (!truncation_barrier_deadline_) {
+  const bool is_repeated_poll = truncation_barrier_deadline_.has_value();
+  if (!is_repeated_poll) {
     truncated_sizes_.add_size(size_);
     truncated_sizes_.start_expiry(kernel_file_.list_node_ids());
   }
@@ -29,7 +34,46 @@ void CachedFile::poll_truncation_barrier() {
   if (!truncation_barrier_deadline_ || intersects(get_locked_pages(), tail) ||
       has_activity(Activity::Type::kWriteback, PageRanges(tail)))
     truncation_barrier_deadline_ = now + kTruncationBarrierTimeout;
-  is_truncation_unconfirmed_ = !truncated_sizes_.get_sizes().empty() && now < truncation_barrier_deadline_;
+  const bool is_pending = !truncated_sizes_.get_sizes().empty();
+  if (!is_pending && truncated_sizes_.has_acquired_lock()) return confirm_truncation();
+  const bool has_probably_returned = is_repeated_poll &&
+                                     now >= unconditional_reply_time_ + kThreadCheckDelay &&
+                                     has_applied_reply(truncating_thread_id_);
+  if (now < truncation_barrier_deadline_ && !has_probably_returned) return;
+  is_truncation_unconfirmed_ = false;
+  is_truncation_barrier_overdue_ = is_pending;
+  if (is_pending) return;
+  lowering_replies_.add_reply(truncating_thread_id_, size_);
+  repeat_raise_later();
+}
+
+void CachedFile::confirm_truncation() {
+  is_truncation_unconfirmed_ = false;
+  if (!std::exchange(is_truncation_barrier_overdue_, false)) return;
+  // The reply may have been applied after a raise.
+  is_kernel_size_smaller_ = true;
+  request_synchronization();
+}
+
+bool CachedFile::may_discard_content(std::uint64_t end) const {
+  return lowering_replies_.has_size_below(end) ||
+         (is_truncation_barrier_overdue_ &&
+          std::ranges::any_of(truncated_sizes_.get_sizes(), [&](std::uint64_t size) { return size < end; }));
+}
+
+Task<Status> CachedFile::wait_until_caching_is_safe(pid_t thread_id, std::uint64_t end) {
+  lowering_replies_.record_request(thread_id);
+  const MonotonicTime deadline = kernel_.loop.now() + kCachingTimeout;
+  while (may_discard_content(end)) {
+    if (kernel_.loop.now() >= deadline)
+      co_return make_error(ErrorCode::kBusy, "the kernel may still truncate inode {} below {} bytes",
+                           inode_id_, end);
+    const std::uint64_t sequence = lowering_replies_.get_last_sequence();
+    co_await sleep_for(kernel_.loop, kPollInterval);
+    co_await kernel_.caller.wait_for_queued_requests(kernel_file_.list_node_ids());
+    lowering_replies_.remove_applied_replies(sequence);
+  }
+  co_return {};
 }
 
 bool CachedFile::poll_lowering() {
@@ -69,14 +113,21 @@ bool CachedFile::may_have_been_zeroed(const KernelWrite& write) const {
 }
 
 Task<bool> CachedFile::try_wait_until_applied() {
-  const std::uint64_t count = requested_synchronization_count_;
+  std::uint64_t count = requested_synchronization_count_;
   co_await wait_for_pass(/*may_block_removal=*/false);
+  bool may_repeat_raise = is_truncation_barrier_overdue_ || is_raise_pending();
   const auto is_applied = [&] {
     const PageRanges all_pages(get_pages(0));
     // These requests can block the lowering while they wait for the writeback that the truncation holds back.
     const bool has_blocking_request = !get_locked_pages().empty() ||
                                       has_activity(Activity::Type::kTruncation, all_pages) ||
                                       has_activity(Activity::Type::kCachedWrite, all_pages);
+    if (is_truncation_barrier_overdue_) {
+      if (!truncated_sizes_.get_sizes().empty()) return false;
+      confirm_truncation();
+    }
+    if (is_raise_pending() && std::exchange(may_repeat_raise, false))
+      count = requested_synchronization_count_;
     return finished_synchronization_count_ >= count && (poll_lowering() || has_blocking_request);
   };
   const MonotonicTime deadline = kernel_.loop.now() + kAcknowledgementTimeout;

@@ -122,6 +122,9 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
   // The watchdog may have skipped these pages.
   if (!kernel_file_.is_size_current_at(kernel_.loop.now() + kSizeGracePeriod - kPreparationDelay))
     co_return ErrorCode::kStaleDataEpoch;
+  if (!content.empty() && may_discard_content(pages.lower() + content.size()))
+    SHOAL_CO_TRY(
+        co_await wait_until_caching_is_safe(request.get_thread_id(), pages.lower() + content.size()));
   // The kernel pads a short reply with zeros, and returns them as data if its size is too great.
   const bool is_short = content.size() < length(pages);
   if (is_short && pages.lower() + content.size() < size_) co_return ErrorCode::kStaleDataEpoch;
@@ -245,7 +248,7 @@ Task<> CachedFile::remove_written_pages(const KernelWrite& write, bool has_faile
 }
 
 Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
-  is_truncation_unconfirmed_ = false;  // The caller has acquired the inode's lock.
+  confirm_truncation();
   const WriteReply reply{write.thread_id, write.offset + write.content.size()};
   const bool is_in_page_cache = write.is_in_page_cache;
   SHOAL_CO_TRY(co_await apply_write(file, std::move(write)));
@@ -270,6 +273,12 @@ Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
     writable_pages_ = hull(writable_pages_, written_pages);
     update_size_use();
     Status status = may_have_been_zeroed(write) ? Status(ErrorCode::kBusy) : Status();
+    lowering_replies_.record_request(write.thread_id);
+    if (status && may_discard_content(write.offset + length)) {
+      status = co_await wait_until_caching_is_safe(write.thread_id, write.offset + length);
+      // The bytes may have been zeroed before the mount read the request.
+      if (write.content.view().find('\0') != std::string_view::npos) status = ErrorCode::kBusy;
+    }
     if (status && is_extending) status = co_await wait_until_growth_is_safe(kGrowingCachedWriteTimeout);
     if (!status) {
       const ActivityGuard change = start_activity(Activity::Type::kChange, written_pages);
@@ -317,7 +326,7 @@ Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
 
 Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
                                         AllocationMode mode) {
-  is_truncation_unconfirmed_ = false;  // The caller holds the inode's lock.
+  confirm_truncation();
   if (!mode.keeps_size && offset + length > size_) co_await wait_until_growth_is_safe();
   const PageRange pages = get_kernel_pages(offset, length);
   ActivityGuard change = start_activity(Activity::Type::kChange, pages);

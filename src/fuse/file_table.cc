@@ -25,7 +25,9 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
   std::shared_ptr<OpenInode>& inode = inodes_[inode_id];
   if (!inode) {
     inode = std::make_shared<OpenInode>(kernel_.loop);
-    inode->cache = std::make_shared<CachedFile>(kernel_, client_, inode_id, reply_histories_[inode_id]);
+    const ReplyHistory* history = reply_histories_.find(inode_id);
+    inode->cache = std::make_shared<CachedFile>(
+        kernel_, client_, inode_id, history != nullptr ? *history : ReplyHistory{.may_be_greater = true});
   }
   inode->permissions = permissions;
   inode->cache->add_handle(node_id, flags);
@@ -41,6 +43,8 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
 
 void FileTable::remove_handle(std::uint64_t handle_id) {
   const OpenDescription& handle = *get_handle(handle_id);
+  if (handle.inode->handle_count == 1)
+    reply_histories_[handle.inode->permissions.inode_id] = handle.inode->cache->get_reply_history();
   handle.inode->cache->remove_handle(handle.node_id, handle.open_flags);
   if (--handle.inode->handle_count == 0) inodes_.erase(handle.inode->permissions.inode_id);
   handles_.erase(handle_id);
@@ -62,15 +66,34 @@ Task<Result<Attributes>> FileTable::prepare_reply(pid_t thread_id, Attributes at
       attributes = co_await cache->prepare_reply(thread_id, attributes);
     } while (needs_watch());
   }
-  const ReplyHistory* history = reply_histories_.find(attributes.inode_id);
-  const std::uint64_t previous_size = history != nullptr ? history->size : attributes.size;
-  reply_histories_[attributes.inode_id] = {attributes.size, previous_size};
+  record_closed_size(attributes);
   co_return attributes;
 }
 
-void FileTable::record_retained_size(InodeId inode_id, std::uint64_t size) {
-  ReplyHistory& history = reply_histories_[inode_id];
-  if (history.size != size) history.previous_size = size;
+bool FileTable::record_closed_size(const Attributes& attributes) {
+  if (!S_ISREG(attributes.mode) || inodes_.contains(attributes.inode_id)) return false;
+  ReplyHistory* history = reply_histories_.find(attributes.inode_id);
+  if (history == nullptr) {
+    reply_histories_[attributes.inode_id] = {.size = attributes.size, .version = attributes.version};
+    return false;
+  }
+  const std::uint64_t older_size =
+      attributes.version < history->version ? attributes.size : std::exchange(history->size, attributes.size);
+  history->version = std::max(history->version, attributes.version);
+  history->may_be_smaller |= older_size < history->size;
+  history->may_be_greater |= older_size > history->size;
+  return history->may_be_smaller || history->may_be_greater;
+}
+
+void FileTable::confirm_truncation(InodeId inode_id) {
+  if (const std::shared_ptr<CachedFile> cache = find_cache(inode_id)) cache->confirm_truncation();
+  if (ReplyHistory* history = reply_histories_.find(inode_id)) history->truncating_thread_id.reset();
+}
+
+void FileTable::record_unconditional_reply(InodeId inode_id, pid_t thread_id) {
+  if (const std::shared_ptr<CachedFile> cache = find_cache(inode_id))
+    cache->record_unconditional_reply(thread_id);
+  if (ReplyHistory* history = reply_histories_.find(inode_id)) history->truncating_thread_id = thread_id;
 }
 
 Task<Status> FileTable::sync_all_handles() {

@@ -61,9 +61,13 @@ class FileTable {
   // Every reply with a regular file's attributes sends the result, without suspending again.
   // Fails if the file is open and its watch cannot be renewed.
   Task<Result<Attributes>> prepare_reply(pid_t thread_id, Attributes attributes);
-  void record_creation(InodeId inode_id) { reply_histories_[inode_id] = {0, 0}; }
-  // For a closed file whose size in the kernel may still be `size`. The next open corrects that.
-  void record_retained_size(InodeId inode_id, std::uint64_t size);
+  void record_creation(InodeId inode_id) { reply_histories_[inode_id] = {}; }
+  // Returns true for a closed regular file whose size in the kernel may differ from that in `attributes`.
+  // Adding a handle then makes prepare_reply correct it.
+  bool record_closed_size(const Attributes& attributes);
+  // As in CachedFile, but also for a closed file.
+  void confirm_truncation(InodeId inode_id);
+  void record_unconditional_reply(InodeId inode_id, pid_t thread_id);
 
   // Has no effect unless the inode is open.
   void update_permissions(const Attributes& permissions);

@@ -59,15 +59,18 @@ Task<> FormerSizes::run_expiry() {
     const std::function<int()> lock_nodes = [mount_point = kernel_.get_mount_point(), node_ids = node_ids_,
                                              thread_id = locking_thread_id_] {
       const FileDescriptor root = open_mount_root(mount_point);
+      int failure_count = 0;
       for (const NodeId node_id : node_ids) {
         const FileDescriptor file = open_name(root, make_private_name(node_id));
         *thread_id = ::gettid();
         if (file) acquire_and_release_lock(file);
         *thread_id = 0;
+        if (!file) ++failure_count;
       }
-      return 0;
+      return failure_count;
     };
-    co_await kernel_.call(lock_nodes);
+    const int failure_count = co_await kernel_.call(lock_nodes);
+    has_acquired_lock_ = failure_count == 0;
     co_await kernel_.wait_for_queued_requests(node_ids_);
     sizes_.erase(sizes_.begin(), sizes_.begin() + static_cast<std::ptrdiff_t>(count));
     replaced_count_ -= count;

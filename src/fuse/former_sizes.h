@@ -30,6 +30,8 @@ class FormerSizes {
   Task<> wait_for_expiry();
   // Waits for a limited time until no own thread keeps the mount busy.
   Task<> wait_until_idle();
+  // False if the last expiry found no path to the inode, and so did not acquire its lock.
+  [[nodiscard]] bool has_acquired_lock() const { return has_acquired_lock_; }
 
  private:
   Task<> run_expiry();
@@ -41,6 +43,7 @@ class FormerSizes {
   std::size_t replaced_count_ = 0;  // Of the first sizes, which the kernel is known not to have any more.
   std::vector<NodeId> node_ids_;
   std::shared_ptr<std::atomic<pid_t>> locking_thread_id_;  // 0 unless it is acquiring the lock.
+  bool has_acquired_lock_ = false;
   Notifier expired_;
   TaskScope tasks_;
 };

@@ -93,29 +93,12 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   co_return ErrorCode::kStaleHandle;
 }
 
-Task<Status> FileSystem::open_before_truncation(const Request& request, NodeId node_id,
-                                                Attributes attributes) {
-  if (!S_ISREG(attributes.mode) || (truncation_handle_count_ == 0 && files_.find_cache(attributes.inode_id)))
-    co_return {};
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 0s);
-  const std::optional<std::uint64_t> retained_size =
-      truncations_.record_size(node_id, request.get_thread_id(), attributes.size, /*is_unidentified=*/!call);
-  if (!retained_size && (!call || !call->is_truncate())) co_return {};
-  if (retained_size) files_.record_retained_size(attributes.inode_id, *retained_size);
-  const std::uint64_t handle_id = files_.add_handle(node_id, attributes, O_RDONLY);
-  ++truncation_handle_count_;
-  const std::shared_ptr<CachedFile> cache = files_.find_cache(attributes.inode_id);
-  const Status status = co_await cache->prepare_open(O_RDONLY, /*uses_page_cache=*/false);
-  tasks_.spawn(close_after_truncation(handle_id));
-  co_return map_missing_inode(status);
-}
-
-// No SETATTR follows if the permission check fails.
+// For a handle that only lets a CachedFile control the kernel's size. It has no watch, so it costs no
+// request.
 Task<> FileSystem::close_after_truncation(std::uint64_t handle_id) {
   co_await sleep_for(loop_, 2 * TruncationTracker::kResumeTimeout);
   co_await truncations_.wait_for_truncation(files_.get_handle(handle_id)->node_id, /*thread_id=*/0);
   files_.remove_handle(handle_id);
-  --truncation_handle_count_;
   operation_finished_.notify_all();
 }
 
@@ -158,7 +141,9 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
         co_await permissions_.wait_for_installation(node_id, PermissionInstaller::kTimeout);
     if (!is_installed) co_return ErrorCode::kStaleHandle;
   }
-  if (!is_own) SHOAL_CO_TRY(co_await open_before_truncation(request, node_id, *attributes));
+  // If a truncation begins before the caller resumes, stat reports the kernel's size instead of the reply's.
+  if (!is_own && files_.record_closed_size(*attributes))
+    tasks_.spawn(close_after_truncation(files_.add_handle(node_id, *attributes, O_RDONLY)));
   files_.update_permissions(*attributes);
   SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
   reply_attributes(request, sent);
@@ -202,17 +187,23 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
                                                  bool is_open_for_writing) {
   posix::ChangedInode inode = make_changed_inode(request, node_id, is_open_for_writing);
   const pid_t thread_id = request.get_thread_id();
-  const std::shared_ptr<CachedFile> cache = files_.find_cache(nodes_.get_inode_id(node_id));
+  const InodeId inode_id = nodes_.get_inode_id(node_id);
+  if (changes.size && !files_.find_cache(inode_id)) {
+    const auto [mode, uid, gid] = nodes_.find_state(node_id)->sent_permissions;
+    const Attributes permissions{.inode_id = inode_id, .mode = mode, .uid = uid, .gid = gid};
+    tasks_.spawn(close_after_truncation(files_.add_handle(node_id, permissions, O_RDONLY)));
+  }
+  files_.confirm_truncation(inode_id);
+  const std::shared_ptr<CachedFile> cache = files_.find_cache(inode_id);
   Task<Result<Attributes>> change = change_attributes(request.get_caller(), std::move(inode), changes);
   Attributes attributes;
   if (cache && changes.size) {
-    SHOAL_CO_ASSIGN(attributes, co_await cache->truncate_file(thread_id, std::move(change), *changes.size,
-                                                              /*is_open=*/false));
+    SHOAL_CO_ASSIGN(attributes, co_await cache->truncate_file(thread_id, std::move(change), *changes.size));
   } else {
     SHOAL_CO_ASSIGN(attributes, co_await change);
     SHOAL_CO_ASSIGN(attributes, co_await files_.prepare_reply(thread_id, attributes));
-    if (cache) cache->record_unconditional_reply(attributes.size);
   }
+  files_.record_unconditional_reply(inode_id, thread_id);
   if (reply_attributes(request, attributes)) {
     permissions_.record_applied_permissions(node_id, attributes, thread_id);
   } else if (cache) {

@@ -114,6 +114,8 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   connection.want |= connection.capable & FUSE_CAP_CACHE_SYMLINKS;
   // A default ACL replaces the umask, so the kernel must not apply that.
   connection.want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
+  // O_TRUNC then sends a SETATTR. The kernel would apply the reply to OPEN without the inode's lock.
+  connection.want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   extra_init_flags_ = get_kernel_flags(buffer_) & kExtraInitFlags;
   if ((extra_init_flags_ & kAllowMmapWithDirectIo) != 0) file_system_->allow_mapping_with_direct_io();
   // Otherwise the kernel would remove every page of a mapping whenever a writeback changes the modification

@@ -37,7 +37,9 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
   SHOAL_CO_ASSIGN(const Attributes attributes,
                   co_await posix::create_link(client_, request.get_caller(), source, name));
+  files_.confirm_truncation(source.inode_id);
   SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), attributes));
+  files_.record_unconditional_reply(source.inode_id, request.get_thread_id());
   creations_.cancel_retraction(location);
   nodes_.count_lookup(node_id);
   permissions_.record_applied_permissions(node_id, sent, request.get_thread_id());

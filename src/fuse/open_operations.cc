@@ -29,7 +29,7 @@ bool FileSystem::uses_direct_io(int flags) const {
   return !reads_through_page_cache();
 }
 
-Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeId node_id,
+Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& /*request*/, NodeId node_id,
                                                          Attributes permissions, int flags) {
   fuse_file_info info = {};
   info.fh = files_.add_handle(node_id, permissions, flags);
@@ -37,12 +37,6 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeI
   const std::shared_ptr<CachedFile> cache = files_.find_cache(permissions.inode_id);
   info.direct_io = uses_direct_io(flags);
   SHOAL_CO_TRY(map_missing_inode(co_await cache->prepare_open(flags, !info.direct_io)));
-  if ((flags & O_TRUNC) != 0) {
-    const posix::ChangedInode inode{permissions.inode_id, is_writable(flags), permissions.uid, permissions};
-    Task<Result<Attributes>> truncation = change_attributes(request.get_caller(), inode, {.size = 0});
-    SHOAL_CO_TRY(
-        co_await cache->truncate_file(request.get_thread_id(), std::move(truncation), 0, /*is_open=*/true));
-  }
   std::move(remove_handle).Cancel();
   info.keep_cache = cache->has_validated_pages();
   co_return info;
@@ -50,13 +44,10 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeI
 
 Task<Status> FileSystem::reply_open(Request& request, NodeId node_id, Attributes permissions, int flags) {
   create_conflicts_.record_success(request.get_thread_id());
-  // With O_TRUNC, the caller holds the inode's lock.
-  if ((flags & O_ACCMODE) == O_RDWR)
-    co_await sync_barrier_.try_arm((flags & O_TRUNC) != 0 ? kLockedWaitTimeout : kArmTimeout);
+  if ((flags & O_ACCMODE) == O_RDWR) co_await sync_barrier_.try_arm(kArmTimeout);
   SHOAL_CO_ASSIGN(const fuse_file_info info,
                   co_await add_file_handle(request, node_id, std::move(permissions), flags));
   if (request.send_reply(fuse_reply_open, &info)) co_return {};
-  if ((flags & O_TRUNC) != 0) files_.get_handle(info.fh)->inode->cache->record_unsent_size();
   files_.remove_handle(info.fh);
   co_return {};
 }

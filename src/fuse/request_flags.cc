@@ -1,6 +1,5 @@
 #include "fuse/request_flags.h"
 
-#include <fcntl.h>
 #include <linux/fuse.h>
 
 #include <cstring>
@@ -39,10 +38,6 @@ RequestFlags extract_request_flags(fuse_buf& request) {
   } else if (header->opcode == FUSE_SETATTR) {
     const std::uint32_t fields = static_cast<const fuse_setattr_in*>(body)->valid;
     if ((fields & FATTR_SIZE) != 0) flags.keeps_privilege_bits = (fields & FATTR_KILL_SUIDGID) == 0;
-  } else if (header->opcode == FUSE_OPEN) {
-    const auto* open = static_cast<const fuse_open_in*>(body);
-    if ((open->flags & O_TRUNC) != 0)
-      flags.keeps_privilege_bits = (open->open_flags & FUSE_OPEN_KILL_SUIDGID) == 0;
   } else if (header->opcode == FUSE_SETXATTR) {
     const auto* set = static_cast<const fuse_setxattr_in*>(body);
     flags.keeps_privilege_bits = (set->setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) == 0;

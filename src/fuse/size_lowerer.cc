@@ -27,8 +27,9 @@ struct SizeLowerer::Lowering {
   void refresh_size(const FileDescriptor& node, std::uint64_t size) {
     const auto needs_getattr = [&] {
       struct statx status = {};
-      return ::statx(node.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) == 0 &&
-             status.stx_size > size;
+      if (::statx(node.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) return false;
+      if (status.stx_size <= size) is_confirmed = true;
+      return status.stx_size > size;
     };
     if (!needs_getattr()) return;
     const std::jthread thread([&] {
@@ -48,6 +49,7 @@ struct SizeLowerer::Lowering {
   std::atomic<pid_t> thread_id = -1;
   std::atomic<bool> is_awaited = true;  // By lower_size.
   std::atomic<bool> has_returned = false;
+  std::atomic<bool> is_confirmed = false;
   bool is_answered = false;
 };
 
@@ -65,8 +67,9 @@ Task<> SizeLowerer::run_lowering(NodeId node_id, std::uint64_t size, std::shared
   std::erase(lowerings_, lowering);
 }
 
-Task<> SizeLowerer::lower_size(std::vector<NodeId> node_ids, std::uint64_t size,
-                               std::function<bool()> is_cancelled) {
+Task<bool> SizeLowerer::lower_size(std::vector<NodeId> node_ids, std::uint64_t size,
+                                   std::function<bool()> is_cancelled) {
+  bool is_confirmed = true;
   for (const NodeId node_id : node_ids) {
     const auto lowering = std::make_shared<Lowering>();
     lowerings_.push_back(lowering);
@@ -76,7 +79,9 @@ Task<> SizeLowerer::lower_size(std::vector<NodeId> node_ids, std::uint64_t size,
            loop_.now() - start_time < (lowering->thread_id < 0 ? kLookupTimeout : kGetattrTimeout))
       co_await sleep_for(loop_, kPollInterval);
     lowering->is_awaited = false;
+    is_confirmed &= lowering->is_confirmed;
   }
+  co_return is_confirmed;
 }
 
 bool SizeLowerer::is_lowering_thread(pid_t thread_id) const {
@@ -89,9 +94,12 @@ void SizeLowerer::record_reply(pid_t thread_id) {
   for (const auto& lowering : lowerings_) lowering->is_answered |= lowering->thread_id == thread_id;
 }
 
-bool SizeLowerer::is_applying_reply() const {
-  return std::ranges::any_of(
-      lowerings_, [](const auto& lowering) { return lowering->is_answered && !lowering->has_returned; });
+std::vector<pid_t> SizeLowerer::list_applying_threads() const {
+  std::vector<pid_t> thread_ids;
+  for (const auto& lowering : lowerings_) {
+    if (lowering->is_answered && !lowering->has_returned) thread_ids.push_back(lowering->thread_id);
+  }
+  return thread_ids;
 }
 
 }  // namespace shoal

@@ -20,14 +20,15 @@ class SizeLowerer {
   SizeLowerer(EventLoop& loop, KernelCaller& kernel) : loop_(loop), kernel_(kernel) {}
 
   // Returns once no node's size exceeds `size`, or `is_cancelled` returns true, or after a timeout. It waits
-  // for no page. The GETATTR can still arrive afterwards.
-  Task<> lower_size(std::vector<NodeId> node_ids, std::uint64_t size, std::function<bool()> is_cancelled);
+  // for no page. The GETATTR can still arrive afterwards. Returns true if it has confirmed the size.
+  Task<bool> lower_size(std::vector<NodeId> node_ids, std::uint64_t size, std::function<bool()> is_cancelled);
   // The GETATTR of such a thread must wait for no other request of the file.
   [[nodiscard]] bool is_lowering_thread(pid_t thread_id) const;
   // Call it before a reply to such a thread that the kernel may apply.
   void record_reply(pid_t thread_id);
   // True from such a reply until the thread's call has returned.
-  [[nodiscard]] bool is_applying_reply() const;
+  [[nodiscard]] bool is_applying_reply() const { return !list_applying_threads().empty(); }
+  [[nodiscard]] std::vector<pid_t> list_applying_threads() const;
 
  private:
   struct Lowering;

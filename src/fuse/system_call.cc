@@ -43,8 +43,6 @@ bool SystemCall::is_fstat() const {
   return !is_io_uring_worker && (number == SYS_fstat || has_empty_path);
 }
 
-bool SystemCall::is_truncate() const { return !is_io_uring_worker && number == SYS_truncate; }
-
 std::optional<SystemCall> parse_system_call(std::istream& text) {
   // The call's number in decimal, then its arguments and the stack pointer in hexadecimal.
   SystemCall call;

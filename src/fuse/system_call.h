@@ -28,7 +28,6 @@ struct SystemCall {
   // True for the frequent calls that resolve paths and return no attributes.
   [[nodiscard]] bool only_checks_permissions() const;
   [[nodiscard]] bool is_fstat() const;
-  [[nodiscard]] bool is_truncate() const;
 };
 
 // `text` is the content of /proc/ID/syscall.

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -90,6 +91,12 @@ bool is_runnable(pid_t thread_id) {
   char state = 0;
   read_status_field(thread_id, "State:") >> state;
   return state == 'R';
+}
+
+bool has_applied_reply(pid_t thread_id) {
+  char state = 0;
+  if (read_status_field(thread_id, "State:") >> state) return state != 'R' && state != 'D';
+  return is_visible_in_proc(thread_id) && ::kill(thread_id, 0) != 0 && errno == ESRCH;
 }
 
 std::optional<unsigned> find_last_cpu(pid_t thread_id) {

@@ -7,8 +7,6 @@ namespace {
 
 constexpr Duration kPollInterval = 1ms;
 constexpr std::uint64_t kTruncationsPerSweep = 256;
-// A SETATTR follows its permission check within this time.
-constexpr Duration kMaxCheckAge = 5s;
 
 }  // namespace
 
@@ -23,21 +21,6 @@ void TruncationTracker::record_request(NodeId node_id, pid_t thread_id) {
 }
 
 void TruncationTracker::record_reply(NodeId node_id) { truncations_[node_id].replied_at = loop_.now(); }
-
-std::optional<std::uint64_t> TruncationTracker::record_size(NodeId node_id, pid_t thread_id,
-                                                            std::uint64_t size, bool is_unidentified) {
-  UnidentifiedCheck* check = unidentified_checks_.find(node_id);
-  if (check == nullptr || loop_.now() - check->time >= kMaxCheckAge) {
-    if (is_unidentified) unidentified_checks_[node_id] = {thread_id, size, loop_.now()};
-    return std::nullopt;
-  }
-  // Every thread outside the mount's PID namespace has id 0.
-  const bool is_other_thread = check->thread_id != thread_id || thread_id == 0;
-  if (is_unidentified) check->time = loop_.now();
-  if (is_unidentified && is_other_thread) check->thread_id.reset();
-  const std::uint64_t checked_size = std::exchange(check->size, size);
-  return is_other_thread && checked_size != size ? std::optional(checked_size) : std::nullopt;
-}
 
 Task<bool> TruncationTracker::wait_for_truncation(NodeId node_id, pid_t thread_id) {
   std::uint64_t awaited_sequence = 0;

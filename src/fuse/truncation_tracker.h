@@ -8,7 +8,6 @@
 
 #include <optional>
 
-#include "common/generation_cache.h"
 #include "fuse/node_table.h"
 #include "runtime/async.h"
 
@@ -25,19 +24,8 @@ class TruncationTracker {
   void record_reply(NodeId node_id);
   // Waits for the present truncation of `node_id` by another thread. Returns false if there was none.
   Task<bool> wait_for_truncation(NodeId node_id, pid_t thread_id);
-  // Call it before each GETATTR reply for a closed file. `is_unidentified` means that the request may be the
-  // permission check of a truncation. If another thread's such request has recently got a size other than
-  // `size`, this returns that size, which the kernel keeps during that thread's truncation.
-  std::optional<std::uint64_t> record_size(NodeId node_id, pid_t thread_id, std::uint64_t size,
-                                           bool is_unidentified);
 
  private:
-  struct UnidentifiedCheck {
-    std::optional<pid_t> thread_id;  // No value if there were several.
-    std::uint64_t size = 0;
-    MonotonicTime time;
-  };
-
   struct Truncation {
     std::uint64_t sequence = 0;
     pid_t thread_id = 0;
@@ -49,7 +37,6 @@ class TruncationTracker {
   EventLoop& loop_;
   std::uint64_t last_sequence_ = 0;
   absl::flat_hash_map<NodeId, Truncation> truncations_;
-  GenerationCache<NodeId, UnidentifiedCheck> unidentified_checks_{4096};
 };
 
 }  // namespace shoal

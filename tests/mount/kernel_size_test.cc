@@ -165,5 +165,58 @@ TEST_F(MountTest, StatShowsAnotherMountsAppendsDuringTruncationsByUntraceableCal
   for (; size < 1000; ++size) write_at(other, 0, "x");
 }
 
+// A stat reports the kernel's size if a truncation begins before it resumes. The kernel discards a reply that
+// another one has overtaken.
+TEST_F(MountTest, TheKernelHasTheSizeOfAClosedFileAfterEachStat) {
+  const FileDescriptor other = open_file(second_ / "file", O_CREAT | O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(first_ / "file", O_PATH);
+  std::array<std::jthread, 6> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&](const std::stop_token& token) {
+      while (!token.stop_requested()) {
+        const auto min_size = static_cast<std::uint64_t>(get_status(file).st_size);
+        struct statx cached = {};
+        ASSERT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &cached), 0);
+        ASSERT_GE(cached.stx_size, min_size);
+      }
+    });
+  }
+  for (int count = 0; count < 1000; ++count) write_at(other, 0, "x");
+}
+
+// Without a path to the mount, the caller of fstat lowers the size. While that thread runs, the mount cannot
+// tell whether it still zeroes the page.
+TEST_F(MountTest, ContentBeyondALoweredSizeIsReadableAfterALazyUnmount) {
+  write_file(second_ / "file", "old content");
+  const FileDescriptor other = open_file(second_ / "file", O_WRONLY);
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  ASSERT_EQ(read_with_sendfile(file, 0, 100), "old content");
+  unmount(first_);
+  ASSERT_EQ(::ftruncate(other.get(), 3), 0);
+  std::atomic<bool> has_grown = false;
+  const std::jthread caller([&] {
+    EXPECT_EQ(get_status(file).st_size, 3);
+    write_at(other, 3, " and new");
+    has_grown = true;
+    const auto deadline = std::chrono::steady_clock::now() + 200ms;
+    while (std::chrono::steady_clock::now() < deadline) std::this_thread::yield();
+  });
+  while (!has_grown) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(read_with_sendfile(file, 0, 100), "old and new");
+}
+
+// The kernel applies the size in these replies unconditionally.
+TEST_F(MountTest, ChangesOfAttributesNeverLowerTheSizeOfAGrowingFile) {
+  const FileDescriptor other = open_file(second_ / "file", O_CREAT | O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  const std::jthread changer([&](const std::stop_token& token) {
+    while (!token.stop_requested()) ASSERT_EQ(get_errno(::futimens(file.get(), nullptr)), 0);
+  });
+  for (off_t offset = 0; offset < 500; ++offset) {
+    write_at(other, 0, "x");
+    ASSERT_EQ(read_with_sendfile(file, offset, 10), "x") << offset;
+  }
+}
+
 }  // namespace
 }  // namespace shoal::mount_test
