@@ -95,6 +95,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool is_lowering_thread(pid_t thread_id) const {
     return lowerer_.is_lowering_thread(thread_id);
   }
+  [[nodiscard]] bool is_raise_pending() const { return is_kernel_size_smaller_ || is_raising_size_; }
   // False if a caller could take the watchdog's size for that of a reply, or a reply could replace it.
   [[nodiscard]] bool may_send_size() const {
     return kernel_file_.is_size_current_at(kernel_.loop.now() + kSizeGracePeriod);
@@ -192,7 +193,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // True while a change by this mount may raise size_.
   [[nodiscard]] bool is_extending_file() const;
   [[nodiscard]] bool is_truncating_file() const;
-  [[nodiscard]] bool is_raise_pending() const { return is_kernel_size_smaller_ || is_raising_size_; }
   [[nodiscard]] bool needs_raise(std::uint64_t end) const { return is_raise_pending() && end > raised_size_; }
   void record_write_reply(WriteReply reply);
   // Waits for the changes that defer the lowering, if there are any, and then for a pass.

@@ -142,10 +142,19 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
     if (!is_installed) co_return ErrorCode::kStaleHandle;
   }
   // If a truncation begins before the caller resumes, stat reports the kernel's size instead of the reply's.
-  if (!is_own && files_.record_closed_size(*attributes))
-    tasks_.spawn(close_after_truncation(files_.add_handle(node_id, *attributes, O_RDONLY)));
-  files_.update_permissions(*attributes);
-  SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
+  Attributes sent = *attributes;
+  do {
+    if (!is_own && files_.record_closed_size(sent))
+      tasks_.spawn(close_after_truncation(files_.add_handle(node_id, sent, O_RDONLY)));
+    files_.update_permissions(sent);
+    SHOAL_CO_ASSIGN(sent, co_await files_.prepare_reply(request.get_thread_id(), sent));
+    if (const std::shared_ptr<CachedFile> file = files_.find_cache(sent.inode_id);
+        !is_own && file && file->is_raise_pending()) {
+      // The second call waits for that raise. If a later one is pending, the kernel discards the reply.
+      SHOAL_CO_ASSIGN(const Attributes newest, co_await files_.prepare_reply(request.get_thread_id(), sent));
+      if (!file->is_raise_pending()) sent = newest;
+    }
+  } while (!is_own && files_.record_closed_size(sent));  // The file was closed meanwhile.
   reply_attributes(request, sent);
   co_return {};
 }
