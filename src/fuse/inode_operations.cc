@@ -106,6 +106,7 @@ Task<> FileSystem::close_after_truncation(std::uint64_t handle_id) {
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
 Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   if ((node_id & kAliasBit) != 0) co_return ErrorCode::kStaleHandle;
+  const MonotonicTime arrival_time = loop_.now();
   const bool is_own = is_own_request(request);
   std::optional<Attributes> known =
       is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
@@ -137,9 +138,9 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   if (is_own) {
     permissions_.record_refresh(node_id, *attributes);
   } else if (!permissions_.record_permissions(node_id, *attributes)) {
-    const bool is_installed =
-        co_await permissions_.wait_for_installation(node_id, PermissionInstaller::kTimeout);
-    if (!is_installed) co_return ErrorCode::kStaleHandle;
+    const bool may_reply =
+        co_await permissions_.prepare_check(node_id, request.get_thread_id(), arrival_time);
+    if (!may_reply) co_return ErrorCode::kStaleHandle;
   }
   // If a truncation begins before the caller resumes, stat reports the kernel's size instead of the reply's.
   Attributes sent = *attributes;
