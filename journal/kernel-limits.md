@@ -74,12 +74,14 @@ includes the GETATTR of each `read`. The cost is not measured.
 
 ## `stat` during `truncate`
 
-The mount finds `truncate` in `/proc` at its permission check, and opens the file until the call has ended. That costs one read of `/proc` for
+These were the first two designs. [size-lowering.md](size-lowering.md#closed-files) has the one that replaced both.
+
+The mount found `truncate` in `/proc` at its permission check, and opened the file until the call had ended. That cost one read of `/proc` for
 each GETATTR of a closed file. Beside failing truncations and another mount's appends, 2 of about 60,000 sizes were old before, and none of 34,904 after.
 Those counts are too small to prove the fix. Raising a closed file's size before every reply was rejected on paper: a late raise would undo a truncation.
 
 A caller that the mount may not trace could be truncating after any GETATTR. Opening the file each time would cost a watch for each `stat`.
-The mount opens it only when another thread gets a different size within 5 s. With two truncating threads, a size was old after 192 appends before, and never in 1,000 after.
+The mount opened it only when another thread got a different size within 5 s. With two truncating threads, a size was old after 192 appends before, and never in 1,000 after.
 
 ## The position after an append on many mounts
 

@@ -63,14 +63,41 @@ mount's truncation, with a thread that faults on the page, is a reliable one.
 Two first versions could starve, as a review showed. Every READ was repeated while any raise was pending, which continuous appends keep true.
 Every `stat` waited while a runnable writer's size was being checked.
 
+## Replies that no own thread applies
+
+Four cases depended on time. One was a reproducible fault: beside `futimens` in a loop, `sendfile` missed another mount's completed append.
+`fuse_do_setattr` writes the reply's size even without `ATTR_SIZE`, and so undid the raise. The functions from here on are those of Linux 6.12.
+
+| Case | Now |
+|---|---|
+| A SETATTR without a size, or a LINK | Its caller holds the inode's lock, so it counts as a truncation: growth waits for that lock |
+| `O_TRUNC` | `fuse_open` sets the size to 0 without the inode's lock. Without `FUSE_ATOMIC_O_TRUNC` it is an ordinary SETATTR. That costs one more kernel request |
+| A reply between a writer's late raise and the next pass | The mount makes the kernel discard it |
+| The wait for a truncation's lock ends after 1 s, because the next holder can wait for the growth | The size rises, which releases that holder. Content beyond the old size, and the acknowledgement, still wait for the lock. The raise is then repeated |
+| The own thread cannot lower the size, and an application's reply does | The mount records the thread. Content beyond that size waits until the thread has returned, and fails after 3 s |
+
+A thread has returned once it sends another request for the file, sleeps interruptibly, stops or ends. `truncate_pagecache` sleeps only uninterruptibly.
+Delaying growth for such a thread was rejected on paper: it can wait for the inode's lock, whose holder waits for the growth.
+Its CPU time is no evidence either, because removing many pages takes any amount of it.
+
+## Closed files
+
+During a truncation, Linux 7.3 gives `stat` the kernel's size. The mount assumed that this was the size in one of its last two replies. But the kernel
+discards any number of overtaken replies. With six threads in `fstat`, its size was smaller than a result that had already been returned.
+
+The mount now remembers whether a closed file's size may differ from the kernel's. If so, the kernel discards a LOOKUP's attributes. A GETATTR first
+corrects the size as for an open file, through a handle without a watch. A truncation gets such a handle too, so no late raise undoes it.
+An unchanged size costs nothing, and a changed one needs no watch. No caller has to be identified, which saves a read of `/proc` for each GETATTR.
+The first version still failed the test: a reply could have a size whose raise was pending. It now waits for that raise.
+Unconfirmed replies are remembered across `close` and `open`.
+
 ## What still depends on time
 
-Each of these needs a thread to stay inside `truncate_pagecache` while the file grows, its page is filled and a store modifies it. None was observed.
+Neither case was observed, and neither has a proof that it must remain.
 
-- If the own thread cannot lower the size within 1 to 2 s, for example after a lazy unmount, an application's reply lowers it.
-- A reply can come between a writer's late raise and the next pass.
-- Replies from before the file was opened are not tracked. Nor are those to `O_TRUNC` and to a SETATTR without a size, which the kernel never discards.
-- The wait for a truncation's lock ends after 1 s without a READ or writeback of the last page, because the lock's next holder can wait for the growth.
+- No path leads to the mount, and the caller of a SETATTR does not run for 1 s after its reply while another client extends the file. The kernel then has
+  the old size until the next `stat`. No data is lost. Withholding the acknowledgement would fail other clients' writes beside any busy thread.
+- The mount remembers the replies of at least 4,096 closed files. A caller would have to stay inside one reply while that many others are used.
 
 ## Two stalls on Linux 6.1
 
