@@ -54,6 +54,53 @@ TEST_F(PermissionRaceTest, ChmodOfAFileAppliesBesideWrites) {
   }
 }
 
+TEST_F(PermissionRaceTest, ChmodOfADirectoryAppliesAfterALazyUnmount) {
+  create_inode("directory", S_IFDIR | 0755);
+  create_inode("directory/file", 0644);
+  const FileDescriptor directory = open_file(second_ / "directory", O_PATH);
+  unmount(second_);
+  std::vector<std::jthread> walkers(6);
+  for (std::jthread& walker : walkers) walker = start_repeating(0, [&] { get_status(directory); });
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_EQ(::chmod((first_ / "directory").c_str(), 0700), 0);
+    ASSERT_THAT(try_open_at(kOther.uid, directory, "file"), testing::AnyOf(EACCES, ESTALE)) << round;
+    ASSERT_EQ(::chmod((first_ / "directory").c_str(), 0705), 0);
+    ASSERT_THAT(try_open_at(kOther.uid, directory, "file"), testing::AnyOf(0, ESTALE)) << round;
+  }
+  walkers.clear();
+  ASSERT_EQ(::chmod((first_ / "directory").c_str(), 0700), 0);
+  EXPECT_EQ(try_open_at(kOther.uid, directory, "file"), EACCES);
+  EXPECT_EQ(try_open_at(kOwner.uid, directory, "file"), 0);
+}
+
+TEST_F(PermissionRaceTest, ChmodOfAFileAppliesBesideWritesAfterALazyUnmount) {
+  create_inode("file", 0604);
+  const FileDescriptor file = open_file(second_ / "file", O_WRONLY);
+  unmount(second_);
+  const std::jthread writer = start_repeating(0, [&] { write_at(file, 0, "content"); });
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_EQ(::chmod((first_ / "file").c_str(), 0600), 0);
+    ASSERT_EQ(try_open_at(kOther.uid, directory_, "file"), EACCES) << round;
+    ASSERT_EQ(::chmod((first_ / "file").c_str(), 0604), 0);
+    ASSERT_EQ(try_open_at(kOther.uid, directory_, "file"), 0) << round;
+  }
+}
+
+// The mount process does not search the descriptor table of a single thread.
+TEST_F(PermissionRaceTest, CheckOfAChangedFileFailsIfTheMountProcessCannotReachIt) {
+  create_inode("file", 0604);
+  directory_ = FileDescriptor();
+  std::jthread([&] {
+    ASSERT_EQ(get_errno(::unshare(CLONE_FILES)), 0);
+    const FileDescriptor root = open_file(second_, O_PATH);
+    const FileDescriptor file = open_file(second_ / "file", O_PATH);
+    unmount(second_);
+    ASSERT_EQ(::chmod((first_ / "file").c_str(), 0600), 0);
+    EXPECT_EQ(try_open_at(kOther.uid, root, "file"), ESTALE);
+    EXPECT_EQ(get_status(file).st_mode, S_IFREG | 0600);
+  }).join();
+}
+
 TEST_F(PermissionRaceTest, StatSucceedsDuringContinuousChmodsAndAnOutage) {
   create_inode("file", 0600);
   mode_t mode = 0;
