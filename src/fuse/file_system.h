@@ -166,9 +166,6 @@ class FileSystem {
   Task<Status> check_walk_to_parent(const Request& request, NodeId node_id);
   // As Client::get_attributes, after moving the dentry of a directory whose parent has changed.
   Task<Result<Attributes>> fetch_attributes(Request& request, NodeId node_id);
-  // During a truncation, stat can report the kernel's own size, which is current only for an open file. So if
-  // the request is the permission check of truncate(2), this opens the file for the duration of that call.
-  Task<Status> open_before_truncation(const Request& request, NodeId node_id, Attributes attributes);
   Task<> close_after_truncation(std::uint64_t handle_id);
   // Counts a lookup of an inode that the caller has just created, and returns its node.
   NodeId add_new_node(const NodeLocation& location, const Attributes& attributes);
@@ -189,7 +186,6 @@ class FileSystem {
   // Finishes the creation of `node_id`, if it has one. Returns true if it has answered the request.
   Task<Result<bool>> open_created_file(Request& request, NodeId node_id, int flags);
   [[nodiscard]] bool uses_direct_io(int flags) const;
-  // Also applies O_TRUNC.
   Task<Result<fuse_file_info>> add_file_handle(Request& request, NodeId node_id, Attributes permissions,
                                                int flags);
   Task<Status> reply_open(Request& request, NodeId node_id, Attributes permissions, int flags);
@@ -218,7 +214,6 @@ class FileSystem {
   FileCreations creations_;
   CreateConflicts create_conflicts_;
   TruncationTracker truncations_;
-  std::size_t truncation_handle_count_ = 0;
   bool has_refused_create_ = false;  // Until then, only mknod(2) sends MKNOD.
   std::uint64_t last_directory_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;

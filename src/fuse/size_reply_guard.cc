@@ -1,6 +1,5 @@
 #include "fuse/size_reply_guard.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -24,9 +23,6 @@ void SizeReplyGuard::record_request(const fuse_in_header* header) {
       // Without a handle, the caller uses the reply's size and not the inode's.
       request.repetition = {*header, *static_cast<const fuse_getattr_in*>(body)};
       if ((request.repetition->body.getattr_flags & FUSE_GETATTR_FH) == 0) return;
-      break;
-    case FUSE_OPEN:
-      if ((static_cast<const fuse_open_in*>(body)->flags & O_TRUNC) == 0) return;
       break;
     case FUSE_LINK:
       request.node_id = static_cast<const fuse_link_in*>(body)->oldnodeid;

@@ -1,6 +1,6 @@
 // Withholds the replies that would be wrong after the watchdog has expired a file's size.
 //
-// The kernel applies the size from SETATTR, LINK and O_TRUNC even if it has been raised meanwhile. Such a
+// The kernel applies the size from SETATTR and LINK even if it has been raised meanwhile. Such a
 // late reply becomes ETIMEDOUT. It discards the size from a GETATTR, after which lseek would return the
 // watchdog's. That request is handled once more.
 #pragma once
