@@ -49,7 +49,8 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
   }
   Task<bool> try_wait_until_applied() override {
     if (!growths_.empty()) co_await sleep_for(loop_, 1ms);
-    co_return growths_.empty();
+    const bool is_applied = growths_.empty();
+    co_return is_applied;
   }
   Task<> wait_until_applied() override { co_return; }
   void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
