@@ -204,7 +204,7 @@ dropped a directory that another client removed. The first tests passed without 
 | A lookup of an old name detaches a mount that a visible process has left in a namespace without one | `EINTR` for every moved directory. See [directory-moves.md](directory-moves.md#mounts-of-invisible-processes) |
 | `syncfs` after an `open` whose arming has timed out | Delay page faults until the barrier is armed. The holder of the root's lock can wait for that page |
 | `syncfs` after an `open` whose arming has timed out | Delay page faults until the barrier is armed. The holder of the root's lock can wait for that page |
-| `stat` beside an untraceable `truncate` | A watch for each `stat`. Its cost is above |
+| [Two late replies with a size](size-lowering.md#what-still-depends-on-time) | Withhold the acknowledgement, and keep the reply history in the node |
 | No removal event for a failed create in a directory that no path reaches | Reach the directory by a private name |
 
 ## What a daemon could do, at too high a cost
