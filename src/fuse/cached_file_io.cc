@@ -74,6 +74,10 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId nod
     if (status.code() != ErrorCode::kStaleDataEpoch) co_return status;
     SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_.get_attributes(inode_id_));
     add_attributes(attributes);
+    // An unmount blocks the pass's notifications until the invalidations that wait for this READ have ended.
+    Timer timeout(kernel_.loop);
+    timeout.start(client_.get_router().get_request_timeout(),
+                  [&request] { request.send_reply(fuse_reply_err, ETIMEDOUT); });
     co_await wait_for_pass(/*may_block_removal=*/false);
     co_await finish_deferred_lowering();
     while (may_be_unapplied(truncation_reply_, request.get_thread_id()))
@@ -120,7 +124,7 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
           : file.read_pages(pages.lower(), length(pages));
   SHOAL_CO_ASSIGN(Bytes content, co_await read);
   // The watchdog may have skipped these pages.
-  if (!kernel_file_.is_size_current_at(kernel_.loop.now() + kSizeGracePeriod - kPreparationDelay))
+  if (kernel_.loop.now() - kPreparationDelay >= kernel_file_.get_expiry_time())
     co_return ErrorCode::kStaleDataEpoch;
   if (!content.empty() && may_discard_content(pages.lower() + content.size()))
     SHOAL_CO_TRY(

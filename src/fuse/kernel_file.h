@@ -38,6 +38,7 @@ class KernelFile {
 
   void set_expiry_time(MonotonicTime expiry_time);
   void set_size_use(InodeId inode_id, SizeUse use, std::uint64_t size, PageRange cached_pages);
+  [[nodiscard]] MonotonicTime get_expiry_time() const { return expiry_time_; }
   // True if the watchdog leaves the size alone until `time`.
   [[nodiscard]] bool is_size_current_at(MonotonicTime time) const;
   // True from the watchdog's expiry of the size until take_watchdog_raise.
