@@ -56,12 +56,15 @@ Task<> FormerSizes::run_expiry() {
   locking_thread_id_ = std::make_shared<std::atomic<pid_t>>();
   while (replaced_count_ != 0) {
     const std::size_t count = replaced_count_;
+    // A descriptor of the inode identifies the node only if there is one.
+    const auto inode_id = node_ids_.size() == 1 ? std::optional(inode_id_) : std::nullopt;
     const std::function<int()> lock_nodes = [mount_point = kernel_.get_mount_point(), node_ids = node_ids_,
-                                             thread_id = locking_thread_id_] {
+                                             inode_id, thread_id = locking_thread_id_] {
       const FileDescriptor root = open_mount_root(mount_point);
       int failure_count = 0;
       for (const NodeId node_id : node_ids) {
-        const FileDescriptor file = open_name(root, make_private_name(node_id));
+        FileDescriptor file = open_name(root, make_private_name(node_id));
+        if (!file) file = open_private_name(mount_point, node_id, inode_id);
         *thread_id = ::gettid();
         if (file) acquire_and_release_lock(file);
         *thread_id = 0;

@@ -17,7 +17,8 @@ namespace shoal {
 
 class FormerSizes {
  public:
-  FormerSizes(EventLoop& loop, KernelCaller& kernel) : loop_(loop), kernel_(kernel), expired_(loop) {}
+  FormerSizes(EventLoop& loop, KernelCaller& kernel, InodeId inode_id)
+      : loop_(loop), kernel_(kernel), inode_id_(inode_id), expired_(loop) {}
 
   // Call it before the kernel's size changes.
   void add_size(std::uint64_t size) { sizes_.push_back(size); }
@@ -39,6 +40,7 @@ class FormerSizes {
 
   EventLoop& loop_;
   KernelCaller& kernel_;
+  InodeId inode_id_;
   std::deque<std::uint64_t> sizes_;
   std::size_t replaced_count_ = 0;  // Of the first sizes, which the kernel is known not to have any more.
   std::vector<NodeId> node_ids_;

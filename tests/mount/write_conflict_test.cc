@@ -64,6 +64,14 @@ TEST_P(PageCacheTest, AsynchronousWritesWithAnAppendFlagOverwriteNothing) {
   verify_concurrent_appends(file_paths, O_WRONLY, make_appender(kIoUring), 100'000, 30);
 }
 
+TEST_P(PageCacheTest, AnAppendFlagOverwritesNothingAfterALazyUnmount) {
+  const path mount_point = add_mount({"-o", GetParam() ? "page_cache" : "defaults"});
+  const FileDescriptor file = open_file(mount_point / "appended", O_CREAT | O_WRONLY);
+  unmount(mount_point);
+  verify_concurrent_appends({fmt::format("/proc/self/fd/{}", file.get()), second_ / "appended"}, O_WRONLY,
+                            make_appender(kIoUring), 16, 100);
+}
+
 TEST_P(PageCacheTest, AnAppendFlagOverwritesNothingOnMountsThatMayNotTraceTheCaller) {
   if (::geteuid() != 0) GTEST_SKIP() << "dropping a capability needs root";
   std::array<path, 2> file_paths;
