@@ -26,11 +26,27 @@ already raised the size by then. But `invalidate_inode_pages2_range` runs betwee
 the size meanwhile. `src/fuse/sentinel_inode.h` has the steps. Each size is checked, so on a kernel that takes other steps the attempt fails,
 and the mount saves each write before its reply.
 
-FUSE evicts an inode with its last dentry. A descriptor would prevent that, but would have to be closed before `umount`.
-`fuse_file_release` holds the inode, and not the mount, until RELEASE is answered. So that reply is withheld, and `close` need not disarm the barrier.
 Sentinel requests bypass the `ReplyWriter`, because an unanswered request would turn the [reply thread](reply-thread.md) off.
 
 A second `syncfs` during the SETATTR waits too. The inode stays on `b_io`, and one worker runs all the writeback of a mount.
+
+## Keeping it in memory
+
+FUSE evicts an inode with its last dentry, and `fuse_evict_inode` has `WARN_ON(i_state & I_DIRTY_INODE)`. That taints the kernel, and panics a host with `panic_on_warn`.
+
+| What holds the inode | Result |
+|---|---|
+| An unanswered RELEASE (the first version) | It does not make `umount` fail, and passed every test, because none read the kernel's log. xfstests does: `umount` aborts the request and evicts the inode before `sync_filesystem`, so it warned |
+| An inotify watch | Rejected on paper. `SIGKILL` removes it without a writeback |
+| A descriptor of a thread (chosen) | `fuse_flush` calls `write_inode_now`, also at exit. `__writeback_single_inode` clears the flags before the SETATTR, and does not restore them if that fails. A child process is unnecessary: a thread can have a descriptor table without the FUSE device |
+| A mapping in a child process (with the option `sync`) | `fuse_flush` skips a bad inode, and `fuse_vma_close` does not. The child also makes the write, so it cannot be killed between the two |
+
+The descriptor is opened before the inode becomes dirty. It is read-only, because a writer makes `remount,ro` fail.
+`syncfs` skips an inode that a `close` is writing back, so the mount saves before it closes the sentinel.
+
+The descriptor is in a detached copy of the mount, from `open_tree` or from a mount namespace whose only process has exited. So `umount` succeeds, but the file system
+lives until the close. Closing after each file would cost an arming for each. The thread therefore polls `mountinfo`, and after any change the barrier is disarmed
+with the last writable handle.
 
 ## What arms it
 
@@ -78,4 +94,4 @@ Periodic writeback disarms the barrier after about 30 s. Background writeback wo
 | `sync` does not wait on recent kernels | It calls only `sync_inodes_sb`. It does start the save |
 | Stores to mappings while an attempt to arm is blocked | `open` waits 2 s for it, or 50 ms if it holds a lock. From reading only |
 | The flusher can stop before the sentinel | `wb_writeback` ends after as many pages as the host had dirty pages and inodes in use. Mappings of this mount would have to modify more during the call. From reading only |
-| A FUSE request timeout of the host below about 40 s | The unanswered RELEASE would exceed it, as a wait for a lock can. Not run |
+| `EBUSY` from `umount` just after the last use of an `O_RDWR` file, without `CAP_SYS_ADMIN` and user namespaces | Only RELEASE shows that no mapping remains, and the kernel does not wait for it |

@@ -4,6 +4,7 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "common/version.h"
+#include "fuse/sentinel_writer.h"
 #include "fuse/watchdog.h"
 
 namespace shoal {
@@ -72,6 +73,8 @@ int main(int argument_count, char** arguments) {
   try {
     if (argument_count == 1 && arguments[0] == shoal::Watchdog::kProcessName)
       return shoal::Watchdog::run_process();
+    if (argument_count == 1 && arguments[0] == shoal::SentinelWriter::kProcessName)
+      return shoal::SentinelWriter::run_process();
     return shoal::run_application(argument_count, arguments);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "shoal: %s\n", error.what());

@@ -43,8 +43,6 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   CachedFile& cache = *handle->inode->cache;
   if (!is_direct_io(info) && cache.allows_writable_mapping()) {
-    const std::function<bool()> needs_barrier = [this] { return files_.allows_writable_mapping(); };
-    co_await sync_barrier_.retain_root(needs_barrier);
     if (sync_barrier_.is_unavailable()) co_await sync_barrier_.try_arm(kArmTimeout);
     if (sync_barrier_.is_unavailable())
       co_return make_error(ErrorCode::kIo, "syncfs could not wait for stores to inode {}",

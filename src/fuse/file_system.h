@@ -219,7 +219,8 @@ class FileSystem {
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
   bool can_map_direct_io_ = false;
   bool is_closing_ = false;
-  SyncBarrier sync_barrier_{loop_, kernel_, [this] { return save_all_writes(); }};
+  SyncBarrier sync_barrier_{loop_, kernel_, [this] { return save_all_writes(); },
+                            [this] { return files_.has_writable_handles(); }};
   Notifier operation_finished_;
   TaskScope retraction_tasks_;
   TaskScope creation_poller_;

@@ -123,6 +123,10 @@ std::vector<std::uint64_t> FileTable::list_handle_ids() const {
   return handle_ids;
 }
 
+bool FileTable::has_writable_handles() const {
+  return std::ranges::any_of(handles_, [](const auto& handle) { return handle.second->is_writable; });
+}
+
 bool FileTable::allows_writable_mapping() const {
   return std::ranges::any_of(
       inodes_, [](const auto& inode) { return inode.second->cache->allows_writable_mapping(); });

@@ -72,6 +72,7 @@ class FileTable {
   // Has no effect unless the inode is open.
   void update_permissions(const Attributes& permissions);
   [[nodiscard]] std::vector<std::uint64_t> list_handle_ids() const;
+  [[nodiscard]] bool has_writable_handles() const;
   [[nodiscard]] bool allows_writable_mapping() const;
   [[nodiscard]] absl::flat_hash_map<NodeId, std::shared_ptr<OpenInode>> list_nodes_with_writable_pages()
       const;

@@ -91,7 +91,9 @@ Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
   }
   co_await handle->inode->cache->restore_size_for_appends();
   co_await handle->inode->cache->wait_for_own_threads();
-  co_await sync_barrier_.wait_for_attempt(kArmTimeout);
+  co_await sync_barrier_.prepare_for_unmount(
+      handle->is_writable && sync_barrier_.may_block_unmount() && !files_.allows_writable_mapping(),
+      kArmTimeout);
   if (handle->is_writable) SHOAL_CO_TRY(std::exchange(handle->inode->writeback_status, {}));
   co_return synced;
 }
@@ -118,6 +120,7 @@ Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
     static_cast<void>(co_await handle->inode->locks->unlock(make_whole_file_lock(owner_id, is_flock)));
   }
   files_.remove_handle(handle_id);
+  if (handle->is_writable) sync_barrier_.notify_handle_removed();
 }
 
 }  // namespace shoal

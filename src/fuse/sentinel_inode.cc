@@ -10,12 +10,13 @@
 #include <thread>
 #include <utility>
 
+#include "fuse/kernel_caller.h"
 #include "fuse/node_paths.h"
 
 namespace shoal {
 namespace {
 
-// The ioctl commands with which make_sentinel_dirty waits for step 1, requests step 4, and requests the
+// The ioctl commands with which make_dirty waits for step 1, requests step 4, and requests the
 // invalid reply.
 constexpr unsigned kWaitForWrite = _IO('s', 1);
 constexpr unsigned kFinishSteps = _IO('s', 2);
@@ -27,12 +28,6 @@ constexpr int kMaxPollCount = 20'000;
 
 off_t get_page_size() { return ::sysconf(_SC_PAGESIZE); }
 
-FileDescriptor open_sentinel(const FileDescriptor& directory, NodeId node_id) {
-  return FileDescriptor(
-      ::openat(directory.get(), make_private_name(node_id).c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
-}
-
-// FIONREAD reads the size without a call of the file system, so it also works for a bad inode.
 bool has_size(const FileDescriptor& file, off_t expected_size) {
   int size = 0;
   return ::ioctl(file.get(), FIONREAD, &size) == 0 && size == expected_size;
@@ -56,35 +51,46 @@ bool mark_as_bad(const FileDescriptor& directory, NodeId node_id, const FileDesc
   return !open_name(directory, make_private_name(node_id)) && errno == ENOENT && is_bad;
 }
 
-int run_steps(const FileDescriptor& directory, NodeId node_id, const FileDescriptor& file, bool skips_fsync) {
+}  // namespace
+
+int write_sentinel(const FileDescriptor& file) {
+  const std::array<char, kWriteSize> content{};
+  return ::pwrite(file.get(), content.data(), content.size(), get_page_size() - 1) < 0 ? errno : 0;
+}
+
+SentinelFile::SentinelFile(const FileDescriptor& directory, NodeId node_id)
+    : directory_(directory), node_id_(node_id), file_(open_file(O_RDONLY)), open_error_number_(errno) {}
+
+FileDescriptor SentinelFile::open_file(int flags) const {
+  return FileDescriptor(::openat(directory_.get(), make_private_name(node_id_).c_str(), flags | O_CLOEXEC));
+}
+
+int SentinelFile::run_steps(const FileDescriptor& file, bool skips_fsync) {
+  if (!file_) return open_error_number_;
   if (!file) return errno;
   const off_t page_size = get_page_size();
   int write_error_number = 0;
   std::jthread writer([&] {
-    const std::array<char, kWriteSize> content{};
-    if (::pwrite(file.get(), content.data(), content.size(), page_size - 1) >= 0) return;
-    write_error_number = errno;
-    ::ioctl(file.get(), kFinishSteps, nullptr);
+    write_error_number = skips_fsync ? writer_process_.write_in_process(file_, file) : write_sentinel(file);
+    if (write_error_number != 0) ::ioctl(file.get(), kFinishSteps, nullptr);
   });
   const bool is_lowered = ::ioctl(file.get(), kWaitForWrite, nullptr) == 0 &&
                           read_ahead_and_wait(file, 0, page_size + 1) &&
                           read_ahead_and_wait(file, page_size, page_size);
-  const bool is_bad = is_lowered && skips_fsync && mark_as_bad(directory, node_id, file);
+  const bool is_bad = is_lowered && skips_fsync && mark_as_bad(directory_, node_id_, file);
   ::ioctl(file.get(), kFinishSteps, nullptr);
   writer.join();
   if (write_error_number != 0 && (!is_bad || write_error_number != EIO)) return write_error_number;
   return is_lowered && has_size(file, page_size + 1) ? 0 : EPROTO;
 }
 
-}  // namespace
-
-int make_sentinel_dirty(const FileDescriptor& sentinel_directory, NodeId node_id, bool skips_fsync) {
-  return run_steps(sentinel_directory, node_id, open_sentinel(sentinel_directory, node_id), skips_fsync);
+int SentinelFile::make_dirty(bool skips_fsync) {
+  return run_steps(open_file(O_RDWR | O_DIRECT), skips_fsync);
 }
 
-int write_back_sentinel(const FileDescriptor& sentinel_directory, NodeId node_id, bool skips_fsync) {
-  const FileDescriptor file = open_sentinel(sentinel_directory, node_id);
-  if (const int error_number = run_steps(sentinel_directory, node_id, file, skips_fsync)) return error_number;
+int SentinelFile::write_back_inode(bool skips_fsync) {
+  const FileDescriptor file = open_file(O_RDWR | O_DIRECT);
+  if (const int error_number = run_steps(file, skips_fsync)) return error_number;
   // The FALLOCATE fails, but the kernel then writes the inode back and records the result.
   std::ignore = ::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, 1);
   return 0;
@@ -93,7 +99,6 @@ int write_back_sentinel(const FileDescriptor& sentinel_directory, NodeId node_id
 SentinelInode::~SentinelInode() {
   finish_steps();
   finish_writeback();
-  send_reply(release_request_id_, {});
 }
 
 void SentinelInode::send_reply(std::uint64_t& request_id, std::string_view body, int error_number) const {
@@ -152,8 +157,13 @@ void SentinelInode::handle_request(const fuse_in_header& header) {
                          fuse_attr_out{.attr_valid = kAttributeTimeoutSeconds, .attr = get_attributes()});
     case FUSE_GETXATTR:
       return send_reply(request_id, {}, ENODATA);
-    case FUSE_OPEN:
-      return send_struct(request_id, fuse_open_out{.open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH});
+    case FUSE_OPEN: {
+      // Only the close of a SentinelFile may clean the inode. A fanotify listener opens the file too.
+      const bool is_first_own_open =
+          KernelCaller::is_own_thread(static_cast<pid_t>(header.pid)) && !std::exchange(is_opened_, true);
+      const std::uint32_t flush_flag = is_first_own_open ? 0 : FOPEN_NOFLUSH;
+      return send_struct(request_id, fuse_open_out{.open_flags = FOPEN_KEEP_CACHE | flush_flag});
+    }
     case FUSE_WRITE:
       write_request_id_ = request_id;
       break;
@@ -171,9 +181,8 @@ void SentinelInode::handle_request(const fuse_in_header& header) {
       if (write_request_id_ == 0) return send_reply(request_id, std::string(get_page_size(), '\0'));
       read_request_id_ = request_id;
       return send_struct(write_request_id_, fuse_write_out{.size = kWriteSize});
+    case FUSE_FLUSH:
     case FUSE_RELEASE:
-      // A fanotify listener opens the file too.
-      std::swap(request_id, release_request_id_);
       return send_reply(request_id, {});
     case FUSE_SETATTR:
       finish_writeback();

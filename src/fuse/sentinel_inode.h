@@ -2,13 +2,15 @@
 //
 // The kernel writes a dirty inode back with a SETATTR, and syncfs waits for the reply. Without the writeback
 // cache, only generic_file_direct_write marks a FUSE inode dirty, if the size is below the end of its write
-// after it has invalidated the written pages. So make_sentinel_dirty and SentinelInode take these steps:
+// after it has invalidated the written pages. So SentinelFile and SentinelInode take these steps:
 // 1. A direct write extends the file from one page into a second one. Its WRITE stays unanswered.
 // 2. A READ locks the first page. The WRITE is answered, so the writer raises the size and waits for the
 // page.
 // 3. An empty reply to a READ of the second page lowers the size.
 // 4. The first READ is answered. The writer raises the size again, which proves that the inode is dirty.
-// An unanswered RELEASE then keeps the inode in memory. Unlike a descriptor, it does not make umount fail.
+//
+// Invariant: a dirty sentinel has a descriptor, or if it is bad a mapping, whose removal writes it back. The
+// kernel prints a warning, or panics, if it evicts a dirty FUSE inode.
 //
 // With the mount option sync, the write ends with an fsync, which would clean the inode. So with
 // `skips_fsync`, an invalid reply to a GETATTR marks the inode as bad before step 4. fuse_fsync then fails at
@@ -21,6 +23,7 @@
 #include <string_view>
 
 #include "fuse/node_table.h"
+#include "fuse/sentinel_writer.h"
 #include "runtime/file_descriptor.h"
 
 namespace shoal {
@@ -28,10 +31,32 @@ namespace shoal {
 // An own thread finds it by its private name. No application can watch it for events.
 constexpr NodeId kSentinelDirectoryId = kSentinelBit;
 
-// These block, need a `node_id` with kSentinelBit that has not been used, and return an error number or 0.
-int make_sentinel_dirty(const FileDescriptor& sentinel_directory, NodeId node_id, bool skips_fsync);
-// Makes a sentinel dirty and writes it back. The kernel reports the error of that SETATTR to the next syncfs.
-int write_back_sentinel(const FileDescriptor& sentinel_directory, NodeId node_id, bool skips_fsync);
+// Makes the write of step 1. Returns an error number or 0.
+int write_sentinel(const FileDescriptor& file);
+
+// The descriptor that the invariant requires. Every member function blocks, and so does the destructor.
+// The thread must not have the FUSE device open; see sentinel_holder.h.
+class SentinelFile {
+ public:
+  // `node_id` has kSentinelBit and has not been used. `directory` must outlive this object.
+  SentinelFile(const FileDescriptor& directory, NodeId node_id);
+
+  // Call one of these once. They return an error number or 0.
+  int make_dirty(bool skips_fsync);
+  // Makes the inode dirty and writes it back. The kernel reports the error of that SETATTR to the next
+  // syncfs.
+  int write_back_inode(bool skips_fsync);
+
+ private:
+  [[nodiscard]] FileDescriptor open_file(int flags) const;
+  int run_steps(const FileDescriptor& file, bool skips_fsync);
+
+  const FileDescriptor& directory_;
+  NodeId node_id_;
+  FileDescriptor file_;  // Read-only, so that it does not prevent a read-only remount.
+  int open_error_number_;
+  SentinelWriter writer_process_;
+};
 
 // Answers the requests for one sentinel, or for their directory.
 class SentinelInode {
@@ -67,13 +92,13 @@ class SentinelInode {
   NodeId node_id_;
   int writeback_error_number_;
   bool is_bad_ = false;
+  bool is_opened_ = false;
   bool has_finished_steps_ = false;
   bool has_writeback_begun_ = false;
   // The unanswered requests, or 0.
   std::uint64_t ioctl_request_id_ = 0;
   std::uint64_t write_request_id_ = 0;
   std::uint64_t read_request_id_ = 0;
-  std::uint64_t release_request_id_ = 0;
   std::uint64_t setattr_request_id_ = 0;
 };
 

@@ -5,6 +5,8 @@
 // Invariant: the mount acknowledges a write that it has not saved only while the barrier is armed. It also
 // keeps it armed while a handle allows a shared writable mapping. While is_unavailable, it gives the kernel
 // no page of such a file.
+// The sentinel's descriptor keeps the file system alive. So if an unmount may be waiting for it, the barrier
+// is disarmed once no writable handle remains.
 #pragma once
 
 #include <atomic>
@@ -12,9 +14,11 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "fuse/kernel_caller.h"
+#include "fuse/sentinel_holder.h"
 #include "fuse/sentinel_inode.h"
 #include "runtime/async.h"
 
@@ -23,8 +27,13 @@ namespace shoal {
 class SyncBarrier {
  public:
   // syncfs reports the error of `save_writes`, which may arm the barrier again.
-  SyncBarrier(EventLoop& loop, KernelCaller& kernel, std::function<Task<Status>()> save_writes)
-      : loop_(loop), kernel_(kernel), save_writes_(std::move(save_writes)), changed_(loop) {}
+  SyncBarrier(EventLoop& loop, KernelCaller& kernel, std::function<Task<Status>()> save_writes,
+              std::function<bool()> has_writable_handles)
+      : loop_(loop),
+        kernel_(kernel),
+        save_writes_(std::move(save_writes)),
+        has_writable_handles_(std::move(has_writable_handles)),
+        changed_(loop) {}
 
   // Call it first. `device` is the descriptor from which requests are read. If `receives_syncfs`, the barrier
   // is always armed.
@@ -35,14 +44,17 @@ class SyncBarrier {
   [[nodiscard]] bool is_armed() const { return receives_syncfs_ || armed_node_id_ != 0; }
   // Returns is_armed. An attempt continues after `timeout`: it can wait for the lock of the root.
   Task<bool> try_arm(Duration timeout);
-  // Waits until the attempt to arm has closed its descriptors, or has run for `timeout`.
-  Task<> wait_for_attempt(Duration timeout);
+  [[nodiscard]] bool may_block_unmount() const {
+    return is_arming_ || (last_armed_holder_ && last_armed_holder_->blocks_unmount());
+  }
+  // For a FLUSH. Waits for at most `timeout` for an attempt to arm. If `may_disarm`, it then waits as long
+  // for the close of the sentinels that would make umount fail.
+  Task<> prepare_for_unmount(bool may_disarm, Duration timeout);
+  // Call it after the removal of a writable handle.
+  void notify_handle_removed() { changed_.notify_all(); }
   // True if the barrier cannot be armed: no directory of the mount is reachable, or consecutive attempts
   // failed.
   [[nodiscard]] bool is_unavailable() const { return attempt_error_number_ != 0; }
-  // Keeps a detached copy of the mount while `is_needed` returns true, so that the barrier can be armed after
-  // the root is covered or unmounted. Has no effect without CAP_SYS_ADMIN.
-  Task<> retain_root(std::function<bool()> is_needed);
 
   // For `save_writes`. Calls fsync on an open file from an own thread, and returns the error number or 0.
   // Returns no value if it cannot open the file.
@@ -59,25 +71,29 @@ class SyncBarrier {
 
   // `function` gets the sentinels' directory.
   Task<int> call_during_writeback(std::function<int(const FileDescriptor&)> function);
-  Task<> hold_root(std::function<bool()> is_needed);
-  [[nodiscard]] MountPoint get_mount_point() const;
   SentinelInode& add_sentinel(int writeback_error_number = 0);
   // Arms the barrier, and handles the writeback.
   Task<> run_sentinel(int failure_count = 0);
+  Task<> run_holder(std::shared_ptr<SentinelHolder> holder, NodeId node_id, int failure_count);
+  void finish_attempt(int error_number);
+  [[nodiscard]] bool needs_close(const SentinelHolder& holder) const;
   Task<> report_error(int error_number);
 
   EventLoop& loop_;
   KernelCaller& kernel_;
   std::function<Task<Status>()> save_writes_;
+  std::function<bool()> has_writable_handles_;
   int device_ = -1;
   bool receives_syncfs_ = false;
   std::map<NodeId, SentinelInode> sentinels_;
+  std::map<NodeId, std::shared_ptr<SentinelHolder>> holders_;  // Until their threads end.
+  std::shared_ptr<SentinelHolder> last_armed_holder_;
+  std::size_t arm_waiter_count_ = 0;
   NodeId last_node_id_ = kSentinelDirectoryId;
   NodeId armed_node_id_ = 0;
   bool is_arming_ = false;
-  bool skips_fsync_ = false;  // See sentinel_inode.h.
-  bool is_holding_root_ = false;
-  std::optional<std::filesystem::path> held_root_path_;  // Empty if hold_root has failed to copy the mount.
+  std::set<NodeId> unsaved_node_ids_;  // The sentinels whose SETATTR must wait for `save_writes`.
+  bool skips_fsync_ = false;           // See sentinel_inode.h.
   MonotonicTime save_time_;
   MonotonicTime attempt_time_;
   int attempt_error_number_ = 0;  // Of the last attempt that has ended.

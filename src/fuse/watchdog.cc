@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
@@ -12,6 +11,7 @@
 
 #include "client/file_cache.h"
 #include "fuse/append_blocker.h"
+#include "fuse/child_process.h"
 #include "fuse/expired_page_remover.h"
 #include "fuse/kernel_caller.h"
 #include "runtime/async.h"
@@ -194,23 +194,8 @@ Status Watchdog::start_process(int device, dev_t file_system_device) {
   memory_->mount_process_id = ::getpid();
   memory_->file_system_device = file_system_device;
 
-  posix_spawn_file_actions_t actions;
-  ::posix_spawn_file_actions_init(&actions);
-  ::posix_spawn_file_actions_adddup2(&actions, read_end.get(), kPipeDescriptor);
-  ::posix_spawn_file_actions_adddup2(&actions, memory_file.get(), kMemoryDescriptor);
-  ::posix_spawn_file_actions_adddup2(&actions, device, kDeviceDescriptor);
-  ::posix_spawn_file_actions_addclosefrom_np(&actions, kDeviceDescriptor + 1);
-  ::posix_spawn_file_actions_addchdir_np(&actions, "/");
-  // Job control must not stop it together with the mount.
-  posix_spawnattr_t attributes;
-  ::posix_spawnattr_init(&attributes);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  std::string name(kProcessName);
-  const std::array<char*, 2> arguments{name.data(), nullptr};
   const int error_number =
-      ::posix_spawn(nullptr, "/proc/self/exe", &actions, &attributes, arguments.data(), environ);
-  ::posix_spawnattr_destroy(&attributes);
-  ::posix_spawn_file_actions_destroy(&actions);
+      spawn_child_process(kProcessName, {read_end.get(), memory_file.get(), device}, nullptr);
   return error_number == 0 ? Status() : make_system_error(error_number, "starting the watchdog");
 }
 

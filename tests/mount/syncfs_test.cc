@@ -131,8 +131,11 @@ TEST_P(SyncfsTest, NewMappingAfterALazyUnmountNeedsAnOpenDirectory) {
   for (const bool has_directory : {true, false}) {
     const path& mount_point = has_directory ? first_ : second_;
     const FileDescriptor directory = has_directory ? open_file(mount_point, O_PATH) : FileDescriptor();
-    const FileDescriptor file = open_file(mount_point / "file", O_RDWR);
+    const FileDescriptor reader = open_file(mount_point / "file", O_RDONLY);
+    // This disarms the barrier, whose descriptor would lead to the mount.
+    ASSERT_EQ(get_errno(::syncfs(reader.get())), 0);
     unmount(mount_point);
+    const FileDescriptor file = open_file(fmt::format("/proc/self/fd/{}", reader.get()), O_RDWR);
     ASSERT_EQ(get_errno(::syncfs(file.get())), 0);
     const Mapping mapping(file, content_.size());
     EXPECT_EQ(get_errno(::madvise(mapping.get_data(), kPageSize, MADV_POPULATE_WRITE)),
