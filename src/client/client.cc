@@ -31,6 +31,10 @@ bool Client::has_unreachable_set() {
   });
 }
 
+RecallHooks& Client::get_recall_hooks() { return session_->leases.recall_hooks; }
+
+Task<> Client::keep_lease_valid(LeaseRef lease) { return session_->leases.keep_valid(std::move(lease)); }
+
 const Router& Client::get_router() const { return session_->router; }
 
 }  // namespace shoal

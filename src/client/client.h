@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/directory_moves.h"
+#include "client/recall_hooks.h"
 #include "client/types.h"
 #include "common/result.h"
 #include "routing/router.h"
@@ -81,6 +82,9 @@ class Client {
   Task<Result<Attributes>> lookup(Location location);
   // As lookup, for a component of a path: under leases, a directory costs no request.
   Task<Result<Resolved>> resolve(Location location);
+  // As lookup with `needs_directory_times`, and else as resolve. `missing_name_lease` covers kNotFound.
+  Task<Result<Resolved>> look_up(Location location, bool needs_directory_times,
+                                 LeaseRef* missing_name_lease = nullptr);
   // Resolves a path from the root. Symbolic links are not followed.
   Task<Result<Attributes>> lookup_path(std::string path);
   Task<Result<Attributes>> get_attributes(InodeId inode_id);
@@ -103,6 +107,11 @@ class Client {
   // Neither call sends a request.
   std::unique_ptr<OpenFile> open_file(InodeId inode_id);
   std::unique_ptr<DirectoryStream> open_directory(InodeId directory_id);
+
+  // For a cache that answers under the LeaseRef of a result.
+  RecallHooks& get_recall_hooks();
+  // Renews `lease` until it is cancelled. Returns within a term of the lease's recall or expiry.
+  Task<> keep_lease_valid(LeaseRef lease);
 
   // For a FileCache; see client/file_watches.h and client/page_lease.h.
   FileWatches& get_watches();
@@ -134,8 +143,6 @@ class Client {
   [[nodiscard]] const Router& get_router() const;
 
  private:
-  Task<Result<Resolved>> look_up(Location location, bool needs_directory_times);
-
   std::unique_ptr<Session> session_;
 };
 

@@ -31,19 +31,19 @@ std::string make_cache_key(const pb::SetRequest& request) {
 
 }  // namespace
 
-MonotonicTime LeaseCache::ReadLease::get_expiry_time() const {
+MonotonicTime ReadLease::get_expiry_time() const {
   return std::min(session->renewed_at + term, granted_at + lifetime);
 }
 
 // While another lease's refresh is renewing the session, this one waits for half of the remaining time.
-MonotonicTime LeaseCache::ReadLease::get_refresh_time() const {
+MonotonicTime ReadLease::get_refresh_time() const {
   if (is_refreshing) return MonotonicTime::max();
   const MonotonicTime renewal_time =
       std::max(session->renewed_at + term * 2 / 3, session->renewal_sent_at + term / 6);
   return std::min(renewal_time, granted_at + lifetime * 2 / 3);
 }
 
-void LeaseCache::ReadLease::record_refresh(MonotonicTime now) {
+void ReadLease::record_refresh(MonotonicTime now) {
   is_refreshing = true;
   session->renewal_sent_at = now;
 }
@@ -75,8 +75,8 @@ void LeaseCache::reset_read_count(InodeId directory_id, std::string_view name) {
   if (Item* item = items_.find(make_cache_key(directory_id, name))) item->recent_read_count = 0;
 }
 
-std::shared_ptr<LeaseCache::ReadLease> LeaseCache::find_valid_lease(const Item& item,
-                                                                    const pb::SetRequest& request) const {
+std::shared_ptr<ReadLease> LeaseCache::find_valid_lease(const Item& item,
+                                                        const pb::SetRequest& request) const {
   const MonotonicTime now = router_.get_loop().now();
   if (item.directory_lease && now < item.directory_lease->get_expiry_time()) return item.directory_lease;
   if (!item.lease || now >= item.lease->get_expiry_time()) return nullptr;
@@ -103,7 +103,7 @@ Task<LeaseCache::Answer> LeaseCache::read(Slot slot, pb::SetRequest request, boo
     }
     refresh_tasks_.spawn(fetch(slot, std::move(request)));
   }
-  return make_ready_task(Answer{lease->outcome, true});
+  return make_ready_task(Answer{lease->outcome, true, {lease}});
 }
 
 Task<LeaseCache::Answer> LeaseCache::fetch(Slot slot, pb::SetRequest request) {
@@ -112,8 +112,8 @@ Task<LeaseCache::Answer> LeaseCache::fetch(Slot slot, pb::SetRequest request) {
   const MonotonicTime send_time = router_.get_loop().now();
   const std::uint64_t recall_count = get_recall_count(key);
   request.set_session_id(session_id_);
-  SetReply reply = co_await router_.call_slot(slot, std::move(request));
-  Answer answer{std::move(*reply.response.mutable_outcome())};
+  SetReply reply = co_await router_.call_slot(slot, request);
+  Answer answer{.outcome = std::move(*reply.response.mutable_outcome())};
   if (!reply.response.has_lease()) co_return answer;
   const pb::LeaseGrant& grant = reply.response.lease();
   std::shared_ptr<LeaseSession> session = renew_session(grant, send_time);
@@ -122,20 +122,46 @@ Task<LeaseCache::Answer> LeaseCache::fetch(Slot slot, pb::SetRequest request) {
                                                      .session = std::move(session),
                                                      .granted_at = send_time,
                                                      .term = grant.term_ms() * 1ms,
-                                                     .lifetime = grant.lifetime_ms() * 1ms});
+                                                     .lifetime = grant.lifetime_ms() * 1ms,
+                                                     .slot = slot,
+                                                     .request = std::move(request)});
   Item& item = items_[key];
   const bool is_directory_lease = reads_all_attributes && S_ISDIR(answer.outcome.attributes().mode());
-  (is_directory_lease ? item.directory_lease : item.lease) = std::move(lease);
+  std::shared_ptr<ReadLease>& held = is_directory_lease ? item.directory_lease : item.lease;
+  if (held && held->session == lease->session &&
+      held->outcome.SerializeAsString() == lease->outcome.SerializeAsString()) {
+    *held = std::move(*lease);
+  } else {
+    held = std::move(lease);
+  }
+  answer.lease = {held};
   co_return answer;
 }
 
-std::shared_ptr<LeaseCache::LeaseSession> LeaseCache::renew_session(const pb::LeaseGrant& grant,
-                                                                    MonotonicTime send_time) {
+std::shared_ptr<LeaseSession> LeaseCache::renew_session(const pb::LeaseGrant& grant,
+                                                        MonotonicTime send_time) {
   for (const pb::Recall& recall : grant.recalls()) handle_recall_(recall);
   std::shared_ptr<LeaseSession>& session = sessions_[grant.session_epoch()];
   if (!session) session = std::make_shared<LeaseSession>();
   session->renewed_at = std::max(session->renewed_at, send_time);
   return session;
+}
+
+MonotonicTime LeaseRef::get_expiry_time() const {
+  const std::shared_ptr<ReadLease> held = lease.lock();
+  return held ? held->get_expiry_time() : MonotonicTime::min();
+}
+
+Task<> LeaseCache::keep_valid(LeaseRef reference) {
+  EventLoop& loop = router_.get_loop();
+  while (loop.now() < reference.get_expiry_time()) {
+    ReadLease& lease = *reference.lease.lock();
+    if (loop.now() >= lease.get_refresh_time()) {
+      lease.record_refresh(loop.now());
+      refresh_tasks_.spawn(fetch(lease.slot, lease.request));
+    }
+    co_await sleep_for(loop, lease.term / 6);
+  }
 }
 
 void LeaseCache::drop(const pb::Recall& recall) {

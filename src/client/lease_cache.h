@@ -12,11 +12,35 @@
 #include <memory>
 #include <string>
 
+#include "client/recall_hooks.h"
 #include "common/generation_cache.h"
+#include "routing/lease_ref.h"
 #include "routing/router.h"
 #include "runtime/task_scope.h"
 
 namespace shoal {
+
+// This client's session with one leader.
+struct LeaseSession {
+  MonotonicTime renewed_at;
+  MonotonicTime renewal_sent_at;
+};
+
+struct ReadLease {
+  [[nodiscard]] MonotonicTime get_expiry_time() const;
+  // When a lease that is in use should be requested again.
+  [[nodiscard]] MonotonicTime get_refresh_time() const;
+  void record_refresh(MonotonicTime now);
+
+  pb::Outcome outcome;
+  std::shared_ptr<LeaseSession> session;
+  MonotonicTime granted_at;
+  Duration term{};
+  Duration lifetime{};
+  bool is_refreshing = false;
+  Slot slot = 0;
+  pb::SetRequest request;
+};
 
 class LeaseCache {
  public:
@@ -25,6 +49,7 @@ class LeaseCache {
     // Then the attributes in the outcome of a lookup are outdated, as are the times in that of
     // get_permissions.
     bool is_cached = false;
+    LeaseRef lease;
   };
 
   using RecallHandler = std::function<void(const pb::Recall&)>;
@@ -38,28 +63,12 @@ class LeaseCache {
   bool count_content_read(InodeId inode_id);
   void reset_read_count(InodeId directory_id, std::string_view name);
   void drop(const pb::Recall& recall);
+  // See Client::keep_lease_valid.
+  Task<> keep_valid(LeaseRef reference);
+
+  RecallHooks recall_hooks;
 
  private:
-  // This client's session with one leader.
-  struct LeaseSession {
-    MonotonicTime renewed_at;
-    MonotonicTime renewal_sent_at;
-  };
-
-  struct ReadLease {
-    [[nodiscard]] MonotonicTime get_expiry_time() const;
-    // When a lease that is in use should be requested again.
-    [[nodiscard]] MonotonicTime get_refresh_time() const;
-    void record_refresh(MonotonicTime now);
-
-    pb::Outcome outcome;
-    std::shared_ptr<LeaseSession> session;
-    MonotonicTime granted_at;
-    Duration term{};
-    Duration lifetime{};
-    bool is_refreshing = false;
-  };
-
   struct Item {
     std::shared_ptr<ReadLease> lease;  // On an entry, a file's attributes or a directory's permissions.
     std::shared_ptr<ReadLease> directory_lease;  // On all attributes of a directory.

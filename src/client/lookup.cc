@@ -7,18 +7,20 @@
 
 namespace shoal {
 
-Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose) {
+Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose,
+                                      LeaseRef* lease) {
   SHOAL_CO_TRY(validate_name(location.name));
   while (true) {
     pb::SetRequest request;
     *request.mutable_lookup() = session.make_entry_name(location);
     if (purpose == LookupPurpose::kRemoval) request.set_opener_session_id(0);
     const Slot slot = get_entry_slot(request.lookup());
-    auto [outcome, is_cached] = co_await session.leases.read(slot, std::move(request));
+    auto [outcome, is_cached, entry_lease] = co_await session.leases.read(slot, std::move(request));
     if (get_error_code(outcome) == ErrorCode::kDirectoryIsWide) {
       session.record_wide_directory(location.directory_id);
       continue;
     }
+    if (lease != nullptr) *lease = std::move(entry_lease);
     if (is_cached) outcome.clear_attributes();
     session.set_hint(location, outcome.has_entry() ? &outcome.entry() : nullptr);
     SHOAL_CO_TRY(to_status(outcome));
@@ -26,7 +28,8 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
   }
 }
 
-Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot) {
+Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot,
+                                              LeaseRef* lease) {
   co_await session.flush_writes(inode_id);
   pb::SetRequest request;
   request.set_get_attributes(inode_id);
@@ -34,6 +37,7 @@ Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id
   request.set_write_lease_id(session.get_write_lease_id(inode_id));
   LeaseCache::Answer answer = co_await session.leases.read(get_slot(inode_id), std::move(request), is_hot);
   SHOAL_CO_TRY(to_status(answer.outcome));
+  if (lease != nullptr) *lease = std::move(answer.lease);
   co_return std::move(*answer.outcome.mutable_attributes());
 }
 
@@ -44,13 +48,20 @@ Task<Result<Attributes>> Client::lookup(Location location) {
 
 Task<Result<Resolved>> Client::resolve(Location location) { return look_up(std::move(location), false); }
 
-Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_times) {
+Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_times,
+                                       LeaseRef* missing_name_lease) {
   // Under a stream of renames onto the name, each file is replaced before its attributes can be read.
   constexpr int kMaxAttemptCount = 4;
   InodeId missing_inode_id = 0;
   for (int attempt_count = 1;; ++attempt_count) {
-    SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(*session_, location));
-    if (outcome.has_attributes()) co_return Resolved{session_->import_attributes(outcome.attributes()), true};
+    LeaseRef entry_lease;
+    const Result<pb::Outcome> found =
+        co_await fetch_entry(*session_, location, LookupPurpose::kAny, &entry_lease);
+    if (!found && missing_name_lease != nullptr) *missing_name_lease = entry_lease;
+    SHOAL_CO_TRY(found);
+    const pb::Outcome& outcome = *found;
+    if (outcome.has_attributes())
+      co_return Resolved{session_->import_attributes(outcome.attributes()), true, entry_lease};
     const InodeId inode_id = outcome.entry().inode_id();
     if (inode_id == missing_inode_id) {
       co_return make_error(ErrorCode::kCorruption, "an entry names inode {}, which does not exist", inode_id);
@@ -59,7 +70,7 @@ Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_t
     const Result<Attributes> attributes =
         co_await (is_complete ? get_attributes(inode_id) : get_permissions(inode_id));
     if (attributes && (attributes->link_count != 0 || attempt_count >= kMaxAttemptCount))
-      co_return Resolved{*attributes, is_complete};
+      co_return Resolved{*attributes, is_complete, entry_lease};
     if (!attributes && attributes.code() != ErrorCode::kNotFound) co_return attributes.error();
     // The name was removed or replaced between the two requests.
     missing_inode_id = inode_id;
@@ -79,8 +90,12 @@ Task<Result<Attributes>> Client::lookup_path(std::string path) {
 }
 
 Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
-  SHOAL_CO_ASSIGN(const pb::Attributes attributes, co_await fetch_attributes(*session_, inode_id));
-  co_return session_->import_attributes(attributes);
+  LeaseRef lease;
+  SHOAL_CO_ASSIGN(const pb::Attributes fetched,
+                  co_await fetch_attributes(*session_, inode_id, false, &lease));
+  Attributes attributes = session_->import_attributes(fetched);
+  attributes.lease = std::move(lease);
+  co_return attributes;
 }
 
 Task<Result<Attributes>> Client::get_permissions(InodeId inode_id) {
@@ -88,7 +103,9 @@ Task<Result<Attributes>> Client::get_permissions(InodeId inode_id) {
   request.set_get_permissions(inode_id);
   const LeaseCache::Answer answer = co_await session_->leases.read(get_slot(inode_id), std::move(request));
   SHOAL_CO_TRY(to_status(answer.outcome));
-  co_return session_->import_attributes(answer.outcome.attributes());
+  Attributes attributes = session_->import_attributes(answer.outcome.attributes());
+  attributes.lease = answer.lease;
+  co_return attributes;
 }
 
 Task<Result<std::vector<std::optional<Attributes>>>> Client::get_many_attributes(

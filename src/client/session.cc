@@ -160,7 +160,8 @@ void Session::handle_recall(const pb::Recall& recall) {
   }
   if (recall.has_move() && move_listener != nullptr) return move_listener->handle_announcement(recall);
   leases.drop(recall);
-  acknowledge_recall(recall);
+  leases.recall_hooks.run_hooks({recall.inode_id(), recall.name()},
+                                [this, recall] { acknowledge_recall(recall); });
 }
 
 void Session::acknowledge_recall(const pb::Recall& recall) {

@@ -10,6 +10,7 @@
 #include "common/bytes.h"
 #include "common/result.h"
 #include "layout/placement.h"
+#include "routing/lease_ref.h"
 
 namespace shoal {
 
@@ -35,11 +36,15 @@ struct Attributes {
   std::uint64_t version = 0;
   bool has_open_writes = false;
   bool has_writable_pages = false;
+  // Covers the fields that the call states to be current. Its key is the inode's, or for a directory possibly
+  // that with kDirectoryAttributesName.
+  LeaseRef lease;
 };
 
 struct Resolved {
   Attributes attributes;
   bool is_complete = false;  // Otherwise it is a directory, and only its id, mode, uid and gid are current.
+  LeaseRef entry_lease;
 };
 
 struct NewFile {

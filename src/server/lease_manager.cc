@@ -11,6 +11,7 @@
 #include "namespace/wide_directories.h"
 #include "rpc/message_codec.h"
 #include "server/clock_error.h"
+#include "server/lease_targets.h"
 
 namespace shoal {
 
@@ -27,17 +28,10 @@ namespace {
 // Task directories and new files are removed soon, so their leases are short: a failover or a handoff
 // delays their removal by at most one term. The term doubles as a record stays in use.
 constexpr Duration kFirstTerm = 300ms;
-constexpr Duration kMaxFileTerm = 600ms;
-constexpr Duration kMaxDirectoryTerm = LeaseManager::kMaxReadLeaseTerm;
 constexpr int kAgePerTerm = 25;
 // A holder asks again for a lease that it still uses, which tells the leader which marks it can remove.
 constexpr int kTermsPerLifetime = 16;
 constexpr Duration kSessionIdleTimeout = 2 * kTermsPerLifetime * kMaxDirectoryTerm;
-// A narrow directory's attributes are leased only after this long without a change, so that a series of
-// creates recalls them once.
-constexpr Duration kQuietPeriod = 1s;
-// With the period of the reports to its home, this keeps the times of a busy wide directory within 1 s.
-constexpr Duration kBusyDirectoryLifetime = 450ms;
 // A record that changes while it is read is not leased again at once.
 constexpr Duration kRecallBackoff = 1s;
 constexpr Duration kMarkIdleTimeout = 5s;
@@ -48,50 +42,6 @@ constexpr Duration kRecallRepeatPeriod = 500ms;
 constexpr Duration kMinLoggedSilence = 1500ms;
 constexpr std::size_t kMaxMarkCount = 65536;
 constexpr std::size_t kRemovalBatchSize = 256;
-
-struct LeaseTarget {
-  std::string key;
-  Duration max_term = kMaxFileTerm;
-  bool covers_permissions_only = false;
-  bool is_busy_directory = false;
-};
-
-bool is_widening(const SetState& state, InodeId directory_id) {
-  return state.widening_candidates.contains(directory_id) ||
-         (state.widening_directories.contains(directory_id) && !has_obsolete_entries(state, directory_id));
-}
-
-std::optional<LeaseTarget> find_directory_target(const LeaderContext& context,
-                                                 const pb::Attributes& attributes) {
-  const bool is_busy = context.estimate_age(attributes.directory().modified_at()) < kQuietPeriod;
-  const bool is_narrow = attributes.directory().spread() != pb::SPREAD_WIDE;
-  // The resolution of an intent changes the directory without a recall.
-  if ((is_narrow && (is_busy || is_widening(context.state, attributes.inode_id()))) ||
-      context.state.transactions.find_conflict({make_inode_key(attributes.inode_id()), true}) != nullptr) {
-    return std::nullopt;
-  }
-  return LeaseTarget{.key = make_directory_attributes_key(attributes.inode_id()),
-                     .is_busy_directory = is_busy};
-}
-
-std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
-                                             const pb::Outcome& outcome) {
-  const bool is_directory =
-      S_ISDIR(request.has_lookup() ? outcome.entry().file_type() : outcome.attributes().mode());
-  if (!is_directory &&
-      (request.lease_interest() == pb::LEASE_INTEREST_DIRECTORY || request.has_get_permissions())) {
-    return std::nullopt;
-  }
-  const Duration max_term = is_directory ? kMaxDirectoryTerm : kMaxFileTerm;
-  if (request.has_lookup()) {
-    if (is_widening(context.state, request.lookup().directory_id())) return std::nullopt;
-    return LeaseTarget{make_entry_key(request.lookup()), max_term};
-  }
-  if (is_directory && request.has_get_attributes())
-    return find_directory_target(context, outcome.attributes());
-  if (!request.has_get_attributes() && !request.has_get_permissions()) return std::nullopt;
-  return LeaseTarget{make_inode_key(outcome.attributes().inode_id()), max_term, is_directory};
-}
 
 pb::Recall make_recall(const std::string& key, std::uint64_t session_id, std::uint64_t recall_id) {
   pb::Recall recall;
@@ -137,8 +87,9 @@ bool LeaseManager::was_recently_recalled(const std::string& key) {
 
 void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId connection_id,
                                     pb::SetResponse& response) {
-  const std::optional<LeaseTarget> target = find_lease_target(context_, request, response.outcome());
+  const std::optional<LeaseTarget> target = find_lease_target(context_, request, response);
   if (!target || drained_slots_.contains(request.slot())) return;
+  if (!target->is_directory && request.lease_interest() == pb::LEASE_INTEREST_DIRECTORY) return;
   const pb::LeaseMark* mark = context_.state.leases.find(target->key);
   if (mark != nullptr ? is_write_mark(*mark)
                       : context_.state.leases.size() >= kMaxMarkCount || was_recently_recalled(target->key)) {
@@ -156,7 +107,7 @@ void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId 
   const Duration lifetime = kTermsPerLifetime * term;
   holders.by_session[request.session_id()] = {.term = term,
                                               .lifetime_end = holders.last_used + add_clock_error(lifetime)};
-  holders.has_quiet_grants |= !target->is_busy_directory;
+  holders.has_quiet_grants |= !target->max_lifetime;
   // The next owner of a slot waits out only one term, so the leases of a slot that has left are not renewed.
   if (leased_slots_ != context_.state.get_owned_slots()) {
     leased_slots_ = context_.state.get_owned_slots();
@@ -164,7 +115,7 @@ void LeaseManager::grant_read_lease(const pb::SetRequest& request, ConnectionId 
   }
   pb::LeaseGrant& grant = *response.mutable_lease();
   grant.set_term_ms(mark->term_ms());
-  grant.set_lifetime_ms((target->is_busy_directory ? kBusyDirectoryLifetime : lifetime) / 1ms);
+  grant.set_lifetime_ms(target->max_lifetime.value_or(lifetime) / 1ms);
   sessions_.renew_session(request.session_id(), connection_id, grant);
   if (term < target->max_term && context_.estimate_age(mark->marked_at()) >= 2 * term * kAgePerTerm &&
       !holders.is_marking) {

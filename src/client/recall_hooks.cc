@@ -1,0 +1,37 @@
+#include "client/recall_hooks.h"
+
+namespace shoal {
+namespace {
+
+struct PendingRecall {
+  void finish_hook() {
+    if (--pending_count == 0 && acknowledge) acknowledge();
+  }
+
+  std::size_t pending_count = 0;
+  std::function<void()> acknowledge;
+};
+
+Task<> wait_for_hook(Task<> hook, std::shared_ptr<PendingRecall> recall) {
+  co_await hook;
+  recall->finish_hook();
+}
+
+}  // namespace
+
+RecallHooks::Subscription::Subscription(RecallHooks& hooks, Hook hook)
+    : hooks_(hooks), hook_(std::move(hook)) {
+  hooks_.subscriptions_.push_back(this);
+}
+
+RecallHooks::Subscription::~Subscription() { std::erase(hooks_.subscriptions_, this); }
+
+void RecallHooks::run_hooks(const LeaseKey& key, std::function<void()> acknowledge) {
+  const auto recall =
+      std::make_shared<PendingRecall>(PendingRecall{subscriptions_.size() + 1, std::move(acknowledge)});
+  for (Subscription* subscription : subscriptions_)
+    subscription->tasks_.spawn(wait_for_hook(subscription->hook_(key), recall));
+  recall->finish_hook();
+}
+
+}  // namespace shoal

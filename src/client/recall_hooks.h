@@ -1,0 +1,43 @@
+// Lets the caches above a session, such as a kernel's, delay the acknowledgement of a read lease's recall.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "layout/lease_key.h"
+#include "runtime/task_scope.h"
+
+namespace shoal {
+
+class RecallHooks {
+ public:
+  // It finishes once nothing answers from what was read under `key`. It runs for every recall, so also for a
+  // key that the session does not hold, and several times at once for one key. It may also run when a lease
+  // ends for another reason. The grantor does not wait for it beyond the lease's expiry.
+  using Hook = std::function<Task<>(LeaseKey key)>;
+
+  // Runs `hook` for as long as it exists. It must not outlive `hooks`.
+  class Subscription {
+   public:
+    Subscription(RecallHooks& hooks, Hook hook);
+    Subscription(const Subscription&) = delete;
+    Subscription& operator=(const Subscription&) = delete;
+    ~Subscription();
+
+   private:
+    friend RecallHooks;
+
+    RecallHooks& hooks_;
+    Hook hook_;
+    TaskScope tasks_;
+  };
+
+  // Starts every hook at once. Calls `acknowledge`, unless it is empty, when all have finished.
+  void run_hooks(const LeaseKey& key, std::function<void()> acknowledge);
+
+ private:
+  std::vector<Subscription*> subscriptions_;
+};
+
+}  // namespace shoal

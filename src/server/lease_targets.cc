@@ -1,0 +1,65 @@
+#include "server/lease_targets.h"
+
+#include <sys/stat.h>
+
+#include "namespace/leases.h"
+#include "namespace/wide_directories.h"
+
+namespace shoal {
+namespace {
+
+// A narrow directory's attributes are leased only after this long without a change, so that a series of
+// creates recalls them once.
+constexpr Duration kQuietPeriod = 1s;
+// With the period of the reports to its home, this keeps the times of a busy wide directory within 1 s.
+constexpr Duration kBusyDirectoryLifetime = 450ms;
+
+bool is_widening(const SetState& state, InodeId directory_id) {
+  return state.widening_candidates.contains(directory_id) ||
+         (state.widening_directories.contains(directory_id) && !has_obsolete_entries(state, directory_id));
+}
+
+std::optional<LeaseTarget> find_directory_target(const LeaderContext& context,
+                                                 const pb::Attributes& attributes) {
+  const bool is_busy = context.estimate_age(attributes.directory().modified_at()) < kQuietPeriod;
+  const bool is_narrow = attributes.directory().spread() != pb::SPREAD_WIDE;
+  // The resolution of an intent changes the directory without a recall.
+  if ((is_narrow && (is_busy || is_widening(context.state, attributes.inode_id()))) ||
+      context.state.transactions.find_conflict({make_inode_key(attributes.inode_id()), true}) != nullptr) {
+    return std::nullopt;
+  }
+  return LeaseTarget{.key = make_directory_attributes_key(attributes.inode_id()),
+                     .is_directory = true,
+                     .max_lifetime = is_busy ? std::optional(kBusyDirectoryLifetime) : std::nullopt};
+}
+
+}  // namespace
+
+std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
+                                             const pb::SetResponse& response) {
+  const pb::Outcome& outcome = response.outcome();
+  const bool is_directory =
+      S_ISDIR(request.has_lookup() ? outcome.entry().file_type() : outcome.attributes().mode());
+  if (!is_directory && request.has_get_permissions()) return std::nullopt;
+  const Duration max_term = is_directory ? kMaxDirectoryTerm : kMaxFileTerm;
+  if (request.has_lookup()) {
+    if (is_widening(context.state, request.lookup().directory_id())) return std::nullopt;
+    return LeaseTarget{
+        .key = make_entry_key(request.lookup()), .max_term = max_term, .is_directory = is_directory};
+  }
+  if (is_directory && request.has_get_attributes())
+    return find_directory_target(context, outcome.attributes());
+  if (!request.has_get_attributes() && !request.has_get_permissions()) return std::nullopt;
+  return LeaseTarget{.key = make_inode_key(outcome.attributes().inode_id()),
+                     .max_term = max_term,
+                     .covers_permissions_only = is_directory,
+                     .is_directory = is_directory};
+}
+
+LeaseKey to_lease_key(const std::string& mark_key) {
+  if (get_table(mark_key) == Table::kInode) return {.inode_id = parse_inode_id(mark_key)};
+  const EntryKeyParts parts = parse_entry_key(mark_key);
+  return {parts.directory_id, std::string(parts.name)};
+}
+
+}  // namespace shoal

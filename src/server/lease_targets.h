@@ -1,0 +1,30 @@
+// Decides which mark covers the reply to a read. Proxies serve every read that has a target.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "layout/lease_key.h"
+#include "server/leader_context.h"
+
+namespace shoal {
+
+// Of the leases that an owner grants to clients.
+constexpr Duration kMaxFileTerm = 600ms;
+constexpr Duration kMaxDirectoryTerm = 2400ms;
+
+struct LeaseTarget {
+  std::string key;  // Of the mark.
+  Duration max_term = kMaxFileTerm;
+  bool covers_permissions_only = false;
+  bool is_directory = false;  // Otherwise a lease needs more uses.
+  // No renewal extends the lease beyond this, at a proxy or its clients either.
+  std::optional<Duration> max_lifetime;
+};
+
+std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
+                                             const pb::SetResponse& response);
+
+LeaseKey to_lease_key(const std::string& mark_key);
+
+}  // namespace shoal
