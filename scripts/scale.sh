@@ -27,7 +27,7 @@ fi
 source "$EXPERIMENT_DIRECTORY/$1.sh"
 shift
 for argument in "$@"; do
-  [[ $argument =~ ^([a-z_]+)=([[:alnum:]-]+)$ && -v parameters[${BASH_REMATCH[1]}] ]] ||
+  [[ $argument =~ ^([a-z_]+)=([[:alnum:].-]+)$ && -v parameters[${BASH_REMATCH[1]}] ]] ||
     exit_with_error "invalid argument '$argument': expected PARAMETER=VALUE with one of: ${!parameters[*]}"
   parameters[${BASH_REMATCH[1]}]=${BASH_REMATCH[2]}
 done

@@ -1,10 +1,10 @@
 # shellcheck shell=bash disable=SC2154
 # ShoalFS with default settings, and the groups of workloads that only it has. SHOAL runs the servers, the mounts
-# and the loads through the library.
+# and the loads through libshoal and internal sessions.
 
 readonly SESSION_COUNT=1000 ADDED_SERVER_COUNT=3
 # Fixed offered loads in operations a second, so that versions can be compared.
-readonly STREAM_NEIGHBOR_RATE=2000 MAIN_JOB_LIBRARY_RATE=4000 MAIN_JOB_MOUNT_RATE=400
+readonly STREAM_NEIGHBOR_RATE=2000 MAIN_JOB_SESSION_RATE=4000 MAIN_JOB_MOUNT_RATE=400
 # Enough sessions that an arrival seldom waits for one, and enough files that their directory is already wide.
 readonly OPEN_LOOP_PUBLISH=(publish --clients 2048) WIDE_FILE_COUNT=3000
 readonly MAIN_JOB=(mixed --duration 600 --files 100 --large-file-size 4MiB)
@@ -17,37 +17,42 @@ run_mount_daemon() {
   exec "$SHOAL" mount --config cluster/client.toml --foreground "$1"
 }
 
-run_on_library() {
-  run_bench "$SHOAL" "$@" --config cluster/client.toml --duration "${parameters[seconds]}"
+run_on_sessions() {
+  run_bench "$SHOAL" "$@" --config cluster/client.toml "${session_options[@]}" --duration "${parameters[seconds]}"
 }
 
 measure_patterns() {
   local pattern
   for pattern in suffix hidden random; do
     report_rate "$pattern publish" publish --temporary-names "$pattern"
-    run_on_library publish --clients "$SESSION_COUNT" --temporary-names "$pattern"
-    print_result "library $pattern publish/s" "$STEADY_RATE"
+    run_on_sessions publish --clients "$SESSION_COUNT" --temporary-names "$pattern"
+    print_result "sessions $pattern publish/s" "$STEADY_RATE"
   done
 }
 
 measure_library() {
-  run_on_library create --clients "$SESSION_COUNT"
-  print_result 'library create/s' "$STEADY_RATE"
-  run_on_library publish --clients "$SESSION_COUNT"
-  print_result 'library publish/s' "$STEADY_RATE"
-  print_result 'library publish CPU us' .machine_cpu_us_per_operation
+  if ((${#session_options[@]} > 0)); then
+    run_bench "$SHOAL" publish --config cluster/client.toml --depth 5 --duration "${parameters[seconds]}"
+    print_result 'libshoal publish/s' "$STEADY_RATE"
+    print_result 'libshoal publish CPU us' .machine_cpu_us_per_operation
+  fi
+  run_on_sessions create --clients "$SESSION_COUNT"
+  print_result 'sessions create/s' "$STEADY_RATE"
+  run_on_sessions publish --clients "$SESSION_COUNT"
+  print_result 'sessions publish/s' "$STEADY_RATE"
+  print_result 'sessions publish CPU us' .machine_cpu_us_per_operation
   local half_peak_rate
   half_peak_rate=$(jq "($STEADY_RATE) / 2" result.json)
-  run_on_library "${OPEN_LOOP_PUBLISH[@]}" --rate "$half_peak_rate" --files "$WIDE_FILE_COUNT"
-  print_result 'library half-peak p99 ms' .p99_ms
-  run_on_library "${OPEN_LOOP_PUBLISH[@]}" --rate "$half_peak_rate"
+  run_on_sessions "${OPEN_LOOP_PUBLISH[@]}" --rate "$half_peak_rate" --files "$WIDE_FILE_COUNT"
+  print_result 'sessions half-peak p99 ms' .p99_ms
+  run_on_sessions "${OPEN_LOOP_PUBLISH[@]}" --rate "$half_peak_rate"
   print_result 'same, new directory p99 ms' .p99_ms
 
-  run_on_library "${OPEN_LOOP_PUBLISH[@]}" --rate "$STREAM_NEIGHBOR_RATE" --files "$WIDE_FILE_COUNT"
+  run_on_sessions "${OPEN_LOOP_PUBLISH[@]}" --rate "$STREAM_NEIGHBOR_RATE" --files "$WIDE_FILE_COUNT"
   print_result 'p99 without stream ms' .p99_ms
   SHOAL=$BENCH start_load stream stream-write --mount "${mount_points[0]}" --clients 1 --duration 600
   wait_until_loads_are_timing
-  run_on_library "${OPEN_LOOP_PUBLISH[@]}" --rate "$STREAM_NEIGHBOR_RATE" --files "$WIDE_FILE_COUNT"
+  run_on_sessions "${OPEN_LOOP_PUBLISH[@]}" --rate "$STREAM_NEIGHBOR_RATE" --files "$WIDE_FILE_COUNT"
   stop_loads
   print_result 'p99 beside stream ms' .p99_ms
   print_result 'that stream MiB/s' '.bytes_per_second / 1048576' stream.json
@@ -89,11 +94,11 @@ print_growth_ratio() {
 measure_growth() {
   local name
   replace_cluster
-  start_load library "${MAIN_JOB[@]}" --clients 500 --rate "$MAIN_JOB_LIBRARY_RATE"
+  start_load sessions "${MAIN_JOB[@]}" --clients 500 --rate "$MAIN_JOB_SESSION_RATE"
   SHOAL=$BENCH start_load mounts "${MAIN_JOB[@]}" "${mount_points[@]/#/--mount=}" --clients 32 \
     --rate "$MAIN_JOB_MOUNT_RATE"
   run_growth kill_first_leader
-  for name in library mounts; do
+  for name in sessions mounts; do
     print_growth_ratio "job $name growth/steady" "$name.json"
     print_result "job $name p99 ms" .p99_ms "$name.json"
     print_result "job $name p99.9 ms" .p999_ms "$name.json"

@@ -5,7 +5,9 @@
 declare -A parameters=()
 declare -A load_pids=() # By the name of the load.
 missed_target_count=0
-mount_pid=
+declare -A mount_pids_by_path=()
+# The experiments load the servers with thousands of sessions, which libshoal would need a thread each for.
+session_options=(--internal-sessions)
 
 # Creates work_directory, which is the current directory from then on, and is deleted at exit.
 create_work_directory() {
@@ -20,7 +22,7 @@ remove_work_directory() {
   local exit_code=$?
   set +e
   trap '' INT TERM HUP PIPE
-  ((exit_code == 0)) || grep -shE '\[(error|critical)\]|check failed' cluster/*/*/log mount.log | tail -n 10 >&2
+  ((exit_code == 0)) || grep -shE '\[(error|critical)\]|check failed' cluster/*/*/log mount*.log | tail -n 10 >&2
   remove_cluster
   rm -rf --one-file-system "$work_directory"
   exit "$exit_code"
@@ -71,20 +73,23 @@ grow_cluster() {
 
 # Kills every process of the experiment and deletes the cluster.
 remove_cluster() {
-  kill_processes "${load_pids[@]}" ${mount_pid:+"$mount_pid"}
-  [[ -z $mount_pid ]] || fusermount3 -u -z -q mount
+  local path
+  kill_processes "${load_pids[@]}" "${mount_pids_by_path[@]}"
+  for path in "${!mount_pids_by_path[@]}"; do fusermount3 -u -z -q "$path"; done
   load_pids=()
-  mount_pid=
+  mount_pids_by_path=()
   [[ ! -d cluster ]] || "$SHOAL" cluster down cluster >/dev/null
   rm -rf cluster
 }
 
-# Mounts the cluster at ./mount and sets mount_pid.
+# Mounts the cluster at $1 (default: ./mount) and sets mount_pid.
 start_mount() {
-  mkdir -p mount
-  "$SHOAL" mount --config cluster/client.toml --foreground mount &>mount.log &
+  local path=${1:-mount}
+  mkdir -p "$path"
+  "$SHOAL" mount --config cluster/client.toml --foreground "$path" &>"$path.log" &
   mount_pid=$!
-  wait_until 60 mountpoint --quiet mount
+  mount_pids_by_path[$path]=$mount_pid
+  wait_until 60 mountpoint --quiet "$path"
 }
 
 # Usage: run_admin_command COMMAND ARGUMENT...
@@ -145,7 +150,7 @@ get_memory_mib() {
 
 # Usage: start_load NAME BENCH_ARGUMENT... The result goes to NAME.json.
 start_load() {
-  local name=$1 target=(--config cluster/client.toml)
+  local name=$1 target=(--config cluster/client.toml "${session_options[@]}")
   shift
   [[ " $* " != *" --mount "* ]] || target=()
   print_step "Running bench $*"

@@ -1,5 +1,6 @@
 #include "bench/benchmark.h"
 
+#include <cmath>
 #include <cstdlib>
 
 #include "bench/file_set_passes.h"
@@ -10,7 +11,7 @@ namespace shoal::bench {
 namespace {
 
 constexpr Duration kProgressInterval = 1s;
-constexpr Duration kDrainPollInterval = 10ms;
+constexpr Duration kPollInterval = 10ms;
 
 class Benchmark {
  public:
@@ -22,6 +23,8 @@ class Benchmark {
              .operations_per_second = options.operations_per_second,
              .max_iteration_count = options.max_iteration_count},
         workers_(loop_, target, run_) {
+    report_.target_name = target.get_name();
+    if (!workload.file_sets.empty()) report_.depth = workload.file_sets.front().get_options().depth;
     report_.client_count = run_.worker_count;
     loop_.set_termination_handler([this] { handle_signal(); });
   }
@@ -29,10 +32,12 @@ class Benchmark {
   Result<Report> run_workload(std::string_view workload_name) {
     report_.workload_name = workload_name;
     report_.run_directory_name =
-        fmt::format("bench-{}-{:012x}", workload_name, loop_.generate_random() >> 16);
+        is_directory_shared() ? options_.workload.shared_directory_name
+                              : fmt::format("bench-{}-{:012x}", workload_name, loop_.generate_random() >> 16);
     report_.seed = run_.seed;
     report_.offered_operations_per_second = run_.operations_per_second;
     SHOAL_TRY(loop_.run_until_complete(prepare_files()));
+    loop_.run_until_complete(wait_for_start_time());
     loop_.run_until_complete(run_timed_phase());
     record_status(save_record());
     return loop_.run_until_complete(finish_run());
@@ -50,6 +55,10 @@ class Benchmark {
   }
 
  private:
+  [[nodiscard]] bool is_directory_shared() const {
+    return !workload_.file_sets.empty() && workload_.file_sets.front().get_options().is_shared;
+  }
+
   void handle_signal() {
     if (run_.is_stop_requested.exchange(true)) std::_Exit(EXIT_FAILURE);
     fmt::print(stderr, "stopping; a second signal skips the verification\n");
@@ -93,11 +102,25 @@ class Benchmark {
     SHOAL_CO_TRY(co_await workers_.run_on_clients(&FileSystem::connect));
     fmt::print(stderr, "preparing /{}\n", report_.run_directory_name);
     SHOAL_CO_TRY(save_record());  // Reports an unwritable path before the run.
-    SHOAL_CO_TRY(co_await load_directories(options_.resume ? &FileSystem::find_directory
-                                                           : &FileSystem::make_directory));
-    if (!options_.resume) SHOAL_CO_TRY(co_await run_pass(create_initial_files));
+    if (options_.resume) {
+      SHOAL_CO_TRY(co_await load_directories(&FileSystem::find_directory));
+    } else {
+      SHOAL_CO_TRY(co_await load_directories(is_directory_shared() ? &FileSystem::find_or_make_directory
+                                                                   : &FileSystem::make_directory));
+      SHOAL_CO_TRY(co_await run_pass(prepare_inputs));
+      SHOAL_CO_TRY(co_await run_pass(create_initial_files));
+    }
     for (FileSet& files : workload_.file_sets) files.count_files();
     co_return {};
+  }
+
+  Task<> wait_for_start_time() {
+    if (options_.start_wall_time == 0ns) co_return;
+    const auto get_delay = [this] { return options_.start_wall_time - Duration(loop_.get_wall_time_ns()); };
+    const double delay_seconds = std::chrono::duration<double>(get_delay()).count();
+    fmt::print(stderr, "prepared {:.1f} s {} --start-at\n", std::abs(delay_seconds),
+               delay_seconds < 0 ? "after" : "before");
+    while (get_delay() > 0ns && !run_.is_stop_requested) co_await sleep_for(loop_, kPollInterval);
   }
 
   Task<> run_timed_phase() {
@@ -139,7 +162,7 @@ class Benchmark {
   void wake_workers_when_drained() {
     report_.total.merge(workers_.take_measurements());
     if (report_.total.started_count > report_.total.sum_operations().latencies.get_sample_count()) {
-      progress_timer_.start(kDrainPollInterval, [this] { wake_workers_when_drained(); });
+      progress_timer_.start(kPollInterval, [this] { wake_workers_when_drained(); });
       return;
     }
     progress_timer_.cancel();
@@ -181,6 +204,7 @@ class Benchmark {
 
   Task<Status> remove_run_directory() {
     SHOAL_CO_TRY(co_await run_pass(remove_files));
+    if (is_directory_shared()) co_return {};
     SHOAL_CO_TRY(co_await run_pass([this](Worker& worker, FileSet& files) {
       return remove_directories(worker, files, run_directory_);
     }));

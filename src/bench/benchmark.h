@@ -15,6 +15,8 @@ struct BenchmarkOptions {
   Duration duration = Duration::max();
   std::uint64_t max_iteration_count = UINT64_MAX;
   double operations_per_second = 0;  // 0 is a closed loop.
+  // The timed phase starts no earlier than this wall-clock time since the epoch.
+  Duration start_wall_time{0};
   std::filesystem::path record_path;
   // Continues in the directories of the run that wrote record_path, whose files had the same options.
   bool resume = false;

@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "common/hash.h"
 
@@ -10,10 +11,25 @@ namespace shoal::bench {
 namespace {
 
 // The independent values that are derived from one file key.
-enum class KeyPurpose : std::uint8_t { kDirectory, kTemporaryName, kContent };
+enum class KeyPurpose : std::uint8_t { kDirectory, kTemporaryName, kContent, kSize };
 
 std::uint64_t derive_key_for(KeyPurpose purpose, std::uint64_t file_key) {
   return derive_key(file_key, static_cast<std::uint64_t>(purpose));
+}
+
+// Interpolates logarithmically between the quantiles. The median is 2.2 KiB, and the mean 28 KiB.
+std::uint64_t choose_mixed_size(std::uint64_t key) {
+  struct Quantile {
+    double fraction;
+    double size;
+  };
+  static constexpr auto kQuantiles = std::to_array<Quantile>(
+      {{0, 128}, {0.6, 4 * kKiB}, {0.9, 32 * kKiB}, {0.99, 256 * kKiB}, {1, 4 * kMiB}});
+  const double fraction = to_unit_interval(key);
+  const Quantile* upper = std::ranges::upper_bound(kQuantiles, fraction, {}, &Quantile::fraction);
+  const Quantile* lower = std::prev(upper);
+  const double exponent = (fraction - lower->fraction) / (upper->fraction - lower->fraction);
+  return static_cast<std::uint64_t>(lower->size * std::pow(upper->size / lower->size, exponent));
 }
 
 }  // namespace
@@ -41,11 +57,16 @@ FileSet::FileSet(FileSetOptions options)
       key_(hash_bytes(options_.name, options_.seed)),
       directory_distribution_(options_.directory_count, options_.zipf_exponent),
       directories_(options_.directory_count),
+      input_directories_(options_.has_inputs ? options_.directory_count : 0),
       file_counts_(options_.directory_count),
       writers_(options_.writer_count) {}
 
-std::string FileSet::get_directory_name(std::size_t directory_index) const {
-  return fmt::format("{}-{}", options_.name, directory_index);
+std::vector<std::string> FileSet::get_directory_names(std::size_t directory_index) const {
+  std::vector<std::string> names = {fmt::format("{}-{}", options_.name, directory_index)};
+  for (std::size_t level = kMinDepth + 1; level <= options_.depth; ++level) {
+    names.push_back(fmt::format("level-{}", level));
+  }
+  return names;
 }
 
 const Directory& FileSet::get_directory(std::size_t directory_index) const {
@@ -54,6 +75,14 @@ const Directory& FileSet::get_directory(std::size_t directory_index) const {
 
 void FileSet::set_directory(std::size_t directory_index, Directory directory) {
   directories_[directory_index] = std::move(directory);
+}
+
+const Directory& FileSet::get_input_directory(std::size_t directory_index) const {
+  return input_directories_[directory_index];
+}
+
+void FileSet::set_input_directory(std::size_t directory_index, Directory directory) {
+  input_directories_[directory_index] = std::move(directory);
 }
 
 std::size_t FileSet::choose_directory(std::uint64_t key) const {
@@ -66,6 +95,7 @@ GeneratedFile FileSet::describe_file(FileId file_id) const {
                      .name = get_name(file_id),
                      .content = {derive_key_for(KeyPurpose::kContent, key), options_.file_size},
                      .is_directory = options_.has_directory_entries};
+  if (options_.has_mixed_sizes) file.content.size = choose_mixed_size(derive_key_for(KeyPurpose::kSize, key));
   file.temporary_name = make_temporary_name(options_.temporary_name_pattern, file.name,
                                             derive_key_for(KeyPurpose::kTemporaryName, key));
   return file;
@@ -153,8 +183,8 @@ std::uint64_t FileSet::get_file_key(FileId file_id) const {
 }
 
 std::string FileSet::get_name(FileId file_id) const {
-  return fmt::format(FMT_COMPILE("{}-{}-{:08x}"), file_id.writer_index, file_id.sequence,
-                     get_file_key(file_id) >> 32);
+  const std::uint64_t suffix = options_.is_shared ? options_.seed : get_file_key(file_id) >> 32;
+  return fmt::format(FMT_COMPILE("{}-{}-{:08x}"), file_id.writer_index, file_id.sequence, suffix);
 }
 
 }  // namespace shoal::bench

@@ -18,6 +18,8 @@ namespace shoal::bench {
 
 constexpr std::size_t kMaxClientCount = 100'000;
 constexpr std::size_t kMaxDirectoryCount = 10'000'000;
+constexpr std::size_t kMinDepth = 2;
+constexpr std::size_t kMaxDepth = 100;
 constexpr double kMaxZipfExponent = 10;
 
 // The numeric values are part of the record format.
@@ -30,7 +32,7 @@ enum class TemporaryNamePattern : std::uint8_t {
 };
 
 struct FileSetOptions {
-  std::string name;  // The directories are NAME-0, NAME-1, and so on.
+  std::string name;  // The directories are RUN/NAME-INDEX/level-3/.../level-DEPTH.
   std::uint64_t seed = 0;
   std::size_t writer_count = 1;
   std::size_t directory_count = 1;
@@ -39,6 +41,11 @@ struct FileSetOptions {
   TemporaryNamePattern temporary_name_pattern = TemporaryNamePattern::kNone;
   std::uint64_t initial_file_count = 0;  // Files that are created before the timed phase.
   bool has_directory_entries = false;    // Each "file" is an empty directory.
+  std::size_t depth = kMinDepth;         // The number of directories above a file, including the run's.
+  bool has_mixed_sizes = false;          // Sizes from 128 bytes to 4 MiB replace file_size.
+  bool has_inputs = false;               // See project_inputs.h. Requires depth > kMinDepth.
+  // Processes with other seeds use the same directories, so names include the seed, and listings are unknown.
+  bool is_shared = false;
 };
 
 struct FileId {
@@ -62,9 +69,13 @@ class FileSet {
 
   [[nodiscard]] const FileSetOptions& get_options() const { return options_; }
 
-  [[nodiscard]] std::string get_directory_name(std::size_t directory_index) const;
+  // Returns the components of the path from the run directory.
+  [[nodiscard]] std::vector<std::string> get_directory_names(std::size_t directory_index) const;
   [[nodiscard]] const Directory& get_directory(std::size_t directory_index) const;
   void set_directory(std::size_t directory_index, Directory directory);
+  // These require has_inputs.
+  [[nodiscard]] const Directory& get_input_directory(std::size_t directory_index) const;
+  void set_input_directory(std::size_t directory_index, Directory directory);
   // Maps a uniformly distributed key to a directory, with the same skew as the files.
   [[nodiscard]] std::size_t choose_directory(std::uint64_t key) const;
 
@@ -104,6 +115,7 @@ class FileSet {
   std::uint64_t key_;
   ZipfDistribution directory_distribution_;
   std::vector<Directory> directories_;
+  std::vector<Directory> input_directories_;
   std::vector<std::uint64_t> file_counts_;
   std::vector<WriterState> writers_;
   std::atomic<bool> has_unknown_files_ = false;

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "bench/project_inputs.h"
 #include "common/escape.h"
 
 namespace shoal::bench {
@@ -16,6 +17,30 @@ Task<Status> visit_share(Worker& worker, std::uint64_t count, Visitor visit) {
     SHOAL_CO_TRY(co_await visit(index));
   }
   co_return {};
+}
+
+// As visit_share. The seed rotates the order, so that processes that share a tree seldom race for a name.
+template <typename Visitor>
+Task<Status> visit_directories(Worker& worker, const FileSet& files, Visitor visit) {
+  const std::size_t count = files.get_options().directory_count;
+  const std::size_t offset = files.get_options().seed % count;
+  return visit_share(worker, count, [=](std::size_t index) { return visit((index + offset) % count); });
+}
+
+// Returns `run_directory`, followed by the directory of each component in `names`.
+Task<Result<std::vector<Directory>>> load_path(FileSystem& client, const Directory& run_directory,
+                                               std::vector<std::string> names, DirectoryMethod method) {
+  std::vector<Directory> path = {run_directory};
+  for (const std::string& name : names) {
+    SHOAL_CO_ASSIGN(Directory directory,
+                    add_context(co_await (client.*method)(path.back(), name), "prepare", path.back(), name));
+    path.push_back(std::move(directory));
+  }
+  co_return path;
+}
+
+Task<Status> remove_directory(FileSystem& client, const Directory& parent, std::string name) {
+  co_return add_context(co_await client.remove_directory(parent, name), "remove", parent, name);
 }
 
 // Calls `visit` for the acknowledged files of the worker's share of the writers, until it fails.
@@ -54,14 +79,24 @@ absl::flat_hash_set<std::string> get_tolerated_names(const FileSet& files, std::
 
 Task<Status> load_set_directories(Worker& worker, FileSet& files, const Directory& run_directory,
                                   DirectoryMethod method) {
-  co_return co_await visit_share(
-      worker, files.get_options().directory_count, [&](std::size_t index) -> Task<Status> {
-        const std::string name = files.get_directory_name(index);
-        Result<Directory> directory = co_await (worker.get_client().*method)(run_directory, name);
-        SHOAL_CO_TRY(add_context(to_status(directory), "prepare", run_directory, name));
-        files.set_directory(index, *std::move(directory));
-        co_return {};
-      });
+  FileSystem& client = worker.get_client();
+  co_return co_await visit_directories(worker, files, [&](std::size_t index) -> Task<Status> {
+    SHOAL_CO_ASSIGN(std::vector<Directory> path,
+                    co_await load_path(client, run_directory, files.get_directory_names(index), method));
+    files.set_directory(index, path.back());
+    if (!files.get_options().has_inputs) co_return {};
+    path.pop_back();
+    SHOAL_CO_ASSIGN(path,
+                    co_await load_path(client, path.back(), {std::string(kInputDirectoryName)}, method));
+    files.set_input_directory(index, path.back());
+    co_return {};
+  });
+}
+
+Task<Status> prepare_inputs(Worker& worker, const FileSet& files) {
+  if (!files.get_options().has_inputs) co_return {};
+  co_return co_await visit_directories(
+      worker, files, [&](std::size_t index) { return prepare_input(worker.get_client(), files, index); });
 }
 
 Task<Status> create_initial_files(Worker& worker, FileSet& files) {
@@ -87,6 +122,7 @@ Task<Status> verify_files(Worker& worker, const FileSet& files) {
                                     co_await check_listing(worker.get_peer(), files, directory_index));
   };
   SHOAL_CO_TRY(co_await visit_files(worker, files, verify_file));
+  if (files.get_options().is_shared) co_return {};
   co_return co_await visit_share(worker, files.get_options().directory_count, verify_listing);
 }
 
@@ -96,12 +132,21 @@ Task<Status> remove_files(Worker& worker, const FileSet& files) {
 }
 
 Task<Status> remove_directories(Worker& worker, const FileSet& files, const Directory& run_directory) {
-  co_return co_await visit_share(
-      worker, files.get_options().directory_count, [&](std::size_t index) -> Task<Status> {
-        const std::string name = files.get_directory_name(index);
-        co_return add_context(co_await worker.get_client().remove_directory(run_directory, name), "remove",
-                              run_directory, name);
-      });
+  FileSystem& client = worker.get_client();
+  co_return co_await visit_directories(worker, files, [&](std::size_t index) -> Task<Status> {
+    std::vector<std::string> names = files.get_directory_names(index);
+    SHOAL_CO_ASSIGN(std::vector<Directory> parents,
+                    co_await load_path(client, run_directory, {names.begin(), names.end() - 1},
+                                       &FileSystem::find_directory));
+    if (files.get_options().has_inputs) {
+      SHOAL_CO_TRY(co_await remove_file(client, describe_input(files, index)));
+      SHOAL_CO_TRY(co_await remove_directory(client, parents.back(), std::string(kInputDirectoryName)));
+    }
+    for (; !names.empty(); names.pop_back(), parents.pop_back()) {
+      SHOAL_CO_TRY(co_await remove_directory(client, parents.back(), names.back()));
+    }
+    co_return {};
+  });
 }
 
 Task<Status> check_listing(FileSystem& client, const FileSet& files, std::size_t directory_index) {

@@ -18,7 +18,7 @@ namespace shoal::bench {
 // Valid for every client of one Target. The default value is the root.
 struct Directory {
   std::string path;                 // From the root: empty, or with a leading and no trailing slash.
-  InodeId inode_id = kRootInodeId;  // Only the library uses it.
+  InodeId inode_id = kRootInodeId;  // Only internal sessions use it.
 
   [[nodiscard]] std::string get_entry_path(std::string_view name) const {
     return fmt::format("{}/{}", path, name);
@@ -38,7 +38,7 @@ class File {
   virtual Task<Status> sync_and_close() = 0;
 };
 
-// One client: a library session or a mount.
+// One client: a mount, a libshoal client or an internal session.
 class FileSystem {
  public:
   // An error ends the listing and becomes its result.
@@ -51,6 +51,8 @@ class FileSystem {
 
   virtual Task<Result<Directory>> make_directory(const Directory& parent, const std::string& name) = 0;
   virtual Task<Result<Directory>> find_directory(const Directory& parent, const std::string& name) = 0;
+  // Other clients may make the directory concurrently.
+  Task<Result<Directory>> find_or_make_directory(const Directory& parent, const std::string& name);
   virtual Task<Status> remove_directory(const Directory& parent, const std::string& name) = 0;
   // Omits "." and "..".
   virtual Task<Status> list_directory(const Directory& directory, NameVisitor visit_name) = 0;
@@ -74,6 +76,7 @@ class Target {
  public:
   virtual ~Target() = default;
 
+  [[nodiscard]] virtual std::string_view get_name() const = 0;
   [[nodiscard]] virtual std::size_t get_default_client_count() const = 0;
   // Returns a value in [1, client_count].
   [[nodiscard]] virtual std::size_t get_thread_count(std::size_t client_count) const = 0;

@@ -26,12 +26,13 @@ enum class OperationKind : std::uint8_t {
   kReadBlock,
   kSync,
   kRename,
+  kTask,
 };
 
 constexpr auto kOperationNames = std::to_array<std::string_view>(
     {"publish", "create", "lookup_hit", "lookup_miss", "read", "list", "mkdir", "rmdir", "unlink", "open",
-     "write_block", "read_block", "sync", "rename"});
-static_assert(kOperationNames.size() == static_cast<std::size_t>(OperationKind::kRename) + 1);
+     "write_block", "read_block", "sync", "rename", "task"});
+static_assert(kOperationNames.size() == static_cast<std::size_t>(OperationKind::kTask) + 1);
 
 struct OperationMeasurements {
   LatencyHistogram latencies;         // Of every operation that started in the timed phase.

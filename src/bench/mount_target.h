@@ -36,11 +36,10 @@ class MountFileSystem : public FileSystem {
 // Every path in `mount_paths` must show the same directory. Clients use them in rotation.
 class MountTarget final : public Target {
  public:
-  static constexpr std::size_t kMaxClientCount = 4096;
-
   // Raises the process's RLIMIT_NOFILE to its hard limit.
   explicit MountTarget(std::vector<std::string> mount_paths);
 
+  [[nodiscard]] std::string_view get_name() const override { return "mounts"; }
   [[nodiscard]] std::size_t get_default_client_count() const override;
   [[nodiscard]] std::size_t get_thread_count(std::size_t client_count) const override { return client_count; }
   std::vector<std::unique_ptr<FileSystem>> create_clients(AsioEventLoop& loop, std::size_t first_index,

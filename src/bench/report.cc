@@ -73,8 +73,8 @@ std::string format_table_row(std::string_view name, const Json& operation) {
 std::string format_timed_phase(const Report& report) {
   const double offered_rate = report.offered_operations_per_second;
   std::string text = fmt::format(
-      "{}: {} clients, {:.1f} s, {}, seed {}\n", report.workload_name, report.client_count,
-      to_seconds(report.duration),
+      "{} through {}: {} clients, depth {}, {:.1f} s, {}, seed {}\n", report.workload_name,
+      report.target_name, report.client_count, report.depth, to_seconds(report.duration),
       offered_rate > 0 ? fmt::format("open loop at {} operations/s", offered_rate) : "closed loop",
       report.seed);
   text += fmt::format("{:<12}{:>12}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "operation", "per second", "MiB/s",
@@ -124,9 +124,11 @@ std::string format_text(const Report& report) {
 std::string format_json(const Report& report) {
   Json encoded = {
       {"workload", report.workload_name},
+      {"target", report.target_name},
       {"directory", report.run_directory_name},
       {"seed", report.seed},
       {"client_count", report.client_count},
+      {"depth", report.depth},
       {"offered_operations_per_second", report.offered_operations_per_second},
       {"start_unix_seconds", round_to_thousandths(to_seconds(Duration(report.start_wall_time_ns)))},
       {"duration_seconds", round_to_thousandths(to_seconds(report.duration))}};

@@ -23,9 +23,11 @@ struct IntervalSummary {
 
 struct Report {
   std::string workload_name;
+  std::string target_name;
   std::string run_directory_name;
   std::uint64_t seed = 0;
   std::size_t client_count = 0;
+  std::size_t depth = 0;
   double offered_operations_per_second = 0;
   std::uint64_t start_wall_time_ns = 0;
   Duration duration{0};  // Of the timed phase. Zero if there was none.

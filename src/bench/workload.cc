@@ -12,6 +12,9 @@ constexpr std::uint64_t kDefaultInitialFileCount = 10'000;
 constexpr std::size_t kDefaultTaskParentCount = 16;
 constexpr std::uint64_t kDefaultStreamFileSize = 256 * kMiB;
 
+constexpr std::size_t kDefaultProjectCount = 200;
+constexpr std::size_t kDefaultProjectDepth = 6;
+
 constexpr std::size_t kDefaultMixedDirectoryCount = 16;
 constexpr std::uint64_t kDefaultMixedInitialFileCount = 1000;
 constexpr std::uint64_t kDefaultMixedLargeFileSize = 16 * kMiB;
@@ -24,7 +27,10 @@ FileSetOptions make_file_set_options(const WorkloadOptions& options, std::string
           .writer_count = options.client_count,
           .zipf_exponent = options.zipf_exponent,
           .file_size = options.file_size,
-          .temporary_name_pattern = options.temporary_name_pattern};
+          .temporary_name_pattern = options.temporary_name_pattern,
+          .depth = options.depth.value_or(kMinDepth),
+          .has_mixed_sizes = options.has_mixed_sizes,
+          .is_shared = !options.shared_directory_name.empty()};
 }
 
 FileSet& add_small_files(const WorkloadOptions& options, Workload& workload,
@@ -45,6 +51,7 @@ FileSet& add_large_files(const WorkloadOptions& options, Workload& workload, std
                          std::uint64_t initial_file_count = 0) {
   FileSetOptions set_options = make_file_set_options(options, "large");
   set_options.file_size = options.large_file_size > 0 ? options.large_file_size : default_size;
+  set_options.has_mixed_sizes = false;
   set_options.initial_file_count = initial_file_count;
   return workload.file_sets.emplace_back(std::move(set_options));
 }
@@ -70,6 +77,23 @@ Task<Status> stream_file(Worker& worker, FileSet& files, std::size_t retained_co
 
 Status configure_publish(const WorkloadOptions& options, Workload& workload) {
   FileSet& files = add_small_files(options, workload, 0);
+  workload.run_iteration = [&files, options](Worker& worker) {
+    return publish_next_file(worker, files, options.check_fraction);
+  };
+  return {};
+}
+
+Status configure_tasks(const WorkloadOptions& options, Workload& workload) {
+  FileSetOptions set_options = make_file_set_options(options, "project");
+  set_options.directory_count = options.directory_count.value_or(kDefaultProjectCount);
+  set_options.initial_file_count = options.initial_file_count.value_or(0);
+  set_options.depth = options.depth.value_or(kDefaultProjectDepth);
+  set_options.has_inputs = true;
+  if (set_options.depth <= kMinDepth) {
+    return make_error(ErrorCode::kInvalidArgument, "--depth must be at least {} for this workload",
+                      kMinDepth + 1);
+  }
+  FileSet& files = workload.file_sets.emplace_back(std::move(set_options));
   workload.run_iteration = [&files, options](Worker& worker) {
     return publish_next_file(worker, files, options.check_fraction);
   };
@@ -136,6 +160,7 @@ Status configure_mkdir(const WorkloadOptions& options, Workload& workload) {
   FileSetOptions set_options = make_file_set_options(disable_temporary_names(options), "parents");
   set_options.directory_count = options.directory_count.value_or(1);
   set_options.file_size = 0;
+  set_options.has_mixed_sizes = false;
   set_options.has_directory_entries = true;
   FileSet& directories = workload.file_sets.emplace_back(std::move(set_options));
   workload.run_iteration = [&directories, options](Worker& worker) {
@@ -145,6 +170,9 @@ Status configure_mkdir(const WorkloadOptions& options, Workload& workload) {
 }
 
 Status configure_list(const WorkloadOptions& options, Workload& workload) {
+  if (!options.shared_directory_name.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "list cannot check the entries of a --shared-directory");
+  }
   const FileSet& files =
       add_small_files(disable_temporary_names(options), workload, kDefaultInitialFileCount);
   workload.run_iteration = [&files](Worker& worker) { return list_popular_directory(worker, files); };
@@ -202,6 +230,7 @@ Status configure_mixed(const WorkloadOptions& options, Workload& workload) {
 
 constexpr auto kWorkloadDefinitions = std::to_array<WorkloadDefinition>({
     {"publish", "Create under a temporary name, write, fsync, close, rename", 0, configure_publish},
+    {"tasks", "Look up the shared input of a project, then publish a file there", 0, configure_tasks},
     {"create", "Create under the final name, write, fsync, close", 0, configure_create},
     {"lookup", "Look up existing and missing names", 0, configure_lookup},
     {"miss", "Look up missing names, each only once", 0, configure_miss},

@@ -16,6 +16,7 @@ struct WorkloadOptions {
   std::uint64_t seed = 0;
   std::size_t client_count = 1;
   std::optional<std::size_t> directory_count;
+  std::optional<std::size_t> depth;
   std::optional<std::uint64_t> initial_file_count;
   std::uint64_t file_size = 4 * kKiB;
   std::uint64_t large_file_size = 0;  // 0: the workload's default.
@@ -24,6 +25,9 @@ struct WorkloadOptions {
   double check_fraction = 0.01;
   double miss_fraction = 0.5;
   std::size_t output_count = 4;
+  bool has_mixed_sizes = false;
+  // The name of a run directory that other processes use too, each with its own seed. Empty: a new directory.
+  std::string shared_directory_name;
 };
 
 struct Workload {

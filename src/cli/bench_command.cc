@@ -7,6 +7,7 @@
 #include "bench/benchmark.h"
 #include "bench/library_target.h"
 #include "bench/mount_target.h"
+#include "bench/session_target.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "settings/quantity.h"
@@ -18,12 +19,18 @@ constexpr std::string_view kVerifyWorkloadName = "verify";
 constexpr double kDefaultDurationSeconds = 10;
 constexpr double kMaxDurationSeconds = 1e7;
 constexpr std::uint64_t kMaxInitialFileCount = 100'000'000;
+// Of mounts and libshoal, where each client is a thread.
+constexpr std::size_t kMaxBlockingClientCount = 4096;
+constexpr double kMaxStartUnixSeconds = 9e9;
 
 struct BenchCommandOptions {
   std::string workload_name;
-  bench::LibraryTargetOptions library;
+  bench::ClusterOptions cluster;
+  bool uses_internal_sessions = false;
   std::vector<std::string> mount_paths;
   std::optional<double> duration_seconds;
+  std::optional<double> client_rate;
+  double start_unix_seconds = 0;
   std::optional<std::uint64_t> iteration_count;
   std::optional<std::size_t> client_count;
   std::optional<std::uint64_t> seed;
@@ -32,14 +39,20 @@ struct BenchCommandOptions {
 };
 
 Result<std::unique_ptr<bench::Target>> create_target(const BenchCommandOptions& options) {
+  const bool exceeds_thread_limit = options.client_count > kMaxBlockingClientCount;
   if (options.mount_paths.empty()) {
-    if (!options.library.settings_path.empty()) return bench::create_library_target(options.library);
-    return make_error(ErrorCode::kInvalidArgument, "either --config or --mount is required");
+    if (options.cluster.settings_path.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "either --config or --mount is required");
+    }
+    if (options.uses_internal_sessions || options.cluster.separate_connections || exceeds_thread_limit) {
+      return bench::create_session_target(options.cluster);
+    }
+    return bench::create_library_target(options.cluster);
   }
-  if (options.client_count > bench::MountTarget::kMaxClientCount) {
+  if (exceeds_thread_limit) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--clients is at most {} with --mount: each client is a thread",
-                      bench::MountTarget::kMaxClientCount);
+                      kMaxBlockingClientCount);
   }
   return {std::make_unique<bench::MountTarget>(options.mount_paths)};
 }
@@ -49,6 +62,12 @@ bench::BenchmarkOptions resolve_defaults(const BenchCommandOptions& options,
   bench::BenchmarkOptions benchmark = options.benchmark;
   benchmark.workload.client_count = options.client_count.value_or(default_client_count);
   benchmark.workload.seed = options.seed.value_or(std::random_device()());
+  if (options.client_rate) {
+    benchmark.operations_per_second =
+        *options.client_rate * static_cast<double>(benchmark.workload.client_count);
+  }
+  benchmark.start_wall_time =
+      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.start_unix_seconds));
   if (options.iteration_count) benchmark.max_iteration_count = *options.iteration_count;
   if (options.duration_seconds || !options.iteration_count) {
     const std::chrono::duration<double> duration(options.duration_seconds.value_or(kDefaultDurationSeconds));
@@ -110,8 +129,7 @@ void add_workload_argument(CLI::App& command, BenchCommandOptions& options) {
 
 void add_target_options(CLI::App& command, BenchCommandOptions& options) {
   command.option_defaults()->group("Target");
-  command
-      .add_option("--config", options.library.settings_path, "Run through the library with this client.toml")
+  command.add_option("--config", options.cluster.settings_path, "Run through libshoal with this client.toml")
       ->type_name("FILE")
       ->default_str("");
   command
@@ -122,13 +140,16 @@ void add_target_options(CLI::App& command, BenchCommandOptions& options) {
       ->allow_extra_args(false)
       ->default_str("");
   command
-      .add_option("--threads", options.library.thread_count,
-                  "Library threads; 0: a quarter of the cores, at most 8")
+      .add_option("--threads", options.cluster.loop_thread_count,
+                  "With --config: event loop threads; 0: a quarter of the cores, at most 8")
       ->check(make_range_check(0, 1024));
-  command.add_flag("--create-with-content", options.library.create_with_content,
-                   "Library: create, write and sync a file of up to 1 MiB in one request");
-  command.add_flag("--separate-connections", options.library.separate_connections,
-                   "Library: give each session its own connections");
+  command.add_flag("--create-with-content", options.cluster.create_with_content,
+                   "With --config: create, write and sync a file of up to 1 MiB in one request");
+  command.add_flag("--internal-sessions", options.uses_internal_sessions,
+                   "With --config: bypass libshoal and path resolution, and give each client its own "
+                   "session. Implied by over 4096 clients");
+  command.add_flag("--separate-connections", options.cluster.separate_connections,
+                   "Give each session its own connections. Implies --internal-sessions");
 }
 
 // A CLI11 transformation: returns the error message, or an empty string.
@@ -155,12 +176,23 @@ void add_load_options(CLI::App& command, BenchCommandOptions& options) {
       ->check(make_range_check<std::int64_t>(1, UINT32_MAX));
   command
       .add_option("--clients", options.client_count,
-                  "Concurrent clients (default: 256 sessions, or 16 threads a mount; list: 8; stream: 4)")
+                  "Concurrent clients (default: 256, or 16 for each mount; list: 8; stream: 4)")
       ->check(make_range_check<std::int64_t>(1, bench::kMaxClientCount));
   command
       .add_option("--rate", options.benchmark.operations_per_second,
                   "Open loop: offer this many operations a second (default: closed loop)")
       ->check(make_range_check(0.01, 1e9))
+      ->default_str("");
+  command
+      .add_option("--client-rate", options.client_rate,
+                  "Open loop: each client offers this many operations a second")
+      ->check(make_range_check(0.001, 1e6))
+      ->excludes("--rate");
+  command
+      .add_option("--start-at", options.start_unix_seconds,
+                  "Prepare, and then wait until this time to start the timed phase")
+      ->type_name("UNIX_SECONDS")
+      ->check(make_range_check(0.0, kMaxStartUnixSeconds))
       ->default_str("");
   command.add_option("--seed", options.seed, "Determines names, content and traffic (default: random)");
 }
@@ -172,15 +204,32 @@ void add_data_options(CLI::App& command, bench::WorkloadOptions& workload) {
 
   command.option_defaults()->group("Data");
   add_size_option(command, "--file-size", workload.file_size, "Size of a small file");
+  command
+      .add_flag("--mixed-sizes", workload.has_mixed_sizes,
+                "Small files have 128 bytes to 4 MiB, with a median of 2 KiB and a mean of 28 KiB")
+      ->excludes("--file-size");
   add_size_option(command, "--large-file-size", workload.large_file_size,
                   "Size of a streamed file (default: 256MiB; mixed: 16MiB)");
   command
-      .add_option("--files", workload.initial_file_count,
-                  "Files created before the timed phase (default: 10000; mixed: 1000; publish, create: 0)")
+      .add_option(
+          "--files", workload.initial_file_count,
+          "Files created before the timed phase (default: 10000; mixed: 1000; publish, create, tasks: 0)")
       ->check(make_range_check<std::int64_t>(0, kMaxInitialFileCount));
   command
-      .add_option("--directories", workload.directory_count, "Directories (default: 1; pipeline, mixed: 16)")
+      .add_option("--directories,--projects", workload.directory_count,
+                  "Directories or projects (default: 1; pipeline, mixed: 16; tasks: 200)")
       ->check(make_range_check<std::int64_t>(1, bench::kMaxDirectoryCount));
+  command.add_option("--depth", workload.depth, "Directories above each file (default: 2; tasks: 6)")
+      ->check(make_range_check<std::int64_t>(bench::kMinDepth, bench::kMaxDepth));
+  command
+      .add_option("--shared-directory", workload.shared_directory_name,
+                  "Share the directories and inputs under this name with other processes")
+      ->type_name("NAME")
+      ->check([](const std::string& name) {
+        const Status status = validate_name(name);
+        return status ? "" : status.error().to_string();
+      })
+      ->excludes("--seed");
   command.add_option("--zipf", workload.zipf_exponent, "Skew over directories and over files; 0 is uniform")
       ->check(make_range_check(0.0, bench::kMaxZipfExponent));
   command
@@ -234,6 +283,7 @@ void add_bench_command(CLI::App& parent) {
       add_command(parent, "bench", "Run a workload and check every answer",
                   {"shoal bench publish --config cluster/client.toml --duration 30 --clients 1000",
                    "shoal bench mixed --mount /mnt/a --mount /mnt/b --rate 2000 --record run.json",
+                   "shoal bench tasks --mount /mnt/a --mount /mnt/b --depth 8 --client-rate 0.5",
                    "shoal bench verify --config cluster/client.toml --record run.json --cleanup"},
                   [options] { return run_bench_command(*options); });
   add_workload_argument(command, *options);

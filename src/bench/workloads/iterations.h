@@ -9,7 +9,8 @@ namespace shoal::bench {
 // small_files.cc
 
 // Publishes the worker's next file. With `check_probability`, the peer checks that the name is missing just
-// before, which fills any cache of missing names, and checks the whole file just after.
+// before, which fills any cache of missing names, and checks the whole file just after. If `files` has
+// inputs, the timed operation is a task, which first looks up the input of the file's project.
 Task<Status> publish_next_file(Worker& worker, FileSet& files, double check_probability);
 // `popularity` ranks the initial files.
 Task<Status> look_up_popular_file(Worker& worker, const FileSet& files, const ZipfDistribution& popularity);

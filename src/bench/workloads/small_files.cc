@@ -1,4 +1,5 @@
 #include "bench/file_set_passes.h"
+#include "bench/project_inputs.h"
 #include "bench/workloads/iterations.h"
 
 namespace shoal::bench {
@@ -24,6 +25,22 @@ OperationKind get_creation_kind(const GeneratedFile& file) {
   return file.temporary_name.empty() ? OperationKind::kCreate : OperationKind::kPublish;
 }
 
+Task<Status> run_project_task(FileSystem& client, GeneratedFile input, const GeneratedFile& output) {
+  SHOAL_CO_TRY(co_await check_size(client, input));
+  co_return co_await publish_file(client, output);
+}
+
+Task<Status> measure_creation(Worker& worker, const FileSet& files, FileId file_id,
+                              const GeneratedFile& file) {
+  FileSystem& client = worker.get_client();
+  if (!files.get_options().has_inputs) {
+    return worker.measure(get_creation_kind(file), publish_file(client, file), file.content.size);
+  }
+  GeneratedFile input = describe_input(files, files.get_directory_index(file_id));
+  return worker.measure(OperationKind::kTask, run_project_task(client, std::move(input), file),
+                        file.content.size);
+}
+
 }  // namespace
 
 Task<Status> publish_next_file(Worker& worker, FileSet& files, double check_probability) {
@@ -32,8 +49,7 @@ Task<Status> publish_next_file(Worker& worker, FileSet& files, double check_prob
   const bool is_checked = worker.generate_bool(check_probability);
   if (is_checked) SHOAL_CO_TRY(co_await check_missing(worker.get_peer(), *file.directory, file.name));
 
-  const Status status = co_await worker.measure(get_creation_kind(file),
-                                                publish_file(worker.get_client(), file), file.content.size);
+  const Status status = co_await measure_creation(worker, files, file_id, file);
   files.record_creation(file_id, status);
   if (!status || !is_checked) co_return status;
   co_return co_await check_published(worker.get_peer(), file);

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <thread>
 
 #include "bench/workloads/iterations.h"
@@ -58,6 +59,74 @@ TEST_F(BenchmarkTest, EveryWorkloadPassesOnALocalFileSystemAndCleansUp) {
     EXPECT_GT(report.total.sum_operations().completed_count, 0);
     EXPECT_TRUE(std::filesystem::is_empty(root_path));
   }
+}
+
+TEST_F(BenchmarkTest, DepthAppliesToEveryWorkloadAndToItsRecord) {
+  options.workload.initial_file_count = 10;
+  options.workload.directory_count = 4;
+  options.workload.depth = 5;
+  for (const WorkloadDefinition& definition : get_workload_definitions()) {
+    SCOPED_TRACE(definition.name);
+    options.cleanup = false;
+    EXPECT_FALSE(run_workload(definition.name).total.has_failures());
+    for (const std::filesystem::path& path : list_files()) {
+      EXPECT_EQ(std::ranges::count(path.lexically_relative(root_path).string(), '/'), 5) << path;
+    }
+    options.cleanup = true;
+    EXPECT_FALSE(verify_record()->total.has_failures());
+    EXPECT_TRUE(std::filesystem::is_empty(root_path));
+  }
+}
+
+TEST_F(BenchmarkTest, ConcurrentRunsShareProjectsAndVerifyOnlyTheirOwnFiles) {
+  constexpr std::size_t kRunCount = 4;
+  constexpr std::size_t kProjectCount = 5;
+  options.workload.shared_directory_name = "shared";
+  options.workload.directory_count = kProjectCount;
+  std::vector<std::jthread> threads;
+  for (std::uint64_t seed = 1; seed <= kRunCount; ++seed) {
+    threads.emplace_back([this, seed] {
+      BenchmarkOptions run_options = options;
+      run_options.workload.seed = seed;
+      if (seed > 1) run_options.record_path.clear();
+      const Result<Report> report =
+          run_benchmark(MountTarget({root_path}), *find_workload_definition("tasks"), run_options);
+      ASSERT_TRUE(report) << report.error().to_string();
+      EXPECT_FALSE(report->total.has_failures());
+      EXPECT_EQ(report->total.verified_file_count, kIterationCount);
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(list_files().size(), kProjectCount + kRunCount * kIterationCount);
+  options.cleanup = true;
+  EXPECT_FALSE(verify_record()->total.has_failures());
+  EXPECT_EQ(list_files().size(), kProjectCount + (kRunCount - 1) * kIterationCount);
+}
+
+TEST_F(BenchmarkTest, EachTaskChecksItsInput) {
+  options.workload.directory_count = 1;
+  options.workload.depth = 3;
+  const Report report = run_workload("tasks");
+  std::filesystem::resize_file(
+      root_path + "/" + report.run_directory_name + "/project-0/inputs/reference.dat", 1);
+  options.resume = true;
+  EXPECT_EQ(run_workload("tasks").total.wrong_answer_count, kIterationCount);
+}
+
+TEST_F(BenchmarkTest, TheTimedPhaseWaitsForItsStartTime) {
+  options.start_wall_time = std::chrono::system_clock::now().time_since_epoch() + 200ms;
+  EXPECT_GE(Duration(run_workload("publish").start_wall_time_ns), options.start_wall_time);
+}
+
+TEST_F(BenchmarkTest, MixedSizesHaveTheDocumentedMedianAndMean) {
+  const FileSet files({.name = "files", .has_mixed_sizes = true});
+  std::vector<double> sizes(100'000);
+  for (std::uint32_t index = 0; index < sizes.size(); ++index) {
+    sizes[index] = static_cast<double>(files.describe_file({0, index}).content.size) / kKiB;
+  }
+  std::ranges::sort(sizes);
+  EXPECT_NEAR(sizes[sizes.size() / 2], 2.2, 0.2);
+  EXPECT_NEAR(std::reduce(sizes.begin(), sizes.end()) / static_cast<double>(sizes.size()), 28, 2);
 }
 
 TEST_F(BenchmarkTest, VerifiesEveryFileOfAnySize) {

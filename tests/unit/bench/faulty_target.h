@@ -94,6 +94,7 @@ class FaultyTarget final : public Target {
  public:
   FaultyTarget(std::string path, Fault fault) : path_(std::move(path)), fault_(fault) {}
 
+  [[nodiscard]] std::string_view get_name() const override { return "faulty mounts"; }
   [[nodiscard]] std::size_t get_default_client_count() const override { return 1; }
   [[nodiscard]] std::size_t get_thread_count(std::size_t client_count) const override {
     return std::min<std::size_t>(client_count, 2);
