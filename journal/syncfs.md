@@ -48,6 +48,10 @@ The descriptor is in a detached copy of the mount, from `open_tree` or from a mo
 lives until the close. Closing after each file would cost an arming for each. The thread therefore polls `mountinfo`, and after any change the barrier is disarmed
 with the last writable handle.
 
+Mounts were ended during a loop of `syncfs` calls by `SIGTERM`, by `SIGKILL` of one or all processes, or by an abort, half of them with the option `sync`.
+None of 64 on Linux 7.3 or 8 on Linux 6.1 warned or hung. With `open_tree` made to fail, `umount` succeeded at once after `close` and `munmap`.
+With `unshare` failing too, it did so after `O_WRONLY`, and took 7 to 17 ms of retries after `O_RDWR`.
+
 ## What arms it
 
 | Event | Reason |
