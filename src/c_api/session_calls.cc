@@ -1,7 +1,7 @@
 // The exported functions on a client as a whole.
 #include "c_api/call.h"
-#include "c_api/identity.h"
 #include "client/file_status.h"
+#include "posix/process_identity.h"
 
 namespace shoal::c_api {
 namespace {

@@ -98,6 +98,8 @@ class Client {
   // Fails with kExists if the name exists.
   Task<Result<Attributes>> create(Location location, NewFile file);
   Task<Result<Attributes>> link(InodeId inode_id, Location location);
+  // Saves a request in the removal or rename of a listed entry that follows at once. It may be outdated.
+  void add_hint(InodeId directory_id, const DirectoryEntry& entry);
   Task<Status> unlink(Location location, CheckedInode checked_inode_id = {});
   Task<Status> remove_directory(Location location, CheckedInode checked_inode_id = {});
   Task<Status> rename(Location source, Location destination, RenameMode mode = RenameMode::kReplace,

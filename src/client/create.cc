@@ -17,6 +17,8 @@ pb::NewInode make_new_inode(const NewFile& file) {
   if (!file.symlink_target.empty()) inode.set_symlink_target(file.symlink_target);
   if (!file.access_acl.empty()) inode.set_access_acl(file.access_acl);
   if (!file.default_acl.empty()) inode.set_default_acl(file.default_acl);
+  if (file.access_time) inode.set_access_time(*file.access_time);
+  if (file.modification_time) inode.set_modification_time(*file.modification_time);
   inode.set_counts_subdirectories(S_ISDIR(file.mode));
   return inode;
 }

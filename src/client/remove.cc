@@ -91,6 +91,13 @@ Task<Status> remove_name(Session& session, Location location, CheckedInode check
 
 }  // namespace
 
+void Client::add_hint(InodeId directory_id, const DirectoryEntry& entry) {
+  pb::Entry hint;
+  hint.set_inode_id(entry.inode_id);
+  hint.set_file_type(entry.file_type);
+  session_->set_hint({directory_id, entry.name}, &hint);
+}
+
 Task<Status> Client::unlink(Location location, CheckedInode checked_inode_id) {
   return remove_name(*session_, std::move(location), checked_inode_id, try_unlink);
 }

@@ -57,6 +57,9 @@ struct NewFile {
   bool is_left_closed = false;  // The caller opens the file only after a lookup, if at all.
   std::string access_acl;
   std::string default_acl;
+  // For any type but a directory. If absent, the time of the creation.
+  std::optional<std::int64_t> access_time;
+  std::optional<std::int64_t> modification_time;
 };
 
 // As a time in AttributeChanges, the time of the change.

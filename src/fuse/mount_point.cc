@@ -21,6 +21,17 @@ FileDescriptor open_if_root(const std::filesystem::path& directory_path, dev_t d
   return directory;
 }
 
+// `fields` continues after the mount point. Both lists of options start with "ro" or "rw".
+void parse_options_and_source(std::istream& fields, MountRecord& mount) {
+  std::string mount_options;
+  std::string field;
+  std::string superblock_options;
+  fields >> mount_options;
+  while (fields >> field && field != "-") continue;
+  if (fields >> mount.type >> field >> superblock_options) absl::CUnescape(field, &mount.source);
+  mount.is_read_only = mount_options.starts_with("ro") || superblock_options.starts_with("ro");
+}
+
 }  // namespace
 
 FileId get_file_id(int directory_descriptor, const std::filesystem::path& file_path) {
@@ -46,6 +57,7 @@ std::map<int, MountRecord> parse_mount_records(std::istream& text) {
             mount_point &&
         absl::CUnescape(root, &mount.root) && absl::CUnescape(mount_point, &mount.mount_point)) {
       mount.device = makedev(major_number, minor_number);
+      parse_options_and_source(fields, mount);
       mounts.emplace(mount_id, std::move(mount));
     }
   }

@@ -24,6 +24,9 @@ struct MountRecord {
   dev_t device = 0;
   std::string root;
   std::string mount_point;
+  bool is_read_only = false;
+  std::string type;
+  std::string source;
 };
 
 using FileId = std::pair<dev_t, ino_t>;

@@ -120,6 +120,8 @@ pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
       attributes.mutable_directory()->set_subdirectory_count(0);
   }
   update_modification_time(state, attributes, timestamp);
+  if (new_inode.has_access_time()) attributes.set_access_time(new_inode.access_time());
+  if (new_inode.has_modification_time()) attributes.set_modification_time(new_inode.modification_time());
   return inode;
 }
 

@@ -1,10 +1,10 @@
-#include "c_api/identity.h"
+#include "posix/process_identity.h"
 
 #include <algorithm>
 #include <fstream>
 #include <vector>
 
-namespace shoal::c_api {
+namespace shoal {
 namespace {
 
 // umask(2) cannot read the mask without changing it for the other threads.
@@ -33,4 +33,4 @@ Result<Caller> get_process_identity(Role role) {
   return role == Role::kRootSquashClient ? squash_root(caller) : caller;
 }
 
-}  // namespace shoal::c_api
+}  // namespace shoal

@@ -1,12 +1,12 @@
-// Whom a library client acts as.
+// The Caller of a process that uses a client directly, without a mount.
 #pragma once
 
 #include "posix/caller.h"
 #include "rpc/transport.h"
 
-namespace shoal::c_api {
+namespace shoal {
 
 // Returns the process's current identity, restricted by the `role` of its credential.
 Result<Caller> get_process_identity(Role role);
 
-}  // namespace shoal::c_api
+}  // namespace shoal
