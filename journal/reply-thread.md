@@ -1,5 +1,7 @@
 # Replying from the caller's CPU, and what did not speed up renames
 
+The reply thread has been removed, and spinning is off by default: see [mount-cpu.md](mount-cpu.md). Commit c8eec84 has its last version.
+
 ## Problem
 
 One thread's publish took 2.13 ms against a goal of 1.79. Through 4 mounts, rename, unlink and mkdir reached 39% to 55% of

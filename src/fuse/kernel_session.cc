@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "fuse/blocking_reply.h"
 #include "fuse/operation_table.h"
 
 namespace shoal {
@@ -46,7 +47,6 @@ bool is_direct_read(const fuse_in_header* header) {
 
 KernelSession::~KernelSession() {
   watch_.reset();
-  if (reply_writer_) reply_writer_->finish_writes();
   std::free(buffer_.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
@@ -87,7 +87,6 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
   SHOAL_CO_TRY(kernel_.attach_device(descriptor, mount_point));
   SHOAL_CO_TRY(watchdog_.start_process(descriptor, kernel_.get_mount_point().device));
   request_reader_.emplace(watchdog_.get_shared_requests(), descriptor);
-  reply_writer_.emplace(loop_, descriptor);
   size_reply_guard_.emplace(loop_, watchdog_, descriptor, [this](SizeReplyGuard::GetattrRequest request) {
     if (!watch_) return;
     fuse_buf buffer = {.size = sizeof(request), .mem = &request};
@@ -145,7 +144,6 @@ void KernelSession::read_requests() {
     }
     if (file_system_->get_sync_barrier().handle_request(*header)) continue;
     if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
-    reply_writer_->record_request(*header);
     size_reply_guard_->record_request(header);
     if (is_direct_read(header)) direct_read_ids_.insert(header->unique);
     request_flags_ = extract_request_flags(buffer_);
@@ -162,11 +160,10 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
   if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
   request_reader_->record_reply(header->unique);
-  reply_writer_->record_reply(header->unique);
   if (const std::optional<ssize_t> size = size_reply_guard_->try_write_reply(parts)) return *size;
   if (direct_read_ids_.erase(header->unique) != 0 && file_system_->has_mapped_files())
-    return reply_writer_->write_blocking_reply(parts);
-  return reply_writer_->write_reply(parts, loop_.get_spin_duration());
+    return write_blocking_reply(fuse_session_fd(session_), parts);
+  return ::writev(fuse_session_fd(session_), parts.data(), static_cast<int>(parts.size()));
 }
 
 }  // namespace shoal

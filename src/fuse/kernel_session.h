@@ -3,6 +3,8 @@
 // Lifetime: destroy the FileSystem first, because its unfinished operations reply when they are cancelled.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -12,7 +14,6 @@
 
 #include "fuse/file_system.h"
 #include "fuse/libfuse.h"
-#include "fuse/reply_writer.h"
 #include "fuse/request_timer.h"
 #include "fuse/shared_requests.h"
 #include "fuse/size_reply_guard.h"
@@ -58,7 +59,6 @@ class KernelSession {
   RequestFlags request_flags_;  // Of the request in `buffer_`.
   std::unique_ptr<DescriptorWatch> watch_;
   std::optional<RequestReader> request_reader_;
-  std::optional<ReplyWriter> reply_writer_;
   std::optional<SizeReplyGuard> size_reply_guard_;
   absl::flat_hash_set<std::uint64_t> direct_read_ids_;  // The unanswered ones.
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.

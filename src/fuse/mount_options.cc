@@ -57,7 +57,8 @@ constexpr auto kOptionDefinitions = std::to_array<OptionDefinition>({
     {"metrics_address", "HOST:PORT", "Serve Prometheus metrics", set_text<&MountOptions::metrics_address>},
     {"connect_timeout", "DURATION", "How long to wait for the first server's answer",
      set_duration<&MountOptions::connect_timeout>},
-    {"spin_duration", "DURATION", "Longest busy wait for the next event; 0s saves CPU and adds latency",
+    {"spin_duration", "DURATION",
+     "Longest busy wait for the next event; 800us lowers latency and costs up to a core",
      set_duration<&MountOptions::spin_duration>},
 });
 

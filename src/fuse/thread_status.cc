@@ -1,7 +1,5 @@
 #include "fuse/thread_status.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/capability.h>
@@ -17,11 +15,8 @@
 #include <iterator>
 #include <sstream>
 #include <string>
-#include <vector>
 
-#include "common/units.h"
 #include "fuse/system_call.h"
-#include "runtime/whole_file.h"
 
 namespace shoal {
 namespace {
@@ -97,18 +92,6 @@ bool has_applied_reply(pid_t thread_id) {
   char state = 0;
   if (read_status_field(thread_id, "State:") >> state) return state != 'R' && state != 'D';
   return is_visible_in_proc(thread_id) && ::kill(thread_id, 0) != 0 && errno == ESRCH;
-}
-
-std::optional<unsigned> find_last_cpu(pid_t thread_id) {
-  // The index of "processor" in proc_pid_stat(5), counted from the command name, which may contain spaces.
-  constexpr std::size_t kCpuFieldIndex = 37;
-  const Result<std::string> content = read_whole_file(make_thread_file_path(thread_id, "stat"), 4 * kKiB);
-  if (!content) return std::nullopt;
-  const std::vector<std::string> fields = absl::StrSplit(content->substr(content->rfind(')') + 1), ' ');
-  unsigned cpu_index = 0;
-  if (fields.size() <= kCpuFieldIndex || !absl::SimpleAtoi(fields[kCpuFieldIndex], &cpu_index))
-    return std::nullopt;
-  return cpu_index;
 }
 
 bool has_fatal_signal(pid_t thread_id) {

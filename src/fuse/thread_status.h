@@ -26,9 +26,6 @@ bool is_runnable(pid_t thread_id);
 // which is possible while it applies attributes.
 bool has_applied_reply(pid_t thread_id);
 
-// Returns the index of the CPU on which the thread ran last.
-std::optional<unsigned> find_last_cpu(pid_t thread_id);
-
 struct CreatingCall {
   bool is_mknod = false;
   std::optional<int> open_flags;  // Present for creat, and for open and openat with O_CREAT.

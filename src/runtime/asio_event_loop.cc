@@ -287,8 +287,6 @@ void AsioEventLoop::set_spin_options(SpinOptions options) {
   implementation_->spin_policy = SpinPolicy(options);
 }
 
-Duration AsioEventLoop::get_spin_duration() { return implementation_->get_spin_duration(); }
-
 void AsioEventLoop::add_expected_completions(int count) {
   implementation_->expected_completion_count += count;
 }

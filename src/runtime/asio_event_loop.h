@@ -53,8 +53,6 @@ class AsioEventLoop final : public EventLoop {
   void set_termination_handler(Callback callback);
 
   void set_spin_options(SpinOptions options);
-  // How long the loop would now spin before it blocks.
-  Duration get_spin_duration();
   // Call with 1 when a disk write starts and with -1 when it ends. The loop spins longer in between.
   void add_expected_completions(int count);
   // The total time in which the loop had nothing to do.

@@ -11,7 +11,9 @@
 namespace shoal {
 
 struct SpinOptions {
-  Duration max_duration = 800us;  // 0 turns spinning off.
+  // Spinning saves a wakeup for each event of a serial load. It is off because it costs up to a core for each
+  // process. Set 800us where cores are free and one caller's latency matters (journal/mount-cpu.md).
+  Duration max_duration = 0s;
   // A wakeup takes about 50 us. A thread whose mean work between two waits exceeds this does not spin.
   Duration max_mean_work = 50us;
 };

@@ -5,7 +5,7 @@
 namespace shoal {
 namespace {
 
-constexpr Duration kMaxDuration = SpinOptions().max_duration;
+constexpr Duration kMaxDuration = 800us;
 
 class SpinPolicyTest : public ::testing::Test {
  protected:
@@ -16,7 +16,7 @@ class SpinPolicyTest : public ::testing::Test {
     }
   }
 
-  SpinPolicy policy_;
+  SpinPolicy policy_{{.max_duration = kMaxDuration}};
   MonotonicTime time_ = MonotonicTime() + 1h;
 };
 
@@ -43,8 +43,8 @@ TEST_F(SpinPolicyTest, BusyThreadDoesNotSpin) {
   EXPECT_EQ(policy_.get_spin_duration(time_, true), 0s);
 }
 
-TEST_F(SpinPolicyTest, MaxDurationZeroTurnsSpinningOff) {
-  policy_ = SpinPolicy({.max_duration = 0s});
+TEST_F(SpinPolicyTest, SpinningIsOffByDefault) {
+  policy_ = SpinPolicy();
   record_events(0us, 1us);
   EXPECT_EQ(policy_.get_spin_duration(time_, false), 0s);
   EXPECT_EQ(policy_.get_spin_duration(time_, true), 0s);
