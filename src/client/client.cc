@@ -16,6 +16,8 @@ Task<Status> Client::connect(Duration timeout) {
   co_return to_status(co_await session_->router.fetch_layout(timeout));
 }
 
+void Client::enable_short_leases() { session_->short_leases.enable_leases(); }
+
 Task<Result<pb::VolumeUsage>> Client::get_usage() { return session_->usage.fetch_usage(); }
 
 Task<> Client::disconnect(Duration timeout) {

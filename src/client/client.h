@@ -71,6 +71,9 @@ class Client {
   // Fetches the layout from a seed server. Call it first.
   Task<Status> connect(Duration timeout);
 
+  // For a caller that repeats reads within milliseconds, as a kernel does. Call it before the first mutation.
+  void enable_short_leases();
+
   // For `shoal clients` and `shoal top`: later requests name this process and its user.
   void describe_process(const std::string& mount_point = {});
   // Requests count towards the user whose call has started last.

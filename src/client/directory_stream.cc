@@ -11,6 +11,7 @@
 
 #include "client/client.h"
 #include "client/directory_scan.h"
+#include "client/leased_entries.h"
 #include "client/session.h"
 #include "layout/protocol_limits.h"
 
@@ -63,15 +64,10 @@ class Listing final : public DirectoryStream {
   }
 
   Task<Status> list_narrow_directory() {
-    pb::SetRequest request;
-    request.set_list_narrow_directory(id_.directory_id());
-    const SetReply reply =
-        co_await session_.router.call_slot(get_slot(id_.directory_id()), std::move(request));
-    SHOAL_CO_TRY(reply.get_status());
-    const pb::ListingPage& page = reply.response.listing_page();
-    narrow_timestamp_.reset();
-    if (page.has_snapshot_timestamp()) narrow_timestamp_ = page.snapshot_timestamp();
-    co_return append_entries(page, page_);
+    SHOAL_CO_ASSIGN(NarrowListing listing, co_await fetch_narrow_listing(session_, id_.directory_id()));
+    narrow_timestamp_ = listing.snapshot_timestamp;
+    page_ = std::move(listing.entries);
+    co_return {};
   }
 
   // The timestamp must follow the pin, so the home is asked again. The directory may have shrunk or widened.

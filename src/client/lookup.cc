@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "client/client.h"
+#include "client/leased_entries.h"
 #include "layout/protocol_limits.h"
 
 namespace shoal {
@@ -10,10 +11,19 @@ namespace shoal {
 Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose,
                                       LeaseRef* lease) {
   SHOAL_CO_TRY(validate_name(location.name));
+  if (std::optional<pb::Outcome> leased = find_leased_entry(session, location, lease)) {
+    session.set_hint(location, leased->has_entry() ? &leased->entry() : nullptr);
+    if (!leased->has_entry()) co_return ErrorCode::kNotFound;
+    co_return *std::move(leased);
+  }
   while (true) {
     pb::SetRequest request;
     *request.mutable_lookup() = session.make_entry_name(location);
-    if (purpose == LookupPurpose::kRemoval) request.set_opener_session_id(0);
+    const ShortLeaseCache::RequestStart start = session.short_leases.start_read(request);
+    if (purpose == LookupPurpose::kRemoval) {
+      request.set_opener_session_id(0);
+      request.clear_wants_short_lease();
+    }
     const Slot slot = get_entry_slot(request.lookup());
     auto [outcome, is_cached, entry_lease] = co_await session.leases.read(slot, std::move(request));
     if (get_error_code(outcome) == ErrorCode::kDirectoryIsWide) {
@@ -21,7 +31,12 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
       continue;
     }
     if (lease != nullptr) *lease = std::move(entry_lease);
-    if (is_cached) outcome.clear_attributes();
+    if (is_cached) {
+      outcome.clear_attributes();
+    } else {
+      session.short_leases.record_lookup(location, outcome, start);
+      if (get_error_code(outcome) == ErrorCode::kNotFound) count_missing_name(session, location.directory_id);
+    }
     session.set_hint(location, outcome.has_entry() ? &outcome.entry() : nullptr);
     SHOAL_CO_TRY(to_status(outcome));
     co_return std::move(outcome);
@@ -31,12 +46,16 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
 Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot,
                                               LeaseRef* lease) {
   co_await session.flush_writes(inode_id);
+  if (const pb::Attributes* leased = is_hot ? nullptr : session.short_leases.find_attributes(inode_id))
+    co_return *leased;
   pb::SetRequest request;
   request.set_get_attributes(inode_id);
   request.set_watches_moves(session.move_listener != nullptr);
   request.set_write_lease_id(session.get_write_lease_id(inode_id));
+  const auto start = session.short_leases.start_read(request);
   LeaseCache::Answer answer = co_await session.leases.read(get_slot(inode_id), std::move(request), is_hot);
   SHOAL_CO_TRY(to_status(answer.outcome));
+  if (!answer.is_cached) session.short_leases.record_attributes(answer.outcome, start);
   if (lease != nullptr) *lease = std::move(answer.lease);
   co_return std::move(*answer.outcome.mutable_attributes());
 }
@@ -99,6 +118,8 @@ Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
 }
 
 Task<Result<Attributes>> Client::get_permissions(InodeId inode_id) {
+  if (const pb::Attributes* leased = session_->short_leases.find_attributes(inode_id))
+    co_return session_->import_attributes(*leased);
   pb::SetRequest request;
   request.set_get_permissions(inode_id);
   const LeaseCache::Answer answer = co_await session_->leases.read(get_slot(inode_id), std::move(request));

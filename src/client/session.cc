@@ -44,8 +44,10 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
     request.set_page_lease_id(lease->second.lock()->get_id());
   watches.add_interest(request);
   const MonotonicTime send_time = get_loop().now();
+  ShortLeaseCache::Change change(short_leases, request);
   const std::uint32_t channel = retry_ids_.acquire_channel(request, router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
+  change.record_reply(reply.response.outcome());
   watches.record_creation(reply.response.outcome(), send_time);
   retry_ids_.release_channel(channel, reply.get_code());
   co_return reply;
@@ -149,6 +151,10 @@ std::uint64_t Session::get_write_lease_id(InodeId inode_id) const {
 void Session::handle_recall(const pb::Recall& recall) {
   if (recall.has_handle_poll()) return renewal_tasks_.spawn(answer_handle_poll(recall.handle_poll()));
   if (recall.has_changed_attributes()) return watches.handle_change(recall);
+  if (recall.acknowledgement().short_lease_key() != 0) {
+    short_leases.drop_lease(recall.acknowledgement().short_lease_key());
+    return acknowledge_recall(recall);
+  }
   if (recall.has_pages()) {
     if (const auto lease = page_leases.find(recall.inode_id()); lease != page_leases.end())
       lease->second.lock()->handle_recall(recall.pages());

@@ -16,6 +16,7 @@
 #include "client/inode_placement.h"
 #include "client/lease_cache.h"
 #include "client/recall_dispatcher.h"
+#include "client/short_lease_cache.h"
 #include "client/types.h"
 #include "client/write_pacer.h"
 #include "common/generation_cache.h"
@@ -72,6 +73,8 @@ class Session {
   void send_cleanup(SlotSet slots, pb::SetRequest request);
   void acknowledge_recall(const pb::Recall& recall);
   void start_cleanup(Task<> task) { cleanup_tasks_.spawn(std::move(task)); }
+  // For work that a disconnect need not wait for.
+  void start_prefetch(Task<> task) { renewal_tasks_.spawn(std::move(task)); }
   [[nodiscard]] bool has_pending_cleanup() const { return !cleanup_tasks_.empty(); }
 
   const std::uint64_t id;
@@ -84,6 +87,8 @@ class Session {
   absl::btree_set<InodeId> locked_inodes;
   absl::flat_hash_set<InodeId> unprivileged_writes;  // See Client::set_writer_privilege.
   LeaseCache leases;
+  DirectoryContents directories;
+  ShortLeaseCache short_leases{router, id, directories};
   ContentCache content;
   absl::flat_hash_map<InodeId, std::weak_ptr<BufferedWriter>> writers;
   absl::flat_hash_map<InodeId, std::weak_ptr<PageLease>> page_leases;

@@ -45,6 +45,12 @@ enum class SafetyRule : std::uint8_t {
   kMoveEvictions,
   kWaitOutEvictedCaches,
   kFenceOverdueWrite,
+  kRecallShortLeases,
+  kWaitOutShortLeases,
+  kDrainShortLeases,
+  kRefuseShortLeaseDuringChange,
+  kDiscardOvertakenShortLease,
+  kRecallMissingNames,
 };
 
 inline SafetyRule disabled_safety_rule = SafetyRule::kNone;

@@ -17,7 +17,8 @@ constexpr std::array<std::string_view, 6> kTemporarySuffixes = {".tmp",     ".te
 // The dot and the six characters that mkstemp fills in.
 constexpr std::size_t kRandomSuffixLength = 7;
 
-// Returns NAME for NAME.tmp and the like, and for .NAME.XXXXXX as rsync makes it.
+}  // namespace
+
 std::string_view strip_temporary_affixes(std::string_view name) {
   for (const std::string_view suffix : kTemporarySuffixes) {
     if (name.ends_with(suffix)) return name.substr(0, name.size() - suffix.size());
@@ -28,8 +29,6 @@ std::string_view strip_temporary_affixes(std::string_view name) {
   }
   return name;
 }
-
-}  // namespace
 
 std::uint64_t hash_name(InodeId directory_id, std::string_view name) {
   const std::uint64_t hash = hash_bytes(name, directory_id);

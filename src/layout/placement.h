@@ -29,6 +29,8 @@ constexpr std::uint64_t kMaxFileSize = kChunkSize << 30;
 constexpr Slot get_slot(std::uint64_t id_or_hash) { return id_or_hash >> kSlotShift; }
 constexpr std::uint64_t get_first_hash(Slot slot) { return std::uint64_t{slot} << kSlotShift; }
 
+// Returns NAME for NAME.tmp and the like, and for .NAME.XXXXXX as rsync makes it.
+std::string_view strip_temporary_affixes(std::string_view name);
 // A temporary name of a common pattern gets the slot of its final name, so that its rename is one commit.
 std::uint64_t hash_name(InodeId directory_id, std::string_view name);
 Slot get_entry_slot(const pb::EntryName& name);

@@ -37,10 +37,19 @@ Status update_narrow_directory(SetState& state, InodeId directory_id, const Entr
   return {};
 }
 
-void update_wide_directory(SetState& state, const pb::EntryName& name, const EntryChange& change) {
+Status update_wide_directory(SetState& state, const pb::EntryName& name, const EntryChange& change) {
   state.directory_versions.record_change(name.directory_id(), state.get_clock());
   Timestamp& changed_at = state.changed_wide_directories[name.directory_id()];
   changed_at = std::max(changed_at, change.timestamp);
+  if (state.command_version == 0) return {};
+  const std::string key = make_key(Table::kDirectoryTime, name.directory_id());
+  // Only the resolution of a transaction can be older than the record.
+  if (change.timestamp < state.get_clock()) {
+    SHOAL_ASSIGN(const Timestamp saved_timestamp, get_integer_record(state.store, key));
+    if (saved_timestamp >= change.timestamp) return {};
+  }
+  state.store.put(key, encode_integer(change.timestamp));
+  return {};
 }
 
 }  // namespace
@@ -71,12 +80,8 @@ Status change_entry(SetState& state, const pb::EntryName& name, EntryChange chan
   if (change.previous && state.pins.find_oldest(name.directory_id())) {
     put_record(state.store, make_removed_entry_key(name, change.timestamp), *change.previous);
   }
-  if (name.wide()) {
-    update_wide_directory(state, name, change);
-  } else {
-    SHOAL_TRY(update_narrow_directory(state, name.directory_id(), change));
-  }
-  return {};
+  if (name.wide()) return update_wide_directory(state, name, change);
+  return update_narrow_directory(state, name.directory_id(), change);
 }
 
 }  // namespace shoal

@@ -45,6 +45,7 @@ enum class Table : char {
   kInodeCount = 'N',     // -> InodeCount
   kOutgoingMove = 'O',   // -> OutgoingMove
   kListingPin = 'P',     // directory id, listing id -> ListingPin
+  kDirectoryTime = 'T',  // directory id -> timestamp of this set's last change of the wide directory
   kChangeLog = 'Y',      // change id -> key; without a change id -> the last change id
 };
 

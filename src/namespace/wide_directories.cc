@@ -91,6 +91,7 @@ Status detach_directory(SetState& state, InodeId directory_id, const SlotSet& sl
   SHOAL_ASSIGN(const bool has_entries, has_wide_entries(state, directory_id, slots));
   if (has_entries) return ErrorCode::kNotEmpty;
   state.store.remove(make_key(Table::kAttachment, directory_id));
+  if (state.command_version != 0) state.store.remove(make_key(Table::kDirectoryTime, directory_id));
   fence_pending_fetches(state, directory_id);
   return {};
 }

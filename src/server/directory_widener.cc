@@ -12,6 +12,10 @@ namespace {
 // Bounds the delay that a failed set causes before the freeze.
 constexpr Duration kMaxWaitForFreeze = 50ms;
 
+constexpr std::size_t kSharingSessionCount = 8;
+constexpr std::size_t kMinWriterChangeCount = 64;
+constexpr Duration kMaxInsertionInterval = 10s;
+
 // An attempt is aborted if it copies no page for this long. The timeout grows with the attempts, so that a
 // slow cluster still finishes one.
 Duration get_freeze_timeout(std::uint32_t attempt_index) {
@@ -37,7 +41,7 @@ DirectoryWidener::PendingInsertion::PendingInsertion(DirectoryWidener& widener, 
   auto& counts_by_session = widener_.pending_insertion_counts_[directory_id_];
   ++counts_by_session[session_id_];
   is_contended_ = counts_by_session.size() >= kContendingSessionCount;
-  if (!is_contended_) return;
+  if (!widener_.count_writer(directory_id_, session_id_) && !is_contended_) return;
   widener_.context_.state.widening_candidates.insert(directory_id_);
   widener_.start_widening(directory_id_);
 }
@@ -58,12 +62,28 @@ Task<> DirectoryWidener::PendingInsertion::wait_for_freeze() {
   }
 }
 
-DirectoryWidener::DirectoryWidener(LeaderContext& context, LeaseManager& leases)
+DirectoryWidener::DirectoryWidener(LeaderContext& context, LeaseManager& leases,
+                                   ShortLeaseManager& short_leases)
     : context_(context),
       leases_(leases),
+      short_leases_(short_leases),
       sets_answered_(context.loop),
       freeze_deadline_removed_(context.loop) {
   context_.state.has_new_widenings = true;
+}
+
+// Widening costs a few requests for each set. It is due once the writers have sent the home about as many.
+bool DirectoryWidener::count_writer(InodeId directory_id, std::uint64_t session_id) {
+  RecentWriters& writers = recent_writers_[directory_id];
+  const MonotonicTime now = context_.loop.now();
+  if (now - writers.last_insertion_time >= kMaxInsertionInterval) writers = {};
+  writers.last_insertion_time = now;
+  if (std::exchange(writers.last_session_id, session_id) == session_id) return false;
+  auto& session_ids = writers.session_ids;
+  if (session_ids.size() < kSharingSessionCount && std::ranges::count(session_ids, session_id) == 0)
+    session_ids.push_back(session_id);
+  return ++writers.change_count >= std::max(kMinWriterChangeCount, context_.layout.get_sets().size()) &&
+         session_ids.size() == kSharingSessionCount;
 }
 
 void DirectoryWidener::start_pending_widenings() {
@@ -114,6 +134,7 @@ Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
   tasks_.spawn(abort_after_timeout(directory_id, *attempt_index));
 
   SHOAL_CO_TRY(co_await revoke_entry_leases(directory_id));
+  co_await short_leases_.recall_directory(directory_id);
   SHOAL_CO_TRY(co_await copy_entries(directory_id, *attempt_index, kAllSlots, {}));
   pb::SetCommand command;
   command.set_finish_widening(directory_id);

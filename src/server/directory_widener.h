@@ -6,6 +6,7 @@
 
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
+#include "server/short_lease_manager.h"
 
 namespace shoal {
 
@@ -34,7 +35,7 @@ class DirectoryWidener {
     bool is_contended_ = false;
   };
 
-  DirectoryWidener(LeaderContext& context, LeaseManager& leases);
+  DirectoryWidener(LeaderContext& context, LeaseManager& leases, ShortLeaseManager& short_leases);
 
   // Starts the widenings that the state calls for. Cheap if there is no new one.
   void start_pending_widenings();
@@ -43,6 +44,15 @@ class DirectoryWidener {
   Task<Status> pull_entries(const pb::SetRequest& request, pb::SetResponse& response);
 
  private:
+  struct RecentWriters {
+    absl::InlinedVector<std::uint64_t, 1> session_ids;  // The first few.
+    std::uint64_t last_session_id = 0;
+    std::size_t change_count = 0;  // Of last_session_id.
+    MonotonicTime last_insertion_time;
+  };
+
+  // Returns true once many sessions have kept taking turns at inserting into the directory.
+  bool count_writer(InodeId directory_id, std::uint64_t session_id);
   void start_widening(InodeId directory_id);
   void remove_freeze_deadline(InodeId directory_id);
   Task<> widen_directory(InodeId directory_id);
@@ -59,6 +69,7 @@ class DirectoryWidener {
 
   LeaderContext& context_;
   LeaseManager& leases_;
+  ShortLeaseManager& short_leases_;
   // With the number of pages that have been copied.
   absl::btree_map<InodeId, std::uint64_t> active_widenings_;
   bool is_pinging_sets_ = false;
@@ -68,6 +79,7 @@ class DirectoryWidener {
   Notifier freeze_deadline_removed_;
   // By directory and then by session.
   absl::btree_map<InodeId, absl::btree_map<std::uint64_t, std::uint32_t>> pending_insertion_counts_;
+  GenerationCache<InodeId, RecentWriters> recent_writers_{4096};
   TaskScope tasks_;
 };
 

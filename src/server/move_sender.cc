@@ -16,9 +16,11 @@ constexpr int kMaxStalledBatchCount = 64;
 
 }  // namespace
 
-MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases, FileUseLog& file_uses)
+MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases, ShortLeaseManager& short_leases,
+                       FileUseLog& file_uses)
     : context_(context),
       leases_(leases),
+      short_leases_(short_leases),
       file_uses_(file_uses),
       phase_changed_(context.loop),
       pacer_(context.loop) {
@@ -145,6 +147,8 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
 
 Task<Status> MoveSender::hand_off(SlotSet slots) {
   // The changes that were made during the recalls are sent first.
+  const bool had_short_leases = co_await short_leases_.drain(slots);
+  if (had_short_leases) co_return {};
   if (co_await leases_.drain(std::move(slots))) co_return {};
   const Status status = co_await advance(pb::MOVE_PHASE_HANDED_OFF);
   leases_.resume_grants();

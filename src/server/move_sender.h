@@ -7,12 +7,14 @@
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
 #include "server/move_pacer.h"
+#include "server/short_lease_manager.h"
 
 namespace shoal {
 
 class MoveSender {
  public:
-  MoveSender(LeaderContext& context, LeaseManager& leases, FileUseLog& file_uses);
+  MoveSender(LeaderContext& context, LeaseManager& leases, ShortLeaseManager& short_leases,
+             FileUseLog& file_uses);
 
   // Starts the move if it is new, and waits briefly for its transfer.
   Task<Result<pb::MoveStatus>> run_move(const pb::SetRequest& request);
@@ -43,6 +45,7 @@ class MoveSender {
 
   LeaderContext& context_;
   LeaseManager& leases_;
+  ShortLeaseManager& short_leases_;
   FileUseLog& file_uses_;
   Notifier phase_changed_;
   MovePacer pacer_;

@@ -40,6 +40,10 @@ bool is_final_refusal(ErrorCode code) {
 
 Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> payloads,
                                  pb::SetResponse& response, Urgency urgency, const pb::SetCommand* plan) {
+  // A batch can propose a request after its reply, when SetLeader no longer counts it as a change.
+  std::optional<ShortLeaseManager::Change> change;
+  if (plan != nullptr && change.emplace(short_leases_, request).has_conflicts())
+    co_await change->recall_conflicts();
   const std::int64_t required_bytes = estimate_required_space(request, payloads);
   Status admission;
   if (!space_gate_.try_reserve(required_bytes)) {

@@ -14,14 +14,21 @@
 #include "server/open_write_deadlines.h"
 #include "server/refusal_fence.h"
 #include "server/request_gate.h"
+#include "server/short_lease_manager.h"
 #include "server/space_gate.h"
 
 namespace shoal {
 
 class MutationProposer {
  public:
-  MutationProposer(LeaderContext& context, RequestGate& gate, SpaceGate& space_gate, LeaseManager& leases)
-      : context_(context), gate_(gate), space_gate_(space_gate), leases_(leases), attachments_(context) {}
+  MutationProposer(LeaderContext& context, RequestGate& gate, SpaceGate& space_gate, LeaseManager& leases,
+                   ShortLeaseManager& short_leases)
+      : context_(context),
+        gate_(gate),
+        space_gate_(space_gate),
+        leases_(leases),
+        short_leases_(short_leases),
+        attachments_(context) {}
 
   // Replaces `response`. Does not change `request`, which the command borrows. The command starts as
   // a copy of `plan`, which has no request.
@@ -45,6 +52,7 @@ class MutationProposer {
   RequestGate& gate_;
   SpaceGate& space_gate_;
   LeaseManager& leases_;
+  ShortLeaseManager& short_leases_;
   AttachmentFetcher attachments_;
   RefusalFence refusals_{context_};
   RecordQueues fragmented_chunks_{context_.loop};  // The writers of a chunk, since one found it fragmented.

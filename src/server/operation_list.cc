@@ -34,6 +34,7 @@ std::span<const Operation* const> list_operations() {
       &kLookupOperation,
       &kPinListingOperation,
       &kPingOperation,
+      &kPollDirectoryTimeOperation,
       &kPrepareOperation,
       &kPullEntriesOperation,
       &kReadBlobsOperation,

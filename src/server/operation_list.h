@@ -33,6 +33,7 @@ extern const Operation kListWideDirectoryOperation;
 extern const Operation kLookupOperation;
 extern const Operation kPinListingOperation;
 extern const Operation kPingOperation;
+extern const Operation kPollDirectoryTimeOperation;
 extern const Operation kPrepareOperation;
 extern const Operation kPullEntriesOperation;
 extern const Operation kReadBlobsOperation;

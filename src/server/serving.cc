@@ -5,6 +5,22 @@
 #include "server/operation.h"
 
 namespace shoal {
+namespace {
+
+// Only get_attributes waits for a wide directory's times. The client of another read asks again if it needs
+// them.
+void omit_outdated_attributes(DirectoryTimePoller& poller, const pb::SetRequest& request,
+                              pb::SetResponse& response) {
+  if (request.has_lookup() && poller.are_times_outdated(response.outcome().attributes()))
+    response.mutable_outcome()->clear_attributes();
+  auto& batch = *response.mutable_many_attributes();
+  const auto is_outdated = [&](const pb::Attributes& attributes) {
+    return poller.are_times_outdated(attributes);
+  };
+  batch.erase(std::remove_if(batch.begin(), batch.end(), is_outdated), batch.end());
+}
+
+}  // namespace
 
 Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
@@ -16,14 +32,25 @@ Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
 Task<Status> serve_read(SetLeader& leader, LeaderCall& call) {
   const pb::SetRequest& request = call.request;
   pb::SetResponse& response = call.reply.response;
-  SHOAL_CO_TRY(co_await begin_read(leader, call));
-  SHOAL_CO_TRY(
-      find_operation(request)->read(request, {leader.context.state, leader.context.moves, response}));
+  DirectoryTimePoller& poller = leader.directory_time_poller;
+  for (bool needs_times = request.has_get_attributes();; needs_times = false) {
+    SHOAL_CO_TRY(co_await begin_read(leader, call));
+    SHOAL_CO_TRY(
+        find_operation(request)->read(request, {leader.context.state, leader.context.moves, response}));
+    if (!needs_times || !poller.are_times_outdated(response.outcome().attributes())) break;
+    response.Clear();
+    co_await poller.update_times(request.get_attributes());
+  }
+  omit_outdated_attributes(poller, request, response);
+  if (request.has_get_attributes() && response.outcome().attributes().directory().spread() == pb::SPREAD_WIDE)
+    poller.limit_leases(request.get_attributes());
   leader.file_uses.record_reply(call.connection_id, request, response);
   if (request.watches_moves() && response.outcome().attributes().has_directory())
     leader.move_announcer.add_watch(request.get_attributes(), request.session_id(), call.connection_id);
   if (request.lease_interest() != pb::LEASE_INTEREST_NONE)
     leader.leases.grant_read_lease(request, call.connection_id, response);
+  if (request.wants_short_lease() && !response.has_lease())
+    leader.short_leases.grant_for_read(request, call.connection_id, *response.mutable_outcome());
   co_return {};
 }
 

@@ -10,16 +10,17 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
     : context(machine, log, transport, layout),
       gate(context),
       leases(context, transport),
+      short_leases(context, transport),
       move_announcer(transport),
       garbage_collector(context),
       chunk_collector(context),
       file_uses(context, transport),
       closed_files(context, transport, file_uses, garbage_collector, chunk_collector),
-      proposer(context, gate, space_gate, leases),
+      proposer(context, gate, space_gate, leases, short_leases),
       file_watches(context, transport),
       page_leases(context, transport, proposer),
       clients(context, transport, leases, page_leases),
-      widener(context, leases),
+      widener(context, leases, short_leases),
       directory_times(context),
       lock_queues(context.loop,
                   [this](InodeId inode_id) {
@@ -27,7 +28,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
                     Result<LocksBySession> locks = list_held_locks(context.state, inode_id);
                     return locks ? *std::move(locks) : LocksBySession();
                   }),
-      move_sender(context, leases, file_uses) {
+      move_sender(context, leases, short_leases, file_uses) {
   widener.start_pending_widenings();
   directory_times.start_pending_report();
 }
@@ -37,6 +38,7 @@ void SetLeader::handle_applied_command() {
   file_uses.handle_applied_command();
   leases.handle_applied_command();
   file_watches.handle_applied_command();
+  directory_time_poller.handle_applied_command();
   widener.start_pending_widenings();
   directory_times.start_pending_report();
 }
@@ -44,8 +46,17 @@ void SetLeader::handle_applied_command() {
 Task<> SetLeader::handle_request(LeaderCall& call) {
   while (!move_sender.try_reserve_write_budget(call.request, call.payloads))
     co_await move_sender.wait_for_write_budget();
+  ShortLeaseManager::Change change(short_leases, call.request);
+  if (change.has_conflicts()) co_await change.recall_conflicts();
   const Status status = co_await find_operation(call.request)->serve(*this, call);
-  if (!status) set_status(*call.reply.response.mutable_outcome(), status);
+  if (!status) co_return set_status(*call.reply.response.mutable_outcome(), status);
+  if (!call.request.has_retry_id()) co_return;
+  pb::Outcome& outcome = *call.reply.response.mutable_outcome();
+  change.grant_leases(call.request, call.connection_id, outcome);
+  if (outcome.renamed_directory_id() == 0) co_return;
+  // The request does not name this inode, but may have raised its change time.
+  const ShortLeaseKeys renamed_keys{outcome.renamed_directory_id()};
+  co_await short_leases.recall_leases(renamed_keys, call.request.retry_id().session_id());
 }
 
 Task<Status> SetLeader::wait_until_readable(const pb::SetRequest& request) {

@@ -5,6 +5,7 @@
 #include "server/chunk_collector.h"
 #include "server/client_manager.h"
 #include "server/closed_file_collector.h"
+#include "server/directory_time_poller.h"
 #include "server/directory_time_reporter.h"
 #include "server/directory_widener.h"
 #include "server/file_watch_manager.h"
@@ -20,6 +21,7 @@
 #include "server/page_lease_manager.h"
 #include "server/replacement_batcher.h"
 #include "server/request_gate.h"
+#include "server/short_lease_manager.h"
 #include "server/space_gate.h"
 #include "server/usage_reporter.h"
 
@@ -47,6 +49,7 @@ class SetLeader {
   LeaderContext context;
   RequestGate gate;
   LeaseManager leases;
+  ShortLeaseManager short_leases;
   MoveAnnouncer move_announcer;
   GarbageCollector garbage_collector;
   LockExpirer lock_expirer{context};
@@ -64,6 +67,7 @@ class SetLeader {
   ClientManager clients;
   DirectoryWidener widener;
   DirectoryTimeReporter directory_times;
+  DirectoryTimePoller directory_time_poller{context, leases};
   MutationMix mutation_mix;
   LockQueues lock_queues;
   MoveSender move_sender;

@@ -17,6 +17,8 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   SHOAL_ASSIGN(const pb::Inode directory, get_directory(context.state, request.list_narrow_directory()));
   if (directory.attributes().directory().spread() == pb::SPREAD_WIDE) return ErrorCode::kDirectoryIsWide;
+  context.response.mutable_listing_page()->set_directory_version(
+      directory.attributes().directory().modified_at());
   SHOAL_TRY(
       list_narrow_entries(context.state, directory.attributes(), *context.response.mutable_listing_page()));
   return {};

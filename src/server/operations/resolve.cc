@@ -22,8 +22,11 @@ void add_reads(const pb::SetRequest& request, const SetState& state, ReadSet& re
     const std::string prefix = make_intent_prefix(resolution.slot(), get_transaction_id(resolution));
     const auto& intents = state.transactions.get_intents();
     for (auto intent = intents.lower_bound(prefix);
-         intent != intents.end() && intent->first.starts_with(prefix); ++intent)
+         intent != intents.end() && intent->first.starts_with(prefix); ++intent) {
       step_reads.add_step(intent->second.step());
+      if (const pb::EntryName* name = find_entry_name(intent->second.step()); name != nullptr && name->wide())
+        reads.keys.push_back(make_key(Table::kDirectoryTime, name->directory_id()));
+    }
   }
   // The intents hold these locks already, so nothing blocks their resolution.
   for (Lock& lock : step_reads.locks) reads.keys.push_back(std::move(lock.key));

@@ -1,0 +1,69 @@
+#include "client/leased_entries.h"
+
+#include "client/directory_scan.h"
+
+namespace shoal {
+namespace {
+
+// Returns null unless all attributes are leased. The pointer is valid until the session's leases are used.
+const pb::Attributes* find_leased_directory(Session& session, InodeId directory_id) {
+  return session.short_leases.find_attributes(directory_id);
+}
+
+pb::Outcome make_outcome(const DirectoryContents::Target& target) {
+  pb::Outcome outcome;
+  if (target.inode_id == 0) return outcome;
+  outcome.mutable_entry()->set_inode_id(target.inode_id);
+  outcome.mutable_entry()->set_file_type(target.file_type);
+  return outcome;
+}
+
+Task<> prefetch_listing(Session& session, InodeId directory_id) {
+  static_cast<void>(co_await fetch_narrow_listing(session, directory_id));
+}
+
+}  // namespace
+
+std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location,
+                                             LeaseRef* /*lease*/) {
+  if (const DirectoryContents::Target* target = session.short_leases.find_target(location))
+    return make_outcome(*target);
+  const pb::Attributes* directory = find_leased_directory(session, location.directory_id);
+  const DirectoryContents::Entries* entries =
+      directory == nullptr ? nullptr : session.directories.find_entries(*directory);
+  if (entries == nullptr) return std::nullopt;
+  const auto entry = entries->find(location.name);
+  if (entry == entries->end()) return pb::Outcome();
+  // The owner returns a file's attributes with its entry, and leases both.
+  if (!S_ISDIR(entry->second.file_type)) return std::nullopt;
+  return make_outcome(entry->second);
+}
+
+void count_missing_name(Session& session, InodeId directory_id) {
+  const pb::Attributes* directory = find_leased_directory(session, directory_id);
+  if (directory != nullptr && directory->has_directory() &&
+      directory->directory().spread() == pb::SPREAD_NARROW &&
+      session.directories.count_missing_name(*directory, session.get_loop().now())) {
+    session.start_prefetch(prefetch_listing(session, directory_id));
+  }
+}
+
+Task<Result<NarrowListing>> fetch_narrow_listing(Session& session, InodeId directory_id) {
+  if (const pb::Attributes* directory = find_leased_directory(session, directory_id)) {
+    if (std::optional<std::vector<DirectoryEntry>> entries = session.directories.find_listing(*directory))
+      co_return NarrowListing{.entries = *std::move(entries)};
+  }
+  pb::SetRequest request;
+  request.set_list_narrow_directory(directory_id);
+  const SetReply reply = co_await session.router.call_slot(get_slot(directory_id), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  const pb::ListingPage& page = reply.response.listing_page();
+  if (page.has_snapshot_timestamp()) co_return NarrowListing{.snapshot_timestamp = page.snapshot_timestamp()};
+  NarrowListing listing;
+  SHOAL_CO_TRY(append_entries(page, listing.entries));
+  if (find_leased_directory(session, directory_id) != nullptr)
+    session.directories.add_listing(directory_id, page.directory_version(), listing.entries);
+  co_return std::move(listing);
+}
+
+}  // namespace shoal

@@ -1,0 +1,22 @@
+// Answers lookups and listings from short leases, and from the contents of leased narrow directories.
+#pragma once
+
+#include "client/session.h"
+
+namespace shoal {
+
+// The outcome has no entry for a missing name. `lease`, unless null, receives the read lease that covers it,
+// whose key is the directory's with kDirectoryAttributesName.
+std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location, LeaseRef* lease);
+// For a lookup that a server has answered with kNotFound. After a few, a leased directory is listed.
+void count_missing_name(Session& session, InodeId directory_id);
+
+struct NarrowListing {
+  std::vector<DirectoryEntry> entries;
+  std::optional<Timestamp> snapshot_timestamp;  // Instead, if they exceed one page.
+};
+
+// Fails with kDirectoryIsWide.
+Task<Result<NarrowListing>> fetch_narrow_listing(Session& session, InodeId directory_id);
+
+}  // namespace shoal

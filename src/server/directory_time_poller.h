@@ -1,0 +1,60 @@
+// The home's part of wide directories' times. A set that has reported a change defers its further reports
+// (server/directory_time_reporter.h), so the home polls those sets when a client reads the times.
+//
+// Invariant: every set that defers its reports of a directory has a record here, or else this leader has
+// recently taken the directory over, and polls all sets first.
+#pragma once
+
+#include <map>
+
+#include "server/leader_context.h"
+#include "server/lease_manager.h"
+
+namespace shoal {
+
+class DirectoryTimePoller {
+ public:
+  DirectoryTimePoller(LeaderContext& context, LeaseManager& leases);
+
+  void handle_applied_command();
+  void record_report(const pb::TouchDirectories& report);
+
+  // True if `attributes` are those of a wide directory, and a poll is due or in progress.
+  bool are_times_outdated(const pb::Attributes& attributes);
+  // Logs the changes that the sets have deferred. It waits only briefly for a set that does not answer.
+  Task<> update_times(InodeId directory_id);
+  // Call it when the times may have been leased. If no report would end that lease, it ends it soon.
+  void limit_leases(InodeId directory_id);
+
+ private:
+  struct DeferringSet {
+    MonotonicTime next_poll_time;
+    MonotonicTime expiry_time;
+    std::uint64_t report_count = 0;
+    std::optional<MonotonicTime> poll_deadline;  // Present during a poll. Readers wait until then.
+  };
+
+  struct Directory {
+    std::map<SetId, DeferringSet> sets;
+    bool has_inherited_sets = false;  // `sets` has included those that a former leader or owner knew.
+    bool is_limiting_leases = false;
+  };
+
+  // Returns null if no set defers its reports.
+  Directory* find_directory_record(InodeId directory_id);
+  Task<> poll_set(InodeId directory_id, SetId set_id);
+  Task<Status> raise_times(pb::DirectoryTime time);
+  Task<> invalidate_leases_later(InodeId directory_id);
+  Task<> remove_expired_records();
+
+  LeaderContext& context_;
+  LeaseManager& leases_;
+  Timestamp last_acquired_at_ = 0;
+  MonotonicTime inherited_expiry_time_;  // Of the deferrals that began before the last takeover.
+  std::map<InodeId, Directory> directories_;
+  std::map<InodeId, Timestamp> proposed_times_;
+  Notifier poll_finished_{context_.loop};
+  TaskScope tasks_;
+};
+
+}  // namespace shoal
