@@ -51,10 +51,11 @@ add_shoal_module(admin shoal_routing shoal_namespace)
 add_shoal_module(settings shoal_rpc PkgConfig::tomlplusplus)
 add_shoal_module(metrics shoal_rpc PkgConfig::prometheus)
 add_shoal_module(posix shoal_client)
+add_shoal_module(tree shoal_posix)
 add_shoal_module(fuse shoal_posix shoal_metrics shoal_settings PkgConfig::fuse3)
 add_shoal_module(c_api shoal_posix shoal_settings)
 add_shoal_module(bench shoal_c_api shoal_client shoal_settings nlohmann_json::nlohmann_json)
-add_shoal_module(cli shoal_admin shoal_bench shoal_config shoal_fuse shoal_metrics shoal_server CLI11::CLI11)
+add_shoal_module(cli shoal_admin shoal_bench shoal_config shoal_fuse shoal_metrics shoal_server shoal_tree CLI11::CLI11)
 
 set_source_files_properties(src/common/version.cc PROPERTIES COMPILE_DEFINITIONS SHOAL_VERSION="${PROJECT_VERSION}")
 

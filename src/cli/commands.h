@@ -12,6 +12,9 @@ void add_config_server_command(CLI::App& parent);
 
 // Clients.
 void add_mount_command(CLI::App& parent);
+void add_copy_command(CLI::App& parent);
+void add_remove_command(CLI::App& parent);
+void add_usage_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);
 
 // Administration.

@@ -21,6 +21,9 @@ void add_commands(CLI::App& application) {
 
   // Clients.
   add_mount_command(application);
+  add_copy_command(application);
+  add_remove_command(application);
+  add_usage_command(application);
   add_bench_command(application);
 
   // Administration.
