@@ -149,8 +149,7 @@ StoreResult store_content(const DirectRead& read, const SystemCall& call, dev_t 
   // reaches a program that has taken over the thread id of a killed caller.
   const FileDescriptor memory(
       ::open(make_thread_file_path(read.thread_id, "mem").c_str(), O_RDWR | O_CLOEXEC));
-  std::ifstream call_text(make_thread_file_path(read.thread_id, "syscall"));
-  if (parse_system_call(call_text) != call) return StoreResult::kFailed;
+  if (parse_system_call(read_system_call_text(read.thread_id)) != call) return StoreResult::kFailed;
   for (const Segment& mapping : list_shared_mappings(read.thread_id, device)) {
     for (const Segment& segment : segments) {
       const std::uint64_t begin = std::max(mapping.address, segment.address);

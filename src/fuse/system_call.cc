@@ -4,12 +4,24 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-#include <fstream>
+#include <algorithm>
+#include <charconv>
 
-#include "fuse/thread_status.h"
+#include "fuse/thread_file_reader.h"
 #include "runtime/async.h"
 
 namespace shoal {
+namespace {
+
+// Removes `prefix` and the following number from the start of `text`.
+bool consume_number(std::string_view& text, std::string_view prefix, int base, auto& value) {
+  if (!text.starts_with(prefix)) return false;
+  const auto [end, error] = std::from_chars(text.begin() + prefix.size(), text.end(), value, base);
+  text = {end, text.end()};
+  return error == std::errc();
+}
+
+}  // namespace
 
 bool SystemCall::is_appending_write() const {
   return !is_io_uring_worker && number == SYS_pwritev2 && (arguments.back() & RWF_APPEND) != 0;
@@ -43,13 +55,19 @@ bool SystemCall::is_fstat() const {
   return !is_io_uring_worker && (number == SYS_fstat || has_empty_path);
 }
 
-std::optional<SystemCall> parse_system_call(std::istream& text) {
+std::string_view read_system_call_text(pid_t thread_id) {
+  thread_local ThreadFileReader reader("syscall");
+  return reader.read_prefix(thread_id);
+}
+
+std::optional<SystemCall> parse_system_call(std::string_view text) {
   // The call's number in decimal, then its arguments and the stack pointer in hexadecimal.
+  const auto consume_register = [&](std::uint64_t& value) { return consume_number(text, " 0x", 16, value); };
   SystemCall call;
   std::uint64_t stack_pointer = 0;
-  text >> call.number >> std::hex;
-  for (std::uint64_t& argument : call.arguments) text >> argument;
-  if (!(text >> stack_pointer)) return std::nullopt;
+  if (!consume_number(text, "", 10, call.number) || !std::ranges::all_of(call.arguments, consume_register) ||
+      !consume_register(stack_pointer))
+    return std::nullopt;
   call.is_io_uring_worker = stack_pointer == 0;
   return call;
 }
@@ -57,9 +75,8 @@ std::optional<SystemCall> parse_system_call(std::istream& text) {
 Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout) {
   const MonotonicTime deadline = loop.now() + timeout;
   for (Duration delay = 10us;; delay *= 2) {
-    std::ifstream file(make_thread_file_path(thread_id, "syscall"));
-    const bool is_running = file.peek() == 'r';
-    if (!is_running || loop.now() >= deadline) co_return parse_system_call(file);
+    const std::string_view text = read_system_call_text(thread_id);
+    if (!text.starts_with("running") || loop.now() >= deadline) co_return parse_system_call(text);
     co_await sleep_for(loop, delay);
   }
 }

@@ -4,8 +4,8 @@
 #include <sys/types.h>
 
 #include <array>
-#include <iosfwd>
 #include <optional>
+#include <string_view>
 
 #include "runtime/event_loop.h"
 #include "runtime/task.h"
@@ -30,8 +30,9 @@ struct SystemCall {
   [[nodiscard]] bool is_fstat() const;
 };
 
-// `text` is the content of /proc/ID/syscall.
-std::optional<SystemCall> parse_system_call(std::istream& text);
+// Returns the content of /proc/ID/syscall, which is valid until this thread's next call.
+std::string_view read_system_call_text(pid_t thread_id);
+std::optional<SystemCall> parse_system_call(std::string_view text);
 // Returns no value without permission to trace the thread, or if it has not gone to sleep within `timeout`.
 Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout);
 

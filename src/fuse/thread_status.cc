@@ -17,6 +17,7 @@
 #include <string>
 
 #include "fuse/system_call.h"
+#include "fuse/thread_file_reader.h"
 
 namespace shoal {
 namespace {
@@ -34,6 +35,16 @@ std::uint64_t read_mask(pid_t thread_id, std::string_view label) {
   std::uint64_t mask = 0;
   read_status_field(thread_id, label) >> std::hex >> mask;
   return mask;
+}
+
+// Reading the shorter file "stat" would wait for a caller that is blocked inside execve.
+std::optional<char> read_thread_state(pid_t thread_id) {
+  constexpr std::string_view kLabel = "\nState:\t";
+  thread_local ThreadFileReader reader("status");
+  const std::string_view text = reader.read_prefix(thread_id);
+  const std::size_t offset = text.find(kLabel);
+  if (offset == std::string_view::npos || offset + kLabel.size() == text.size()) return std::nullopt;
+  return text[offset + kLabel.size()];
 }
 
 }  // namespace
@@ -62,11 +73,10 @@ bool has_file_capabilities(pid_t thread_id) {
 }
 
 CreatingCall find_creating_call(pid_t thread_id) {
-  std::ifstream file(make_thread_file_path(thread_id, "syscall"));
-  return parse_creating_call(file);
+  return parse_creating_call(read_system_call_text(thread_id));
 }
 
-CreatingCall parse_creating_call(std::istream& text) {
+CreatingCall parse_creating_call(std::string_view text) {
   const std::optional<SystemCall> call = parse_system_call(text);
   if (!call || call->is_io_uring_worker) return {};
   const long number = call->number;
@@ -82,15 +92,10 @@ CreatingCall parse_creating_call(std::istream& text) {
   return {.is_mknod = number == SYS_mknodat};
 }
 
-bool is_runnable(pid_t thread_id) {
-  char state = 0;
-  read_status_field(thread_id, "State:") >> state;
-  return state == 'R';
-}
+bool is_runnable(pid_t thread_id) { return read_thread_state(thread_id) == 'R'; }
 
 bool has_applied_reply(pid_t thread_id) {
-  char state = 0;
-  if (read_status_field(thread_id, "State:") >> state) return state != 'R' && state != 'D';
+  if (const std::optional<char> state = read_thread_state(thread_id)) return state != 'R' && state != 'D';
   return is_visible_in_proc(thread_id) && ::kill(thread_id, 0) != 0 && errno == ESRCH;
 }
 

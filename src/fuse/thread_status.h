@@ -4,7 +4,6 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <iosfwd>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -35,6 +34,6 @@ struct CreatingCall {
 // thread that has not gone to sleep yet, and without permission to trace it.
 CreatingCall find_creating_call(pid_t thread_id);
 // `text` is the content of /proc/ID/syscall.
-CreatingCall parse_creating_call(std::istream& text);
+CreatingCall parse_creating_call(std::string_view text);
 
 }  // namespace shoal
