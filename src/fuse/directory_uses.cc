@@ -1,6 +1,8 @@
 #include "fuse/directory_uses.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <cctype>
@@ -22,7 +24,15 @@ struct ProcessUses {
   std::vector<path> mount_points;
 };
 
+// Sends no request to a file system. Returns zeros on failure.
+struct statx read_cached_status(const path& file_path) {
+  struct statx status = {};
+  ::statx(AT_FDCWD, file_path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_MNT_ID, &status);
+  return status;
+}
+
 ProcessUses scan_processes(dev_t device) {
+  const std::uint64_t init_mount_id = read_cached_status("/proc/1/root").stx_mnt_id;
   ProcessUses uses;
   // A process sees only the mounts of its namespace that are below its root.
   absl::flat_hash_set<std::pair<FileId, FileId>> views;
@@ -30,8 +40,12 @@ ProcessUses scan_processes(dev_t device) {
   for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
        process.increment(error)) {
     if (std::isdigit(process->path().filename().native().front()) == 0) continue;
-    const auto [directory_device, inode_id] = get_file_id(AT_FDCWD, process->path() / "cwd");
-    if (directory_device == device) uses.working_directories.push_back(inode_id);
+    const struct statx directory = read_cached_status(process->path() / "cwd");
+    const dev_t directory_device = makedev(directory.stx_dev_major, directory.stx_dev_minor);
+    if (directory_device == device) uses.working_directories.push_back(directory.stx_ino);
+    // A mount belongs to one namespace, so such a process sees no more than process 1.
+    if (init_mount_id != 0 && directory.stx_mnt_id == init_mount_id && process->path().filename() != "1")
+      continue;
     // The view of a process that the mount may not inspect is unknown, but its mountinfo is readable.
     if (directory_device != 0 && !views
                                       .emplace(get_file_id(AT_FDCWD, process->path() / "ns/mnt"),

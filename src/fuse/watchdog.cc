@@ -4,7 +4,9 @@
 #include <linux/fuse.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <csignal>
@@ -21,6 +23,8 @@ namespace shoal {
 struct Watchdog::SharedMemory {
   pid_t mount_process_id;
   dev_t file_system_device;
+  // Set before the watchdog finds every entry unused, and read after the mount has filled one.
+  std::atomic<bool> needs_wakeup;
   std::atomic<std::size_t> entry_count;
   std::array<WatchdogEntry, std::size_t{1} << 22> entries;
   SharedRequests requests;
@@ -29,7 +33,7 @@ struct Watchdog::SharedMemory {
 namespace {
 
 // The watchdog inherits its three descriptors in place of the standard streams.
-constexpr int kPipeDescriptor = 0;
+constexpr int kSocketDescriptor = 0;
 constexpr int kMemoryDescriptor = 1;
 constexpr int kDeviceDescriptor = 2;
 constexpr Duration kMaxCheckPeriod = 100ms;
@@ -69,8 +73,16 @@ struct RemovalProgress {
   MonotonicTime padding_removed;
 };
 
-Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory,
-                     int mount_device) {
+Task<> wait_for_used_entry(Watchdog::SharedMemory& memory, Notifier& entry_added) {
+  memory.needs_wakeup = true;
+  const auto is_used = [](const WatchdogEntry& entry) { return entry.node_id != 0; };
+  if (std::ranges::none_of(std::span(memory.entries).first(memory.entry_count), is_used))
+    co_await entry_added.wait();
+  memory.needs_wakeup = false;
+}
+
+Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory, int mount_device,
+                     Notifier& entry_added) {
   ExpiredPageRemover remover(loop, kernel, memory.requests, mount_device);
   std::vector<RemovalProgress> removals;
   const auto run_removal = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
@@ -118,6 +130,7 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
       if (now >= expiry_time) handle_expiry(index, expiry_time, now - expiry_time);
       delay = std::min(delay, expiry_time - now);
     }
+    co_await wait_for_used_entry(memory, entry_added);
     co_await sleep_for(loop, std::max(delay, kMinCheckPeriod));
   }
 }
@@ -146,10 +159,15 @@ Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMe
   {
     // Closing it ends the requests that the mount has read.
     const FileDescriptor device(mount_device);
+    Notifier entry_added(loop);
     TaskScope checks;
-    checks.spawn(check_entries(loop, kernel, memory, mount_device));
+    checks.spawn(check_entries(loop, kernel, memory, mount_device, entry_added));
     const Promise<bool> ended(loop);
-    const auto pipe_watch = loop.watch_descriptor(kPipeDescriptor, [&ended] { ended.set_value(true); });
+    const auto socket_watch = loop.watch_descriptor(kSocketDescriptor, [&] {
+      char byte = 0;
+      if (::read(kSocketDescriptor, &byte, 1) == 0) ended.set_value(true);
+      entry_added.notify_all();
+    });
     co_await ended.get_future();
   }
   TaskScope removals;
@@ -172,7 +190,7 @@ int Watchdog::run_process() {
   if (memory == nullptr || !kernel.attach_device(kDeviceDescriptor, {})) return EXIT_FAILURE;
   const int mount_device = ::dup(kDeviceDescriptor);
   // No output may reach the shared memory or the device.
-  for (const int descriptor : {kMemoryDescriptor, kDeviceDescriptor}) ::dup2(kPipeDescriptor, descriptor);
+  for (const int descriptor : {kMemoryDescriptor, kDeviceDescriptor}) ::dup2(kSocketDescriptor, descriptor);
   loop.run_until_complete(watch_mount(loop, kernel, *memory, mount_device));
   return EXIT_SUCCESS;
 }
@@ -183,19 +201,19 @@ Watchdog::~Watchdog() {
 
 Status Watchdog::start_process(int device, dev_t file_system_device) {
   const FileDescriptor memory_file(::memfd_create("watchdog", MFD_CLOEXEC));
-  std::array<int, 2> pipe_ends{};
+  std::array<int, 2> socket_ends{};
   if (!memory_file || ::ftruncate(memory_file.get(), sizeof(SharedMemory)) != 0 ||
-      ::pipe2(pipe_ends.data(), O_CLOEXEC) != 0)
+      ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, socket_ends.data()) != 0)
     return make_system_error(errno, "creating the watchdog's descriptors");
-  const FileDescriptor read_end(pipe_ends[0]);
-  pipe_ = FileDescriptor(pipe_ends[1]);
+  const FileDescriptor watchdog_end(socket_ends[0]);
+  socket_ = FileDescriptor(socket_ends[1]);
   memory_ = map_memory(memory_file.get());
   if (memory_ == nullptr) return make_system_error(errno, "mapping the watchdog's memory");
   memory_->mount_process_id = ::getpid();
   memory_->file_system_device = file_system_device;
 
   const int error_number =
-      spawn_child_process(kProcessName, {read_end.get(), memory_file.get(), device}, nullptr);
+      spawn_child_process(kProcessName, {watchdog_end.get(), memory_file.get(), device}, nullptr);
   return error_number == 0 ? Status() : make_system_error(error_number, "starting the watchdog");
 }
 
@@ -220,6 +238,7 @@ std::shared_ptr<WatchdogEntry> Watchdog::add_entry(std::uint64_t node_id) {
   WatchdogEntry* entry = free_entries_.back();
   free_entries_.pop_back();
   entry->node_id = node_id;
+  if (memory_->needs_wakeup.exchange(false)) ::send(socket_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
   newest_entries_[node_id] = entry;
   return {entry, [this, node_id](WatchdogEntry* unused_entry) {
             if (keeps_entries_) return;

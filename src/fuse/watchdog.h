@@ -83,7 +83,7 @@ class Watchdog {
   std::vector<WatchdogEntry*> free_entries_;
   std::map<std::uint64_t, WatchdogEntry*> newest_entries_;  // By node id.
   bool keeps_entries_ = false;
-  FileDescriptor pipe_;  // Its closing tells the watchdog that the mount has ended.
+  FileDescriptor socket_;  // A byte wakes the watchdog. Closing tells it that the mount has ended.
 };
 
 }  // namespace shoal

@@ -32,6 +32,9 @@ constexpr int kRoundsPerLayoutFetch = 8;
 constexpr Duration kMinStandbyDelay = 3s;
 constexpr std::size_t kStandbyDelaySpreadMs = 5000;
 constexpr Duration kStandbyRefreshInterval = 30s;
+// Without a reply for this long after the delay, the delay starts again. Clients that use a set so rarely
+// reach its new leader over many seconds.
+constexpr Duration kStandbyUseTimeout = 8s;
 constexpr Duration kRefusalLogInterval = 1min;
 
 }  // namespace
@@ -157,7 +160,7 @@ std::vector<SetId> LeaderLocator::list_answering_sets(Duration max_age) const {
 
 void LeaderLocator::refresh_standby_connections(SetId set_id, SetState& state) {
   const MonotonicTime now = state.last_progress;
-  if (!state.next_standby_time) {
+  if (!state.next_standby_time || now > *state.next_standby_time + kStandbyUseTimeout) {
     // The seed index is random.
     state.next_standby_time = now + kMinStandbyDelay + 1ms * (next_seed_index_ % kStandbyDelaySpreadMs);
   }

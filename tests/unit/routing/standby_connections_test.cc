@@ -66,6 +66,15 @@ TEST_F(StandbyConnectionsTest, AreOpenedAfterContinuedUseAndRefreshedRarely) {
   EXPECT_THAT(call_after(11s), testing::ElementsAre("a", "b", "c"));
 }
 
+TEST_F(StandbyConnectionsTest, AreNotOpenedWhileTheSetIsRarelyUsed) {
+  router_.enable_standby_connections();
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_THAT(call_after(20s), testing::IsEmpty());
+    EXPECT_THAT(call_after(10ms), testing::IsEmpty());
+  }
+  EXPECT_THAT(call_after(9s), testing::ElementsAre("a", "b", "c"));
+}
+
 TEST_F(StandbyConnectionsTest, AreNotOpenedUnlessEnabled) {
   EXPECT_THAT(call_after(0s), testing::IsEmpty());
   EXPECT_THAT(call_after(1min), testing::IsEmpty());
