@@ -23,12 +23,13 @@ constexpr int kMaxWalkFailureCount = 100;
 }  // namespace
 
 DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
-                               NodeTable& nodes)
+                               NodeTable& nodes, KernelTimeouts& timeouts)
     : loop_(loop),
       client_(client),
       kernel_(kernel),
       clock_(clock),
       nodes_(nodes),
+      timeouts_(timeouts),
       scanner_(loop, kernel, nodes),
       plan_finished_(loop),
       listener_(client.watch_directory_moves(std::bind_front(&DirectoryMover::handle_announcement, this))) {
@@ -320,7 +321,10 @@ Task<Status> DirectoryMover::vacate_location(NodeId node_id, Plan plan, Monotoni
 
 Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
   std::vector<std::string> names;
-  for (const auto& [location, node_id] : plan) names.push_back(location.name);
+  for (const auto& [location, node_id] : plan) {
+    names.push_back(location.name);
+    timeouts_.revoke_entry(location);
+  }
   running_plan_ = plan;
   plan_fetch_time_ = fetch_time;
   has_reached_plan_end_ = false;

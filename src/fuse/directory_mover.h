@@ -17,6 +17,7 @@
 #include "client/client.h"
 #include "common/generation_cache.h"
 #include "fuse/directory_uses.h"
+#include "fuse/kernel_timeouts.h"
 #include "fuse/own_request_clock.h"
 #include "posix/directory_path.h"
 
@@ -28,7 +29,10 @@ class DirectoryMover {
   static constexpr Duration kCheckPeriod = 15s;
 
   DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
-                 NodeTable& nodes);
+                 NodeTable& nodes, KernelTimeouts& timeouts);
+
+  // Meanwhile no reply may give a timeout, because a move depends on the kernel's requests.
+  [[nodiscard]] bool is_moving_dentry() const { return is_applying_plan_ || is_plan_contended_; }
 
   // Returns true, and records the time, if the directory's dentry is in the directory inode `parent_id`.
   bool confirm_parent(NodeId node_id, InodeId parent_id);
@@ -97,6 +101,7 @@ class DirectoryMover {
   KernelCaller& kernel_;
   OwnRequestClock& clock_;
   NodeTable& nodes_;
+  KernelTimeouts& timeouts_;
   DirectoryUseScanner scanner_;
   absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;
   Plan running_plan_;

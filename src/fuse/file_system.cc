@@ -39,7 +39,8 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
       options_(options),
       own_request_clock_(loop),
       permissions_(loop, kernel, own_request_clock_, nodes_),
-      mover_(loop, client, kernel, own_request_clock_, nodes_),
+      timeouts_(loop, client, kernel, nodes_),
+      mover_(loop, client, kernel, own_request_clock_, nodes_, timeouts_),
       files_({loop, kernel, watchdog}, client),
       read_buffers_(loop, kernel),
       creations_(loop),
@@ -74,6 +75,12 @@ Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
 
 bool FileSystem::is_own_request(const Request& request) const {
   return kernel_.has_running_calls() && KernelCaller::is_own_thread(request.get_thread_id());
+}
+
+// The kernel's caches serve every user, and only its requests let the mount check a squashed root.
+bool FileSystem::may_grant_timeout(const Request& request) const {
+  return !options_.squashes_root && !request.is_answered() && !mover_.is_moving_dentry() &&
+         !is_own_request(request);
 }
 
 void FileSystem::finish_request(Request& request, const Status& status) {
@@ -118,8 +125,10 @@ fuse_entry_param FileSystem::make_entry(NodeId node_id, const Attributes& attrib
           .entry_timeout = 0};
 }
 
-void FileSystem::reply_entry(Request& request, NodeId node_id, const Attributes& attributes) {
-  const fuse_entry_param entry = make_entry(node_id, attributes);
+void FileSystem::reply_entry(Request& request, NodeId node_id, const Attributes& attributes,
+                             Duration entry_timeout) {
+  fuse_entry_param entry = make_entry(node_id, attributes);
+  entry.entry_timeout = std::chrono::duration<double>(entry_timeout).count();
   if (!request.send_reply(fuse_reply_entry, &entry)) forget_node(node_id, 1);
 }
 

@@ -1,7 +1,7 @@
 // The operations of a mount, one coroutine for each kind of kernel request, on one event loop.
 //
-// The kernel caches no name or attribute on behalf of a later call: every timeout is 0, and the Client caches
-// them under leases. cached_file.h keeps the kernel's page cache coherent. The kernel checks permissions.
+// kernel_timeouts.h keeps the kernel's names and attributes coherent, and cached_file.h its page cache.
+// The kernel checks permissions.
 // An operation that has sent no reply of its own is answered with the errno of its Status, or with success.
 // The definitions are in the *_operations.cc files.
 #pragma once
@@ -16,6 +16,7 @@
 #include "fuse/directory_mover.h"
 #include "fuse/file_creations.h"
 #include "fuse/file_table.h"
+#include "fuse/kernel_timeouts.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_table.h"
 #include "fuse/permission_installer.h"
@@ -46,6 +47,7 @@ class FileSystem {
 
   void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
   [[nodiscard]] bool reads_through_page_cache() const { return options_.uses_page_cache; }
+  TimeoutReplyGuard& get_timeout_reply_guard() { return timeouts_.get_reply_guard(); }
   SyncBarrier& get_sync_barrier() { return sync_barrier_; }
   [[nodiscard]] bool has_mapped_files() const { return read_buffers_.has_mapped_files(); }
 
@@ -71,7 +73,7 @@ class FileSystem {
 
   // Inodes.
   Task<Status> check_and_get_attributes(Request& request, NodeId node_id);
-  Task<Status> get_attributes(Request& request, NodeId node_id);
+  Task<Status> get_attributes(Request& request, NodeId node_id, bool is_setattr = false);
   Task<Status> set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                               std::optional<std::uint64_t> handle_id);
   Task<Status> read_symlink(Request& request, NodeId node_id);
@@ -140,6 +142,7 @@ class FileSystem {
   [[nodiscard]] Location to_location(const NodeLocation& location) const;
   // True for a request of a KernelCaller. It must wait for nothing that waits for that caller.
   [[nodiscard]] bool is_own_request(const Request& request) const;
+  [[nodiscard]] bool may_grant_timeout(const Request& request) const;
   // Returns the current mode, uid, gid and ACLs.
   Task<Result<Attributes>> get_permissions(NodeId node_id);
   // Sends no request unless the credential squashes root.
@@ -151,13 +154,25 @@ class FileSystem {
   // For a removal or replacement. `found_node` is what the caller's lookup returned, if that is known.
   Task<Result<posix::Name>> make_checked_name(const Request& request, NodeLocation location,
                                               std::optional<NodeId> found_node);
+  // For the result of a change whose names may have been cached.
+  [[nodiscard]] Status map_own_denial(bool has_found_nodes, Status status) const;
   posix::ChangedInode make_changed_inode(const Request& request, NodeId node_id, bool is_open_for_writing);
   Task<Status> apply_attribute_changes(Request& request, NodeId node_id, AttributeChanges changes,
                                        bool is_open_for_writing);
   Task<Result<Attributes>> change_attributes(const Caller& caller, posix::ChangedInode inode,
                                              AttributeChanges changes);
 
-  Task<Result<Resolved>> resolve_name(const Caller& caller, const NodeLocation& location);
+  Task<Result<Resolved>> resolve_name(const Caller& caller, const NodeLocation& location,
+                                      LeaseRef& missing_name_lease);
+  Status reply_missing_name(Request& request, const NodeLocation& location, const LeaseRef& lease);
+  // `node_id` is 0 for a missing name.
+  Duration grant_entry_timeout(const Request& request, const NodeLocation& location, NodeId node_id,
+                               const LeaseRef& lease);
+  // True if the LOOKUP may be for the destination of a rename whose source is the same inode.
+  Task<bool> needs_alias(CallingThread thread, const NodeLocation& location, InodeId inode_id,
+                         bool has_other_cached_name);
+  // True if the kernel may cache `sent`, which the mount has derived from `fetched`.
+  bool is_cacheable(NodeId node_id, const Attributes& fetched, const Attributes& sent);
   Task<Status> look_up_for_own_thread(Request& request, NodeLocation location);
   // Returns a busy directory's last attributes if the request is a permission check, and they are good for
   // one.
@@ -169,7 +184,8 @@ class FileSystem {
   Task<> close_after_truncation(std::uint64_t handle_id);
   // Counts a lookup of an inode that the caller has just created, and returns its node.
   NodeId add_new_node(const NodeLocation& location, const Attributes& attributes);
-  void reply_entry(Request& request, NodeId node_id, const Attributes& attributes);
+  void reply_entry(Request& request, NodeId node_id, const Attributes& attributes,
+                   Duration entry_timeout = 0s);
   static fuse_entry_param make_entry(NodeId node_id, const Attributes& attributes);
 
   Task<Result<FileCreation>> prepare_creation(Request& request, NodeLocation location, std::uint32_t mode);
@@ -207,6 +223,7 @@ class FileSystem {
   LookupHistory lookup_history_;
   OwnRequestClock own_request_clock_;
   PermissionInstaller permissions_;
+  KernelTimeouts timeouts_;
   DirectoryMover mover_;
   GenerationCache<NodeId, MonotonicTime> directory_change_times_{1024};  // When a change was last seen.
   FileTable files_;

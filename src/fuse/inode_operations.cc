@@ -10,10 +10,12 @@ namespace {
 
 // For this long after a change, servers do not lease the times of a narrow directory.
 constexpr Duration kBusyPeriod = 1s;
+// A walk takes at most this long from the permission check of a directory to that of its "..".
+constexpr Duration kParentCheckTimeout = 2s;
 
-bool reply_attributes(Request& request, const Attributes& attributes) {
+bool reply_attributes(Request& request, const Attributes& attributes, Duration timeout = 0s) {
   const struct stat status = to_stat(attributes);
-  return request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+  return request.send_reply(fuse_reply_attr, &status, std::chrono::duration<double>(timeout).count());
 }
 
 }  // namespace
@@ -61,8 +63,11 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
     const std::optional<Attributes> last = nodes_.find_attributes(node_id);
     if (last && !attributes.is_wide && last->change_time != attributes.change_time)
       directory_change_times_[node_id] = loop_.now();
-    if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired)
-      lookup_history_.record_removed_directory(request.get_thread(), nodes_.get_location(node_id).parent);
+    if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired) {
+      const NodeId parent = nodes_.get_location(node_id).parent;
+      lookup_history_.record_removed_directory(request.get_thread(), parent);
+      timeouts_.suspend_attribute_timeouts(parent, kParentCheckTimeout);
+    }
     co_return attributes;
   };
   SHOAL_CO_ASSIGN(const Attributes attributes, co_await fetch_current());
@@ -72,10 +77,13 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   }
   const CallingThread thread = request.get_thread();
   Duration timeout = client_.get_router().get_request_timeout();
-  if (lookup_history_.may_hold_lock(thread, node_id)) {
-    const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+  const bool is_renaming = call ? may_be_rename(*call) && lookup_history_.may_be_renaming(thread)
+                                : lookup_history_.is_renaming(thread);
+  // With cached dentries, a removal or rename takes its locks after fewer lookups.
+  if (!call || is_renaming || may_be_removal(*call) || lookup_history_.may_hold_lock(thread, node_id)) {
     if (!call || !call->is_fstat()) timeout = DirectoryMover::kMoveTimeout;
-    if (lookup_history_.is_renaming(thread) && (!call || call->is_io_uring_worker || is_rename(*call))) {
+    if (is_renaming) {
       // No move can succeed under the rename mutex, and only ".." needs one.
       const std::function<int()> check_paths = [call, thread] {
         return call && is_rename_without_parent_component(thread.thread_id, *call) ? 0 : ESTALE;
@@ -102,11 +110,25 @@ Task<> FileSystem::close_after_truncation(std::uint64_t handle_id) {
   operation_finished_.notify_all();
 }
 
-// Sent for stat and before every permission check, and the request does not tell which.
+bool FileSystem::is_cacheable(NodeId node_id, const Attributes& fetched, const Attributes& sent) {
+  const NodeState* node = nodes_.find_state(node_id);
+  if (node == nullptr || !node->has_installed_permissions || sent.link_count == 0) return false;
+  if (S_ISDIR(sent.mode)) return nodes_.get_parent_inode_id(node_id) == sent.parent_id;
+  return sent.version == fetched.version && sent.size == fetched.size && !sent.has_open_writes &&
+         !sent.has_writable_pages;
+}
+
+// Sent for stat and before a permission check, and the request does not tell which.
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
-Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
-  if ((node_id & kAliasBit) != 0) co_return ErrorCode::kStaleHandle;
+Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool is_setattr) {
+  if ((node_id & kAliasBit) != 0) {
+    lookup_history_.record_refused_alias(request.get_thread(), nodes_.get_inode_id(node_id));
+    co_return ErrorCode::kStaleHandle;
+  }
   const MonotonicTime arrival_time = loop_.now();
+  timeouts_.record_request(request.get_thread_id());
+  if (!is_setattr && timeouts_.has_revoked_entries(node_id))
+    co_await timeouts_.wait_for_revoked_entries(node_id);
   const bool is_own = is_own_request(request);
   std::optional<Attributes> known =
       is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
@@ -156,7 +178,10 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
       if (!file->is_raise_pending()) sent = newest;
     }
   } while (!is_own && files_.record_closed_size(sent));  // The file was closed meanwhile.
-  reply_attributes(request, sent);
+  const bool may_cache =
+      !is_setattr && may_grant_timeout(request) && is_cacheable(node_id, *attributes, sent);
+  reply_attributes(request, sent,
+                   may_cache ? timeouts_.grant_attribute_timeout(node_id, *attributes, arrival_time) : 0s);
   co_return {};
 }
 

@@ -1,29 +1,66 @@
 #include "fuse/file_system.h"
 #include "fuse/node_paths.h"
+#include "fuse/rename_call.h"
 
 namespace shoal {
 
-Task<Result<Resolved>> FileSystem::resolve_name(const Caller& caller, const NodeLocation& location) {
+Task<Result<Resolved>> FileSystem::resolve_name(const Caller& caller, const NodeLocation& location,
+                                                LeaseRef& missing_name_lease) {
   SHOAL_CO_TRY(co_await check_node_access(caller, location.parent, X_OK));
   SHOAL_CO_TRY(validate_name(location.name));
   co_await creations_.wait_for_results(location.parent, location.name);
-  co_return co_await client_.resolve(to_location(location));
+  co_return co_await client_.look_up(to_location(location), /*needs_directory_times=*/false,
+                                     &missing_name_lease);
+}
+
+Duration FileSystem::grant_entry_timeout(const Request& request, const NodeLocation& location, NodeId node_id,
+                                         const LeaseRef& lease) {
+  if (!may_grant_timeout(request) || creations_.find_retraction(location) != nullptr) return 0s;
+  const Duration timeout = timeouts_.grant_entry_timeout(location, lease, request.get_thread_id());
+  if (timeout != 0s)
+    lookup_history_.record_cached_entry(location, node_id, nodes_.get_inode_id(node_id),
+                                        loop_.now() + timeout);
+  return timeout;
+}
+
+Status FileSystem::reply_missing_name(Request& request, const NodeLocation& location, const LeaseRef& lease) {
+  const Duration timeout = grant_entry_timeout(request, location, 0, lease);
+  if (timeout == 0s) return ErrorCode::kNotFound;
+  reply_entry(request, 0, {}, timeout);
+  return {};
 }
 
 // The kernel looks up both names of a rename and reports success, without sending the rename, if they have
 // one node. That is wrong when another mount made the same rename between the two lookups. So the destination
 // then gets an alias, and the servers decide.
+Task<bool> FileSystem::needs_alias(CallingThread thread, const NodeLocation& location, InodeId inode_id,
+                                   bool has_other_cached_name) {
+  // A directory has one dentry.
+  const bool may_have_cached_source =
+      has_other_cached_name && !lookup_history_.has_refused_alias(thread, inode_id) &&
+      nodes_.get_inode_id(nodes_.find_directory(location).value_or(0)) != inode_id;
+  if (!may_have_cached_source &&
+      nodes_.get_inode_id(lookup_history_.find_rename_source(thread, location)) != inode_id)
+    co_return false;
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+  co_return !call || may_be_rename(*call);
+}
+
 Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (is_own_request(request)) co_return co_await look_up_for_own_thread(request, std::move(location));
   request.enable_abandonment();
   const CallingThread thread = request.get_thread();
+  timeouts_.record_request(thread.thread_id);
   const MonotonicTime fetch_time = loop_.now();
   const NodeId revalidated_id = mover_.find_revalidated_node(location);
-  const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
+  LeaseRef missing_name_lease;
+  const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location, missing_name_lease);
   const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
-  const bool needs_alias =
-      resolved && nodes_.get_inode_id(lookup_history_.find_rename_source(thread, location)) == inode_id;
-  if (revalidated_id != 0 && (needs_alias || nodes_.get_inode_id(revalidated_id) != inode_id)) {
+  const bool has_other_cached_name =
+      lookup_history_.may_have_other_cached_name(inode_id, location, fetch_time, loop_.now());
+  bool is_alias = false;
+  if (resolved) is_alias = co_await needs_alias(thread, location, inode_id, has_other_cached_name);
+  if (revalidated_id != 0 && (is_alias || nodes_.get_inode_id(revalidated_id) != inode_id)) {
     // The kernel keeps the dentry only after EINTR or ENOMEM.
     const bool may_invalidate = co_await mover_.may_invalidate_entry(revalidated_id);
     if (!may_invalidate) co_return ErrorCode::kInterrupted;
@@ -31,7 +68,8 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   }
   if (!resolved) {
     lookup_history_.record_lookup(thread, location, 0, loop_.now());
-    co_return resolved.error();
+    if (resolved.code() != ErrorCode::kNotFound) co_return resolved.error();
+    co_return reply_missing_name(request, location, missing_name_lease);
   }
 
   Attributes attributes = resolved->attributes;
@@ -42,10 +80,10 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     attributes = *last;
   }
   NodeId node_id = inode_id | kAliasBit;
-  if (!needs_alias && S_ISDIR(attributes.mode)) {
+  if (!is_alias && S_ISDIR(attributes.mode)) {
     node_id = co_await mover_.add_directory(location, attributes, thread.thread_id, fetch_time);
     if (node_id == 0) co_return co_await look_up_name(request, std::move(location));
-  } else if (!needs_alias) {
+  } else if (!is_alias) {
     node_id = nodes_.add_file(inode_id);
   }
   // The rules for owners and sticky directories use the attributes of this reply, without a GETATTR.
@@ -63,7 +101,8 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   const Result<Attributes> sent = co_await files_.prepare_reply(thread.thread_id, attributes);
   if (!sent) forget_node(node_id, 1);
   SHOAL_CO_TRY(sent);
-  reply_entry(request, node_id, *sent);
+  const LeaseRef lease = is_alias || has_other_cached_name ? LeaseRef() : resolved->entry_lease;
+  reply_entry(request, node_id, *sent, grant_entry_timeout(request, location, node_id, lease));
   co_return {};
 }
 

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <vector>
 
@@ -25,6 +26,20 @@ std::vector<std::uint64_t> get_path_addresses(const SystemCall& call) {
 }  // namespace
 
 bool is_rename(const SystemCall& call) { return !get_path_addresses(call).empty(); }
+
+bool may_be_rename(const SystemCall& call) {
+  // Those of x86 and Arm. No other 64-bit call with one of these numbers resolves a path.
+  constexpr auto kCompatibilityNumbers = std::to_array<long>({38, 302, 353, 329, 382});
+  return call.is_io_uring_worker || is_rename(call) ||
+         std::ranges::find(kCompatibilityNumbers, call.number) != kCompatibilityNumbers.end();
+}
+
+bool may_be_removal(const SystemCall& call) {
+#ifdef SYS_unlink
+  if (call.number == SYS_unlink || call.number == SYS_rmdir) return true;
+#endif
+  return call.is_io_uring_worker || call.number == SYS_unlinkat;
+}
 
 bool is_rename_without_parent_component(pid_t thread_id, const SystemCall& call) {
   return is_rename(call) && std::ranges::all_of(get_path_addresses(call), [&](std::uint64_t address) {

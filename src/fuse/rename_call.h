@@ -1,4 +1,4 @@
-// Recognizes a thread that is blocked in rename, renameat or renameat2.
+// Recognizes a thread that is blocked in a rename or a removal.
 #pragma once
 
 #include "fuse/system_call.h"
@@ -6,6 +6,9 @@
 namespace shoal {
 
 bool is_rename(const SystemCall& call);
+// Also true for io_uring, and for the numbers that a rename has in a 32-bit program.
+bool may_be_rename(const SystemCall& call);
+bool may_be_removal(const SystemCall& call);
 // Blocks, because that memory can map a file of this mount.
 // True if `call` is a rename whose paths are readable in the memory of `thread_id` and have no ".."
 // component.

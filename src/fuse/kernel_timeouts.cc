@@ -1,0 +1,275 @@
+#include "fuse/kernel_timeouts.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "fuse/thread_status.h"
+#include "layout/lease_names.h"
+#include "posix/acl.h"
+
+namespace shoal {
+namespace {
+
+// Shorter than the pause after which the client stops counting a record as in use.
+constexpr Duration kMaxAttributeTimeout = 1s;
+constexpr Duration kMinEntryTimeout = 20ms;
+// The time from a grant to the write of its reply.
+constexpr Duration kWriteMargin = 5ms;
+// The time from that write until the caller starts the timeout.
+constexpr Duration kResumeMargin = 10ms;
+// A revocation begins this long before its lease expires.
+constexpr Duration kRevocationMargin = 5ms;
+
+std::string get_acl_value(const Attributes& attributes) {
+  if (attributes.access_acl.empty()) return {};
+  const auto acl = get_access_acl(attributes);
+  return acl ? encode_acl(*acl) : attributes.access_acl;
+}
+
+}  // namespace
+
+KernelTimeouts::KernelTimeouts(EventLoop& loop, Client& client, KernelCaller& kernel, const NodeTable& nodes)
+    : loop_(loop),
+      kernel_(kernel),
+      nodes_(nodes),
+      replies_(loop),
+      check_timer_(loop),
+      entries_expired_(loop),
+      recalls_(client.get_recall_hooks(), std::bind_front(&KernelTimeouts::handle_recall, this)) {}
+
+KernelTimeouts::CachedNode* KernelTimeouts::find_node(NodeKey key) {
+  const auto node = cached_nodes_.find(key);
+  return node == cached_nodes_.end() ? nullptr : &node->second;
+}
+
+KernelTimeouts::Entry* KernelTimeouts::find_entry(NodeKey key, const std::string& name) {
+  CachedNode* node = find_node(key);
+  if (node == nullptr) return nullptr;
+  const auto entry = node->entries.find(name);
+  return entry == node->entries.end() ? nullptr : &entry->second;
+}
+
+Duration KernelTimeouts::limit_timeout(const LeaseRef& lease, Duration max_timeout) {
+  const MonotonicTime start_time =
+      loop_.now() + kWriteMargin + kResumeMargin + kRevocationMargin + get_timeout_rounding();
+  const MonotonicTime expiry_time = lease.get_expiry_time();
+  return expiry_time <= start_time + 1ms ? 0s : std::min(expiry_time - start_time, max_timeout);
+}
+
+Duration KernelTimeouts::grant_entry_timeout(const NodeLocation& location, const LeaseRef& lease,
+                                             pid_t thread_id) {
+  Duration timeout = limit_timeout(lease, kMaxEntryTimeout);
+  if (timeout == 0s || !kernel_.can_expire_entries() || !is_visible_in_proc(thread_id)) return 0s;
+  run_due_checks();
+  if (has_revoked_entries(location.parent)) return 0s;
+  const MonotonicTime now = loop_.now();
+  MonotonicTime& quiet_since = histories_[location.parent].quiet_since;
+  if (quiet_since == MonotonicTime()) quiet_since = now;
+  timeout = limit_timeout(lease, std::clamp((now - quiet_since) / 2, kMinEntryTimeout, kMaxEntryTimeout));
+  if (timeout == 0s) return 0s;
+  const NodeKey key = make_key(location.parent);
+  Entry& entry = cached_nodes_[key].entries[location.name];
+  entry.lease = lease;
+  entry.deadline = lease.get_expiry_time() - kRevocationMargin;
+  replies_.remove_expired(entry.replies);
+  entry.replies.push_back(replies_.add_reply(thread_id, timeout));
+  schedule_check(key, location.name, entry.check_time, entry.deadline);
+  reply_guard_.set_deadline(now + kWriteMargin);
+  return timeout;
+}
+
+Duration KernelTimeouts::grant_attribute_timeout(NodeId node_id, const Attributes& attributes,
+                                                 MonotonicTime fetch_time) {
+  const MonotonicTime now = loop_.now();
+  const Duration timeout = limit_timeout(attributes.lease, kMaxAttributeTimeout);
+  if (timeout == 0s) return 0s;
+  run_due_checks();
+  if (has_revoked_entries(node_id) || fetch_time <= histories_[node_id].suspended_until) return 0s;
+  record_acl(node_id, get_acl_value(attributes));
+  if (std::exchange(histories_[node_id].has_mixed_acls, false)) {
+    kernel_.invalidate_attributes(node_id);
+    return 0s;
+  }
+  const NodeKey key = make_key(node_id);
+  CachedNode& node = cached_nodes_[key];
+  node.attribute_deadline = attributes.lease.get_expiry_time() - kRevocationMargin;
+  schedule_check(key, {}, node.check_time, *node.attribute_deadline);
+  reply_guard_.set_deadline(now + kWriteMargin);
+  return timeout;
+}
+
+void KernelTimeouts::record_request(pid_t thread_id) {
+  replies_.confirm_reply(thread_id);
+  // After a stop, requests can be handled before the timer.
+  run_due_checks();
+}
+
+void KernelTimeouts::record_acl(NodeId node_id, std::string_view value) {
+  NodeHistory& history = histories_[node_id];
+  const std::size_t hash = absl::HashOf(value);
+  history.has_mixed_acls |= std::exchange(history.acl_hash, hash).value_or(hash) != hash;
+}
+
+void KernelTimeouts::record_acl_reply(NodeId node_id, std::string_view value) {
+  record_acl(node_id, value);
+  if (histories_[node_id].has_mixed_acls) revoke_attributes(make_key(node_id));
+}
+
+void KernelTimeouts::suspend_attribute_timeouts(NodeId node_id, Duration duration) {
+  MonotonicTime& suspended_until = histories_[node_id].suspended_until;
+  suspended_until = std::max(suspended_until, loop_.now() + duration);
+  revoke_attributes(make_key(node_id));
+}
+
+void KernelTimeouts::record_own_change(NodeId node_id) {
+  histories_[node_id].quiet_since = loop_.now();
+  suspend_attribute_timeouts(node_id, 0s);
+}
+
+void KernelTimeouts::record_rename(const NodeLocation& source, const NodeLocation& destination,
+                                   pid_t thread_id) {
+  const Entry* moved = find_entry(make_key(source.parent), source.name);
+  if (moved == nullptr) return;
+  std::vector<std::shared_ptr<EntryReply>> replies = moved->replies;
+  replies.push_back(replies_.add_rename_reply(thread_id, kMaxEntryTimeout));
+  const NodeKey key = make_key(destination.parent);
+  Entry& entry = cached_nodes_[key].entries[destination.name];
+  std::ranges::move(replies, std::back_inserter(entry.replies));
+  revoke_entry(key, entry);
+  schedule_check(key, destination.name, entry.check_time, loop_.now() + kMaxEntryTimeout);
+}
+
+Task<> KernelTimeouts::handle_recall(LeaseKey key) {
+  const bool is_inode_key = key.name.empty() || key.name == kDirectoryAttributesName;
+  for (auto node = cached_nodes_.lower_bound({key.inode_id, 0});
+       node != cached_nodes_.end() && node->first.first == key.inode_id; ++node) {
+    if (Entry* entry = find_entry(node->first, key.name)) revoke_entry(node->first, *entry);
+    if (!is_inode_key) continue;
+    revoke_attributes(node->first);
+    // A directory's lease can cover its missing names.
+    for (auto& [name, entry] : node->second.entries) {
+      if (entry.lease.get_expiry_time() <= loop_.now()) revoke_entry(node->first, entry);
+    }
+  }
+  co_return;
+}
+
+void KernelTimeouts::revoke_attributes(NodeKey key) {
+  CachedNode* node = find_node(key);
+  if (node != nullptr && std::exchange(node->attribute_deadline, std::nullopt))
+    kernel_.invalidate_attributes(key.second);
+}
+
+void KernelTimeouts::revoke_entry(const NodeLocation& location) {
+  const NodeKey key = make_key(location.parent);
+  if (Entry* entry = find_entry(key, location.name)) revoke_entry(key, *entry);
+}
+
+void KernelTimeouts::revoke_entry(NodeKey key, Entry& entry) {
+  replies_.remove_expired(entry.replies);
+  if (entry.replies.empty() || std::exchange(entry.is_revoked, true)) return;
+  ++cached_nodes_.at(key).revoked_count;
+  revoke_attributes(key);
+}
+
+bool KernelTimeouts::has_revoked_entries(NodeId node_id) {
+  const CachedNode* node = find_node(make_key(node_id));
+  return node != nullptr && node->revoked_count != 0;
+}
+
+std::vector<std::string> KernelTimeouts::poll_revoked_entries(CachedNode& node) {
+  std::vector<std::string> names;
+  for (auto& [name, entry] : node.entries) {
+    if (entry.is_revoked && replies_.poll_replies(entry.replies) && !entry.replies.empty())
+      names.push_back(name);
+  }
+  node.revoked_count -= absl::erase_if(
+      node.entries, [](const auto& item) { return item.second.is_revoked && item.second.replies.empty(); });
+  return names;
+}
+
+Task<> KernelTimeouts::wait_for_revoked_entries(NodeId node_id) {
+  const NodeKey key = make_key(node_id);
+  for (Duration delay = 200us; CachedNode* node = find_node(key);
+       delay = std::min<Duration>(2 * delay, 10ms)) {
+    std::vector<std::string> names = poll_revoked_entries(*node);
+    if (node->revoked_count == 0) break;
+    if (!names.empty() && !node->is_expiring_entries) tasks_.spawn(expire_entries(key, std::move(names)));
+    co_await entries_expired_.wait_for(delay);
+  }
+}
+
+Task<> KernelTimeouts::expire_entries(NodeKey key, std::vector<std::string> names) {
+  CachedNode& node = cached_nodes_.at(key);
+  absl::flat_hash_map<std::string, std::vector<std::shared_ptr<EntryReply>>> applied_replies;
+  for (const std::string& name : names) applied_replies[name] = node.entries.at(name).replies;
+  node.is_expiring_entries = true;
+  const bool has_succeeded = co_await kernel_.expire_entries(key.second, std::move(names));
+  node.is_expiring_entries = false;
+  schedule_check(key, {}, node.check_time, loop_.now() + kMaxEntryTimeout);
+  if (!has_succeeded) co_return;
+  for (const auto& [name, replies] : applied_replies) {
+    Entry* entry = find_entry(key, name);
+    if (entry == nullptr) continue;
+    for (const std::shared_ptr<EntryReply>& reply : replies) std::erase(entry->replies, reply);
+  }
+  entries_expired_.notify_all();
+}
+
+void KernelTimeouts::schedule_check(NodeKey key, const std::string& name, MonotonicTime& check_time,
+                                    MonotonicTime time) {
+  if (check_time <= time) return;
+  check_time = time;
+  const auto check = checks_.emplace(time, std::pair(key, name));
+  if (check == checks_.begin()) start_check_timer();
+}
+
+void KernelTimeouts::start_check_timer() {
+  if (checks_.empty()) return;
+  check_timer_.start(std::max<Duration>(checks_.begin()->first - loop_.now(), 0s), [this] {
+    run_due_checks();
+    start_check_timer();
+  });
+}
+
+void KernelTimeouts::run_due_checks() {
+  while (!checks_.empty() && checks_.begin()->first <= loop_.now()) {
+    const auto check = checks_.extract(checks_.begin());
+    const auto& [key, name] = check.mapped();
+    CachedNode* node = find_node(key);
+    if (node == nullptr) continue;
+    if (name.empty() && node->check_time == check.key()) check_attributes(key, *node);
+    if (Entry* entry = find_entry(key, name); entry != nullptr && entry->check_time == check.key())
+      check_entry(key, name, *entry);
+    if (!node->attribute_deadline && node->entries.empty() && !node->is_expiring_entries)
+      cached_nodes_.erase(key);
+  }
+}
+
+void KernelTimeouts::check_attributes(NodeKey key, CachedNode& node) {
+  node.check_time = MonotonicTime::max();
+  if (node.attribute_deadline && loop_.now() < *node.attribute_deadline) {
+    schedule_check(key, {}, node.check_time, *node.attribute_deadline);
+  } else {
+    revoke_attributes(key);
+  }
+}
+
+void KernelTimeouts::check_entry(NodeKey key, const std::string& name, Entry& entry) {
+  entry.check_time = MonotonicTime::max();
+  replies_.poll_replies(entry.replies);
+  if (entry.replies.empty()) {
+    CachedNode& node = cached_nodes_.at(key);
+    if (entry.is_revoked) --node.revoked_count;
+    node.entries.erase(name);
+    return;
+  }
+  const MonotonicTime now = loop_.now();
+  if (const MonotonicTime expiry_time = entry.lease.get_expiry_time(); expiry_time > now)
+    entry.deadline = expiry_time - kRevocationMargin;
+  if (entry.deadline <= now) revoke_entry(key, entry);
+  schedule_check(key, name, entry.check_time, entry.is_revoked ? now + kMaxEntryTimeout : entry.deadline);
+}
+
+}  // namespace shoal

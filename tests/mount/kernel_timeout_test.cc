@@ -1,0 +1,286 @@
+// Names and attributes that the kernel of the second mount caches, and changes to them.
+#include <sys/fsuid.h>
+#include <sys/xattr.h>
+
+#include <atomic>
+#include <barrier>
+#include <thread>
+
+#include "cluster/metrics_client.h"
+#include "common/units.h"
+#include "mount/permissions_test.h"
+#include "posix/acl.h"
+
+namespace shoal::mount_test {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using std::filesystem::create_directories;
+
+// Longer than every lease that the kernel's timeouts depend on.
+constexpr Duration kLeaseExpiryDelay = 3s;
+
+int try_stat(const path& file_path) {
+  struct stat status = {};
+  return get_errno(::stat(file_path.c_str(), &status));
+}
+
+// `probe` gives one result before `change`, and another after it. Both take the case's directory, which has
+// "a/b/file", "empty" and "link". `probe` runs as kMember.
+struct ChangeCase {
+  std::string name;
+  std::function<int(const path&)> change;
+  std::function<std::int64_t(const path&)> probe;
+};
+
+std::vector<ChangeCase> list_change_cases() {
+  const auto make_stat = [](const char* name) {
+    return [name](const path& top) { return try_stat(top / name); };
+  };
+  const auto make_rename = [](const char* source, const char* destination) {
+    return [=](const path& top) { return ::rename((top / source).c_str(), (top / destination).c_str()); };
+  };
+  const auto create_file = [](const path& top) {
+    return ::mknod((top / "a/new").c_str(), S_IFREG | 0644, 0);
+  };
+  const auto deny_member = [](const path& top) {
+    const std::string acl = encode_acl(
+        {{ACL_USER_OBJ, 7}, {ACL_USER, 0, kMember.uid}, {ACL_GROUP_OBJ, 7}, {ACL_MASK, 7}, {ACL_OTHER, 0}});
+    return ::setxattr((top / "a").c_str(), "system.posix_acl_access", acl.data(), acl.size(), 0);
+  };
+  return {
+      {"rename_directory", make_rename("a", "renamed"), make_stat("a/b/file")},
+      {"move_directory", make_rename("a/b", "empty/b"), make_stat("a/b/file")},
+      {"replace_directory", make_rename("a", "empty"), make_stat("empty/b")},
+      {"rename_onto_missing_name", make_rename("a/b/file", "a/new"), make_stat("a/new")},
+      {"rename_symlink", make_rename("link", "renamed"), make_stat("link/file")},
+      {"unlink", [](const path& top) { return ::unlink((top / "a/b/file").c_str()); }, make_stat("a/b/file")},
+      {"rmdir", [](const path& top) { return ::rmdir((top / "empty").c_str()); }, make_stat("empty")},
+      {"create", create_file, make_stat("a/new")},
+      {"directory_time", create_file, [](const path& top) { return get_status(top / "a").st_mtim.tv_nsec; }},
+      {"chmod_directory", [](const path& top) { return ::chmod((top / "a").c_str(), 0700); },
+       make_stat("a/b/file")},
+      {"chown_directory", [](const path& top) { return ::chown((top / "a").c_str(), 0, 0); },
+       make_stat("a/b/file")},
+      {"set_acl", deny_member, make_stat("a/b/file")},
+      {"chmod_file", [](const path& top) { return ::chmod((top / "a/b/file").c_str(), 0600); },
+       [](const path& top) {
+         return get_errno(::faccessat(AT_FDCWD, (top / "a/b/file").c_str(), R_OK, AT_EACCESS));
+       }},
+      {"truncate", [](const path& top) { return ::truncate((top / "a/b/file").c_str(), 1); },
+       [](const path& top) { return get_status(top / "a/b/file").st_size; }},
+  };
+}
+
+// Affects only the calling thread.
+void set_member_ids() {
+  ::setfsgid(kSharedGroupId);
+  ::setfsuid(kMember.uid);
+}
+
+class KernelTimeoutTest : public PermissionsTest {
+ protected:
+  void SetUp() override {
+    PermissionsTest::SetUp();
+    if (IsSkipped() || HasFatalFailure()) return;
+    second_ = add_mount({"--metrics-address", get_metrics_address(cluster_, 0)});
+    ASSERT_EQ(::chmod(mount_directory_.get_path().c_str(), 0755), 0);
+    // Linux 7.3 reads the ACL of a root with group permissions in every walk.
+    ASSERT_EQ(::chmod(first_.c_str(), 0705), 0);
+  }
+
+  void create_group_directories(const path& relative_path) {
+    path directory = first_;
+    for (const path& name : relative_path) {
+      create_directories(directory /= name);
+      ASSERT_EQ(::chown(directory.c_str(), kOwner.uid, kSharedGroupId), 0);
+      ASSERT_EQ(::chmod(directory.c_str(), 0770), 0);
+    }
+  }
+
+  void create_case_directory(const path& top) {
+    create_group_directories(top / "a/b");
+    create_group_directories(top / "empty");
+    write_file(first_ / top / "a/b/file", "content");
+    std::filesystem::create_symlink("a/b", first_ / top / "link");
+  }
+
+  double count_kernel_requests() {
+    double request_count = 0;
+    for (const auto& [name, value] : scrape_metrics(get_metrics_address(cluster_, 0))) {
+      if (name.starts_with("shoal_mount_request_duration_seconds_count")) request_count += value;
+    }
+    return request_count;
+  }
+
+  // Repeats `function` as kMember until one run sends at most `max_request_count` requests.
+  bool wait_until_cached(const std::function<void()>& function, int max_request_count = 0) {
+    for (const auto deadline = Clock::now() + 60s; Clock::now() < deadline;) {
+      const double request_count = count_kernel_requests();
+      std::jthread([&] {
+        set_member_ids();
+        function();
+      }).join();
+      if (count_kernel_requests() - request_count <= max_request_count) return true;
+    }
+    return false;
+  }
+
+  // Runs every case while its probe is repeated. `run_changes` gets the function that makes all changes.
+  void expect_no_stale_answer(const path& changing_mount,
+                              const std::function<void(const std::function<void()>&)>& run_changes) {
+    const std::vector<ChangeCase> cases = list_change_cases();
+    for (const ChangeCase& test_case : cases) create_case_directory(test_case.name);
+    std::vector<std::atomic<bool>> is_changed(cases.size());
+    std::vector<std::jthread> probes;
+    for (std::size_t index = 0; index < cases.size(); ++index) {
+      const auto probe = [&, index] { return cases[index].probe(second_ / cases[index].name); };
+      std::int64_t old_result = 0;
+      EXPECT_TRUE(wait_until_cached([&] { old_result = probe(); }, kMissingNameRequestCount))
+          << cases[index].name;
+      probes.emplace_back([&, index, probe, old_result] {
+        set_member_ids();
+        for (int check_count = 0; check_count < 100; std::this_thread::sleep_for(500us)) {
+          const bool was_changed = is_changed[index];
+          const std::int64_t result = probe();
+          ASSERT_TRUE(!was_changed || result != old_result) << cases[index].name;
+          check_count += was_changed ? 1 : 0;
+        }
+        EXPECT_EQ(probe(), cases[index].probe(first_ / cases[index].name)) << cases[index].name;
+      });
+      // The repeating thread can be waiting for a stopped mount when the change ends.
+      probes.emplace_back([&, index, probe, old_result] {
+        set_member_ids();
+        is_changed[index].wait(false);
+        EXPECT_NE(probe(), old_result) << cases[index].name;
+      });
+    }
+    run_changes([&] {
+      std::vector<std::jthread> changes;
+      changes.reserve(cases.size());
+      for (std::size_t index = 0; index < cases.size(); ++index) {
+        changes.emplace_back([&, index] {
+          EXPECT_EQ(get_errno(cases[index].change(changing_mount / cases[index].name)), 0)
+              << cases[index].name;
+          is_changed[index] = true;
+          is_changed[index].notify_all();
+        });
+      }
+    });
+  }
+
+  static constexpr int kMissingNameRequestCount = 1;
+};
+
+TEST_F(KernelTimeoutTest, RemoteChangesAreVisibleAtOnce) {
+  expect_no_stale_answer(first_, [](const auto& make_changes) { make_changes(); });
+}
+
+TEST_F(KernelTimeoutTest, OwnChangesAreVisibleAtOnce) {
+  expect_no_stale_answer(second_, [](const auto& make_changes) { make_changes(); });
+}
+
+TEST_F(KernelTimeoutTest, StoppedMountGivesNoStaleAnswer) {
+  expect_no_stale_answer(first_, [this](const auto& make_changes) {
+    EXPECT_EQ(::kill(get_mount_process(second_), SIGSTOP), 0);
+    make_changes();
+    std::this_thread::sleep_for(100ms);
+    EXPECT_EQ(::kill(get_mount_process(second_), SIGCONT), 0);
+  });
+}
+
+TEST_F(KernelTimeoutTest, CutOffMountAnswersNothingAfterItsLeases) {
+  create_case_directory("top");
+  const FileDescriptor directory = open_file(second_ / "top/a", O_PATH);
+  const auto get_relative_status = [&](const char* name) {
+    struct stat status = {};
+    return get_errno(::fstatat(directory.get(), name, &status, AT_EMPTY_PATH));
+  };
+  const std::array names{"", "..", "b/file", "missing"};
+  ASSERT_TRUE(wait_until_cached([&] { std::ranges::for_each(names, get_relative_status); },
+                                kMissingNameRequestCount));
+  cluster_.signal_nodes(cluster_.list_nodes(), SIGSTOP);
+  std::this_thread::sleep_for(kLeaseExpiryDelay);
+  std::atomic<bool> is_cut_off = true;
+  std::vector<std::jthread> threads;
+  threads.reserve(names.size());
+  for (const char* name : names) {
+    threads.emplace_back([&, name] {
+      EXPECT_EQ(get_relative_status(name), name == names.back() ? ENOENT : 0) << name;
+      EXPECT_FALSE(is_cut_off) << name;
+    });
+  }
+  std::this_thread::sleep_for(300ms);
+  is_cut_off = false;
+  cluster_.signal_nodes(cluster_.list_nodes(), SIGCONT);
+}
+
+// The kernel moves the dentry with its timeout, but no lease covers the new name.
+TEST_F(KernelTimeoutTest, RenamedDentryLosesItsTimeout) {
+  for (int round = 0; round < 5; ++round) {
+    const path top = std::to_string(round);
+    create_case_directory(top);
+    const auto probe = [&] { EXPECT_EQ(try_open(second_ / top / "link", O_PATH | O_NOFOLLOW), 0); };
+    ASSERT_TRUE(wait_until_cached(probe));
+    std::filesystem::rename(second_ / top / "link", second_ / top / "second");
+    std::filesystem::rename(first_ / top / "second", first_ / top / "third");
+    EXPECT_EQ(try_open(second_ / top / "second", O_PATH | O_NOFOLLOW), ENOENT);
+  }
+}
+
+TEST_F(KernelTimeoutTest, OnlyOneMountRenamesACachedName) {
+  constexpr int kRoundCount = 60;
+  for (int round = 0; round < kRoundCount; ++round) {
+    create_directories(first_ / std::to_string(round));
+    write_file(first_ / std::to_string(round) / "source", "");
+  }
+  for (int round = 0; round < kRoundCount; ++round) {
+    std::barrier start(2);
+    std::atomic<int> success_count = 0;
+    const auto rename_source = [&](const path& directory, Duration delay) {
+      for (const auto deadline = Clock::now() + 50ms; Clock::now() < deadline;)
+        try_stat(directory / "source");
+      start.arrive_and_wait();
+      std::this_thread::sleep_for(delay);
+      const int error_number =
+          get_errno(::rename((directory / "source").c_str(), (directory / "claimed").c_str()));
+      EXPECT_THAT(error_number, testing::AnyOf(0, ENOENT));
+      success_count += error_number == 0 ? 1 : 0;
+    };
+    std::jthread other(rename_source, first_ / std::to_string(round), 0s);
+    rename_source(second_ / std::to_string(round), round * 5us);
+    other.join();
+    ASSERT_EQ(success_count, 1) << "round " << round;
+  }
+}
+
+TEST_F(KernelTimeoutTest, HardLinksOfACachedFileAreUsable) {
+  create_case_directory("top");
+  std::filesystem::create_hard_link(first_ / "top/a/b/file", first_ / "top/a/b/other");
+  ASSERT_TRUE(wait_until_cached([&] { get_status(second_ / "top/a/b/file"); }));
+  for (int round = 0; round < 100; ++round) {
+    const FileDescriptor file = open_file(second_ / "top/a/b/file", O_PATH);
+    const FileDescriptor other = open_file(second_ / "top/a/b/other", O_PATH);
+    ASSERT_EQ(get_status(file).st_ino, get_status(other).st_ino);
+  }
+}
+
+TEST_F(KernelTimeoutTest, RequestCountsDoNotDependOnTheDepth) {
+  create_group_directories("1/2/3/4/5/6/7/8");
+  const path directory = second_ / "1/2/3/4/5/6/7/8";
+  int file_count = 0;
+  const auto publish_file = [&] {
+    const path temporary_path = directory / fmt::format("{}.tmp", ++file_count);
+    {
+      const FileDescriptor file = open_file(temporary_path, O_CREAT | O_EXCL | O_WRONLY);
+      write_at(file, 0, "content");
+      EXPECT_EQ(::fsync(file.get()), 0);
+    }
+    std::filesystem::rename(temporary_path, directory / std::to_string(file_count));
+  };
+  EXPECT_TRUE(wait_until_cached(publish_file, 24));
+  EXPECT_TRUE(wait_until_cached([&] { get_status(directory / "1"); }));
+}
+
+}  // namespace
+}  // namespace shoal::mount_test
