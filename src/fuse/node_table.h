@@ -56,6 +56,7 @@ struct PermissionBits {
 struct NodeState {
   InodeId inode_id = 0;
   std::uint64_t lookup_count = 0;
+  std::uint64_t page_version = 0;         // See CachedFile::adopt_pages.
   PermissionBits sent_permissions;        // Those of the latest reply. The mode is 0 before the first.
   bool has_installed_permissions = true;  // Otherwise the kernel may have older ones.
   bool is_retired = false;
