@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "layout/member_status.h"
+
 namespace shoal {
 namespace {
 
@@ -38,6 +40,14 @@ void describe_group(const std::string& group_name, const MemberStatuses& members
                                fmt::join(causes, "; "))});
 }
 
+void describe_slow_members(const MemberStatuses& members, std::vector<std::string>& descriptions) {
+  for (const pb::MemberStatus& member : members) {
+    if (member.slow_cause() == pb::SLOW_CAUSE_NONE) continue;
+    descriptions.push_back(
+        fmt::format("{} ({})", member.member().name(), get_slow_cause_name(member.slow_cause())));
+  }
+}
+
 }  // namespace
 
 std::string get_problem_name(const pb::MemberStatus& member) {
@@ -52,12 +62,21 @@ Json get_problems_json(const MemberStatuses& members) {
     if (const std::string name = get_problem_name(member); !name.empty())
       problems.push_back(
           {{"server", member.member().name()}, {"problem", name}, {"reason", get_problem_reason(member)}});
+    if (member.slow_cause() != pb::SLOW_CAUSE_NONE) {
+      problems.push_back({{"server", member.member().name()},
+                          {"problem", "slow"},
+                          {"reason", get_slow_cause_name(member.slow_cause())}});
+    }
   }
   return problems;
 }
 
 std::vector<TableRow> describe_member_problems(const pb::ClusterStatus& status) {
   std::vector<TableRow> rows;
+  std::vector<std::string> slow_members;
+  describe_slow_members(status.config_members(), slow_members);
+  for (const pb::SetStatus& set : status.sets()) describe_slow_members(set.members(), slow_members);
+  if (!slow_members.empty()) rows.push_back({"Slow:", format_short_list(slow_members)});
   describe_group("the configuration store", status.config_members(), status.has_config_replica(), rows);
   for (const pb::SetStatus& set : status.sets()) {
     describe_group(fmt::format("set {}", set.id()), set.members(), !set.leader_name().empty(), rows);

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "raft/node.h"
 
@@ -19,6 +20,8 @@ AppendScheduler::AppendScheduler(Node& node, Quorum& quorum)
     : node_(node), quorum_(quorum), timer_(node.loop), send_call_(node.loop, [this] {
         // The followers' path is the longer one, so their messages leave before the local write starts.
         send_to_majority();
+        if (last_index_ > node_.engine.get_durable_index())
+          quorum_.get_own_write_latency().record_request(last_index_, node_.loop.now());
         node_.engine.request_sync();
       }) {}
 
@@ -29,21 +32,23 @@ void AppendScheduler::release(LogIndex last_index, bool needs_all_members) {
 }
 
 void AppendScheduler::send_to_majority() {
-  absl::InlinedVector<Replicator*, 4> voters;
+  absl::InlinedVector<RemoteMember*, 4> voters;
   std::size_t voter_count = 1;
   for (auto& [id, member] : quorum_.get_members()) {
     if (member.is_voter) ++voter_count;
-    if (member.is_voter && member.is_available()) voters.push_back(&member.replicator);
+    if (member.is_voter && member.is_available()) voters.push_back(&member);
   }
   const std::size_t needed_count = voter_count / 2;
   if (std::exchange(needs_all_members_, false) || voters.size() <= needed_count ||
       node_.options.minority_delay == 0s) {
     return send_to_all();
   }
-  std::ranges::sort(voters, std::greater(), [](const Replicator* voter) {
-    return std::pair(voter->get_match_index(), voter->get_member().id());
+  std::ranges::sort(voters, std::greater(), [](const RemoteMember* voter) {
+    return std::tuple(!voter->is_slow(), voter->replicator.get_match_index(),
+                      voter->replicator.get_member().id());
   });
-  for (std::size_t index = 0; index < needed_count; ++index) voters[index]->send_entries(last_index_);
+  for (std::size_t index = 0; index < needed_count; ++index)
+    voters[index]->replicator.send_entries(last_index_);
   if (tick_count_ == 0) start_tick();
 }
 

@@ -4,6 +4,20 @@
 #include "raft/node.h"
 
 namespace shoal::raft {
+namespace {
+
+wire::SpeedReport make_speed_report(Node& node, LatencyMeter& write_latency) {
+  wire::SpeedReport report;
+  write_latency.finish_interval(node.loop.now());
+  report.set_write_latency_us(write_latency.get_maximum() / 1us);
+  *report.mutable_link_report() = node.link_prober.get_report();
+  report.set_searching_client_count(node.state_machine.measure_client_traffic().searching_count);
+  report.set_slow_cause(node.slow_history.get_cause(node.loop.now()));
+  report.set_has_recent_handover(node.slow_history.has_recent_handover(node.loop.now()));
+  return report;
+}
+
+}  // namespace
 
 void Follower::handle_append(Packet packet, ReplyPath path) {
   if (node_.rebuild.is_installing()) return;
@@ -24,7 +38,10 @@ void Follower::handle_append(Packet packet, ReplyPath path) {
   stream_.connection_id = path.connection_id;
   stream_.received_index = std::max(stream_.received_index, append.previous_index() + append.terms_size());
   const bool needs_sync = get_matched_durable_index() < stream_.received_index;
-  if (needs_sync) node_.engine.request_sync();
+  if (needs_sync) {
+    stream_.write_latency.record_request(stream_.received_index, node_.loop.now());
+    node_.engine.request_sync();
+  }
   if (path.responder || !needs_sync) acknowledge(std::move(path));
   advance_commit_index(append.commit_index());
 }
@@ -93,6 +110,8 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   if (!heartbeat.is_idle()) node_.load_meter.add_sample();
   if (const std::optional<wire::Load> load = node_.load_meter.get_reported_load())
     *reply.mutable_load() = *load;
+  node_.link_prober.set_rate(heartbeat.probe_rate());
+  *reply.mutable_speed() = make_speed_report(node_, stream_.write_latency);
   *reply.mutable_mark() = node_.rejoin.get_own_mark();
   reply.set_is_saving(node_.metadata.is_saving());
   *reply.mutable_write_checksum() =
@@ -102,6 +121,7 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
 }
 
 void Follower::handle_durable() {
+  stream_.write_latency.record_reply(get_matched_durable_index(), node_.loop.now());
   check_rejoin();
   if (get_matched_durable_index() > stream_.acknowledged_index) {
     acknowledge({.connection_id = stream_.connection_id, .member_id = stream_.leader_id});

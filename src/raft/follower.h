@@ -1,6 +1,7 @@
 // Accepts the entries and heartbeats of the current term's leader. Only acknowledgements wait for the disk.
 #pragma once
 
+#include "raft/latency_meter.h"
 #include "raft/messenger.h"
 
 namespace shoal::raft {
@@ -24,6 +25,7 @@ class Follower {
     LogIndex acknowledged_index = 0;
     LogIndex leader_commit_index = 0;
     std::optional<LogIndex> rejoin_index;
+    LatencyMeter write_latency;
   };
 
   void reject_append(const wire::Append& append, ReplyPath path);

@@ -4,8 +4,11 @@
 
 namespace shoal::raft {
 
-Heartbeats::Heartbeats(Node& node, Quorum& quorum)
-    : node_(node), quorum_(quorum), round_call_(node.loop, [this] { send_round(); }) {}
+Heartbeats::Heartbeats(Node& node, Quorum& quorum, const SlowMemberDetector& slow_members)
+    : node_(node),
+      quorum_(quorum),
+      slow_members_(slow_members),
+      round_call_(node.loop, [this] { send_round(); }) {}
 
 bool Heartbeats::handle_tick() {
   if (unconfirmed_duration_ >= node_.options.quorum_timeout) return false;
@@ -18,7 +21,8 @@ bool Heartbeats::handle_tick() {
 
 bool Heartbeats::is_quiet() const {
   const LogIndex last_index = node_.engine.get_last_index();
-  return last_index == previous_tick_last_index_ && last_index == node_.applier.get_applied_index() &&
+  return !slow_members_.needs_samples() && last_index == previous_tick_last_index_ &&
+         last_index == node_.applier.get_applied_index() &&
          std::ranges::all_of(quorum_.get_members(), [last_index](const auto& entry) {
            const RemoteMember& member = entry.second;
            return member.is_silent() ||
@@ -38,6 +42,7 @@ void Heartbeats::send_round() {
   *common.mutable_leader() = node_.get_known_leader();
   common.set_round(++round_);
   common.set_is_idle(is_idle());
+  common.set_probe_rate(slow_members_.get_probe_rate());
   common.set_announces_handover(std::exchange(announces_handover_, false));
   // The followers' promises start later than now.
   const Duration lease_duration = node_.options.get_lease_duration(is_idle());
@@ -48,7 +53,8 @@ void Heartbeats::send_round() {
   set_retention(common);
   node_.rejoin.export_marks(*common.mutable_marks());
 
-  for (const auto& [id, member] : quorum_.get_members()) {
+  for (auto& [id, member] : quorum_.get_members()) {
+    member.heartbeat_latency.record_request(round_, node_.loop.now());
     Packet packet;
     wire::Heartbeat& heartbeat = *packet.envelope.mutable_heartbeat() = common;
     if (member.contact.is_rejoining && member.contact.is_counted()) {
@@ -98,6 +104,8 @@ void Heartbeats::handle_reply(RemoteMember& member, const wire::HeartbeatReply& 
   contact.is_out_of_space = reply.is_out_of_space();
   contact.space = reply.space();
   contact.load = reply.load();
+  contact.speed = reply.speed();
+  member.heartbeat_latency.record_reply(reply.round(), node_.loop.now());
   node_.rejoin.add_mark(reply.mark());
   if (!reply.is_saving()) contact.saved_round = reply.round();
   if (std::exchange(contact.epoch, reply.mark().epoch()) != reply.mark().epoch() && contact.is_rejoining) {

@@ -5,12 +5,13 @@
 
 #include "raft/quorum.h"
 #include "raft/scheduled_call.h"
+#include "raft/slow_member_detector.h"
 
 namespace shoal::raft {
 
 class Heartbeats {
  public:
-  Heartbeats(Node& node, Quorum& quorum);
+  Heartbeats(Node& node, Quorum& quorum, const SlowMemberDetector& slow_members);
 
   [[nodiscard]] bool is_idle() const { return quiet_tick_count_ == kMinIdleTickCount; }
   [[nodiscard]] Duration get_interval() const;
@@ -46,6 +47,7 @@ class Heartbeats {
 
   Node& node_;
   Quorum& quorum_;
+  const SlowMemberDetector& slow_members_;
   std::uint64_t round_ = 0;
   std::uint64_t confirmed_round_ = 0;
   // A sum of intervals, not elapsed time, so that a stall of the leader itself does not count.

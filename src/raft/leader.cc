@@ -8,7 +8,8 @@ Leader::Leader(Node& node)
     : node_(node),
       first_index_(node.engine.get_last_index() + 1),
       quorum_(node),
-      heartbeats_(node, quorum_),
+      slow_members_(node, quorum_),
+      heartbeats_(node, quorum_, slow_members_),
       proposals_(node, quorum_),
       tick_timer_(node.loop),
       transfer_timer_(node.loop),
@@ -28,6 +29,9 @@ void Leader::start(const Ballot& ballot) {
 }
 
 void Leader::stop() {
+  if (handover_cause_ != pb::SLOW_CAUSE_NONE)
+    node_.slow_history.record_handover(handover_cause_, slow_members_.get_healthy_duration(),
+                                       node_.loop.now());
   proposals_.fail_all();
   heartbeats_.fail_waiters();
   if (is_serving_) node_.state_machine.stop_leading();
@@ -42,6 +46,7 @@ void Leader::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<R
 }
 
 void Leader::handle_tick() {
+  slow_members_.handle_tick(heartbeats_.is_idle());
   if (!heartbeats_.handle_tick()) {
     node_.loop.get_logger().warn("raft: no majority answers, stepping down: term={}", node_.get_term());
     node_.resign(std::nullopt);
@@ -51,7 +56,7 @@ void Leader::handle_tick() {
     member.silent_tick_count = std::min(member.silent_tick_count, RemoteMember::kMaxSilentTickCount) + 1;
     member.replicator.handle_tick(member.is_silent());
   }
-  check_disk();
+  check_speed();
   check_load();
   if (node_.memberships.get_applied().is_disputed()) start_comparison();
   converge_membership();
@@ -93,7 +98,8 @@ void Leader::observe_incarnation(RemoteMember& member, const wire::Envelope& rep
 }
 
 void Leader::handle_durable() {
-  disk_lag_ = Duration::zero();
+  quorum_.get_own_write_latency().record_reply(node_.engine.get_durable_index(), node_.loop.now());
+  node_.applier.apply_entries();
   advance_commit_index();
 }
 

@@ -48,22 +48,24 @@ class Leader {
   void handle_applied_entry(const LogEntry& entry, std::any result);
 
   [[nodiscard]] const Quorum& get_quorum() const { return quorum_; }
+  [[nodiscard]] const SlowMemberDetector& get_slow_members() const { return slow_members_; }
 
  private:
   void handle_tick();
   void observe_incarnation(RemoteMember& member, const wire::Envelope& reply);
   void advance_commit_index();
-  void check_disk();
   void update_service();
 
   void check_write_checksum(const RemoteMember& member, const wire::WriteChecksum& checksum);
   void start_comparison();
   Task<> run_comparison();
 
-  [[nodiscard]] const RemoteMember* select_successor() const;
+  // For a handover that only improves the balance or the throughput.
+  [[nodiscard]] bool is_preferred_successor(const RemoteMember& member) const;
   void continue_transfer();
   void abandon_transfer();
   void check_load();
+  void check_speed();
   Task<> hand_over_to(MemberId successor_id);
 
   // Available, and close to the end of the log.
@@ -76,16 +78,18 @@ class Leader {
   Node& node_;
   const LogIndex first_index_;  // Of this term.
   Quorum quorum_;
+  SlowMemberDetector slow_members_;
   Heartbeats heartbeats_;
   Proposals proposals_;
   LeaderPlacement placement_;
   bool is_serving_ = false;
   bool is_transferring_ = false;
+  pb::SlowCause handover_cause_ = pb::SLOW_CAUSE_NONE;  // Set while a slow leader hands over.
+  MonotonicTime next_speed_check_time_ = MonotonicTime::min();
   MemberId successor_id_ = 0;
   std::uint64_t transfer_round_ = 0;
   LogIndex previous_tick_commit_index_ = 0;
   LogIndex compared_index_ = 0;  // Of the latest comparison that found a majority or a difference.
-  Duration disk_lag_{};          // Since the last local sync; negative while the followers are as slow.
   // Removed by the latest membership; notified once that is applied.
   std::vector<pb::RaftMember> removed_members_;
   Timer tick_timer_;

@@ -17,10 +17,12 @@ std::int64_t get_gain_percent(const wire::Load& follower, const wire::Load& lead
 
 }  // namespace
 
+bool is_saturated(const wire::Load& load) { return load.busy_percent() >= kSaturationPercent; }
+
 MemberId LeaderPlacement::select_successor(const wire::Load& own_load,
                                            std::span<const MemberLoad> followers) {
   std::map<MemberId, std::int64_t> previous_sums = std::exchange(gain_sums_, {});
-  if (own_load.busy_percent() < kSaturationPercent) return 0;
+  if (!is_saturated(own_load)) return 0;
   MemberId successor_id = 0;
   std::int64_t successor_gain = 0;
   for (const auto& [id, load] : followers) {

@@ -13,6 +13,8 @@ struct MemberLoad {
   wire::Load load;  // All zero if it is unknown.
 };
 
+bool is_saturated(const wire::Load& load);
+
 class LeaderPlacement {
  public:
   // Call once per measurement window, with the followers that could lead. Returns one that has been

@@ -1,14 +1,31 @@
 // The part of Leader that decides to hand over, and does so.
+#include "layout/member_status.h"
 #include "raft/leader.h"
 #include "raft/node.h"
 
 namespace shoal::raft {
+namespace {
+
+// The entries that a slow link has queued must reach the successor first.
+constexpr Duration kSlowTransferTimeout = 2s;
+// Proposals wait during a transfer, so failed ones must take a small part of the time.
+constexpr Duration kSlowTransferRetryDelay = 5s;
+
+bool can_succeed(const RemoteMember& member) {
+  return member.is_voter && member.is_available() && !member.replicator.is_recovering() && !member.is_slow();
+}
+
+}  // namespace
+
+bool Leader::is_preferred_successor(const RemoteMember& member) const {
+  return can_succeed(member) && is_caught_up(member) && !member.contact.speed.has_recent_handover();
+}
 
 void Leader::check_load() {
   if (heartbeats_.is_idle() || !node_.load_meter.add_sample() || !handover_.empty()) return;
   std::vector<MemberLoad> followers;
   for (const auto& [id, member] : quorum_.get_members()) {
-    if (member.is_voter && is_caught_up(member)) followers.push_back({id, member.contact.load});
+    if (is_preferred_successor(member)) followers.push_back({id, member.contact.load});
   }
   const wire::Load& own_load = node_.load_meter.get_measured_load();
   const MemberId successor_id = placement_.select_successor(own_load, followers);
@@ -27,8 +44,8 @@ void Leader::check_load() {
 
 void Leader::suggest_handover(MemberId successor_id) {
   const RemoteMember* successor = quorum_.find(successor_id);
-  if (successor == nullptr || !successor->is_voter || !is_caught_up(*successor) || !is_serving_ ||
-      is_transferring_ || !handover_.empty())
+  if (successor == nullptr || !is_preferred_successor(*successor) || !is_serving_ || is_transferring_ ||
+      !handover_.empty())
     return;
   node_.loop.get_logger().info("raft: handing over to {} to even out the hosts",
                                successor->replicator.get_member().name());
@@ -40,60 +57,63 @@ Task<> Leader::hand_over_to(MemberId successor_id) {
   if (!start_transfer(successor_id)) abandon_transfer();
 }
 
-// A disk counts as hung only if a follower's is several times faster, so that a slow disk that the members
-// share causes no handover.
-void Leader::check_disk() {
-  constexpr int kMinSlowdownFactor = 4;
-  const LogIndex durable_index = node_.engine.get_durable_index();
-  if (durable_index >= proposals_.get_released_index()) return;
-  const RemoteMember* successor = select_successor();
-  if (successor == nullptr || successor->replicator.get_match_index() <= durable_index) {
-    disk_lag_ -= kMinSlowdownFactor * node_.options.heartbeat_interval;
+void Leader::check_speed() {
+  const pb::SlowCause cause = slow_members_.get_own_cause(node_.options.election_timeout);
+  if (cause == pb::SLOW_CAUSE_NONE || is_transferring_ || !handover_.empty() ||
+      node_.loop.now() < next_speed_check_time_)
     return;
-  }
-  disk_lag_ += node_.options.heartbeat_interval;
-  if (disk_lag_ < node_.options.disk_timeout) return;
-  if (!is_transferring_) {
-    node_.loop.get_logger().warn("raft: the disk does not complete writes, handing over: durable_index={}",
-                                 durable_index);
-    start_transfer();
-  }
-  if (successor->replicator.get_match_index() == node_.engine.get_last_index()) {
-    node_.resign(successor->replicator.get_member());
-  }
-}
-
-const RemoteMember* Leader::select_successor() const {
+  const auto get_rank = [cause](const RemoteMember& member) {
+    return std::pair(cause == pb::SLOW_CAUSE_UNREACHABLE ? member.contact.speed.searching_client_count() : 0,
+                     member.replicator.get_match_index());
+  };
   const RemoteMember* successor = nullptr;
   for (const auto& [id, member] : quorum_.get_members()) {
-    if (!member.is_voter || !member.is_available()) continue;
-    if (successor == nullptr || member.replicator.get_match_index() > successor->replicator.get_match_index())
+    if (can_succeed(member) && (successor == nullptr || get_rank(member) > get_rank(*successor)))
       successor = &member;
   }
-  return successor;
+  if (successor == nullptr) return;
+  const pb::RaftMember& member = successor->replicator.get_member();
+  node_.loop.get_logger().warn("raft: this leader is slow, and {} is not: cause={}", member.name(),
+                               get_slow_cause_name(cause));
+  handover_cause_ = cause;
+  // Clients that cannot reach the leader would answer no recall.
+  if (is_serving_ && cause != pb::SLOW_CAUSE_UNREACHABLE) {
+    handover_.spawn(hand_over_to(member.id()));
+  } else {
+    start_transfer(member.id());
+  }
 }
 
 bool Leader::start_transfer(MemberId successor_id) {
-  if (select_successor() == nullptr) return false;
+  if (std::ranges::none_of(quorum_.get_members(), [](const auto& item) {
+        return item.second.is_voter && item.second.is_available();
+      }))
+    return false;
   successor_id_ = successor_id;
   if (std::exchange(is_transferring_, true)) return true;
   proposals_.pause();
   // A fresh reply shows that the successor has not died since it acknowledged the last entry.
   transfer_round_ = heartbeats_.get_round() + 1;
   heartbeats_.request_round();
-  transfer_timer_.start(node_.options.election_timeout, [this] { abandon_transfer(); });
+  transfer_timer_.start(
+      handover_cause_ == pb::SLOW_CAUSE_NETWORK ? kSlowTransferTimeout : node_.options.election_timeout,
+      [this] { abandon_transfer(); });
   return true;
 }
 
 void Leader::abandon_transfer() {
   is_transferring_ = false;
+  if (std::exchange(handover_cause_, pb::SLOW_CAUSE_NONE) == pb::SLOW_CAUSE_NETWORK)
+    next_speed_check_time_ = node_.loop.now() + kSlowTransferRetryDelay;
   proposals_.resume();
   node_.state_machine.cancel_handover();
 }
 
 void Leader::continue_transfer() {
   const LogIndex last_index = node_.engine.get_last_index();
-  if (!is_transferring_ || node_.applier.get_applied_index() != last_index) return;
+  if (!is_transferring_) return;
+  // A hung disk may never let the leader finish its proposals. Their clients repeat them.
+  if (node_.applier.get_applied_index() != last_index && handover_cause_ != pb::SLOW_CAUSE_DISK) return;
   for (const auto& [id, member] : quorum_.get_members()) {
     if (successor_id_ != 0 && id != successor_id_) continue;
     if (member.is_voter && member.is_available() && member.contact.acknowledged_round >= transfer_round_ &&

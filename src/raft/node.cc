@@ -26,6 +26,7 @@ Node::Node(Transport& node_transport, StorageEngine& node_engine, StateMachine& 
       checkpoint_server(*this),
       comparison(*this),
       load_meter(loop, options),
+      link_prober(*this),
       resignation_call_(loop, [this] { finish_resignation(); }),
       status_call_(loop, options.on_status_change ? Callback(options.on_status_change) : Callback([] {})) {}
 
@@ -135,6 +136,9 @@ void Node::dispatch(Packet packet, ReplyPath path) {
     case wire::Envelope::kRebuildNotice:
       if (leader) leader->request_heartbeats();
       break;
+    case wire::Envelope::kLinkProbe:
+      messenger.reply(std::move(path), {});
+      break;
     case wire::Envelope::kRemovalNotice:
       handle_removal_notice(envelope.removal_notice());
       break;
@@ -189,9 +193,9 @@ void Node::handle_reply(MemberId member_id, const wire::Envelope& reply) {
 
 void Node::handle_durable() {
   if (!is_running()) return;
-  if (!leader) follower.handle_durable();
+  if (leader) return leader->handle_durable();
+  follower.handle_durable();
   applier.apply_entries();
-  if (leader) leader->handle_durable();
 }
 
 void Node::set_known_leader(const pb::RaftMember& member) {

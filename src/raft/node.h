@@ -8,10 +8,12 @@
 #include "raft/election.h"
 #include "raft/follower.h"
 #include "raft/leader.h"
+#include "raft/link_prober.h"
 #include "raft/load_meter.h"
 #include "raft/metadata_store.h"
 #include "raft/rebuild.h"
 #include "raft/rejoin.h"
+#include "raft/slow_history.h"
 #include "raft/wall_clocks.h"
 
 namespace shoal::raft {
@@ -85,6 +87,8 @@ class Node {
   CheckpointServer checkpoint_server;
   Comparison comparison;
   LoadMeter load_meter;
+  LinkProber link_prober;
+  SlowHistory slow_history;
   WallClocks wall_clocks;
   std::unique_ptr<Leader> leader;  // Null unless this replica leads the current term.
 

@@ -31,6 +31,7 @@ struct Contact {
   bool is_out_of_space = false;
   wire::Space space;  // total_bytes is 0 if it is unknown.
   wire::Load load;
+  wire::SpeedReport speed;
 
   [[nodiscard]] bool is_counted() const { return !is_rejoining || has_proof || is_term_confirmed; }
 };
@@ -43,11 +44,14 @@ struct RemoteMember {
   [[nodiscard]] bool is_silent() const { return silent_tick_count > kMaxSilentTickCount; }
   [[nodiscard]] bool is_alive() const { return contact.incarnation != 0 && !is_silent(); }
   [[nodiscard]] bool is_available() const { return is_alive() && !contact.is_rejoining; }
+  [[nodiscard]] bool is_slow() const { return slow_cause != pb::SLOW_CAUSE_NONE; }
 
   static constexpr int kMaxSilentTickCount = 5;
 
   Replicator replicator;
   Contact contact;
+  LatencyMeter heartbeat_latency;
+  pb::SlowCause slow_cause = pb::SLOW_CAUSE_NONE;
   bool is_voter = false;
   int silent_tick_count = 0;
 };
@@ -67,6 +71,8 @@ class Quorum {
   [[nodiscard]] RemoteMember* find(MemberId id);
   [[nodiscard]] std::map<MemberId, RemoteMember>& get_members() { return members_; }
   [[nodiscard]] const std::map<MemberId, RemoteMember>& get_members() const { return members_; }
+  // From the release of entries until the leader has synced them.
+  [[nodiscard]] LatencyMeter& get_own_write_latency() { return own_write_latency_; }
 
   // Returns the greatest value that a quorum of counted voters has reached, or `min_value`.
   template <typename T, typename Getter>
@@ -95,6 +101,7 @@ class Quorum {
   VoterSwap swap_{};
   bool is_leader_voter_ = false;
   std::map<MemberId, RemoteMember> members_;
+  LatencyMeter own_write_latency_;
 };
 
 }  // namespace shoal::raft

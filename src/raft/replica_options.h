@@ -23,8 +23,6 @@ struct ReplicaOptions {
   Duration lease_margin = 30ms;
   // A leader steps down when a majority has been silent for this long.
   Duration quorum_timeout = 1s;
-  // A leader hands over when a follower has synced entries that its own disk has not for this long.
-  Duration disk_timeout = 1s;
 
   // Members beyond a majority get small entries in one batch, up to five times this much later, or sooner
   // once an entry has been uncommitted for this long. 0 sends them at once.

@@ -15,6 +15,13 @@
 
 namespace shoal {
 
+// A member's recent requests from clients. The leader compares the members' counts.
+struct ClientTraffic {
+  std::uint32_t connection_count = 0;
+  std::uint32_t searching_count = 0;  // The connections among them whose client searches for the leader.
+  std::uint64_t reply_bytes = 0;      // Cumulative.
+};
+
 // The replica calls these on the event loop, and never from inside a ReplicatedLog call.
 class StateMachine {
  public:
@@ -35,6 +42,7 @@ class StateMachine {
   virtual Task<> prepare_handover() { co_return; }
   // Follows prepare_handover if the handover is abandoned and the replica still leads.
   virtual void cancel_handover() {}
+  virtual ClientTraffic measure_client_traffic() { return {}; }
 };
 
 enum class Urgency : std::uint8_t {

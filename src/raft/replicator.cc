@@ -54,6 +54,7 @@ bool Replicator::send_batch(std::span<const LogEntryPointer> read_entries) {
   if (next_index_ == first_index) return false;
   window_.push_back({next_index_ - 1, byte_count});
   window_bytes_ += byte_count;
+  write_latency_.record_request(next_index_ - 1, node_.loop.now());
   node_.messenger.send(member_, Channel::kDefault, *std::move(packet));
   return true;
 }
@@ -110,6 +111,7 @@ void Replicator::order_rebuild(LogIndex min_index) {
 void Replicator::clear_window() {
   window_.clear();
   window_bytes_ = 0;
+  write_latency_.discard_requests();
 }
 
 void Replicator::restart() {
@@ -134,10 +136,12 @@ void Replicator::handle_accepted(const wire::AppendAccepted& accepted) {
   if (const LogIndex index = std::min(accepted.durable_index(), accepted.received_index());
       index > match_index_) {
     match_index_ = index;
+    write_latency_.record_reply(index, node_.loop.now());
     stalled_tick_count_ = 0;
   }
   for (; !window_.empty() && window_.front().last_index <= match_index_; window_.pop_front()) {
     window_bytes_ -= window_.front().byte_count;
+    acknowledged_bytes_ += window_.front().byte_count;
   }
   if (accepted.received_index() + 1 >= next_index_) {
     next_index_ = accepted.received_index() + 1;

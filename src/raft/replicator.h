@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "raft/latency_meter.h"
 #include "raft/messenger.h"
 
 namespace shoal::raft {
@@ -22,6 +23,10 @@ class Replicator {
   [[nodiscard]] std::optional<LogIndex> get_rebuild_index() const { return rebuild_index_; }
   // True from the order to rebuild until the member has been sent the whole log.
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
+  // From the sending of entries until the member has acknowledged their sync.
+  [[nodiscard]] LatencyMeter& get_write_latency() { return write_latency_; }
+  // Returns the size of the entries that the member has acknowledged since the last call.
+  std::uint64_t take_acknowledged_bytes() { return std::exchange(acknowledged_bytes_, 0); }
 
   // Sends the entries up to `last_index`, now or when the window allows.
   void send_entries(LogIndex last_index);
@@ -60,6 +65,8 @@ class Replicator {
   std::deque<Batch> window_;
   std::uint64_t window_bytes_ = 0;
   int stalled_tick_count_ = 0;
+  LatencyMeter write_latency_;
+  std::uint64_t acknowledged_bytes_ = 0;
   TaskScope log_read_;
 };
 

@@ -20,12 +20,14 @@ void add_leader_view(const Node& node, pb::MemberStatus& status) {
   if (status.member().id() == node.get_id()) {
     status.set_match_index(node.engine.get_durable_index());
     status.set_is_alive(true);
+    status.set_slow_cause(node.leader->get_slow_members().get_own_cause(kSlowStatusDuration));
     status.set_is_out_of_space(node.engine.get_space().is_out_of_space);
     return;
   }
   const RemoteMember& member = node.leader->get_quorum().get_members().at(status.member().id());
   status.set_match_index(member.replicator.get_match_index());
   status.set_is_alive(member.is_alive());
+  if (member.is_available()) status.set_slow_cause(member.slow_cause);
   status.set_is_rejoining(member.is_alive() && member.contact.is_rejoining);
   status.set_is_rebuilding(member.is_alive() && member.replicator.get_rebuild_index().has_value());
   status.set_is_out_of_space(member.contact.is_out_of_space);

@@ -39,6 +39,9 @@ class SetHost final : public StateMachine {
   void stop_leading() override { get_service().stop_leading(); }
   Task<> prepare_handover() override { return get_service().prepare_handover(); }
   void cancel_handover() override { get_service().cancel_handover(); }
+  ClientTraffic measure_client_traffic() override {
+    return service_ ? service_->measure_client_traffic() : ClientTraffic();
+  }
 
  private:
   SetService& get_service() {

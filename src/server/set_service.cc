@@ -4,8 +4,10 @@
 #include <optional>
 
 #include "rpc/admission_signal.h"
+#include "rpc/frame.h"
 #include "rpc/message_codec.h"
 #include "server/arena_message.h"
+#include "server/client_traffic_meter.h"
 #include "server/deferred_renewal.h"
 #include "server/operation.h"
 #include "server/record_reads.h"
@@ -97,6 +99,10 @@ class ReplicaSetService final : public SetService {
     if (std::exchange(is_handing_over_, false) && leader_) leader_->leases.resume_grants();
   }
 
+  ClientTraffic measure_client_traffic() override {
+    return traffic_.measure_traffic(transport_.get_loop().now());
+  }
+
   [[nodiscard]] SetStatistics get_statistics() const override {
     SetStatistics statistics{
         .stale_layout_count = stale_layout_count_,
@@ -176,6 +182,7 @@ class ReplicaSetService final : public SetService {
     if (status)
       status =
           validate_request(*request, message.payloads, peer.role, transport_.get_loop().get_wall_time_ns());
+    if (status && is_for_this_set(*request)) traffic_.record_request(peer, *request, start_time);
     if (status && should_hold_probe(*request))
       co_await leading_started_.wait_for(request->ping().is_long_poll() ? kLongPollDuration : kMaxProbeWait);
     if (status && leader_ && is_for_this_set(*request) && !request->has_read_blobs())
@@ -268,7 +275,9 @@ class ReplicaSetService final : public SetService {
     } else if (context.layout_version < layout_.get_version()) {
       *response.mutable_layout_delta() = layout_.get_delta(context.layout_version);
     }
-    context.responder(encode_message(response, std::move(reply.payloads)));
+    Message message = encode_message(response, std::move(reply.payloads));
+    traffic_.record_reply(get_message_size(message));
+    context.responder(std::move(message));
   }
 
   // The set's own record of its slots is the authority, and may be ahead of the configuration.
@@ -292,6 +301,7 @@ class ReplicaSetService final : public SetService {
   std::map<int, DurationHistogram> request_latencies_;
   std::uint64_t stale_layout_count_ = 0;
   std::uint64_t exported_bytes_ = 0;
+  ClientTrafficMeter traffic_;
   bool is_handing_over_ = false;
   std::uint64_t leader_term_ = 0;  // That of `leader_`.
   std::optional<pb::FileUses> predecessor_uses_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/cluster_clock.h"
+#include "layout/member_status.h"
 
 namespace shoal {
 namespace {
@@ -102,7 +103,23 @@ void add_membership_metrics(const pb::ClusterStatus& status, MetricSnapshot& sna
   }
 }
 
+void add_slow_server_metrics(const pb::ClusterStatus& status, MetricSnapshot& snapshot) {
+  std::size_t slow_count = 0;
+  for (const pb::SetStatus& set : status.sets()) {
+    for (const pb::MemberStatus& member : set.members()) {
+      if (member.slow_cause() == pb::SLOW_CAUSE_NONE) continue;
+      ++slow_count;
+      snapshot.add_gauge(
+          "shoal_cluster_slow_server_info", "1 for each slow storage server", 1,
+          {{"cause", get_slow_cause_name(member.slow_cause())}, {"server", member.member().name()}});
+    }
+  }
+  snapshot.add_gauge("shoal_cluster_slow_servers",
+                     "Storage servers that are much slower than the others of their set", slow_count);
+}
+
 void add_cluster_metrics(const pb::ClusterStatus& status, MetricSnapshot& snapshot) {
+  add_slow_server_metrics(status, snapshot);
   add_membership_metrics(status, snapshot);
   snapshot.add_gauge(
       "shoal_cluster_diverged_servers", "Storage servers that keep a diverged replica",
