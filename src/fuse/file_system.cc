@@ -39,7 +39,7 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
       options_(options),
       own_request_clock_(loop),
       permissions_(loop, kernel, own_request_clock_, nodes_),
-      timeouts_(loop, client, kernel, nodes_),
+      timeouts_(loop, client, kernel, watchdog, nodes_),
       mover_(loop, client, kernel, own_request_clock_, nodes_, timeouts_),
       files_({loop, kernel, watchdog}, client),
       read_buffers_(loop, kernel),

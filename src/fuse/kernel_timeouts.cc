@@ -17,9 +17,9 @@ constexpr Duration kMinEntryTimeout = 20ms;
 // The time from a grant to the write of its reply.
 constexpr Duration kWriteMargin = 5ms;
 // The time from that write until the caller starts the timeout.
-constexpr Duration kResumeMargin = 10ms;
+constexpr Duration kResumeMargin = 3ms;
 // A revocation begins this long before its lease expires.
-constexpr Duration kRevocationMargin = 5ms;
+constexpr Duration kRevocationMargin = SharedTimeouts::kGracePeriod + 2ms;
 
 std::string get_acl_value(const Attributes& attributes) {
   if (attributes.access_acl.empty()) return {};
@@ -29,9 +29,11 @@ std::string get_acl_value(const Attributes& attributes) {
 
 }  // namespace
 
-KernelTimeouts::KernelTimeouts(EventLoop& loop, Client& client, KernelCaller& kernel, const NodeTable& nodes)
+KernelTimeouts::KernelTimeouts(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
+                               const NodeTable& nodes)
     : loop_(loop),
       kernel_(kernel),
+      watchdog_(watchdog),
       nodes_(nodes),
       replies_(loop),
       check_timer_(loop),
@@ -94,7 +96,9 @@ Duration KernelTimeouts::grant_attribute_timeout(NodeId node_id, const Attribute
   const NodeKey key = make_key(node_id);
   CachedNode& node = cached_nodes_[key];
   node.attribute_deadline = attributes.lease.get_expiry_time() - kRevocationMargin;
-  schedule_check(key, {}, node.check_time, *node.attribute_deadline);
+  schedule_check(key, {}, node.check_time, node.attribute_deadline);
+  if (!node.attributes) node.attributes = watchdog_.get_timeout_publisher().add_node(node_id);
+  if (!node.attributes) return 0s;
   reply_guard_.set_deadline(now + kWriteMargin);
   return timeout;
 }
@@ -157,8 +161,9 @@ Task<> KernelTimeouts::handle_recall(LeaseKey key) {
 
 void KernelTimeouts::revoke_attributes(NodeKey key) {
   CachedNode* node = find_node(key);
-  if (node != nullptr && std::exchange(node->attribute_deadline, std::nullopt))
-    kernel_.invalidate_attributes(key.second);
+  if (node == nullptr || !node->attributes) return;
+  kernel_.invalidate_attributes(key.second);
+  node->attributes.reset();
 }
 
 void KernelTimeouts::revoke_entry(const NodeLocation& location) {
@@ -226,6 +231,8 @@ void KernelTimeouts::schedule_check(NodeKey key, const std::string& name, Monoto
 }
 
 void KernelTimeouts::start_check_timer() {
+  watchdog_.get_timeout_publisher().set_check_time(checks_.empty() ? MonotonicTime::max()
+                                                                   : checks_.begin()->first);
   if (checks_.empty()) return;
   check_timer_.start(std::max<Duration>(checks_.begin()->first - loop_.now(), 0s), [this] {
     run_due_checks();
@@ -234,7 +241,9 @@ void KernelTimeouts::start_check_timer() {
 }
 
 void KernelTimeouts::run_due_checks() {
-  while (!checks_.empty() && checks_.begin()->first <= loop_.now()) {
+  const auto is_due = [this] { return !checks_.empty() && checks_.begin()->first <= loop_.now(); };
+  if (!is_due()) return;
+  while (is_due()) {
     const auto check = checks_.extract(checks_.begin());
     const auto& [key, name] = check.mapped();
     CachedNode* node = find_node(key);
@@ -242,15 +251,15 @@ void KernelTimeouts::run_due_checks() {
     if (name.empty() && node->check_time == check.key()) check_attributes(key, *node);
     if (Entry* entry = find_entry(key, name); entry != nullptr && entry->check_time == check.key())
       check_entry(key, name, *entry);
-    if (!node->attribute_deadline && node->entries.empty() && !node->is_expiring_entries)
-      cached_nodes_.erase(key);
+    if (!node->attributes && node->entries.empty() && !node->is_expiring_entries) cached_nodes_.erase(key);
   }
+  start_check_timer();
 }
 
 void KernelTimeouts::check_attributes(NodeKey key, CachedNode& node) {
   node.check_time = MonotonicTime::max();
-  if (node.attribute_deadline && loop_.now() < *node.attribute_deadline) {
-    schedule_check(key, {}, node.check_time, *node.attribute_deadline);
+  if (node.attributes && loop_.now() < node.attribute_deadline) {
+    schedule_check(key, {}, node.check_time, node.attribute_deadline);
   } else {
     revoke_attributes(key);
   }

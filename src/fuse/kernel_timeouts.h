@@ -7,7 +7,8 @@
 //
 // Invariants:
 // - A timeout ends before its lease, unless a thread stalls in the kernel between the reply and its use.
-// - A timeout that may still run is revoked when its lease is recalled or expires.
+// - A timeout that may still run is revoked when its lease is recalled or expires. If this process is
+//   stopped, the watchdog does that; see shared_timeouts.h.
 // - While a directory has a revoked entry, the kernel has no valid attributes for it, and its GETATTRs wait.
 //
 // Only a GETATTR gives an attribute timeout: an invalidation misses an inode that a LOOKUP has yet to create.
@@ -25,6 +26,7 @@
 #include "fuse/kernel_caller.h"
 #include "fuse/node_table.h"
 #include "fuse/timeout_reply_guard.h"
+#include "fuse/watchdog.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -34,7 +36,8 @@ class KernelTimeouts {
   // Also the longest wait of a GETATTR whose caller holds the directory's lock.
   static constexpr Duration kMaxEntryTimeout = 400ms;
 
-  KernelTimeouts(EventLoop& loop, Client& client, KernelCaller& kernel, const NodeTable& nodes);
+  KernelTimeouts(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
+                 const NodeTable& nodes);
 
   TimeoutReplyGuard& get_reply_guard() { return reply_guard_; }
 
@@ -73,7 +76,8 @@ class KernelTimeouts {
   };
 
   struct CachedNode {
-    std::optional<MonotonicTime> attribute_deadline;  // Present while the attributes may be valid.
+    TimeoutPublisher::Registration attributes;  // Null unless they may be valid.
+    MonotonicTime attribute_deadline;
     MonotonicTime check_time = MonotonicTime::max();
     absl::flat_hash_map<std::string, Entry> entries;
     std::size_t revoked_count = 0;
@@ -111,6 +115,7 @@ class KernelTimeouts {
 
   EventLoop& loop_;
   KernelCaller& kernel_;
+  Watchdog& watchdog_;
   const NodeTable& nodes_;
   EntryReplies replies_;
   TimeoutReplyGuard reply_guard_;

@@ -28,6 +28,7 @@ struct Watchdog::SharedMemory {
   std::atomic<std::size_t> entry_count;
   std::array<WatchdogEntry, std::size_t{1} << 22> entries;
   SharedRequests requests;
+  SharedTimeouts timeouts;
 };
 
 namespace {
@@ -156,12 +157,14 @@ bool fail_requests(int device, std::vector<char>& buffer) {
 
 Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory,
                    int mount_device) {
+  const InvalidateFunction invalidate = std::bind_front(&KernelCaller::invalidate_attributes, &kernel);
   {
     // Closing it ends the requests that the mount has read.
     const FileDescriptor device(mount_device);
     Notifier entry_added(loop);
     TaskScope checks;
     checks.spawn(check_entries(loop, kernel, memory, mount_device, entry_added));
+    checks.spawn(watch_check_times(loop, memory.timeouts, entry_added, invalidate));
     const Promise<bool> ended(loop);
     const auto socket_watch = loop.watch_descriptor(kSocketDescriptor, [&] {
       char byte = 0;
@@ -170,6 +173,7 @@ Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMe
     });
     co_await ended.get_future();
   }
+  invalidate_listed_nodes(memory.timeouts, invalidate);
   TaskScope removals;
   removals.spawn(expire_all_entries(kernel, memory));
   std::vector<char> buffer(kRequestBufferSize);
@@ -209,6 +213,7 @@ Status Watchdog::start_process(int device, dev_t file_system_device) {
   socket_ = FileDescriptor(socket_ends[1]);
   memory_ = map_memory(memory_file.get());
   if (memory_ == nullptr) return make_system_error(errno, "mapping the watchdog's memory");
+  timeout_publisher_.emplace(memory_->timeouts, [this] { wake_process(); });
   memory_->mount_process_id = ::getpid();
   memory_->file_system_device = file_system_device;
 
@@ -216,6 +221,8 @@ Status Watchdog::start_process(int device, dev_t file_system_device) {
       spawn_child_process(kProcessName, {watchdog_end.get(), memory_file.get(), device}, nullptr);
   return error_number == 0 ? Status() : make_system_error(error_number, "starting the watchdog");
 }
+
+void Watchdog::wake_process() const { ::send(socket_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
 
 SharedRequests& Watchdog::get_shared_requests() const { return memory_->requests; }
 
@@ -238,7 +245,7 @@ std::shared_ptr<WatchdogEntry> Watchdog::add_entry(std::uint64_t node_id) {
   WatchdogEntry* entry = free_entries_.back();
   free_entries_.pop_back();
   entry->node_id = node_id;
-  if (memory_->needs_wakeup.exchange(false)) ::send(socket_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (memory_->needs_wakeup.exchange(false)) wake_process();
   newest_entries_[node_id] = entry;
   return {entry, [this, node_id](WatchdogEntry* unused_entry) {
             if (keeps_entries_) return;
