@@ -46,7 +46,7 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
 Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot,
                                               LeaseRef* lease) {
   co_await session.flush_writes(inode_id);
-  if (const pb::Attributes* leased = is_hot ? nullptr : session.short_leases.find_attributes(inode_id))
+  if (const pb::Attributes* leased = is_hot ? nullptr : session.short_leases.find_attributes(inode_id, lease))
     co_return *leased;
   pb::SetRequest request;
   request.set_get_attributes(inode_id);

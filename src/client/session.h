@@ -88,7 +88,7 @@ class Session {
   absl::flat_hash_set<InodeId> unprivileged_writes;  // See Client::set_writer_privilege.
   LeaseCache leases;
   DirectoryContents directories;
-  ShortLeaseCache short_leases{router, id, directories};
+  ShortLeaseCache short_leases{router, id, directories, leases.recall_hooks};
   ContentCache content;
   absl::flat_hash_map<InodeId, std::weak_ptr<BufferedWriter>> writers;
   absl::flat_hash_map<InodeId, std::weak_ptr<PageLease>> page_leases;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/safety_rule.h"
+#include "layout/lease_names.h"
 
 namespace shoal {
 namespace {
@@ -17,6 +18,7 @@ ShortLeaseCache::Change::Change(ShortLeaseCache& cache, pb::SetRequest& request)
   returns_new_attributes_ = request.has_write_inode() || request.has_set_attributes();
   for (const ShortLeaseKey key : keys_) {
     if (!returns_new_attributes_) cache_.drop_lease(key);
+    if (request.has_set_attributes()) cache_.end_references(key);
     ++cache_.record_event(key).pending_change_count;
   }
   start_ = {cache_.router_.get_loop().now(), cache_.sequence_};
@@ -101,6 +103,13 @@ void ShortLeaseCache::drop_lease(ShortLeaseKey key) {
   record_event(key);
   inodes_.erase(key);
   names_.erase(key);
+  end_references(key);
+}
+
+// No directory has the id of a name's key, so the hooks ignore that.
+void ShortLeaseCache::end_references(ShortLeaseKey key) {
+  if (LeasedInode* leased = inodes_.find(key)) leased->shared_expiry_time.reset();
+  hooks_.run_hooks({key, std::string(kDirectoryAttributesName)}, {});
 }
 
 ShortLeaseCache::KeyHistory& ShortLeaseCache::record_event(ShortLeaseKey key) {
@@ -129,10 +138,15 @@ bool ShortLeaseCache::is_usable(ShortLeaseKey key, MonotonicTime expiry_time) co
   return history == history_.end() || history->second.pending_change_count == 0;
 }
 
-const pb::Attributes* ShortLeaseCache::find_attributes(InodeId inode_id) {
-  const LeasedInode* leased = inodes_.find(inode_id);
+const pb::Attributes* ShortLeaseCache::find_attributes(InodeId inode_id, LeaseRef* lease) {
+  LeasedInode* leased = inodes_.find(inode_id);
   if (leased == nullptr || !is_usable(inode_id, leased->expiry_time)) return nullptr;
-  if (leased->name_key == 0) return &leased->attributes;
+  if (leased->name_key == 0) {
+    if (!leased->shared_expiry_time)
+      leased->shared_expiry_time = std::make_shared<MonotonicTime>(leased->expiry_time);
+    if (lease != nullptr) lease->short_lease_expiry = leased->shared_expiry_time;
+    return &leased->attributes;
+  }
   const LeasedName* name = names_.find(leased->name_key);
   return name != nullptr && name->target.inode_id == inode_id ? &leased->attributes : nullptr;
 }

@@ -12,7 +12,9 @@
 #include <optional>
 
 #include "client/directory_contents.h"
+#include "client/recall_hooks.h"
 #include "layout/short_lease_rules.h"
+#include "routing/lease_ref.h"
 #include "routing/router.h"
 
 namespace shoal {
@@ -44,8 +46,8 @@ class ShortLeaseCache {
     bool has_final_reply_ = false;
   };
 
-  ShortLeaseCache(Router& router, std::uint64_t session_id, DirectoryContents& contents)
-      : router_(router), session_id_(session_id), contents_(contents) {}
+  ShortLeaseCache(Router& router, std::uint64_t session_id, DirectoryContents& contents, RecallHooks& hooks)
+      : router_(router), session_id_(session_id), contents_(contents), hooks_(hooks) {}
 
   // Call it before the session's first mutation.
   void enable_leases() { is_enabled_ = true; }
@@ -57,7 +59,8 @@ class ShortLeaseCache {
   void drop_lease(ShortLeaseKey key);
 
   // These return null without a lease. The pointers are valid until the next call.
-  const pb::Attributes* find_attributes(InodeId inode_id);
+  // Only a directory sets `lease`. That also ends, and the hooks run, when an own mutation names it.
+  const pb::Attributes* find_attributes(InodeId inode_id, LeaseRef* lease = nullptr);
   // The inode id is 0 for a missing name.
   const DirectoryContents::Target* find_target(const Location& location);
 
@@ -68,6 +71,7 @@ class ShortLeaseCache {
     pb::Attributes attributes;
     MonotonicTime expiry_time;
     ShortLeaseKey name_key = 0;  // Of a file. Its lease ends with that of the name.
+    std::shared_ptr<const MonotonicTime> shared_expiry_time = {};  // For LeaseRef.
   };
 
   struct LeasedName {
@@ -90,11 +94,13 @@ class ShortLeaseCache {
                 const ShortLeaseKeys& own_keys = {});
   void add_directory(const pb::Attributes& attributes, RequestStart start,
                      const ShortLeaseKeys& own_keys = {});
+  void end_references(ShortLeaseKey key);
   KeyHistory& record_event(ShortLeaseKey key);
 
   Router& router_;
   std::uint64_t session_id_;
   DirectoryContents& contents_;
+  RecallHooks& hooks_;
   bool is_enabled_ = false;
   MonotonicTime resume_time_;  // Until then, an abandoned mutation may still take effect.
   std::uint64_t sequence_ = 0;

@@ -42,6 +42,7 @@ Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Requ
       !mover_.confirm_parent(node_id, current->parent_id)) {
     co_return std::nullopt;
   }
+  last->lease = {};  // It need not cover the times.
   co_return last;
 }
 

@@ -55,7 +55,7 @@ KernelTimeouts::Entry* KernelTimeouts::find_entry(NodeKey key, const std::string
 Duration KernelTimeouts::limit_timeout(const LeaseRef& lease, Duration max_timeout) {
   const MonotonicTime start_time =
       loop_.now() + kWriteMargin + kResumeMargin + kRevocationMargin + get_timeout_rounding();
-  const MonotonicTime expiry_time = lease.get_expiry_time();
+  const MonotonicTime expiry_time = lease.get_any_expiry_time();
   return expiry_time <= start_time + 1ms ? 0s : std::min(expiry_time - start_time, max_timeout);
 }
 
@@ -73,7 +73,7 @@ Duration KernelTimeouts::grant_entry_timeout(const NodeLocation& location, const
   const NodeKey key = make_key(location.parent);
   Entry& entry = cached_nodes_[key].entries[location.name];
   entry.lease = lease;
-  entry.deadline = lease.get_expiry_time() - kRevocationMargin;
+  entry.deadline = lease.get_any_expiry_time() - kRevocationMargin;
   replies_.remove_expired(entry.replies);
   entry.replies.push_back(replies_.add_reply(thread_id, timeout));
   schedule_check(key, location.name, entry.check_time, entry.deadline);
@@ -95,7 +95,7 @@ Duration KernelTimeouts::grant_attribute_timeout(NodeId node_id, const Attribute
   }
   const NodeKey key = make_key(node_id);
   CachedNode& node = cached_nodes_[key];
-  node.attribute_deadline = attributes.lease.get_expiry_time() - kRevocationMargin;
+  node.attribute_deadline = attributes.lease.get_any_expiry_time() - kRevocationMargin;
   schedule_check(key, {}, node.check_time, node.attribute_deadline);
   if (!node.attributes) node.attributes = watchdog_.get_timeout_publisher().add_node(node_id);
   if (!node.attributes) return 0s;
@@ -153,7 +153,7 @@ Task<> KernelTimeouts::handle_recall(LeaseKey key) {
     revoke_attributes(node->first);
     // A directory's lease can cover its missing names.
     for (auto& [name, entry] : node->second.entries) {
-      if (entry.lease.get_expiry_time() <= loop_.now()) revoke_entry(node->first, entry);
+      if (entry.lease.get_any_expiry_time() <= loop_.now()) revoke_entry(node->first, entry);
     }
   }
   co_return;
@@ -275,7 +275,7 @@ void KernelTimeouts::check_entry(NodeKey key, const std::string& name, Entry& en
     return;
   }
   const MonotonicTime now = loop_.now();
-  if (const MonotonicTime expiry_time = entry.lease.get_expiry_time(); expiry_time > now)
+  if (const MonotonicTime expiry_time = entry.lease.get_any_expiry_time(); expiry_time > now)
     entry.deadline = expiry_time - kRevocationMargin;
   if (entry.deadline <= now) revoke_entry(key, entry);
   schedule_check(key, name, entry.check_time, entry.is_revoked ? now + kMaxEntryTimeout : entry.deadline);
