@@ -24,29 +24,28 @@ ContentCache::Cache& ContentCache::get_cache(const pb::Attributes& attributes) {
   return attributes.size() <= kMaxSmallFileSize ? small_files_ : large_files_;
 }
 
-std::shared_ptr<ContentCache::Item> ContentCache::find(const pb::Attributes& attributes, ChunkIndex index,
-                                                       std::uint32_t offset) {
-  const Key key = make_key(attributes, index);
+std::shared_ptr<ContentCache::Item> ContentCache::find(const pb::Attributes& attributes, ChunkRange range) {
+  const Key key = make_key(attributes, range.index);
   Cache& cache = get_cache(attributes);
   if (std::shared_ptr<Item>* prefetched = prefetched_.find(key)) {
     cache[key] = std::move(*prefetched);
     prefetched_.erase(key);
   }
   const std::shared_ptr<Item>* item = cache.find(key);
-  if (item == nullptr || (*item)->offset > offset || ((*item)->content && !*(*item)->content)) return nullptr;
-  return *item;
+  if (item == nullptr || ((*item)->content && !*(*item)->content)) return nullptr;
+  return (*item)->bytes.begin <= range.bytes.begin && range.bytes.end <= (*item)->bytes.end ? *item : nullptr;
 }
 
-std::shared_ptr<ContentCache::Item> ContentCache::add(const pb::Attributes& attributes, ChunkIndex index,
-                                                      std::uint32_t offset, Task<Result<Bytes>> load) {
-  return get_cache(attributes)[make_key(attributes, index)] = start_load(offset, std::move(load));
+std::shared_ptr<ContentCache::Item> ContentCache::add(const pb::Attributes& attributes, ChunkRange range,
+                                                      Task<Result<Bytes>> load) {
+  return get_cache(attributes)[make_key(attributes, range.index)] = start_load(range.bytes, std::move(load));
 }
 
 void ContentCache::prefetch_chunk(const pb::Attributes& attributes, ChunkIndex index,
                                   absl::FunctionRef<Task<Result<Bytes>>()> load) {
   const Key key = make_key(attributes, index);
   if (prefetched_.find(key) == nullptr && large_files_.find(key) == nullptr)
-    prefetched_[key] = start_load(0, load());
+    prefetched_[key] = start_load({0, kChunkSize}, load());
 }
 
 std::uint64_t ContentCache::claim_read_ahead(std::uint64_t& last_period) {
@@ -60,9 +59,9 @@ std::uint64_t ContentCache::claim_read_ahead(std::uint64_t& last_period) {
   return kSharedReadAheadCount / std::max(reader_count_, previous_reader_count_) * kChunkSize;
 }
 
-std::shared_ptr<ContentCache::Item> ContentCache::start_load(std::uint32_t offset, Task<Result<Bytes>> load) {
+std::shared_ptr<ContentCache::Item> ContentCache::start_load(Interval bytes, Task<Result<Bytes>> load) {
   auto item = std::make_shared<Item>(loop_);
-  item->offset = offset;
+  item->bytes = bytes;
   loads_.spawn(load_item(item, std::move(load)));
   return item;
 }

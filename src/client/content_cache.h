@@ -9,6 +9,7 @@
 #include <optional>
 #include <tuple>
 
+#include "client/chunk_range.h"
 #include "common/bytes.h"
 #include "common/generation_cache.h"
 #include "layout/inode_version.h"
@@ -19,21 +20,20 @@ namespace shoal {
 
 class ContentCache {
  public:
-  // A chunk from `offset` to its end, or to the end of the file.
+  // A part of a chunk. The cache has one for each chunk.
   struct Item {
     explicit Item(EventLoop& loop) : loaded(loop) {}
-    std::uint32_t offset = 0;
+    Interval bytes;
     std::optional<Result<Bytes>> content;  // Absent while it is being loaded.
     Notifier loaded;
   };
 
   explicit ContentCache(EventLoop& loop);
 
-  // Returns null unless an item starts at or before `offset`.
-  std::shared_ptr<Item> find(const pb::Attributes& attributes, ChunkIndex index, std::uint32_t offset);
-  // Starts `load`, which reads the chunk from `offset` on.
-  std::shared_ptr<Item> add(const pb::Attributes& attributes, ChunkIndex index, std::uint32_t offset,
-                            Task<Result<Bytes>> load);
+  // Returns null unless an item contains `range`.
+  std::shared_ptr<Item> find(const pb::Attributes& attributes, ChunkRange range);
+  // Starts `load`, which reads `range`.
+  std::shared_ptr<Item> add(const pb::Attributes& attributes, ChunkRange range, Task<Result<Bytes>> load);
 
   // Starts `load`, which reads a whole chunk that will be read soon, unless the cache has it.
   void prefetch_chunk(const pb::Attributes& attributes, ChunkIndex index,
@@ -50,7 +50,7 @@ class ContentCache {
     return {attributes.inode_id(), get_inode_version(attributes), index};
   }
   Cache& get_cache(const pb::Attributes& attributes);
-  std::shared_ptr<Item> start_load(std::uint32_t offset, Task<Result<Bytes>> load);
+  std::shared_ptr<Item> start_load(Interval bytes, Task<Result<Bytes>> load);
   static Task<> load_item(std::shared_ptr<Item> item, Task<Result<Bytes>> load);
 
   EventLoop& loop_;

@@ -9,6 +9,9 @@ namespace shoal {
 namespace {
 
 constexpr std::uint64_t kReadAheadGrowth = 4;
+// A shorter series of reads after a seek is probably one record, and does not justify the rest of a chunk.
+constexpr std::uint64_t kMinStreamLength = 256 * kKiB;
+constexpr std::uint64_t kMinReadAheadLength = 16 * kKiB;
 
 Bytes concatenate(const std::vector<Bytes>& pieces) {
   if (pieces.size() == 1) return pieces.front();
@@ -57,8 +60,8 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
         co_await read_first_chunk(session_, inode_id_, get_chunk_range(0, offset, end).bytes, attributes));
     offset = kChunkSize;
   } else {
-    const bool is_stream = strategy == Strategy::kSequential && sequential_length_ > 2 * (end - offset);
-    SHOAL_CO_ASSIGN(attributes, co_await fetch_attributes(session_, inode_id_, is_stream));
+    const bool is_hot = strategy == Strategy::kSequential && sequential_length_ > 2 * (end - offset);
+    SHOAL_CO_ASSIGN(attributes, co_await fetch_attributes(session_, inode_id_, is_hot));
   }
   if (attributes.has_writable_pages() && !is_pinned) co_return ErrorCode::kWouldBlock;
   if (std::exchange(version_, get_inode_version(attributes)) != get_inode_version(attributes)) {
@@ -74,7 +77,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
   for (ChunkIndex index = indexes.begin; index < indexes.end; ++index) {
     reads.push_back(read_piece(attributes, get_chunk_range(index, offset, end), strategy));
   }
-  if (strategy == Strategy::kSequential) read_ahead(attributes, end);
+  if (strategy == Strategy::kSequential && is_stream()) read_ahead(attributes, end);
   for (Result<Bytes>& piece :
        co_await await_all(session_.get_loop(), std::move(reads), kMaxConcurrentChunkCount)) {
     SHOAL_CO_TRY(piece);
@@ -93,26 +96,31 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
 
 Task<Result<Bytes>> FileReader::read_piece(const pb::Attributes& attributes, ChunkRange range,
                                            Strategy strategy) {
-  std::shared_ptr<ContentCache::Item> item;
-  if (strategy == Strategy::kSequential) {
-    item = load_chunk(attributes, range.index, range.bytes.begin);
-  } else if (strategy == Strategy::kRepeated) {
-    item = attributes.size() <= kChunkSize
-               ? load_chunk(attributes, 0, 0)
-               : session_.content.find(attributes, range.index, range.bytes.begin);
+  if (strategy == Strategy::kDirect) co_return co_await read_chunk_range(session_, attributes, range);
+  std::shared_ptr<ContentCache::Item> item = session_.content.find(attributes, range);
+  if (!item) {
+    const std::optional<ChunkRange> cached_range = choose_cached_range(attributes.size(), range, strategy);
+    if (!cached_range) co_return co_await read_chunk_range(session_, attributes, range);
+    item = session_.content.add(attributes, *cached_range,
+                                read_chunk_range(session_, attributes, *cached_range));
   }
-  if (!item) co_return co_await read_chunk_range(session_, attributes, range);
   while (!item->content) co_await item->loaded.wait();
   SHOAL_CO_TRY(*item->content);
-  co_return (*item->content)->slice(range.bytes.begin - item->offset, range.get_length());
+  co_return (*item->content)->slice(range.bytes.begin - item->bytes.begin, range.get_length());
 }
 
-std::shared_ptr<ContentCache::Item> FileReader::load_chunk(const pb::Attributes& attributes, ChunkIndex index,
-                                                           std::uint32_t offset) {
-  if (auto item = session_.content.find(attributes, index, offset)) return item;
-  const ChunkRange range = get_chunk_range(index, get_chunk_start(index) + offset, attributes.size());
-  return session_.content.add(attributes, index, offset, read_chunk_range(session_, attributes, range));
+std::optional<ChunkRange> FileReader::choose_cached_range(std::uint64_t file_size, ChunkRange range,
+                                                          Strategy strategy) const {
+  if (strategy == Strategy::kRepeated)
+    return file_size <= kChunkSize ? std::optional(get_chunk_range(0, 0, file_size)) : std::nullopt;
+  const std::uint64_t end =
+      is_stream()
+          ? file_size
+          : std::min(file_size, range.get_file_end() + std::max(sequential_length_ / 2, kMinReadAheadLength));
+  return get_chunk_range(range.index, range.get_file_offset(), end);
 }
+
+bool FileReader::is_stream() const { return sequential_length_ >= std::min(kMinStreamLength, next_offset_); }
 
 void FileReader::read_ahead(const pb::Attributes& attributes, std::uint64_t end) {
   const std::uint64_t max_length = session_.content.claim_read_ahead(read_ahead_period_);

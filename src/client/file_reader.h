@@ -21,8 +21,11 @@ class FileReader {
   Strategy choose_strategy(std::uint64_t offset, std::uint64_t end);
   Task<Result<Bytes>> try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy, bool is_pinned);
   Task<Result<Bytes>> read_piece(const pb::Attributes& attributes, ChunkRange range, Strategy strategy);
-  std::shared_ptr<ContentCache::Item> load_chunk(const pb::Attributes& attributes, ChunkIndex index,
-                                                 std::uint32_t offset);
+  // Returns the range to cache for a read of `range`, if any.
+  [[nodiscard]] std::optional<ChunkRange> choose_cached_range(std::uint64_t file_size, ChunkRange range,
+                                                              Strategy strategy) const;
+  // True if the sequential reads began at the start of the file, or have continued for long.
+  [[nodiscard]] bool is_stream() const;
   void read_ahead(const pb::Attributes& attributes, std::uint64_t end);
 
   Session& session_;

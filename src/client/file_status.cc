@@ -12,6 +12,14 @@ constexpr std::uint64_t kStatBlockSize = 512;
 constexpr std::uint64_t kFragmentSize = 4 * kKiB;
 // The C library sizes the buffer of a directory stream by st_blksize.
 constexpr std::uint64_t kDirectoryBlockSize = 64 * kKiB;
+// Python fills a buffer of st_blksize after each seek.
+constexpr std::uint64_t kReadBlockSize = 16 * kKiB;
+
+// An empty file is about to be written.
+std::uint64_t get_block_size(const Attributes& attributes) {
+  if (S_ISDIR(attributes.mode)) return kDirectoryBlockSize;
+  return attributes.size == 0 ? kChunkSize : kReadBlockSize;
+}
 
 timespec to_timespec(std::int64_t time_ns) {
   const std::chrono::nanoseconds time(time_ns);
@@ -32,7 +40,7 @@ struct stat to_stat(const Attributes& attributes) {
   status.st_gid = attributes.gid;
   status.st_rdev = attributes.device;
   status.st_size = static_cast<off_t>(attributes.size);
-  status.st_blksize = S_ISDIR(attributes.mode) ? kDirectoryBlockSize : kChunkSize;
+  status.st_blksize = static_cast<blksize_t>(get_block_size(attributes));
   status.st_blocks =
       static_cast<blkcnt_t>((attributes.size - attributes.hole_size + kStatBlockSize - 1) / kStatBlockSize);
   status.st_atim = to_timespec(attributes.access_time);

@@ -24,7 +24,10 @@ FileWatches::FileWatches(Session& session)
     : session_(session), created_versions_(kCreatedIdCapacity), unused_grants_(kUnusedGrantCapacity) {}
 
 void FileWatches::add_interest(pb::SetRequest& mutation) {
-  if (const Timestamp* version = created_versions_.find(find_written_inode(mutation)))
+  const InodeId inode_id = find_written_inode(mutation);
+  // No server notifies a session of its own change.
+  if (watches_creations_ && inode_id != 0) unused_grants_[inode_id].reset();
+  if (const Timestamp* version = created_versions_.find(inode_id))
     mutation.mutable_watch_interest()->set_created_version(*version);
   if (!watches_creations_ || !mutation.has_execute()) return;
   mutation.mutable_watch_interest();
@@ -37,8 +40,14 @@ void FileWatches::record_creation(const pb::Outcome& outcome, MonotonicTime send
     session_.page_leases.at(inode_id).lock()->count_deferred_notification();
   if (!outcome.is_watched()) return;
   created_versions_[inode_id] = get_inode_version(outcome.attributes());
+  // A notification can overtake the grant, and has then ended it.
   if (watches_creations_ && unused_grants_.find(inode_id) == nullptr)
-    unused_grants_[inode_id] = Grant{session_.import_attributes(outcome.attributes()), send_time};
+    record_grant(outcome.attributes(), send_time);
+}
+
+void FileWatches::record_grant(const pb::Attributes& attributes, MonotonicTime send_time) {
+  if (!watches_.contains(attributes.inode_id()))
+    unused_grants_[attributes.inode_id()] = Grant{session_.import_attributes(attributes), send_time};
 }
 
 Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache> cache,

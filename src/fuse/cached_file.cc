@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kRaiseRepeatDelay = 50ms;
 constexpr Duration kBlockedRemovalTimeout = 1s;
-// A truncation holds back the writeback for which a lowering can wait.
-constexpr Duration kGrowingTruncationTimeout = 3s;
 // A write's offset is computed at most this long before its request arrives.
 constexpr Duration kMaxOffsetAge = 5s;
 
@@ -34,6 +32,7 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       truncated_sizes_(kernel.loop, kernel.caller, inode_id),
       probe_(kernel.caller),
       size_(history.size),
+      last_change_time_(history.change_time),
       is_kernel_size_smaller_(history.may_be_smaller),
       is_kernel_size_greater_(history.may_be_greater),
       is_truncation_unconfirmed_(history.truncating_thread_id.has_value()),
@@ -68,17 +67,6 @@ Task<Status> CachedFile::renew_watch(bool reads_content) {
   return client_.get_watches().start_watch(inode_id_, weak_from_this(), {.reads_content = reads_content});
 }
 
-Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {
-  allows_cached_writes_ |= uses_page_cache && is_read_write(flags);
-  SHOAL_CO_TRY(co_await renew_watch(uses_page_cache && !is_read_write(flags) &&
-                                    size_ <= WatchOptions::kMaxContentSize));
-  const PageRanges all_pages(get_pages(0));
-  if (is_read_write(flags) && !lease_->is_writable()) co_await kernel_file_.remove_pages(all_pages);
-  request_synchronization();
-  co_await wait_until_applied();
-  co_return {};
-}
-
 bool CachedFile::may_be_end_of_file(std::uint64_t offset) const {
   return offset == size_ || kernel_.loop.now() < size_correction_time_ + kMaxOffsetAge;
 }
@@ -103,6 +91,8 @@ void CachedFile::record_attributes(const Attributes& attributes) {
   if (attributes.version > attributes_.version || attributes.has_open_writes ||
       attributes.has_writable_pages) {
     has_outdated_pages_ = true;
+    may_have_changed_ |=
+        attributes_.version != 0 || attributes.has_open_writes || attributes.has_writable_pages;
     has_unleased_change_ |= !attributes.has_writable_pages;
     if (small_content_ && (small_content_->first < attributes.version || attributes.has_writable_pages))
       small_content_.reset();
@@ -165,6 +155,7 @@ ReplyHistory CachedFile::get_reply_history() const {
   const bool is_unknown = !synchronizer_.empty() || kernel_file_.has_size_expired();
   ReplyHistory history{.size = size_,
                        .version = attributes_.version,
+                       .change_time = std::max(last_change_time_, attributes_.change_time),
                        .may_be_smaller = is_unknown || is_raise_pending(),
                        .may_be_greater = is_unknown || is_kernel_size_greater_ || has_lowering_failed_ ||
                                          write_reply_.end > size_,
@@ -329,7 +320,7 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
     is_kernel_size_greater_ = true;
     request_synchronization();
   };
-  if (size > size_) SHOAL_CO_TRY(co_await wait_until_growth_is_safe(kGrowingTruncationTimeout));
+  if (size > size_) SHOAL_CO_TRY(co_await prepare_growing_truncation());
   const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
   continuation_offset_.reset();
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);

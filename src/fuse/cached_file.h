@@ -12,8 +12,8 @@
 // - The kernel has no page that a change by this mount is modifying, unless that page shows the change.
 // - No pass of a synchronization waits for a READ that is waiting. A READ, and a change that delays READs,
 // wait only for a pass, never for wait_until_applied (journal/page-cache-deadlocks.md). The definitions are
-// in cached_file.cc (attributes and size), cached_file_expiry.cc, cached_file_growth.cc and cached_file_io.cc
-// (content).
+// in cached_file.cc (attributes and size), cached_file_expiry.cc, cached_file_growth.cc, cached_file_io.cc
+// (content) and cached_file_open.cc.
 #pragma once
 
 #include <list>
@@ -34,6 +34,7 @@ namespace shoal {
 struct ReplyHistory {
   std::uint64_t size = 0;
   std::uint64_t version = 0;
+  std::int64_t change_time = 0;
   bool may_be_smaller = false;
   bool may_be_greater = false;
   std::optional<pid_t> truncating_thread_id;  // It may still be applying an unconditional reply.
@@ -65,7 +66,14 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Status> renew_watch(bool reads_content = false);
 
   [[nodiscard]] bool allows_writable_mapping() const { return read_write_handle_count_ != 0; }
-  // False until an open has removed the pages that the kernel kept while the file was closed.
+  // True if the file has no known writer, and has not changed for some seconds.
+  [[nodiscard]] bool is_quiet() const;
+  // Returns the version of every page that the kernel has after a fill, or 0 if they may differ.
+  [[nodiscard]] std::uint64_t get_page_version() const;
+  // Call it after prepare_open. Validates the pages that the kernel has kept since the node's last fill, if
+  // they are current. `page_version` is the result of get_page_version after that fill.
+  void adopt_pages(NodeId node_id, std::uint64_t page_version);
+  // False until an open has removed or adopted the pages that the kernel kept while the file was closed.
   [[nodiscard]] bool has_validated_pages() const { return has_filled_ && kernel_file_.get_node_count() == 1; }
   // False if the kernel cannot have taken `offset` for the end of the file.
   [[nodiscard]] bool may_be_end_of_file(std::uint64_t offset) const;
@@ -113,6 +121,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // Call it before the last remove_handle.
   [[nodiscard]] ReplyHistory get_reply_history() const;
 
+  // For a direct READ.
+  Task<Result<Bytes>> read_content(OpenFile& file, std::uint64_t offset, std::size_t length);
   // Answers a READ into the page cache.
   Task<Status> fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
                           std::size_t length);
@@ -172,6 +182,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<> wait_until_growth_is_safe();
   // For a caller that may block the lowering with a page's lock or the file's writeback. Fails with kBusy.
   Task<Status> wait_until_growth_is_safe(Duration timeout);
+  Task<Status> prepare_growing_truncation();
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
   void repeat_raise_later();
   [[nodiscard]] bool has_appenders() const { return append_handle_count_ != 0 || has_appended_; }
@@ -235,6 +246,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Attributes attributes_;  // The newest.
   std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content_;
   std::uint64_t size_;
+  std::int64_t last_change_time_;  // Of the last reply before the file was opened.
   std::uint64_t raised_size_ = 0;  // The kernel's size is at least this, also while a raise is pending.
   std::uint64_t written_end_ = 0;  // Of this mount's writes since fetch_size sent its request.
   std::optional<std::uint64_t> continuation_offset_;  // The end of the last WRITE, if that may be an append.
@@ -242,6 +254,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   MonotonicTime size_correction_time_;
   MonotonicTime unconditional_reply_time_;
   bool has_filled_ = false;
+  bool may_have_changed_ = false;  // Since the file was opened.
   bool was_size_unknown_ = false;
   bool has_appended_ = false;  // Neither fcntl nor RWF_APPEND shows in the flags of open.
   // The size at the last expiry, if it has changed during that and no append has followed.

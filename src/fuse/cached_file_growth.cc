@@ -15,6 +15,8 @@ constexpr Duration kTruncationBarrierTimeout = 1s;
 // A barrier that takes this long probably waits for a later holder of the lock.
 constexpr Duration kThreadCheckDelay = 10ms;
 constexpr Duration kCachingTimeout = 3s;
+// A truncation holds back the writeback for which a lowering can wait.
+constexpr Duration kGrowingTruncationTimeout = 3s;
 
 }  // namespace
 
@@ -100,6 +102,19 @@ Task<Status> CachedFile::wait_until_growth_is_safe(Duration timeout) {
                            size_);
     co_await sleep_for(kernel_.loop, kPollInterval);
   }
+  co_return {};
+}
+
+// A lowering goes on to remove every page. It can zero nothing while no page from its size on is cached.
+Task<Status> CachedFile::prepare_growing_truncation() {
+  const MonotonicTime deadline = kernel_.loop.now() + kGrowingTruncationTimeout;
+  while (true) {
+    const Status status = co_await wait_until_growth_is_safe(kAcknowledgementTimeout);
+    if (status || kernel_.loop.now() >= deadline) co_return status;
+    if (!is_truncation_unconfirmed_ && !kernel_file_.may_have_pages(get_kernel_pages(size_))) break;
+  }
+  for (const pid_t thread_id : lowerer_.list_applying_threads())
+    lowering_replies_.add_reply(thread_id, size_);
   co_return {};
 }
 

@@ -28,7 +28,10 @@ Task<Status> write_unless_overtaken(OpenFile& file, std::uint64_t offset, Bytes 
 }  // namespace
 
 CachedFile::ActivityGuard CachedFile::start_activity(Activity::Type type, PageRange pages) {
-  if (type != Activity::Type::kFill) small_content_.reset();
+  if (type != Activity::Type::kFill) {
+    small_content_.reset();
+    may_have_changed_ = true;
+  }
   const auto activity = activities_.insert(activities_.end(), {++last_activity_sequence_, type, pages});
   return {this, [this, activity](void* /*pointer*/) {
             activities_.erase(activity);

@@ -18,7 +18,7 @@ Task<Status> check_locks(const OpenInode& inode) {
 }
 
 Task<Result<Bytes>> read_content(const OpenDescription& handle, std::uint64_t offset, std::size_t length) {
-  SHOAL_CO_ASSIGN(Bytes content, co_await handle.file->read(offset, length));
+  SHOAL_CO_ASSIGN(Bytes content, co_await handle.inode->cache->read_content(*handle.file, offset, length));
   SHOAL_CO_TRY(co_await check_locks(*handle.inode));
   co_return content;
 }
@@ -52,6 +52,7 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   if (!is_direct_io(info)) {
     const Status status = co_await cache.fill_pages(request, *handle->file, handle->node_id, offset, length);
     record_cached_pages(*handle->inode);
+    if (NodeState* node = nodes_.find_state(handle->node_id)) node->page_version = cache.get_page_version();
     co_return map_missing_inode(status);
   }
   // Such a kernel does not write back modified pages before a direct read.

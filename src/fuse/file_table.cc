@@ -74,12 +74,14 @@ bool FileTable::record_closed_size(const Attributes& attributes) {
   if (!S_ISREG(attributes.mode) || inodes_.contains(attributes.inode_id)) return false;
   ReplyHistory* history = reply_histories_.find(attributes.inode_id);
   if (history == nullptr) {
-    reply_histories_[attributes.inode_id] = {.size = attributes.size, .version = attributes.version};
+    reply_histories_[attributes.inode_id] = {
+        .size = attributes.size, .version = attributes.version, .change_time = attributes.change_time};
     return false;
   }
   const std::uint64_t older_size =
       attributes.version < history->version ? attributes.size : std::exchange(history->size, attributes.size);
   history->version = std::max(history->version, attributes.version);
+  history->change_time = attributes.change_time;
   history->may_be_smaller |= older_size < history->size;
   history->may_be_greater |= older_size > history->size;
   return history->may_be_smaller || history->may_be_greater;

@@ -31,7 +31,7 @@ void KernelFile::add_handle(NodeId node_id) {
 void KernelFile::remove_handle(NodeId node_id) {
   Node& node = nodes_.at(node_id);
   if (--node.handle_count != 0) return;
-  // The next open discards the pages. Its READs would block a removal that they cannot restart.
+  // The next open discards or adopts the pages. Its READs would block a removal that they cannot restart.
   node.pages->record_missing_pages(shoal::get_pages(0));
   nodes_.erase(node_id);
 }
@@ -41,6 +41,12 @@ std::vector<NodeId> KernelFile::list_node_ids() const {
   node_ids.reserve(nodes_.size());
   for (const auto& [node_id, node] : nodes_) node_ids.push_back(node_id);
   return node_ids;
+}
+
+bool KernelFile::may_have_pages(PageRange pages) const {
+  return std::ranges::any_of(nodes_, [&](const auto& node) {
+    return !node.second.pages->find_cached_pages(PageRanges(pages)).empty();
+  });
 }
 
 Task<> KernelFile::remove_pages(PageRanges pages, NodeId excluded_node_id) {

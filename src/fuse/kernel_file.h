@@ -33,6 +33,7 @@ class KernelFile {
     return nodes_.at(node_id).pages;
   }
 
+  [[nodiscard]] bool may_have_pages(PageRange pages) const;
   Task<> remove_pages(PageRanges pages, NodeId excluded_node_id = 0);
   Task<> raise_size(std::uint64_t size);
 

@@ -21,9 +21,7 @@ constexpr std::uint64_t kRefuseFileHandles = std::uint64_t{1} << 38;
 constexpr std::uint64_t kReceiveSyncfs = std::uint64_t{1} << 44;
 // FUSE_HANDLE_KILLPRIV_V2 leaves the clearing of setuid and setgid to the mount.
 // FUSE_SETXATTR_EXT tells whether setting an ACL clears setgid.
-// FUSE_EXPLICIT_INVAL_DATA keeps the pages before a new size, unless FUSE_AUTO_INVAL_DATA is set.
-constexpr std::uint64_t kExtraInitFlags = FUSE_EXPLICIT_INVAL_DATA | FUSE_PARALLEL_DIROPS |
-                                          FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
+constexpr std::uint64_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
                                           kAllowMmapWithDirectIo | kRefuseFileHandles | kReceiveSyncfs;
 constexpr int kSecondFlagsShift = 32;
 constexpr int kMaxRequestsPerIteration = 64;
@@ -117,9 +115,8 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   connection.want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   extra_init_flags_ = get_kernel_flags(buffer_) & kExtraInitFlags;
   if ((extra_init_flags_ & kAllowMmapWithDirectIo) != 0) file_system_->allow_mapping_with_direct_io();
-  // Otherwise the kernel would remove every page of a mapping whenever a writeback changes the modification
-  // time.
-  if (!file_system_->reads_through_page_cache()) connection.want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  // A cached read then needs valid attributes, so it does not depend on the watchdog.
+  connection.want |= FUSE_CAP_AUTO_INVAL_DATA;
   file_system_->get_sync_barrier().configure_connection(fuse_session_fd(session_),
                                                         (extra_init_flags_ & kReceiveSyncfs) != 0);
   kernel_.set_protocol_minor(connection.proto_minor);

@@ -38,6 +38,11 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& /*request*/, N
   info.direct_io = uses_direct_io(flags);
   SHOAL_CO_TRY(map_missing_inode(co_await cache->prepare_open(flags, !info.direct_io)));
   std::move(remove_handle).Cancel();
+  if (!is_writable(flags) && (flags & O_DIRECT) == 0 && cache->is_quiet()) info.direct_io = 0;
+  if (NodeState* node = nodes_.find_state(node_id)) {
+    if (is_writable(flags)) node->page_version = 0;
+    cache->adopt_pages(node_id, node->page_version);
+  }
   info.keep_cache = cache->has_validated_pages();
   co_return info;
 }

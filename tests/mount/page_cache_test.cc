@@ -7,7 +7,6 @@
 
 #include <atomic>
 #include <csignal>
-#include <fstream>
 #include <future>
 
 namespace shoal::mount_test {
@@ -35,18 +34,6 @@ std::vector<std::pair<std::string, Reader>> make_readers(const path& output_dire
       {"io_uring",
        [](const auto& file, off_t offset) { return read_asynchronously(kIoUring, file, offset, kLength); }},
       {"pread", [](const auto& file, off_t offset) { return read_at(file, offset, kLength); }}};
-}
-
-pid_t find_child_process(pid_t parent_id) {
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    std::ifstream status(entry.path() / "stat");
-    pid_t process_id = 0;
-    pid_t actual_parent_id = 0;
-    std::string field;
-    if (status >> process_id >> field >> field >> actual_parent_id && actual_parent_id == parent_id)
-      return process_id;
-  }
-  return 0;
 }
 
 void append_with_flag(const FileDescriptor& file, std::string content) {

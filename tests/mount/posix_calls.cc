@@ -103,6 +103,18 @@ int ChildProcess::wait_for_exit() {
 }
 
 // A zombie has no command line.
+pid_t find_child_process(pid_t parent_id) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    std::ifstream status(entry.path() / "stat");
+    pid_t process_id = 0;
+    pid_t actual_parent_id = 0;
+    std::string field;
+    if (status >> process_id >> field >> field >> actual_parent_id && actual_parent_id == parent_id)
+      return process_id;
+  }
+  return 0;
+}
+
 void wait_for_process_end(pid_t process_id) {
   while (std::ifstream(fmt::format("/proc/{}/cmdline", process_id)).get() != EOF) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));

@@ -54,6 +54,8 @@ class ChildProcess {
   pid_t process_id_;
 };
 
+// Returns the child with the lowest id, or 0.
+pid_t find_child_process(pid_t parent_id);
 // For a process that is not a child.
 void wait_for_process_end(pid_t process_id);
 
