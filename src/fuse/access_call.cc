@@ -87,9 +87,4 @@ int get_max_unrequested_access(std::uint32_t mode) {
   return S_ISFIFO(mode) || S_ISCHR(mode) || S_ISBLK(mode) ? R_OK | W_OK : 0;
 }
 
-bool adds_event_watch(const SystemCall& call) {
-  return !call.is_io_uring_worker &&
-         (call.number == SYS_inotify_add_watch || call.number == SYS_fanotify_mark);
-}
-
 }  // namespace shoal

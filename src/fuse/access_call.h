@@ -26,7 +26,5 @@ bool uses_io_uring(const SystemCall& call);
 int get_required_access(const SystemCall& call, std::uint32_t mode);
 // Returns all permissions that a call can use on such an inode without a further request.
 int get_max_unrequested_access(std::uint32_t mode);
-// True for inotify_add_watch and fanotify_mark.
-bool adds_event_watch(const SystemCall& call);
 
 }  // namespace shoal

@@ -13,17 +13,6 @@ constexpr Duration kCallDetectionTimeout = 1s;
 
 }  // namespace
 
-// The request does not tell the watched directory from the others on its path, so those count too.
-Task<> FileSystem::detect_event_watch(pid_t thread_id, NodeId node_id) {
-  NodeState* node = nodes_.find_state(node_id);
-  if (node == nullptr || node->may_have_event_watch ||
-      (node_id != FUSE_ROOT_ID && !S_ISDIR(node->sent_permissions.mode)))
-    co_return;
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kCallDetectionTimeout);
-  node = nodes_.find_state(node_id);
-  if (node != nullptr && (!call || adds_event_watch(*call))) node->may_have_event_watch = true;
-}
-
 Task<Status> FileSystem::check_squashed_call(const Request& request, NodeId node_id) {
   const Caller& caller = request.get_caller();
   const pid_t thread_id = request.get_thread_id();
@@ -50,10 +39,10 @@ Task<Status> FileSystem::check_squashed_call(const Request& request, NodeId node
 }
 
 Task<Status> FileSystem::check_and_get_attributes(Request& request, NodeId node_id) {
-  if ((node_id & kAliasBit) == 0 && !is_own_request(request) && !creations_.find(node_id)) {
+  if (options_.squashes_root && (node_id & kAliasBit) == 0 && !is_own_request(request) &&
+      !creations_.find(node_id)) {
     request.enable_abandonment();
-    co_await detect_event_watch(request.get_thread_id(), node_id);
-    if (options_.squashes_root) SHOAL_CO_TRY(co_await check_squashed_call(request, node_id));
+    SHOAL_CO_TRY(co_await check_squashed_call(request, node_id));
   }
   co_return co_await get_attributes(request, node_id);
 }

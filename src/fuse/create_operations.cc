@@ -1,6 +1,7 @@
 // open(O_CREAT). The kernel holds the directory's lock during CREATE, so one mount would commit one create at
 // a time. Once CREATE has been refused, the kernel sends MKNOD under the lock and OPEN after it, and the
-// mount commits in OPEN. mknod(2) sends the same MKNOD and no OPEN, so that needs the caller's system call.
+// mount can commit in OPEN. mknod(2) sends the same MKNOD and no OPEN, so that needs the caller's system
+// call. Watchers are then told of a create that may still fail. So it is done only for concurrent creators.
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
@@ -8,9 +9,16 @@
 
 #include "fuse/file_system.h"
 #include "fuse/node_paths.h"
+#include "fuse/system_call.h"
 #include "fuse/thread_status.h"
 
 namespace shoal {
+namespace {
+
+// A commit under the directory's lock takes about as long.
+constexpr Duration kCallDetectionTimeout = 500us;
+
+}  // namespace
 
 Task<Status> FileSystem::wait_for_removal(const FileCreation& creation) {
   const auto check_existence = [this, &creation]() -> Task<Status> {
@@ -99,8 +107,14 @@ Task<Status> FileSystem::create_file(Request& request, NodeLocation location, st
 }
 
 Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation location, std::uint32_t mode) {
-  CreatingCall call =
-      has_refused_create_ ? find_creating_call(request.get_thread_id()) : CreatingCall{.is_mknod = true};
+  const auto is_open = [this](NodeId node_id) {
+    return files_.find_cache(nodes_.get_inode_id(node_id)) != nullptr;
+  };
+  const bool defers_commit = has_refused_create_ && creations_.detect_concurrent_creators(
+                                                        location.parent, request.get_thread_id(), is_open);
+  CreatingCall call{.is_mknod = !has_refused_create_};
+  if (defers_commit)
+    call = to_creating_call(co_await find_system_call(loop_, request.get_thread_id(), kCallDetectionTimeout));
   if (call.is_mknod) co_return co_await create_node(request, std::move(location), {.mode = mode});
   SHOAL_CO_ASSIGN(FileCreation creation, co_await prepare_creation(request, std::move(location), mode));
   while (!call.open_flags) {
@@ -111,15 +125,13 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
       creation.result = created;
       break;
     }
-    // The caller may have been running before.
+    // The answer depends on O_EXCL.
     call = find_creating_call(request.get_thread_id());
     if (call.is_mknod) co_return ErrorCode::kExists;
     if (!call.open_flags) SHOAL_CO_TRY(co_await wait_for_removal(creation));
   }
   creation.open_flags = call.open_flags.value_or(0);
-  // The kernel reports the creation to watchers after this reply.
-  if (const NodeState* parent = nodes_.find_state(creation.location.parent);
-      !creation.is_started && parent != nullptr && parent->may_have_event_watch) {
+  if (!creation.is_started && !defers_commit) {
     SHOAL_CO_ASSIGN(creation.result, co_await commit_until_decided(creation));
     creation.is_started = true;
   }
@@ -128,7 +140,7 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
   permissions_.record_permissions(node_id, attributes);
   creations_.cancel_retraction(creation.location);
   creations_.add(node_id, std::move(creation));
-  if (creation_poller_.empty()) creation_poller_.spawn(poll_overdue_creations());
+  if (defers_commit && creation_poller_.empty()) creation_poller_.spawn(poll_overdue_creations());
   reply_entry(request, node_id, attributes);
   co_return {};
 }

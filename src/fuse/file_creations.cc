@@ -4,7 +4,20 @@
 
 namespace shoal {
 
+bool FileCreations::detect_concurrent_creators(NodeId parent, pid_t thread_id,
+                                               absl::FunctionRef<bool(NodeId)> is_open) {
+  DirectoryHistory* history = directory_histories_.find(parent);
+  if (history == nullptr) return false;
+  if (!history->has_concurrent_creators && history->last_thread_id != thread_id)
+    history->has_concurrent_creators =
+        creations_.contains(history->last_node_id) || is_open(history->last_node_id);
+  return history->has_concurrent_creators;
+}
+
 void FileCreations::add(NodeId node_id, FileCreation creation) {
+  DirectoryHistory& history = directory_histories_[creation.location.parent];
+  history.last_thread_id = creation.thread_id;
+  history.last_node_id = node_id;
   creation.added_at = loop_.now();
   auto stored = std::make_shared<FileCreation>(std::move(creation));
   index_.emplace(stored->location.parent, stored->location.name, node_id);

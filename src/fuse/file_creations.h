@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <optional>
@@ -15,6 +16,7 @@
 #include <tuple>
 #include <vector>
 
+#include "common/generation_cache.h"
 #include "fuse/node_table.h"
 #include "runtime/async.h"
 
@@ -43,6 +45,9 @@ class FileCreations {
 
   explicit FileCreations(EventLoop& loop) : loop_(loop), finished_(loop) {}
 
+  // Call it for each MKNOD. Returns true once a thread has created a file in `parent` while the previous one
+  // there, of another thread, was still open. `is_open` takes a node.
+  bool detect_concurrent_creators(NodeId parent, pid_t thread_id, absl::FunctionRef<bool(NodeId)> is_open);
   void add(NodeId node_id, FileCreation creation);
   // Returns null if there is none.
   [[nodiscard]] std::shared_ptr<FileCreation> find(NodeId node_id) const;
@@ -71,7 +76,14 @@ class FileCreations {
  private:
   using IndexKey = std::tuple<NodeId /*parent*/, std::string_view /*name*/, NodeId>;
 
+  struct DirectoryHistory {
+    pid_t last_thread_id = 0;
+    NodeId last_node_id = 0;
+    bool has_concurrent_creators = false;
+  };
+
   EventLoop& loop_;
+  GenerationCache<NodeId, DirectoryHistory> directory_histories_{4096};
   absl::flat_hash_map<NodeId, std::shared_ptr<FileCreation>> creations_;
   absl::btree_set<IndexKey> index_;  // The names refer to `creations_`.
   absl::flat_hash_map<NodeLocation, Retraction> retractions_;

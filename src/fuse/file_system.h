@@ -149,7 +149,6 @@ class FileSystem {
   Task<Status> check_node_access(const Caller& caller, NodeId node_id, int access_mask);
   // Repeats the permission check that has sent a GETATTR, if no further request would follow it.
   Task<Status> check_squashed_call(const Request& request, NodeId node_id);
-  Task<> detect_event_watch(pid_t thread_id, NodeId node_id);
   Task<Result<posix::Name>> make_name(NodeLocation location);
   // For a removal or replacement. `found_node` is what the caller's lookup returned, if that is known.
   Task<Result<posix::Name>> make_checked_name(const Request& request, NodeLocation location,

@@ -60,7 +60,6 @@ struct NodeState {
   PermissionBits sent_permissions;        // Those of the latest reply. The mode is 0 before the first.
   bool has_installed_permissions = true;  // Otherwise the kernel may have older ones.
   bool is_retired = false;
-  bool may_have_event_watch = false;  // Of inotify or fanotify, on a directory.
   // A process whose mounts are not in /proc has looked up this directory, or a name below it.
   bool may_have_invisible_mount = false;
   // When the dentry of a directory was last known to have the right parent.

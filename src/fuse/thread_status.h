@@ -25,6 +25,8 @@ bool is_runnable(pid_t thread_id);
 // which is possible while it applies attributes.
 bool has_applied_reply(pid_t thread_id);
 
+struct SystemCall;
+
 struct CreatingCall {
   bool is_mknod = false;
   std::optional<int> open_flags;  // Present for creat, and for open and openat with O_CREAT.
@@ -35,5 +37,6 @@ struct CreatingCall {
 CreatingCall find_creating_call(pid_t thread_id);
 // `text` is the content of /proc/ID/syscall.
 CreatingCall parse_creating_call(std::string_view text);
+CreatingCall to_creating_call(const std::optional<SystemCall>& call);
 
 }  // namespace shoal

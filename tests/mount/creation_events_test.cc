@@ -8,6 +8,7 @@
 #include <regex>
 #include <thread>
 
+#include "mount/concurrent_creators.h"
 #include "mount/mount_test.h"
 
 namespace shoal::mount_test {
@@ -17,7 +18,7 @@ constexpr int kEventTimeoutSeconds = 30;
 // The mount finds a killed creator within 2 s.
 constexpr int kQuietPeriodSeconds = 3;
 
-// F_NOTIFY sends no request, so the mount does not know of these watches, and commits after the report.
+// The directory has had concurrent creators, so the mount commits after the report.
 class CreationEventsTest : public MountTest {
  protected:
   void SetUp() override {
@@ -31,6 +32,7 @@ class CreationEventsTest : public MountTest {
     std::filesystem::create_directory(directory_);
     // This switches the mount from CREATE to MKNOD and OPEN.
     for (int index = 0; index < 10; ++index) write_file(directory_ / std::to_string(index), "");
+    create_files_concurrently(directory_);
     open_gate_ = FileDescriptor(::fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY));
     if (!open_gate_) GTEST_SKIP() << "fanotify permission events need CAP_SYS_ADMIN";
     ASSERT_EQ(get_errno(::fanotify_mark(open_gate_.get(), FAN_MARK_ADD | FAN_MARK_FILESYSTEM, FAN_OPEN_PERM,

@@ -1,5 +1,5 @@
-// open(O_CREAT) is committed after the kernel has announced the name, unless the mount cannot identify the
-// call.
+// With concurrent creators, open(O_CREAT) is committed after the kernel has announced the name, unless the
+// mount cannot identify the call.
 #include <linux/capability.h>
 #include <linux/io_uring.h>
 #include <linux/openat2.h>
@@ -12,6 +12,7 @@
 #include <future>
 #include <thread>
 
+#include "mount/concurrent_creators.h"
 #include "mount/mount_test.h"
 
 namespace shoal::mount_test {
@@ -20,6 +21,7 @@ namespace {
 constexpr int kIterationCount = 100;
 
 // Every test starts after the mounts' first create, which switches them from CREATE to MKNOD and OPEN.
+// In the root directory, the first two mounts commit in OPEN. Elsewhere, a mount commits in MKNOD.
 class CreationTest : public MountTest {
  protected:
   void SetUp() override {
@@ -31,6 +33,7 @@ class CreationTest : public MountTest {
         std::filesystem::remove(mount_point / "first");
       }
     }
+    for (const path& mount_point : {first_, second_}) create_files_concurrently(mount_point);
   }
 };
 
@@ -103,6 +106,7 @@ TEST_F(CreationTest, WatcherIsNotLeftWithAFileWhoseCreationFailed) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const std::string name = std::to_string(iteration);
     std::filesystem::create_directory(first_ / name);
+    if (iteration % 2 == 0) create_files_concurrently(first_ / name);
     const FileDescriptor watcher(::inotify_init1(IN_NONBLOCK));
     ASSERT_GE(::inotify_add_watch(watcher.get(), (first_ / name).c_str(), IN_CREATE | IN_DELETE), 0);
     const std::jthread remover([&] { ::rmdir((second_ / name).c_str()); });

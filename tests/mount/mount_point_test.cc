@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/units.h"
+#include "mount/concurrent_creators.h"
 #include "mount/permissions_test.h"
 
 namespace shoal::mount_test {
@@ -25,6 +26,7 @@ TEST_F(MountPointTest, FailedCreationRemovesNoFileOfACoveringMount) {
     create_directories(first_ / name);
     write_file(first_ / name / "file", "content");
     EXPECT_EQ(::mkdirat(root.get(), name.c_str(), 0755), 0);
+    create_files_concurrently(name, root.get());
     const std::jthread remover([&] { ::rmdir((second_ / name).c_str()); });
     const FileDescriptor file(::openat(root.get(), (name / "file").c_str(), O_CREAT, 0644));
     EXPECT_TRUE(exists(first_ / name / "file")) << index;
