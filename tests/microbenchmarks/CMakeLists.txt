@@ -6,3 +6,6 @@ foreach(source ${benchmark_sources})
   target_link_libraries(${name} PRIVATE shoal_raft CLI11::CLI11 shoal_warnings)
 endforeach()
 target_link_libraries(activity_benchmark PRIVATE shoal_admin shoal_server)
+
+add_executable(lease_model EXCLUDE_FROM_ALL lease_model.cc)
+target_link_libraries(lease_model PRIVATE shoal_simulation shoal_warnings CLI11::CLI11 ${TCMALLOC_LIBRARY})
