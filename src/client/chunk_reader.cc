@@ -33,6 +33,19 @@ Task<Status> check_not_truncated(Session& session, const pb::Attributes& attribu
 
 Task<Result<Bytes>> read_first_chunk(Session& session, InodeId inode_id, Interval range,
                                      pb::Attributes& attributes) {
+  const pb::Attributes* shared = session.leases.find_shared_attributes(inode_id);
+  if (shared != nullptr && shared->size() <= kMaxLeasedContentSize &&
+      session.get_write_lease_id(inode_id) == 0) {
+    SetReply reply =
+        co_await session.leases.read_shared({.inode_id = inode_id, .operation = pb::SetRequest::kReadChunk});
+    SHOAL_CO_TRY(reply.get_status());
+    attributes = std::move(*reply.response.mutable_outcome()->mutable_attributes());
+    if (const std::uint64_t size = attributes.size(); size <= kMaxLeasedContentSize) {
+      const auto end = static_cast<std::uint32_t>(std::min<std::uint64_t>(size, range.end));
+      if (range.begin >= end) co_return Bytes();
+      co_return assemble_chunk_content(reply, {0, end}).slice(range.begin, end - range.begin);
+    }
+  }
   SetReply reply = co_await call_read(session, inode_id, {0, range});
   SHOAL_CO_TRY(reply.get_status());
   attributes = std::move(*reply.response.mutable_outcome()->mutable_attributes());

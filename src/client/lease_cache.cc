@@ -1,175 +1,142 @@
 #include "client/lease_cache.h"
 
-#include <sys/stat.h>
-
-#include "common/big_endian.h"
-#include "common/hash.h"
-#include "layout/lease_names.h"
+#include "runtime/async.h"
 
 namespace shoal {
 namespace {
 
-constexpr std::size_t kCapacity = 8192;
-constexpr std::size_t kSessionCapacity = 1024;
-// A lease costs a log entry, and a recall when its record changes. It pays for records that are read this
-// often, with pauses shorter than kReadInterval.
-constexpr std::uint32_t kDirectoryReadCount = 2;
-constexpr std::uint32_t kFileReadCount = 6;
-constexpr Duration kReadInterval = 2s;
-
-std::string make_cache_key(InodeId inode_id, std::string_view name) {
-  std::string key;
-  append_big_endian(key, inode_id);
-  return key.append(name);
-}
-
-std::string make_cache_key(const pb::SetRequest& request) {
-  if (request.has_lookup()) return make_cache_key(request.lookup().directory_id(), request.lookup().name());
-  return make_cache_key(request.has_get_attributes() ? request.get_attributes() : request.get_permissions(),
-                        {});
-}
+constexpr std::size_t kMaxCacheSize = 32 * kMiB;
 
 }  // namespace
 
-MonotonicTime ReadLease::get_expiry_time() const {
-  return std::min(session->renewed_at + term, granted_at + lifetime);
-}
-
-// While another lease's refresh is renewing the session, this one waits for half of the remaining time.
-MonotonicTime ReadLease::get_refresh_time() const {
-  if (is_refreshing) return MonotonicTime::max();
-  const MonotonicTime renewal_time =
-      std::max(session->renewed_at + term * 2 / 3, session->renewal_sent_at + term / 6);
-  return std::min(renewal_time, granted_at + lifetime * 2 / 3);
-}
-
-void ReadLease::record_refresh(MonotonicTime now) {
-  is_refreshing = true;
-  session->renewal_sent_at = now;
-}
-
-LeaseCache::LeaseCache(Router& router, std::uint64_t session_id, RecallHandler handle_recall)
+LeaseCache::LeaseCache(Router& router, std::uint64_t session_id)
     : router_(router),
       session_id_(session_id),
-      handle_recall_(std::move(handle_recall)),
-      items_(kCapacity),
-      sessions_(kSessionCapacity) {}
-
-std::uint64_t& LeaseCache::get_recall_count(const std::string& key) {
-  return recall_counts_[hash_bytes(key) % recall_counts_.size()];
-}
-
-LeaseCache::Item& LeaseCache::count_read(const std::string& key) {
-  const MonotonicTime now = router_.get_loop().now();
-  Item& item = items_[key];
-  if (now - std::exchange(item.last_read_time, now) >= kReadInterval) item.recent_read_count = 0;
-  item.recent_read_count = std::min(item.recent_read_count + 1, kFileReadCount);
-  return item;
-}
+      holder_(session_id, kMaxCacheSize),
+      proxies_(router, session_id) {}
 
 bool LeaseCache::count_content_read(InodeId inode_id) {
-  return count_read(make_cache_key(inode_id, {})).recent_read_count >= kFileReadCount;
+  return history.count_read({.inode_id = inode_id}, router_.get_loop().now()).interest ==
+         pb::LEASE_INTEREST_READ;
 }
 
-void LeaseCache::reset_read_count(InodeId directory_id, std::string_view name) {
-  if (Item* item = items_.find(make_cache_key(directory_id, name))) item->recent_read_count = 0;
+std::shared_ptr<ReadLease> LeaseCache::find_valid_lease(const LeasedRead& read) {
+  std::shared_ptr<ReadLease> lease = holder_.find_lease(read);
+  if (lease && router_.get_loop().now() < lease->get_expiry_time()) return lease;
+  if (read.operation != pb::SetRequest::kGetPermissions) return nullptr;
+  return find_valid_lease({.inode_id = read.inode_id, .operation = pb::SetRequest::kGetAttributes});
 }
 
-std::shared_ptr<ReadLease> LeaseCache::find_valid_lease(const Item& item,
-                                                        const pb::SetRequest& request) const {
-  const MonotonicTime now = router_.get_loop().now();
-  if (item.directory_lease && now < item.directory_lease->get_expiry_time()) return item.directory_lease;
-  if (!item.lease || now >= item.lease->get_expiry_time()) return nullptr;
-  return request.has_get_attributes() && S_ISDIR(item.lease->outcome.attributes().mode()) ? nullptr
-                                                                                          : item.lease;
+const pb::Attributes* LeaseCache::find_shared_attributes(InodeId inode_id) {
+  const std::shared_ptr<ReadLease> lease =
+      holder_.find_lease({.inode_id = inode_id, .operation = pb::SetRequest::kGetAttributes});
+  return lease && lease->session->grantor.is_proxy ? &lease->reply.response.outcome().attributes() : nullptr;
 }
 
 Task<LeaseCache::Answer> LeaseCache::read(Slot slot, pb::SetRequest request, bool is_hot) {
-  const MonotonicTime now = router_.get_loop().now();
-  const Item& item = count_read(make_cache_key(request));
-  const std::shared_ptr<ReadLease> lease = find_valid_lease(item, request);
-  if (is_hot || item.recent_read_count >= kFileReadCount) {
-    request.set_lease_interest(pb::LEASE_INTEREST_READ);
-  } else if (item.recent_read_count >= kDirectoryReadCount || lease) {
-    request.set_lease_interest(pb::LEASE_INTEREST_DIRECTORY);
+  LeasedRead read = to_leased_read(request);
+  const ReadHistory::Advice advice = history.count_read({read.inode_id, read.name}, router_.get_loop().now());
+  watches_moves_ |= request.watches_moves();
+  if (const std::shared_ptr<ReadLease> lease = find_valid_lease(read)) {
+    const pb::Outcome& outcome = lease->reply.response.outcome();
+    if (advice.is_first_read) history.record_answer(read, outcome, lease->session->grantor.is_proxy);
+    refresh_lease(*lease, advice.is_recurring);
+    return make_ready_task(Answer{outcome, true, {lease}});
   }
-  if (!lease) return fetch(slot, std::move(request));
-  if (now >= lease->get_refresh_time()) {
-    lease->record_refresh(now);
-    // The refresh asks for the kind of lease that has answered.
-    if (request.has_get_permissions() &&
-        (lease == item.directory_lease || !S_ISDIR(lease->outcome.attributes().mode()))) {
-      request.set_get_attributes(request.get_permissions());
-    }
-    refresh_tasks_.spawn(fetch(slot, std::move(request)));
-  }
-  return make_ready_task(Answer{lease->outcome, true, {lease}});
+  request.set_slot(slot);
+  request.set_lease_interest(is_hot ? pb::LEASE_INTEREST_READ : advice.interest);
+  request.mutable_lease_request()->set_is_recurring(advice.is_recurring);
+  const bool uses_proxy =
+      request.write_lease_id() == 0 && !request.has_watch_interest() && history.is_probably_shared(read);
+  return fetch_answer(std::move(read), std::move(request), uses_proxy);
 }
 
-Task<LeaseCache::Answer> LeaseCache::fetch(Slot slot, pb::SetRequest request) {
-  const std::string key = make_cache_key(request);
-  const bool reads_all_attributes = request.has_get_attributes();
-  const MonotonicTime send_time = router_.get_loop().now();
-  const std::uint64_t recall_count = get_recall_count(key);
-  request.set_session_id(session_id_);
-  SetReply reply = co_await router_.call_slot(slot, request);
-  Answer answer{.outcome = std::move(*reply.response.mutable_outcome())};
-  if (!reply.response.has_lease()) co_return answer;
-  const pb::LeaseGrant& grant = reply.response.lease();
-  std::shared_ptr<LeaseSession> session = renew_session(grant, send_time);
-  if (get_recall_count(key) != recall_count) co_return answer;
-  auto lease = std::make_shared<ReadLease>(ReadLease{.outcome = answer.outcome,
-                                                     .session = std::move(session),
-                                                     .granted_at = send_time,
-                                                     .term = grant.term_ms() * 1ms,
-                                                     .lifetime = grant.lifetime_ms() * 1ms,
-                                                     .slot = slot,
-                                                     .request = std::move(request)});
-  Item& item = items_[key];
-  const bool is_directory_lease = reads_all_attributes && S_ISDIR(answer.outcome.attributes().mode());
-  std::shared_ptr<ReadLease>& held = is_directory_lease ? item.directory_lease : item.lease;
-  if (held && held->session == lease->session &&
-      held->outcome.SerializeAsString() == lease->outcome.SerializeAsString()) {
-    *held = std::move(*lease);
+Task<SetReply> LeaseCache::read_shared(LeasedRead read) {
+  if (const std::shared_ptr<ReadLease> lease = find_valid_lease(read)) co_return lease->reply;
+  co_return (co_await fetch(read, make_owner_request(read), /*uses_proxy=*/true)).reply;
+}
+
+Task<LeaseCache::Answer> LeaseCache::fetch_answer(LeasedRead read, pb::SetRequest request, bool uses_proxy) {
+  Fetched fetched = co_await fetch(read, std::move(request), uses_proxy);
+  pb::SetResponse& response = fetched.reply.response;
+  history.record_answer(read, response.outcome(), response.is_shared());
+  co_return Answer{std::move(*response.mutable_outcome()), response.is_proxied() && response.has_lease(),
+                   std::move(fetched.lease)};
+}
+
+Task<LeaseCache::Fetched> LeaseCache::fetch(LeasedRead read, pb::SetRequest request, bool uses_proxy) {
+  const std::uint64_t recall_count = holder_.get_recall_count();
+  const Slot slot = request.slot();
+  holder_.prepare_request({.set_id = router_.find_owner(slot)}, request);
+  Fetched fetched;
+  if (const SetId proxy_id = uses_proxy ? proxies_.choose_proxy() : kNoSet; proxy_id != kNoSet) {
+    pb::SetRequest proxy_request;
+    *proxy_request.mutable_proxy_read() = encode_leased_read(read);
+    proxy_request.set_watches_moves(watches_moves_);
+    holder_.prepare_request({.set_id = proxy_id, .is_proxy = true}, proxy_request);
+    fetched.reply = co_await proxies_.call_proxy(proxy_id, std::move(proxy_request), std::move(request));
   } else {
-    held = std::move(lease);
+    fetched.reply = co_await router_.call_slot(slot, std::move(request));
   }
-  answer.lease = {held};
-  co_return answer;
+  const LeaseHolder::Update update = holder_.apply_reply(&read, fetched.reply, recall_count);
+  fetched.lease = {update.lease};
+  run_hooks(update.ended_leases);
+  co_return fetched;
 }
 
-std::shared_ptr<LeaseSession> LeaseCache::renew_session(const pb::LeaseGrant& grant,
-                                                        MonotonicTime send_time) {
-  for (const pb::Recall& recall : grant.recalls()) handle_recall_(recall);
-  std::shared_ptr<LeaseSession>& session = sessions_[grant.session_epoch()];
-  if (!session) session = std::make_shared<LeaseSession>();
-  session->renewed_at = std::max(session->renewed_at, send_time);
-  return session;
+// While another lease's refresh is renewing the session, this one waits for half of the remaining time.
+void LeaseCache::refresh_lease(ReadLease& lease, bool is_recurring) {
+  const LeaseSession& session = *lease.session;
+  const MonotonicTime now = router_.get_loop().now();
+  const bool is_due =
+      now >= std::max(session.renewed_at + lease.term * 2 / 3, session.renewal_sent_at + lease.term / 6) ||
+      (lease.lifetime && now >= lease.reply.send_time + *lease.lifetime * 2 / 3);
+  if (!is_due || std::exchange(lease.is_refreshing, true)) return;
+  tasks_.spawn(request_again(lease, is_recurring));
 }
 
-MonotonicTime LeaseRef::get_expiry_time() const {
-  const std::shared_ptr<ReadLease> held = lease.lock();
-  return held ? held->get_expiry_time() : MonotonicTime::min();
+Task<LeaseCache::Answer> LeaseCache::request_again(const ReadLease& lease, bool is_recurring) {
+  LeaseSession& session = *lease.session;
+  session.renewal_sent_at = router_.get_loop().now();
+  pb::SetRequest request = make_owner_request(lease.read);
+  request.set_lease_interest(pb::LEASE_INTEREST_READ);
+  request.mutable_lease_request()->set_is_recurring(is_recurring);
+  request.set_watches_moves(watches_moves_ && !request.has_lookup());
+  return fetch_answer(lease.read, std::move(request), session.grantor.is_proxy);
+}
+
+Task<> LeaseCache::renew_lease(LeaseRef reference) {
+  if (reference.get_expiry_time() != MonotonicTime::min())
+    co_await request_again(*reference.lease.lock(), /*is_recurring=*/false);
 }
 
 Task<> LeaseCache::keep_valid(LeaseRef reference) {
   EventLoop& loop = router_.get_loop();
   while (loop.now() < reference.get_expiry_time()) {
     ReadLease& lease = *reference.lease.lock();
-    if (loop.now() >= lease.get_refresh_time()) {
-      lease.record_refresh(loop.now());
-      refresh_tasks_.spawn(fetch(lease.slot, lease.request));
-    }
+    refresh_lease(lease);
     co_await sleep_for(loop, lease.term / 6);
   }
 }
 
-void LeaseCache::drop(const pb::Recall& recall) {
-  const bool is_directory_lease = recall.name() == kDirectoryAttributesName;
-  const std::string key = make_cache_key(recall.inode_id(), is_directory_lease ? "" : recall.name());
-  ++get_recall_count(key);
-  if (!is_directory_lease) return items_.erase(key);
-  if (Item* item = items_.find(key)) item->directory_lease.reset();
+void LeaseCache::run_hooks(const LeaseList& ended_leases) {
+  for (const std::shared_ptr<ReadLease>& lease : ended_leases) recall_hooks.run_hooks(lease->key, nullptr);
+}
+
+void LeaseCache::handle_recall(const pb::Recall& recall) {
+  const auto acknowledge = [this, recall] {
+    pb::SetRequest request;
+    request.set_session_id(session_id_);
+    *request.mutable_release_read_lease() = recall.read_lease();
+    tasks_.spawn(router_.call_set(recall.grantor().set_id(), std::move(request)));
+  };
+  const LeaseKey key{recall.read_lease().inode_id(), recall.read_lease().name()};
+  if (key == LeaseKey()) {
+    run_hooks(holder_.apply_recall_of_all({recall.grantor().set_id(), recall.grantor().is_proxy()}));
+    return recall_hooks.call_when_idle(acknowledge);
+  }
+  static_cast<void>(holder_.apply_recall(key));
+  recall_hooks.run_hooks(key, acknowledge);
 }
 
 }  // namespace shoal

@@ -7,9 +7,12 @@ namespace shoal {
 namespace {
 
 Task<Result<pb::Inode>> fetch_inode(Session& session, InodeId inode_id) {
-  pb::SetRequest request;
-  request.set_get_inode(inode_id);
-  SetReply reply = co_await session.router.call_slot(get_slot(inode_id), std::move(request));
+  const LeasedRead read{.inode_id = inode_id, .operation = pb::SetRequest::kGetInode};
+  const pb::Attributes* shared = session.leases.find_shared_attributes(inode_id);
+  Task<SetReply> call = shared != nullptr && !shared->has_directory()
+                            ? session.leases.read_shared(read)
+                            : session.router.call_slot(get_slot(inode_id), make_owner_request(read));
+  SetReply reply = co_await call;
   SHOAL_CO_TRY(reply.get_status());
   co_return std::move(*reply.response.mutable_inode());
 }

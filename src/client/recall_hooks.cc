@@ -1,9 +1,8 @@
 #include "client/recall_hooks.h"
 
 namespace shoal {
-namespace {
 
-struct PendingRecall {
+struct RecallHooks::PendingRecall {
   void finish_hook() {
     if (--pending_count == 0 && acknowledge) acknowledge();
   }
@@ -12,12 +11,18 @@ struct PendingRecall {
   std::function<void()> acknowledge;
 };
 
-Task<> wait_for_hook(Task<> hook, std::shared_ptr<PendingRecall> recall) {
+Task<> RecallHooks::wait_for_hook(Task<> hook, std::shared_ptr<PendingRecall> recall) {
+  ++running_count_;
   co_await hook;
   recall->finish_hook();
+  if (--running_count_ != 0) co_return;
+  for (const std::function<void()>& callback : std::exchange(idle_callbacks_, {})) callback();
 }
 
-}  // namespace
+void RecallHooks::call_when_idle(std::function<void()> callback) {
+  if (running_count_ == 0) return callback();
+  idle_callbacks_.push_back(std::move(callback));
+}
 
 RecallHooks::Subscription::Subscription(RecallHooks& hooks, Hook hook)
     : hooks_(hooks), hook_(std::move(hook)) {

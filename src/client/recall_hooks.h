@@ -35,8 +35,15 @@ class RecallHooks {
 
   // Starts every hook at once. Calls `acknowledge`, unless it is empty, when all have finished.
   void run_hooks(const LeaseKey& key, std::function<void()> acknowledge);
+  // Calls `callback` as soon as no hook is running.
+  void call_when_idle(std::function<void()> callback);
 
  private:
+  struct PendingRecall;
+  Task<> wait_for_hook(Task<> hook, std::shared_ptr<PendingRecall> recall);
+
+  std::size_t running_count_ = 0;
+  std::vector<std::function<void()>> idle_callbacks_;
   std::vector<Subscription*> subscriptions_;
 };
 

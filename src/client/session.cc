@@ -26,7 +26,7 @@ Session::Session(Transport& transport, RouterOptions options)
     : id(transport.get_loop().generate_random()),
       router(transport, layout, std::move(options)),
       replicas(transport, router),
-      leases(router, id, [this](const pb::Recall& recall) { handle_recall(recall); }),
+      leases(router, id),
       content(transport.get_loop()),
       wide_directories_(kWideDirectoryCacheSize),
       hints_(kHintCacheSize),
@@ -45,10 +45,14 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
   watches.add_interest(request);
   const MonotonicTime send_time = get_loop().now();
   ShortLeaseCache::Change change(short_leases, request);
+  const bool may_create = request.has_execute() || request.has_prepare();
   const std::uint32_t channel = retry_ids_.acquire_channel(request, router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
   change.record_reply(reply.response.outcome());
   watches.record_creation(reply.response.outcome(), send_time);
+  if (const pb::Attributes& created = reply.response.outcome().attributes();
+      may_create && created.has_directory())
+    leases.history.record_own_directory(created.inode_id());
   retry_ids_.release_channel(channel, reply.get_code());
   co_return reply;
 }
@@ -114,7 +118,7 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
 }
 
 std::optional<pb::Entry> Session::take_hint(const Location& location) {
-  leases.reset_read_count(location.directory_id, location.name);
+  leases.history.record_change({location.directory_id, location.name});
   const std::uint64_t hash = hash_name(location.directory_id, location.name);
   const Hint* hint = hints_.find(hash);
   if (hint == nullptr) return std::nullopt;
@@ -149,6 +153,7 @@ std::uint64_t Session::get_write_lease_id(InodeId inode_id) const {
 }
 
 void Session::handle_recall(const pb::Recall& recall) {
+  if (recall.has_read_lease()) return leases.handle_recall(recall);
   if (recall.has_handle_poll()) return renewal_tasks_.spawn(answer_handle_poll(recall.handle_poll()));
   if (recall.has_changed_attributes()) return watches.handle_change(recall);
   if (recall.acknowledgement().short_lease_key() != 0) {
@@ -165,9 +170,7 @@ void Session::handle_recall(const pb::Recall& recall) {
     return;
   }
   if (recall.has_move() && move_listener != nullptr) return move_listener->handle_announcement(recall);
-  leases.drop(recall);
-  leases.recall_hooks.run_hooks({recall.inode_id(), recall.name()},
-                                [this, recall] { acknowledge_recall(recall); });
+  acknowledge_recall(recall);
 }
 
 void Session::acknowledge_recall(const pb::Recall& recall) {

@@ -2,7 +2,7 @@
 //
 // Invariant: while a lease is valid its record is marked, and no command changes what a mark covers. The
 // leader therefore recalls the leases and removes the mark first. A new leader or owner does not know the
-// holders, so it waits out one term, but only for marked records.
+// holders, so it recalls them from every proxy or waits out one term, but only for marked records.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -17,6 +17,7 @@
 namespace shoal {
 
 inline bool is_write_mark(const pb::LeaseMark& mark) { return mark.writer_session_id() != 0; }
+inline bool is_shared_mark(const pb::LeaseMark& mark) { return mark.max_proxy_set_id() != 0; }
 
 // Every `key` is that of the marked entry or inode.
 class LeaseMarks {
@@ -30,6 +31,7 @@ class LeaseMarks {
   // The pointer is valid until the marks change.
   [[nodiscard]] const pb::LeaseMark* find(std::string_view key) const;
   [[nodiscard]] std::vector<std::string> list_keys(std::string_view prefix) const;
+  [[nodiscard]] const auto& get_marks() const { return marks_; }
   [[nodiscard]] std::size_t size() const { return marks_.size(); }
 
  private:

@@ -64,10 +64,16 @@ absl::InlinedVector<std::string, 2> find_conflicting_marks(const SetState& state
 
 void mark_record(SetState& state, const pb::MarkRecord& request) {
   const pb::LeaseMark* existing = state.leases.find(request.key());
-  if (existing != nullptr && (is_write_mark(*existing) || existing->term_ms() >= request.mark().term_ms()))
-    return;
   pb::LeaseMark mark = request.mark();
-  mark.set_marked_at(existing != nullptr ? existing->marked_at() : state.get_clock());
+  mark.set_marked_at(state.get_clock());
+  if (existing != nullptr) {
+    if (is_write_mark(*existing) || is_shared_mark(*existing) != is_shared_mark(mark)) return;
+    if (existing->term_ms() >= mark.term_ms() && existing->max_proxy_set_id() >= mark.max_proxy_set_id())
+      return;
+    mark.set_marked_at(existing->marked_at());
+    mark.set_term_ms(std::max(mark.term_ms(), existing->term_ms()));
+    mark.set_max_proxy_set_id(std::max(mark.max_proxy_set_id(), existing->max_proxy_set_id()));
+  }
   state.leases.put(request.key(), mark);
 }
 

@@ -40,6 +40,7 @@ class SetState {
   [[nodiscard]] const pb::SetCounters& get_counters() const { return counters_; }
   // Raises each counter to at least its value in `counters`.
   void raise_counters(const pb::SetCounters& counters);
+  void record_proxy_clients(bool may_have_clients) { counters_.set_may_have_proxy_clients(may_have_clients); }
   // Returns a number that no owner of this set's slots has returned before.
   std::uint64_t allocate_id();
   InodeId allocate_inode_id(Slot slot) { return get_first_hash(slot) | allocate_id(); }

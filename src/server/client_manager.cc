@@ -98,8 +98,10 @@ Task<Status> ClientManager::add_lease_and_lock_counts(pb::ActivityReport& report
     client->set_client_id(client_id);
     return *client;
   };
-  for (const auto& [client_id, count] : leases_.count_read_leases())
-    get_client(client_id).set_read_lease_count(count);
+  absl::flat_hash_map<std::uint64_t, std::uint32_t> read_lease_counts;
+  leases_.count_read_leases(read_lease_counts);
+  proxy_.count_read_leases(read_lease_counts);
+  for (const auto& [client_id, count] : read_lease_counts) get_client(client_id).set_read_lease_count(count);
   for (const auto& [client_id, count] : page_leases_.count_leases())
     get_client(client_id).set_page_lease_count(count);
   for (const auto& [client_id, lease] : list_write_leases()) {

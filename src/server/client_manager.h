@@ -9,17 +9,19 @@
 #include "server/activity_tracker.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
+#include "server/lease_proxy.h"
 #include "server/page_lease_manager.h"
 
 namespace shoal {
 
 class ClientManager {
  public:
-  ClientManager(LeaderContext& context, Transport& transport, LeaseManager& leases,
+  ClientManager(LeaderContext& context, Transport& transport, LeaseManager& leases, LeaseProxy& proxy,
                 PageLeaseManager& page_leases)
       : context_(context),
         transport_(transport),
         leases_(leases),
+        proxy_(proxy),
         page_leases_(page_leases),
         activity_(context.loop.now()) {}
 
@@ -48,6 +50,7 @@ class ClientManager {
   LeaderContext& context_;
   Transport& transport_;
   LeaseManager& leases_;
+  LeaseProxy& proxy_;
   PageLeaseManager& page_leases_;
   ActivityTracker activity_;
 };

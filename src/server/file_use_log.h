@@ -31,6 +31,8 @@ class FileUseLog {
   // Records the files that `request` renews or `response` describes.
   void record_reply(ConnectionId connection_id, const pb::SetRequest& request,
                     const pb::SetResponse& response);
+  // Records a use by sessions that cannot be polled, so that the file gets its whole grace period.
+  void record_unknown_use(InodeId inode_id) { add_use(inode_id, unknown_session_id_, /*connection_id=*/0); }
   // Call for each report_closed_files request.
   void record_report(ConnectionId connection_id, const pb::SetRequest& request);
   // Marks acquired slots as incomplete, until import_moved_uses.
@@ -82,6 +84,7 @@ class FileUseLog {
 
   LeaderContext& context_;
   Transport& transport_;
+  std::uint64_t unknown_session_id_ = context_.loop.generate_random();
   std::deque<FileUse> uses_;
   std::array<FileUse, 512> recent_uses_{};                     // Direct-mapped, to skip repetitions.
   absl::flat_hash_map<std::uint64_t, SessionReport> reports_;  // By session.

@@ -1,5 +1,9 @@
 // The leader's part of leases: it grants and recalls them, and knows their holders and expiry times.
 // See namespace/lease_marks.h for the logged part. Keys are those of the leased entries and inodes.
+//
+// A record with a shared mark is leased only to proxies (server/lease_proxy.h), for long terms. Any other is
+// leased to clients, for short terms. A new leader or owner recalls the former from every set, and waits out
+// the latter.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -10,33 +14,45 @@
 #include <vector>
 
 #include "common/generation_cache.h"
+#include "server/file_use_log.h"
 #include "server/leader_context.h"
-#include "server/lease_sessions.h"
+#include "server/lease_grantor.h"
+#include "server/sharing_detector.h"
 
 namespace shoal {
 
 class LeaseManager {
  public:
   // While one exists, no lease on its key is granted. Keep it until the mark's removal has been applied.
-  struct Revocation;
+  struct Revocation {};
   using RevocationList = std::vector<std::shared_ptr<Revocation>>;
 
-  // No read lease is valid for longer after its holder's last renewal.
+  // No client's read lease is valid for longer after its last renewal.
   static constexpr Duration kMaxReadLeaseTerm = 2400ms;
 
-  LeaseManager(LeaderContext& context, Transport& transport);
+  LeaseManager(LeaderContext& context, Transport& transport, FileUseLog& file_uses);
 
   void handle_applied_command();
 
-  // Adds a lease to the response of a successful read, if the request asks for one and its record is
-  // marked. Otherwise it may mark the record for the next request. The caller has not suspended since
-  // reading.
-  void grant_read_lease(const pb::SetRequest& request, ConnectionId connection_id, pb::SetResponse& response);
-  void acknowledge_recall(const pb::SetRequest& request);
+  // Adds a lease to the response of a read with a lease_request, if its record is marked. Otherwise it may
+  // mark the record for the next request. The caller has not suspended since reading. If the result is a key,
+  // the caller should call wait_for_mark and read again.
+  std::optional<std::string> grant_read_lease(const pb::SetRequest& request, ConnectionId connection_id,
+                                              pb::SetResponse& response);
+  Task<> wait_for_mark(std::string key);
+  // The caller has confirmed the leadership.
+  void renew_proxy_session(const pb::SetRequest& request, ConnectionId connection_id,
+                           pb::SetResponse& response);
+  void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall) {
+    grantor_.acknowledge_recall(session_id, recall);
+  }
+  // True if a move of the directory must be announced through the proxies too.
+  bool may_have_proxied_watchers(InodeId directory_id);
   // Makes the holders read a wide directory's times again. Nothing waits for them: those times may lag.
   void invalidate_directory_times(InodeId directory_id);
-  // Returns the number of valid read leases, by session id.
-  [[nodiscard]] absl::flat_hash_map<std::uint64_t, std::uint32_t> count_read_leases() const;
+  void count_read_leases(absl::flat_hash_map<std::uint64_t, std::uint32_t>& counts) const {
+    grantor_.count_valid_leases(counts);
+  }
 
   // False if the file was recently in use by several clients.
   bool may_grant_write_lease(InodeId inode_id);
@@ -49,25 +65,27 @@ class LeaseManager {
   // Revokes the leases on `keys` and removes their marks.
   Task<Status> remove_marks(std::vector<std::string> keys);
 
-  // Grants no read lease in `slots` until resume_grants, and removes their read marks. The next leader or
-  // owner then has no leases to wait out. Returns false if there were none.
+  // Grants no client a read lease in `slots` until resume_grants, and removes the marks of such leases. The
+  // next leader or owner then has no leases to wait out. Returns false if there were none.
   Task<bool> drain(SlotSet slots);
   void resume_grants() { drained_slots_ = {}; }
 
  private:
-  struct Holder {
-    ConnectionId connection_id = 0;  // Of a writer.
-    Duration term{};                 // Of a reader, as is `lifetime_end`.
-    MonotonicTime lifetime_end;
-  };
+  static constexpr std::size_t kMaxMarkCount = 65536;
+  static constexpr std::size_t kMaxSharedMarkCount = kMaxMarkCount / 2;
+  // A client asks again for a lease that it still uses, which tells the leader which marks it can remove.
+  static constexpr int kTermsPerLifetime = 16;
 
   struct Holders {
-    std::map<std::uint64_t, Holder> by_session;
     MonotonicTime last_used;
     std::weak_ptr<Revocation> revocation;
     bool is_marking = false;
-    bool has_quiet_grants = false;     // Of a wide directory's attributes, since the last invalidation.
-    std::uint64_t write_lease_id = 0;  // That to which by_session belongs, if any.
+    bool has_quiet_grants = false;          // Of a wide directory's attributes, since the last invalidation.
+    Timestamp recalled_takeover_clock = 0;  // The proxies' leases from before that takeover were recalled.
+    // The rest is of a write lease.
+    std::uint64_t write_lease_id = 0;
+    std::uint64_t writer_session_id = 0;
+    ConnectionId writer_connection_id = 0;
     std::optional<MonotonicTime> write_recall_time;
     std::uint64_t slot_epoch = 0;
     Duration earlier_silence{};  // The writer's, before `last_used`.
@@ -78,19 +96,33 @@ class LeaseManager {
   Holders& get_holders(const std::string& key);
   Holders& get_writer(const std::string& key, const pb::LeaseMark& mark);
   bool was_recently_recalled(const std::string& key);
-  Task<> mark_record(std::string key, Duration term, bool covers_permissions_only);
+  void grant_to_client(const LeaseTarget& target, const pb::SetRequest& request, ConnectionId connection_id,
+                       pb::SetResponse& response);
+  // For a client's request, it only starts to mark the record.
+  void grant_to_proxy(const LeaseTarget& target, const pb::SetRequest& request, ConnectionId connection_id,
+                      pb::SetResponse& response);
+  void add_grant(const LeaseTarget& target, const pb::SetRequest& request, ConnectionId connection_id,
+                 Duration term, std::optional<Duration> lifetime, pb::SetResponse& response);
+  Duration update_proxy_term();
+  Task<> mark_record(std::string key, pb::LeaseMark mark);
+  // Notes that unknown clients have just read the inode.
+  void record_proxy_use(InodeId inode_id, bool is_directory);
   // Returns when the leases that a former leader or owner may have granted under `mark` have expired.
   [[nodiscard]] MonotonicTime get_inherited_expiry(const pb::LeaseMark& mark) const;
   void push_write_recall(const std::string& key, const Holders& holders);
-  std::shared_ptr<Revocation> start_revocation(const std::string& key, Holders& holders);
+  void recall_inherited_leases(const std::string& key, const pb::LeaseMark& mark);
+  void recall_moved_leases();
   Task<std::shared_ptr<Revocation>> revoke_read_leases(std::string key);
   void detect_pause();
   Task<Status> revoke_write_lease(std::string key, std::uint64_t lease_id, bool holds_budget);
   Task<Status> remove_mark_batch(std::span<std::string> keys);
+  // Requires more shared marks than one batch.
+  std::vector<std::string> list_oldest_shared_marks();
   Task<> remove_unused_marks();
 
   LeaderContext& context_;
   Transport& transport_;
+  FileUseLog& file_uses_;
   // When this leader last took over slots whose holders it does not know.
   Timestamp takeover_clock_;
   MonotonicTime takeover_time_;
@@ -98,8 +130,13 @@ class LeaseManager {
   // A paused leader receives no renewals, so a writer's silence counts from the end of the last pause.
   MonotonicTime resume_time_;
   SlotSet drained_slots_;
-  SlotSet leased_slots_;  // The slots that the set has owned throughout the sessions' present epochs.
-  LeaseSessions sessions_{transport_};
+  SlotSet leased_slots_;  // The owned slots, as of the last command.
+  LeaseGrantor grantor_{context_, transport_, /*is_proxy=*/false};
+  SharingDetector sharing_;
+  Duration proxy_term_{};
+  std::size_t shared_mark_count_ = 0;                              // An estimate.
+  GenerationCache<InodeId, MonotonicTime> proxy_use_times_{4096};  // Of directories.
+  Notifier marking_finished_{context_.loop};
   std::map<std::string, Holders> holders_;
   GenerationCache<std::string, MonotonicTime> recall_times_;
   TaskScope tasks_;

@@ -38,6 +38,12 @@ std::optional<LeaseTarget> find_directory_target(const LeaderContext& context,
 std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
                                              const pb::SetResponse& response) {
   const pb::Outcome& outcome = response.outcome();
+  // A change of a file's first chunk or extended attributes changes its attributes too.
+  if (request.has_get_inode() && response.has_inode() && !response.inode().attributes().has_directory())
+    return LeaseTarget{.key = make_inode_key(request.get_inode())};
+  if (request.has_read_chunk() && S_ISREG(outcome.attributes().mode()) &&
+      !outcome.attributes().has_writable_pages())
+    return LeaseTarget{.key = make_inode_key(outcome.attributes().inode_id())};
   const bool is_directory =
       S_ISDIR(request.has_lookup() ? outcome.entry().file_type() : outcome.attributes().mode());
   if (!is_directory && request.has_get_permissions()) return std::nullopt;

@@ -36,14 +36,19 @@ std::span<const Operation* const> list_operations() {
       &kPingOperation,
       &kPollDirectoryTimeOperation,
       &kPrepareOperation,
+      &kProxyReadOperation,
       &kPullEntriesOperation,
       &kReadBlobsOperation,
       &kReadChunkOperation,
+      &kRecallReadLeaseOperation,
       &kRecoverTransactionOperation,
+      &kRelayMoveOperation,
       &kReleaseEvictedClientOperation,
+      &kReleaseReadLeaseOperation,
       &kReleaseWriteLeaseOperation,
       &kRenewHandlesOperation,
       &kRenewPageLeaseOperation,
+      &kRenewReadLeasesOperation,
       &kRenewWriteLeaseOperation,
       &kReportClosedFilesOperation,
       &kReserveChunksOperation,
@@ -66,12 +71,12 @@ std::span<const Operation* const> list_operations() {
 
 std::span<const MaintenanceOperation* const> list_maintenance_operations() {
   static constexpr std::array kOperations{
-      &kAbortWideningOperation,       &kAdvanceMoveOperation,      &kBeginWideningOperation,
-      &kCollectGarbageOperation,      &kCountInodesOperation,      &kDefragmentChunkOperation,
-      &kExpireFileLocksOperation,     &kExpireOpenWritesOperation, &kFenceWriteLeaseOperation,
-      &kFinishTruncationOperation,    &kFinishWideningOperation,   &kInstallEntriesOperation,
-      &kMarkRecordOperation,          &kRaiseClockOperation,       &kRecordSilencesOperation,
-      &kRemoveNarrowEntriesOperation,
+      &kAbortWideningOperation,    &kAdvanceMoveOperation,         &kBeginWideningOperation,
+      &kCollectGarbageOperation,   &kCountInodesOperation,         &kDefragmentChunkOperation,
+      &kExpireFileLocksOperation,  &kExpireOpenWritesOperation,    &kFenceWriteLeaseOperation,
+      &kFinishTruncationOperation, &kFinishWideningOperation,      &kInstallEntriesOperation,
+      &kMarkRecordOperation,       &kRaiseClockOperation,          &kRecordProxyClientsOperation,
+      &kRecordSilencesOperation,   &kRemoveNarrowEntriesOperation,
   };
   return kOperations;
 }

@@ -75,6 +75,8 @@ Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads
   SHOAL_TRY(require(operation->needs_retry_id ? request.retry_id().sequence() != 0 : !request.has_retry_id(),
                     "exactly a mutation of one slot has a retry id: has_retry_id={} sequence={}",
                     request.has_retry_id(), request.retry_id().sequence()));
+  SHOAL_TRY(require(role == Role::kServer || request.lease_request().proxy_set_id() == kNoSet,
+                    "only a server is a proxy: proxy_set_id={}", request.lease_request().proxy_set_id()));
   SHOAL_TRY(validate_slots(*operation, request));
   if (operation->validate != nullptr) SHOAL_TRY(operation->validate(request, context));
   return role == Role::kRootSquashClient && operation->squash_root != nullptr

@@ -20,16 +20,7 @@ void omit_outdated_attributes(DirectoryTimePoller& poller, const pb::SetRequest&
   batch.erase(std::remove_if(batch.begin(), batch.end(), is_outdated), batch.end());
 }
 
-}  // namespace
-
-Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
-  SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
-  if (call.request.has_watch_interest())
-    leader.file_watches.grant_watches(call.request, call.connection_id, call.reply.response);
-  co_return {};
-}
-
-Task<Status> serve_read(SetLeader& leader, LeaderCall& call) {
+Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_for_mark) {
   const pb::SetRequest& request = call.request;
   pb::SetResponse& response = call.reply.response;
   DirectoryTimePoller& poller = leader.directory_time_poller;
@@ -46,12 +37,33 @@ Task<Status> serve_read(SetLeader& leader, LeaderCall& call) {
     poller.limit_leases(request.get_attributes());
   leader.file_uses.record_reply(call.connection_id, request, response);
   if (request.watches_moves() && response.outcome().attributes().has_directory())
-    leader.move_announcer.add_watch(request.get_attributes(), request.session_id(), call.connection_id);
-  if (request.lease_interest() != pb::LEASE_INTEREST_NONE)
-    leader.leases.grant_read_lease(request, call.connection_id, response);
+    leader.move_announcer.add_watch(response.outcome().attributes().inode_id(), request.session_id(),
+                                    call.connection_id);
+  if (request.has_lease_request()) {
+    std::optional<std::string> unmarked_key =
+        leader.leases.grant_read_lease(request, call.connection_id, response);
+    if (unmarked_key && may_wait_for_mark) {
+      response.Clear();
+      co_await leader.leases.wait_for_mark(*std::move(unmarked_key));
+      co_return co_await read_and_grant(leader, call, /*may_wait_for_mark=*/false);
+    }
+  }
   if (request.wants_short_lease() && !response.has_lease())
     leader.short_leases.grant_for_read(request, call.connection_id, *response.mutable_outcome());
   co_return {};
+}
+
+}  // namespace
+
+Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
+  SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
+  if (call.request.has_watch_interest())
+    leader.file_watches.grant_watches(call.request, call.connection_id, call.reply.response);
+  co_return {};
+}
+
+Task<Status> serve_read(SetLeader& leader, LeaderCall& call) {
+  return read_and_grant(leader, call, /*may_wait_for_mark=*/true);
 }
 
 Task<Status> serve_proposal(SetLeader& leader, LeaderCall& call) {

@@ -12,6 +12,7 @@
 #include "server/garbage_collector.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
+#include "server/lease_proxy.h"
 #include "server/lock_expirer.h"
 #include "server/lock_queues.h"
 #include "server/move_announcer.h"
@@ -48,13 +49,14 @@ class SetLeader {
 
   LeaderContext context;
   RequestGate gate;
+  FileUseLog file_uses;
   LeaseManager leases;
+  LeaseProxy proxy;
   ShortLeaseManager short_leases;
   MoveAnnouncer move_announcer;
   GarbageCollector garbage_collector;
   LockExpirer lock_expirer{context};
   ChunkCollector chunk_collector;
-  FileUseLog file_uses;
   ClosedFileCollector closed_files;
   UsageReporter usage_reporter{context, closed_files};
   SpaceGate space_gate{context, closed_files, usage_reporter};

@@ -96,7 +96,9 @@ class ReplicaSetService final : public SetService {
   }
 
   void cancel_handover() override {
-    if (std::exchange(is_handing_over_, false) && leader_) leader_->leases.resume_grants();
+    if (!std::exchange(is_handing_over_, false) || !leader_) return;
+    leader_->leases.resume_grants();
+    leader_->proxy.resume_grants();
   }
 
   ClientTraffic measure_client_traffic() override {
@@ -132,8 +134,15 @@ class ReplicaSetService final : public SetService {
   }
 
   Task<> drain_leases(Promise<bool> finished) {
+    const Promise<bool> proxy_drained(transport_.get_loop());
+    request_tasks_.spawn(drain_proxy(proxy_drained));
     while (is_handing_over_ && co_await leader_->leases.drain(kAllSlots))
       co_await sleep_for(transport_.get_loop(), 1ms);
+    finished.set_value(co_await proxy_drained.get_future());
+  }
+
+  Task<> drain_proxy(Promise<bool> finished) {
+    co_await leader_->proxy.drain();
     finished.set_value(true);
   }
 
@@ -268,7 +277,8 @@ class ReplicaSetService final : public SetService {
     pb::SetResponse& response = reply.response;
     if (leader_) response.set_leader_token(leader_->proposer.get_leader_token());
     if (leader_) *response.mutable_leader_time() = leader_->context.deadlines.get_time();
-    response.set_clock(machine_.get_state().get_clock());
+    // A proxy's reply has the owner's clock.
+    response.set_clock(std::max(response.clock(), machine_.get_state().get_clock()));
     if (reply.get_code() == ErrorCode::kStaleLayout) {
       ++stale_layout_count_;
       add_redirects(context.layout_version, *response.mutable_layout_delta());

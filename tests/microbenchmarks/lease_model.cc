@@ -108,8 +108,9 @@ class LeaseModel {
     Path input;
     Path output;
     while (true) {
-      co_await sleep_for(client.get_router().get_loop(),
-                         std::chrono::duration_cast<Duration>(get_task_period() * -std::log(1 - generate_fraction())));
+      co_await sleep_for(
+          client.get_router().get_loop(),
+          std::chrono::duration_cast<Duration>(get_task_period() * -std::log(1 - generate_fraction())));
       if (is_stopping_) co_return;
       if (input.empty() || simulation_.get_random().generate_below(options_.tasks_per_project) == 0) {
         const double rank = std::pow(static_cast<double>(options_.project_count + 1), generate_fraction());
@@ -139,9 +140,11 @@ class LeaseModel {
   // Renames the directory that every client uses.
   Duration measure_rename() {
     is_stopping_ = true;
-    expect_true(simulation_.run_until([this] { return running_task_count_ == 0; }, 1min), "a task did not finish");
+    expect_true(simulation_.run_until([this] { return running_task_count_ == 0; }, 1min),
+                "a task did not finish");
     const Duration start_time = simulation_.now();
-    expect_value(simulation_.run_task(writer_.rename({kRootInodeId, "data"}, {kRootInodeId, "moved"})), "rename");
+    expect_value(simulation_.run_task(writer_.rename({kRootInodeId, "data"}, {kRootInodeId, "moved"})),
+                 "rename");
     return simulation_.now() - start_time;
   }
 
@@ -153,12 +156,15 @@ class LeaseModel {
     std::ranges::sort(counts);
     const double publish_count = kPublishRequestCount * task_count / static_cast<double>(counts.size());
     const double median = (counts[(counts.size() - 1) / 2] + counts[counts.size() / 2]) / 2;
-    fmt::print("servers={} clients={} depth={} rate={} requests_per_task={:.2f} busiest_over_median={:.2f} rename_ms={}",
-               options_.server_count, options_.client_count, options_.depth, options_.tasks_per_second,
-               kPublishRequestCount + request_count / task_count,
-               (counts.back() + publish_count) / (median + publish_count), rename_duration / 1ms);
+    fmt::print(
+        "servers={} clients={} depth={} rate={} requests_per_task={:.2f} busiest_over_median={:.2f} "
+        "rename_ms={}",
+        options_.server_count, options_.client_count, options_.depth, options_.tasks_per_second,
+        kPublishRequestCount + request_count / task_count,
+        (counts.back() + publish_count) / (median + publish_count), rename_duration / 1ms);
     for (const auto& [operation, count] : counts_by_operation_)
-      fmt::print(" {}={:.2f}", pb::SetRequest::descriptor()->FindFieldByNumber(operation)->name(), count / task_count);
+      fmt::print(" {}={:.2f}", pb::SetRequest::descriptor()->FindFieldByNumber(operation)->name(),
+                 count / task_count);
     fmt::print("\n");
   }
 
@@ -185,11 +191,13 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
   app.add_option("--projects", options.project_count)->check(CLI::PositiveNumber);
   app.add_option("--depth", options.depth, "Of an output directory")->check(CLI::Range(3, 100));
-  app.add_option("--rate", options.tasks_per_second, "Tasks a second for each client")->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.tasks_per_second, "Tasks a second for each client")
+      ->check(CLI::PositiveNumber);
   app.add_option("--tasks-per-project", options.tasks_per_project, "Mean, before a client chooses again")
       ->check(CLI::PositiveNumber);
   app.add_option("--warmup-tasks", options.warmup_task_count, "For each client");
-  app.add_option("--measured-tasks", options.measured_task_count, "For each client")->check(CLI::PositiveNumber);
+  app.add_option("--measured-tasks", options.measured_task_count, "For each client")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   shoal::simulation::LeaseModel(options).run_and_print();
 }

@@ -13,9 +13,32 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
   return validate_name(request.announce_move().name());
 }
 
+Task<> relay_move(Router& router, SetId set_id, pb::SetRequest request, std::size_t& pending_count,
+                  Notifier& finished) {
+  ++pending_count;
+  co_await router.call_set(set_id, std::move(request));
+  if (--pending_count == 0) finished.notify_all();
+}
+
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await begin_read(leader, call));
-  co_await leader.move_announcer.announce_move(call.request.announce_move(), call.request.session_id());
+  LeaderContext& context = leader.context;
+  const pb::DirectoryMove& move = call.request.announce_move();
+  const MonotonicTime deadline = context.loop.now() + MoveAnnouncer::kAcknowledgementTimeout;
+  std::size_t pending_count = 0;
+  Notifier finished(context.loop);
+  TaskScope relays;
+  if (leader.leases.may_have_proxied_watchers(move.directory_id())) {
+    pb::SetRequest request;
+    request.set_session_id(call.request.session_id());
+    *request.mutable_relay_move() = move;
+    for (const SetId set_id : context.layout.list_current_sets()) {
+      if (!context.router.is_unreachable(set_id))
+        relays.spawn(relay_move(context.router, set_id, request, pending_count, finished));
+    }
+  }
+  co_await leader.move_announcer.announce_move(move, call.request.session_id());
+  if (pending_count != 0) co_await finished.wait_for(std::max<Duration>(deadline - context.loop.now(), 0s));
   co_return {};
 }
 

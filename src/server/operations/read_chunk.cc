@@ -24,11 +24,21 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
   }
 }
 
+// Only what decides on a lease.
+Status read_state(const pb::SetRequest& request, const ReadContext& context) {
+  if (request.read_chunk().chunk_index() != 0) return {};
+  return read_attributes(context.state, request.read_chunk().inode_id(), *context.response.mutable_outcome());
+}
+
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const pb::ReadChunk& read = call.request.read_chunk();
   if (read.fence_epoch() != 0) SHOAL_CO_TRY(co_await leader.chunk_collector.apply_fence(read));
-  SHOAL_CO_TRY(co_await begin_read(leader, call));
-  co_return co_await read_chunk(leader.context.state, read, call.reply);
+  // A lease must be granted before the content is awaited.
+  SHOAL_CO_TRY(
+      co_await (call.request.has_lease_request() ? serve_read(leader, call) : begin_read(leader, call)));
+  const Status status = co_await read_chunk(leader.context.state, read, call.reply);
+  if (!status) call.reply.response.clear_lease();
+  co_return status;
 }
 
 }  // namespace
@@ -39,6 +49,7 @@ constinit const Operation kReadChunkOperation{
     .get_slot = get_request_slot,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .read = read_state,
     .serve = serve_request,
 };
 

@@ -1,0 +1,27 @@
+// Chooses a session's lease proxy, and falls back to the owner if that is slow, down or refuses.
+#pragma once
+
+#include <map>
+
+#include "routing/router.h"
+
+namespace shoal {
+
+class ProxyCaller {
+ public:
+  ProxyCaller(Router& router, std::uint64_t session_id) : router_(router), session_id_(session_id) {}
+
+  // A session's proxy is the owner of a slot, so growth changes it only for the sessions whose slot moves.
+  static Slot get_candidate_slot(std::uint64_t session_id, int candidate_index);
+  // Returns the first candidate that has not failed lately, or kNoSet.
+  SetId choose_proxy();
+  // Returns the reply to either request. It has is_proxied if it is the proxy's.
+  Task<SetReply> call_proxy(SetId proxy_id, pb::SetRequest proxy_request, pb::SetRequest owner_request);
+
+ private:
+  Router& router_;
+  std::uint64_t session_id_;
+  std::map<SetId, MonotonicTime> exclusion_end_times_;
+};
+
+}  // namespace shoal

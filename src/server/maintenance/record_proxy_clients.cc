@@ -1,0 +1,19 @@
+// Records whether clients may hold leases from this set as a proxy.
+#include "server/operation_list.h"
+
+namespace shoal {
+namespace {
+
+Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
+  context.state.record_proxy_clients(command.record_proxy_clients());
+  return {};
+}
+
+}  // namespace
+
+constinit const MaintenanceOperation kRecordProxyClientsOperation{
+    .operation_case = pb::SetCommand::kRecordProxyClients,
+    .apply = apply_command,
+};
+
+}  // namespace shoal

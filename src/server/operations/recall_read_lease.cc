@@ -1,0 +1,22 @@
+// Recalls a lease from this set as a proxy. Success is the acknowledgement.
+#include "server/operation_list.h"
+#include "server/serving.h"
+
+namespace shoal {
+namespace {
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  const pb::ReadRecall& recall = call.request.recall_read_lease();
+  return leader.proxy.serve_recall({recall.inode_id(), recall.name()});
+}
+
+}  // namespace
+
+constinit const Operation kRecallReadLeaseOperation{
+    .operation_case = pb::SetRequest::kRecallReadLease,
+    .roles = kServerRoles,
+    .slot_scope = SlotScope::kSet,
+    .serve = serve_request,
+};
+
+}  // namespace shoal

@@ -1,0 +1,307 @@
+// Races and failures of the leases that clients hold through proxies.
+#include "layout/protocol_limits.h"
+#include "server/lease_grantor.h"
+#include "simulation/failure.h"
+#include "simulation/proxy_test_bed.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+
+namespace shoal::simulation {
+namespace {
+
+constexpr SetId kOwnerId = ProxyTestBed::kOwnerId;
+constexpr SetId kProxyId = ProxyTestBed::kProxyId;
+constexpr SetId kOtherId = ProxyTestBed::kOtherId;
+constexpr Duration kMaxUndelayedDuration = 500ms;
+constexpr Duration kMaxFailureDelay = 3s;
+constexpr Duration kMaxOutageDelay = ProxyTestBed::kProxyExpiryTime + kMaxFailureDelay;
+
+// By the seed, one server is the owner and the proxy.
+SetId choose_proxy(Simulation& simulation) { return simulation.get_seed() % 2 == 0 ? kOwnerId : kProxyId; }
+
+void run_dead_proxy_client(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
+  const ClientConnection live_reader = test_bed.connect_reader(choose_proxy(simulation));
+  const InodeId other_id = test_bed.start_renewals(live_reader, kOwnerId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  simulation.get_network().isolate(reader.machine.get_address());
+  const Operation& change = test_bed.start_change(test_bed.directory_id);
+  test_bed.change_mode(other_id, kMaxUndelayedDuration);
+  test_bed.expect_current_mode(test_bed.start_read(live_reader, other_id));
+  expect_true(test_bed.wait_for_return(change).return_time - change.call_time < kMaxFailureDelay,
+              "a dead reader delayed too long: {}", change.describe());
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+void run_proxy_failover(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  Machine& leader = test_bed.wait_for_leader(choose_proxy(simulation)).machine;
+  if (simulation.get_random().generate_bool()) simulation.get_network().isolate(leader.get_address());
+  leader.crash();
+  test_bed.change_mode(test_bed.directory_id, kMaxFailureDelay);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+// Only a client that misses the drain makes the successor wait.
+void run_proxy_handover(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  const bool is_cut_off = simulation.get_random().generate_bool();
+  if (is_cut_off) simulation.get_network().isolate(reader.machine.get_address());
+  Node& leader = test_bed.wait_for_leader(choose_proxy(simulation));
+  Cluster::stop_node(leader, [] {});
+  expect_true(simulation.run_until([&] { return !leader.machine.is_running(); }, 1min),
+              "the leader did not stop");
+  test_bed.change_mode(test_bed.directory_id, is_cut_off ? kMaxFailureDelay : kMaxUndelayedDuration);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+// The grant to the proxy is delayed beyond a change. Another reader joins that fetch after the change.
+void run_overtaken_proxy_grant(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  test_bed.acquire_lease(test_bed.connect_reader(kOtherId), test_bed.directory_id);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  const ClientConnection late_reader = test_bed.connect_reader(kProxyId);
+  for (const ClientConnection& connection : {reader, late_reader})
+    test_bed.wait_for_return(test_bed.start_read(connection, test_bed.directory_id));
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_reply(pb::SetRequest::kGetPermissions) &&
+           packet.request.lease_request().proxy_set_id() != kNoSet;
+  });
+  const Operation& first_read = test_bed.start_read(reader, test_bed.directory_id);
+  gate.expect_packet();
+  gate.open();
+  test_bed.change_mode(test_bed.directory_id, kMaxUndelayedDuration);
+  const Operation& late_read = test_bed.start_read(late_reader, test_bed.directory_id);
+  simulation.run_for(5ms);
+  gate.release();
+  test_bed.expect_current_mode(late_read);
+  test_bed.wait_for_return(first_read);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+void run_overtaken_client_grant(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  simulation.run_for(2 * kProxyClientTerm);
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_reply(pb::SetRequest::kProxyRead); });
+  const Operation& first_read = test_bed.start_read(reader, test_bed.directory_id);
+  gate.expect_packet();
+  test_bed.change_mode(test_bed.directory_id, kMaxUndelayedDuration);
+  gate.release();
+  test_bed.wait_for_return(first_read);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+void run_deposed_proxy(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  Node& leader = test_bed.wait_for_leader(kProxyId);
+  test_bed.block_links({&leader}, test_bed.get_cluster().list_nodes());
+  leader.machine.get_process().get_loop().pause();
+  test_bed.change_mode(test_bed.directory_id, kMaxFailureDelay);
+  const Operation& read = test_bed.start_read(reader, test_bed.directory_id);
+  simulation.run_for(1ms);
+  leader.machine.get_process().get_loop().resume();
+  test_bed.expect_current_mode(read);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+// The proxy reaches only the former leader of the owner, which resumes when a renewal is waiting.
+void run_deposed_owner(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  Node& leader = test_bed.wait_for_leader(kOwnerId);
+  NodeList followers = test_bed.get_cluster().list_members(kOwnerId);
+  std::erase(followers, &leader);
+  test_bed.block_links(followers, {&leader});
+  test_bed.block_links(followers, test_bed.get_cluster().list_members(kProxyId));
+  leader.machine.get_process().get_loop().pause();
+  simulation.run_for(8s);
+  leader.machine.get_process().get_loop().resume();
+  simulation.run_for(2s);
+  test_bed.change_mode(test_bed.directory_id, kMaxOutageDelay);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+void run_cut_off_owner(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  test_bed.start_renewals(reader, kOtherId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.block_links(test_bed.get_cluster().list_members(kOwnerId),
+                       test_bed.get_cluster().list_members(kProxyId));
+  test_bed.change_mode(test_bed.directory_id, kMaxOutageDelay);
+  expect_true(test_bed.max_renewal_duration == 0s, "a read waited for an unrelated owner");
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+void run_proxy_set_outage(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  const InodeId other_id = test_bed.start_renewals(test_bed.connect_reader(kOtherId), kOwnerId);
+  const InodeId renewed_id = test_bed.start_renewals(reader, kOtherId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  for (const Node* node : test_bed.get_cluster().list_members(kProxyId))
+    simulation.get_network().isolate(node->get_address());
+  test_bed.change_mode(other_id, kMaxUndelayedDuration);
+  test_bed.change_mode(test_bed.directory_id, kMaxOutageDelay);
+  test_bed.acquire_lease(reader, renewed_id);
+  expect_true(test_bed.max_renewal_duration < kMaxUndelayedDuration, "a read waited {} ms for its proxy",
+              test_bed.max_renewal_duration / 1ms);
+  test_bed.change_mode(renewed_id, kMaxUndelayedDuration);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+void run_owner_failovers_during_recall(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  test_bed.start_renewals(reader, kOtherId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(pb::SetRequest::kRecallReadLease) && packet.request.set_id() == kProxyId;
+  });
+  const Operation& change = test_bed.start_change(test_bed.directory_id);
+  for (int count = 0; count < 2; ++count) {
+    simulation.run_for(2s);
+    test_bed.restart_leader(kOwnerId);
+  }
+  gate.open();
+  expect_true(simulation.run_until([&] { return !change.is_indeterminate(); }, kMaxFailureDelay),
+              "a new owner waited for a live proxy");
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+// The change comes when the new leader no longer recalls its predecessor's leases.
+void run_change_long_after_failover(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  test_bed.start_renewals(reader, kOtherId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.restart_leader(kOwnerId);
+  simulation.run_for(kMaxOutageDelay);
+  test_bed.change_mode(test_bed.directory_id, kMaxUndelayedDuration);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+void run_recall_queue_overflow(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  std::vector<InodeId> inode_ids;
+  for (std::size_t index = 0; index < LeaseGrantor::kMaxQueuedRecallCount + 2; ++index)
+    inode_ids.push_back(test_bed.create_file({kRootInodeId, fmt::format("many{}", index)}, S_IFDIR));
+  for (int round = 0; round < 3; ++round) {
+    for (const InodeId inode_id : inode_ids) test_bed.wait_for_return(test_bed.start_read(reader, inode_id));
+    test_bed.acquire_lease(reader, test_bed.directory_id);
+  }
+  simulation.run_for(2 * kProxyClientTerm);
+  const std::uint64_t request_count = reader.client.get_router().get_statistics().request_count;
+  for (const InodeId inode_id : inode_ids) test_bed.change_mode(inode_id, kMaxUndelayedDuration);
+  expect_true(reader.client.get_router().get_statistics().request_count == request_count,
+              "an idle client sent requests");
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.verify_last_change(reader, inode_ids.front());
+}
+
+void run_shared_key_in_moved_slot(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  std::vector<InodeId> inode_ids(10);
+  for (InodeId& inode_id : inode_ids) {
+    inode_id = test_bed.create_directory(kOwnerId);
+    test_bed.acquire_lease(reader, inode_id);
+  }
+  expect_value(simulation.run_task(test_bed.get_cluster().add_servers(2, 0)), "adding sets");
+  test_bed.get_cluster().wait_until_healthy();
+  for (const InodeId inode_id : inode_ids) {
+    test_bed.change_mode(inode_id, kMaxFailureDelay);
+    test_bed.expect_current_mode(test_bed.start_read(reader, inode_id));
+    simulation.run_for(3s);
+  }
+  test_bed.verify_convergence();
+}
+
+// The mark is older than the proxy's set, and the owner fails while the store is down.
+void run_new_proxy_set(Simulation& simulation) {
+  constexpr SetId kNewSetId = 4;
+  ProxyTestBed test_bed(simulation);
+  test_bed.acquire_lease(test_bed.connect_reader(kProxyId), test_bed.directory_id);
+  expect_value(simulation.run_task(test_bed.get_cluster().add_servers(1, 0)), "adding a set");
+  test_bed.get_cluster().wait_until_healthy();
+  const ClientConnection reader = test_bed.connect_reader(kNewSetId);
+  const SetId owner_id = test_bed.find_owner(get_slot(test_bed.directory_id));
+  for (Node* node : test_bed.get_cluster().list_config_nodes()) node->machine.crash();
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.restart_leader(owner_id);
+  test_bed.change_mode(test_bed.directory_id, kMaxFailureDelay);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+void run_removed_proxy_set(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  const InodeId inode_id = test_bed.start_renewals(reader, kOwnerId);
+  expect_value(simulation.run_task(test_bed.get_cluster().drain_set(kProxyId)), "draining a set");
+  simulation.run_for(simulation.get_random().generate_duration(0s, 300ms));
+  simulation.get_network().isolate(reader.machine.get_address());
+  AdminClient& admin = test_bed.get_cluster().get_admin();
+  while (!expect_value(simulation.run_task(admin.fetch_layout()), "fetch_layout").is_removed(kProxyId))
+    simulation.run_for(20ms);
+  simulation.run_for(20ms);
+  test_bed.change_mode(inode_id, kMaxFailureDelay);
+  test_bed.verify_last_change(reader, inode_id);
+}
+
+// The owner has not heard of the opener, nor lately of its proxy, when the file is unlinked.
+void run_proxied_opener(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const Location location{kRootInodeId, "file"};
+  const InodeId inode_id = test_bed.create_file(location);
+  test_bed.expect_success(
+      {.type = OperationType::kWrite, .inode_id = inode_id, .offset = kChunkSize, .content = "data"});
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  for (int round = 0; round < 8; ++round) {
+    for (Client* client : {&reader.client, &test_bed.get_client()})
+      expect_value(simulation.run_task(client->get_attributes(inode_id)), "get_attributes");
+  }
+  simulation.run_for(2 * kUseRetention);
+  expect_value(simulation.run_task(reader.client.get_attributes(inode_id)), "get_attributes");
+  std::unique_ptr<OpenFile> file = reader.client.open_file(inode_id);
+  simulation.get_network().isolate(reader.machine.get_address());
+  test_bed.expect_success({.type = OperationType::kUnlink, .location = location});
+  simulation.run_for(kOrphanGracePeriod * 3 / 4);
+  simulation.get_network().heal();
+  const Bytes content =
+      expect_value(simulation.run_task(file->read(kChunkSize, 4)), "reading an unlinked file");
+  expect_true(content.view() == "data", "an unlinked file has wrong content");
+  file = nullptr;
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"dead-proxy-client", run_dead_proxy_client},
+                                   {"proxy-failover", run_proxy_failover},
+                                   {"proxy-handover", run_proxy_handover},
+                                   {"overtaken-proxy-grant", run_overtaken_proxy_grant},
+                                   {"overtaken-client-grant", run_overtaken_client_grant},
+                                   {"deposed-proxy", run_deposed_proxy},
+                                   {"deposed-owner", run_deposed_owner},
+                                   {"cut-off-owner", run_cut_off_owner},
+                                   {"proxy-set-outage", run_proxy_set_outage},
+                                   {"owner-failovers-during-recall", run_owner_failovers_during_recall},
+                                   {"change-long-after-failover", run_change_long_after_failover},
+                                   {"recall-queue-overflow", run_recall_queue_overflow},
+                                   {"shared-key-in-moved-slot", run_shared_key_in_moved_slot},
+                                   {"new-proxy-set", run_new_proxy_set},
+                                   {"removed-proxy-set", run_removed_proxy_set},
+                                   {"proxied-opener", run_proxied_opener}};
+
+}  // namespace
+}  // namespace shoal::simulation

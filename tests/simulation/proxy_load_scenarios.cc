@@ -1,0 +1,168 @@
+// Which requests shared and private keys cause, and what proxies pass on to their clients.
+#include "admin/client_eviction.h"
+#include "simulation/failure.h"
+#include "simulation/proxy_test_bed.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+
+namespace shoal::simulation {
+namespace {
+
+std::uint64_t count_requests(const Client& client) {
+  return client.get_router().get_statistics().request_count;
+}
+
+void run_known_path_after_pause(Simulation& simulation) {
+  constexpr int kDepth = 20;
+  ProxyTestBed test_bed(simulation);
+  InodeId last_id = kRootInodeId;
+  for (int depth = 0; depth < kDepth; ++depth) last_id = test_bed.create_file({last_id, "level"}, S_IFDIR);
+  const auto count_walk_requests = [&](Client& client) {
+    const std::uint64_t initial_count = count_requests(client);
+    InodeId inode_id =
+        expect_value(simulation.run_task(client.get_permissions(kRootInodeId)), "a read").inode_id;
+    for (int depth = 0; depth < kDepth; ++depth)
+      inode_id = expect_value(simulation.run_task(client.resolve({inode_id, "level"})), "resolve")
+                     .attributes.inode_id;
+    expect_true(inode_id == last_id, "a walk ended at another directory");
+    return count_requests(client) - initial_count;
+  };
+  Client& client = test_bed.connect_reader(ProxyTestBed::kProxyId).client;
+  for (int round = 0; round < 3; ++round) {
+    count_walk_requests(client);
+    simulation.run_for(20s);
+  }
+  for (const Duration pause : {2s, 20s, 600s}) {
+    const std::uint64_t initial_count = count_requests(client);
+    simulation.run_for(pause);
+    expect_true(count_requests(client) == initial_count, "an idle client sent requests");
+    const std::uint64_t request_count = count_walk_requests(client);
+    expect_true(request_count == 1, "a known path cost {} requests after {} s", request_count, pause / 1s);
+  }
+  // Each of the two sets may first redirect the new client to its leader.
+  const std::uint64_t request_count =
+      count_walk_requests(test_bed.connect_reader(ProxyTestBed::kProxyId).client);
+  expect_true(request_count <= 4, "a path that the proxy knows cost {} requests", request_count);
+  test_bed.verify_convergence();
+}
+
+void run_private_task_directory(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  Client& client = test_bed.connect_reader(ProxyTestBed::kProxyId).client;
+  const auto run_call = [&](auto call) {
+    return expect_value(simulation.run_task(std::move(call)), "a task's call");
+  };
+  {
+    const SetTraffic traffic(simulation, [](const SetPacket& packet) {
+      expect_true(!packet.request.has_proxy_read() && !packet.request.has_recall_read_lease(),
+                  "a private directory involved a proxy");
+      return 0s;
+    });
+    const Location location{test_bed.create_unrecorded_directory(), "task"};
+    const InodeId inode_id = run_call(client.create(location, {.mode = S_IFDIR | 0755})).inode_id;
+    const auto walk_repeatedly = [&] {
+      for (int count = 0; count < 20; ++count) {
+        run_call(client.resolve(location));
+        simulation.run_for(200ms);
+      }
+    };
+    walk_repeatedly();
+    run_call(client.create({inode_id, "output.tmp"}, {}));
+    simulation.run_for(1min);
+    walk_repeatedly();
+    run_call(client.rename({inode_id, "output.tmp"}, {inode_id, "output"}));
+    simulation.run_for(10s);
+    walk_repeatedly();
+    run_call(client.unlink({inode_id, "output"}));
+    run_call(client.remove_directory(location));
+  }
+  test_bed.verify_convergence();
+}
+
+// Once the proxies have a file, further clients read it without its owners.
+void run_popular_file(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const Location location{test_bed.directory_id, "module"};
+  const InodeId inode_id = test_bed.create_file(location, S_IFREG, "old content");
+  const auto expect_content = [&](Client& client, std::string_view expected) {
+    expect_value(simulation.run_task(client.get_permissions(location.directory_id)), "get_permissions");
+    const auto file =
+        client.open_file(expect_value(simulation.run_task(client.lookup(location)), "lookup").inode_id);
+    const Bytes content = expect_value(simulation.run_task(file->read(0, 4096)), "read");
+    expect_true(content.view() == expected, "a popular file has the content '{}'", content.view());
+  };
+  std::vector<Client*> clients;
+  const auto add_clients = [&] {
+    for (SetId index = 0; index < 30; ++index)
+      expect_content(*clients.emplace_back(&test_bed.connect_reader(1 + index % 3).client), "old content");
+  };
+  add_clients();
+  {
+    const SetTraffic traffic(simulation, [](const SetPacket& packet) {
+      expect_true(!packet.request.has_lookup() && !packet.request.has_get_attributes() &&
+                      !packet.request.has_read_chunk(),
+                  "the owner of a popular file got {}", packet.request.ShortDebugString());
+      return 0s;
+    });
+    add_clients();
+  }
+  test_bed.expect_success({.type = OperationType::kWrite, .inode_id = inode_id, .content = "new"});
+  for (Client* client : clients) expect_content(*client, "new content");
+  test_bed.create_file({location.directory_id, "next"}, S_IFREG, "next file");
+  test_bed.expect_success(
+      {.type = OperationType::kRename, .location = {location.directory_id, "next"}, .destination = location});
+  for (Client* client : clients) expect_content(*client, "next file");
+  test_bed.verify_convergence();
+}
+
+// A rename waits for the recall hook of a client that the owners do not know, and is announced to it.
+void run_proxied_directory_move(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const Location location{test_bed.directory_id, "old"};
+  const InodeId inode_id = test_bed.create_file(location, S_IFDIR);
+  Client& client = test_bed.connect_reader(ProxyTestBed::kProxyId).client;
+  std::string announced_name;
+  const auto listener = client.watch_directory_moves([&](InodeId, Location destination) -> Task<> {
+    announced_name = destination.name;
+    co_return;
+  });
+  bool has_hook_finished = false;
+  const RecallHooks::Subscription subscription(client.get_recall_hooks(), [&](LeaseKey key) -> Task<> {
+    if (key.name != location.name) co_return;
+    co_await sleep_for(client.get_router().get_loop(), 200ms);
+    has_hook_finished = true;
+  });
+  for (int round = 0; round < 10; ++round) {
+    simulation.run_for(20s);
+    expect_value(simulation.run_task(client.lookup(location)), "lookup");
+    expect_value(simulation.run_task(client.get_attributes(inode_id)), "get_attributes");
+  }
+  test_bed.expect_success(
+      {.type = OperationType::kRename, .location = location, .destination = {location.directory_id, "new"}});
+  expect_true(has_hook_finished, "a rename did not wait for a recall hook");
+  expect_true(announced_name == "new", "a move was not announced through the proxy");
+  test_bed.verify_convergence();
+}
+
+void run_evicted_proxy_client(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(ProxyTestBed::kProxyId);
+  const InodeId inode_id = test_bed.start_renewals(reader, ProxyTestBed::kOwnerId);
+  simulator::Process& process = simulation.add_machine("evictor", Role::kAdministrator).start_process();
+  auto& layout = process.emplace<VolumeLayout>(
+      expect_value(simulation.run_task(test_bed.get_cluster().get_admin().fetch_layout()), "fetch_layout"));
+  auto& router = process.emplace<Router>(process.get_transport(), layout, RouterOptions());
+  expect_value(simulation.run_task(evict_client(router, reader.client.get_id())), "the eviction");
+  expect_code(simulation.run_task(reader.client.get_permissions(inode_id)), ErrorCode::kEvicted,
+              "a read of the evicted client");
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"known-path-after-pause", run_known_path_after_pause},
+                                   {"private-task-directory", run_private_task_directory},
+                                   {"popular-file", run_popular_file},
+                                   {"proxied-directory-move", run_proxied_directory_move},
+                                   {"evicted-proxy-client", run_evicted_proxy_client}};
+
+}  // namespace
+}  // namespace shoal::simulation
