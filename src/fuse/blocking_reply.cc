@@ -7,7 +7,6 @@
 #include <future>
 #include <memory>
 #include <string>
-#include <thread>
 
 #include "common/units.h"
 #include "fuse/thread_status.h"
@@ -19,7 +18,7 @@ constexpr Duration kPollInterval = 500us;
 
 }  // namespace
 
-ssize_t write_blocking_reply(int descriptor, std::span<const iovec> parts) {
+ssize_t write_blocking_reply(KernelCaller& kernel, int descriptor, std::span<const iovec> parts) {
   std::string reply;
   for (const iovec& part : parts) reply.append(static_cast<const char*>(part.iov_base), part.iov_len);
   const ssize_t reply_size = std::ssize(reply);
@@ -29,7 +28,7 @@ ssize_t write_blocking_reply(int descriptor, std::span<const iovec> parts) {
     return ::write(descriptor, reply.data(), reply.size()) < 0 ? errno : 0;
   });
   std::future<int> error_number = write_task.get_future();
-  std::thread(std::move(write_task)).detach();
+  kernel.get_thread_pool().submit(std::move(write_task), [] {});
   while (error_number.wait_for(kPollInterval) != std::future_status::ready) {
     if (*thread_id != 0 && !is_runnable(*thread_id)) return reply_size;
   }

@@ -43,6 +43,8 @@ class KernelCaller {
   [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }
   [[nodiscard]] std::size_t get_running_call_count() const { return running_count_; }
   [[nodiscard]] static bool is_own_thread(pid_t thread_id);
+  // For blocking work that needs the descriptors of the process.
+  WorkerPool& get_thread_pool() { return threads_; }
 
   // `function` must own its data, because it continues if the task is cancelled.
   Task<int> call(std::function<int()> function);

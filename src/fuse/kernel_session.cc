@@ -164,7 +164,7 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   }
   if (const std::optional<ssize_t> size = size_reply_guard_->try_write_reply(parts)) return *size;
   if (direct_read_ids_.erase(header->unique) != 0 && file_system_->has_mapped_files())
-    return write_blocking_reply(fuse_session_fd(session_), parts);
+    return write_blocking_reply(kernel_, fuse_session_fd(session_), parts);
   return ::writev(fuse_session_fd(session_), parts.data(), static_cast<int>(parts.size()));
 }
 
