@@ -32,6 +32,7 @@ enum class SafetyRule : std::uint8_t {
   kCheckDirectoryVersion,
   kCheckPageLease,
   kWaitOutPreviousWatches,
+  kWatchBeforeLeaseEnds,
   kKnowEveryOpener,
   kFenceUnloggedRefusal,
   kCheckStagedAppend,

@@ -41,6 +41,7 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"KeepWrittenBlocks", kKeepWrittenBlocks},
           {"CheckPageLease", kCheckPageLease},
           {"WaitOutPreviousWatches", kWaitOutPreviousWatches},
+          {"WatchBeforeLeaseEnds", kWatchBeforeLeaseEnds},
           {"CheckRetryRecord", kCheckRetryRecord},
           {"CheckDataEpoch", kCheckDataEpoch},
           {"StopServingAtHandoff", kStopServingAtHandoff},
