@@ -35,8 +35,11 @@ void Applier::resume() {
 }
 
 bool Applier::has_applicable_entry() const {
-  return !is_paused_ && node_.is_running() &&
-         get_applied_index() < std::min(commit_index_, node_.engine.get_durable_index());
+  const LogIndex index = get_applied_index() + 1;
+  if (is_paused_ || !node_.is_running() || index > commit_index_) return false;
+  return index <= node_.engine.get_durable_index() ||
+         (node_.leader && get_kind(*node_.engine.find_cached_entry(index)) == EntryKind::kCommand &&
+          node_.engine.can_apply_before_sync());
 }
 
 // No reply waits for a follower to apply, so it first starts its write and sends its acknowledgement. A
@@ -84,9 +87,8 @@ void Applier::apply_entry(const LogEntry& entry) {
   SHOAL_CHECK(entry.index == applied.index + 1 && entry.term >= applied.term,
               "entries apply in log order: index={} term={} applied_index={} applied_term={}", entry.index,
               entry.term, applied.index, applied.term);
-  SHOAL_CHECK(entry.index <= std::min(commit_index_, node_.engine.get_durable_index()),
-              "only a committed and durable entry applies: index={} commit_index={} durable_index={}",
-              entry.index, commit_index_, node_.engine.get_durable_index());
+  SHOAL_CHECK(entry.index <= commit_index_, "only a committed entry applies: index={} commit_index={}",
+              entry.index, commit_index_);
   if (get_kind(entry) == EntryKind::kCommand && !prepare_known_command(node_, entry)) return;
   std::any result;
   node_.engine.begin_entry(entry.index);

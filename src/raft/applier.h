@@ -1,5 +1,6 @@
-// Applies the entries that are committed and locally durable, in order, in batches that leave the event loop
-// time for heartbeats.
+// Applies the committed entries in order, in batches that leave the event loop time for heartbeats. Only a
+// leader applies a command that its own disk has not synced; the followers that have synced it are then a
+// majority.
 #pragma once
 
 #include "raft/entries.h"

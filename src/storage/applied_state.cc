@@ -43,7 +43,7 @@ void AppliedState::freeze() {
   if (std::exchange(frozen_index_, position_.index) != position_.index) {
     index_.put(kAppliedRecordKey, encode_applied_position(position_));
   }
-  index_.freeze();
+  index_.freeze(position_.index);
 }
 
 std::shared_ptr<IndexReader> AppliedState::create_snapshot() {

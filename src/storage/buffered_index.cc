@@ -18,7 +18,7 @@ BufferedIndex::BufferedIndex(EngineContext& context, std::shared_ptr<Index> inde
     : context_(context),
       index_(std::move(index)),
       files_(std::move(files)),
-
+      log_synced_(context.loop),
       layer_frozen_(context.loop),
       layer_written_(context.loop) {
   start_layer();
@@ -100,11 +100,26 @@ void BufferedIndex::start_layer() {
   layers_.push_back(active_layer_);
 }
 
-void BufferedIndex::freeze() {
+void BufferedIndex::freeze(LogIndex applied_index) {
   // After a failed read, the active layer may hold a part of an entry's writes.
   if (context_.has_failed || active_layer_->get_byte_count() == 0) return;
+  frozen_indexes_.push_back(applied_index);
   start_layer();
   layer_frozen_.notify_all();
+}
+
+void BufferedIndex::set_synced_index(LogIndex index) {
+  synced_index_ = index;
+  log_synced_.notify_all();
+}
+
+void BufferedIndex::handle_stopped_log() {
+  is_log_stopped_ = true;
+  log_synced_.notify_all();
+}
+
+bool BufferedIndex::can_write_layers() const {
+  return !context_.has_failed && !(is_log_stopped_ && needs_log_sync());
 }
 
 std::shared_ptr<IndexReader> BufferedIndex::create_snapshot() {
@@ -112,9 +127,13 @@ std::shared_ptr<IndexReader> BufferedIndex::create_snapshot() {
 }
 
 Task<> BufferedIndex::write_frozen_layers() {
-  while (!context_.has_failed) {
+  while (can_write_layers()) {
     if (layers_.size() == 1) {
       co_await layer_frozen_.wait();
+      continue;
+    }
+    if (frozen_indexes_.front() > synced_index_) {
+      co_await log_synced_.wait();
       continue;
     }
     const Status status = co_await context_.run_on_disk(
@@ -122,6 +141,7 @@ Task<> BufferedIndex::write_frozen_layers() {
         [layer = layers_.front(), index = index_] { return write_layer(*layer, *index); });
     if (status) {
       layers_.erase(layers_.begin());
+      frozen_indexes_.pop_front();
       ++written_layer_count_;
       layer_written_.notify_all();
     } else if (status.code() == ErrorCode::kNoSpace) {
@@ -135,8 +155,8 @@ Task<> BufferedIndex::write_frozen_layers() {
 
 Task<Status> BufferedIndex::flush() {
   const std::uint64_t target_count = written_layer_count_ + layers_.size() - 1;
-  while (written_layer_count_ < target_count && !context_.has_failed) co_await layer_written_.wait();
-  if (context_.has_failed) co_return make_error(ErrorCode::kIo, "the storage engine has stopped");
+  while (written_layer_count_ < target_count && can_write_layers()) co_await layer_written_.wait();
+  if (!can_write_layers()) co_return make_error(ErrorCode::kIo, "the storage engine has stopped");
   const Status status =
       co_await context_.run_on_disk(DiskQueue::kBackground, [index = index_] { return index->flush(); });
   if (status) {

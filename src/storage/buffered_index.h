@@ -6,6 +6,8 @@
 // An index error is fatal; the read that meets it and every later one fail with kUnavailable.
 #pragma once
 
+#include <deque>
+
 #include "storage/empty_ranges.h"
 #include "storage/engine_context.h"
 #include "storage/layer_stack.h"
@@ -27,7 +29,15 @@ class BufferedIndex {
   [[nodiscard]] bool should_freeze() const;
   // True while the frozen layers exceed their share of memory.
   [[nodiscard]] bool is_backlogged() const;
-  void freeze();
+  // The layer is written only once set_synced_index has reached `applied_index`.
+  void freeze(LogIndex applied_index);
+  // Reports that the applied entries up to `index` are durable in the log.
+  void set_synced_index(LogIndex index);
+  [[nodiscard]] bool needs_log_sync() const {
+    return !frozen_indexes_.empty() && frozen_indexes_.back() > synced_index_;
+  }
+  // Reports that the log syncs nothing more. A flush that needs a sync then fails.
+  void handle_stopped_log();
   // Returns the state as of the last freeze, for use on any thread.
   std::shared_ptr<IndexReader> create_snapshot();
   // Makes the state as of the last freeze durable. Any failure but kNoSpace is fatal.
@@ -40,6 +50,7 @@ class BufferedIndex {
 
  private:
   Status check_running() const;
+  [[nodiscard]] bool can_write_layers() const;
   void start_layer();
   Task<> write_frozen_layers();
 
@@ -52,6 +63,10 @@ class BufferedIndex {
   std::shared_ptr<WriteLayer> active_layer_;
   LayerStack layers_;  // The frozen layers, then the active one.
   std::uint64_t written_layer_count_ = 0;
+  std::deque<LogIndex> frozen_indexes_;  // The applied index of each frozen layer.
+  LogIndex synced_index_ = 0;
+  bool is_log_stopped_ = false;
+  Notifier log_synced_;
   Notifier layer_frozen_;
   Notifier layer_written_;
   TaskScope tasks_;

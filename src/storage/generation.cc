@@ -10,6 +10,10 @@ namespace {
 // Replaying an entry takes about as long as reading this much log.
 constexpr std::uint64_t kReplayBytesPerEntry = 4 * kKiB;
 constexpr std::uint64_t kDiskBytesPerRetainedByte = 8;
+// Bound the memory of the entries that are applied before their sync.
+constexpr std::uint64_t kUnsyncedMemoryDivisor = 8;  // Of StorageOptions::memory_bytes.
+constexpr std::uint64_t kMaxUnsyncedBytes = 16 * kMiB;
+constexpr std::uint64_t kUnsyncedEntryOverheadBytes = 512;
 
 }  // namespace
 
@@ -19,37 +23,84 @@ Generation::Generation(EngineContext& context, std::uint64_t salt, LoadedGenerat
       state_(context, std::move(loaded.files.index), files_, std::move(loaded.usage_table),
              std::move(loaded.position)),
       allocator_(context, files_, state_.get_catalog(), std::move(loaded.first_segment)),
-      log_(context, files_, salt, std::move(loaded.directory), allocator_, state_.get_index()),
+      log_(context, files_, salt, std::move(loaded.directory), allocator_, state_.get_index(),
+           [this] { handle_frame(); }),
       blob_reader_(context, files_, state_),
       reclaimer_(context, files_, state_, log_, allocator_),
       logged_bytes_at_flush_(context.statistics.logged_bytes),
-      applied_index_at_flush_(state_.get_position().index) {}
+      applied_index_at_flush_(state_.get_position().index) {
+  state_.get_index().set_synced_index(state_.get_position().index);
+}
+
+bool Generation::can_apply_before_sync() {
+  const LogIndex index = state_.get_position().index + 1;
+  const std::uint64_t byte_count =
+      log_.get_unsynced_bytes() +
+      (index - log_.get_directory().get_last_index()) * kUnsyncedEntryOverheadBytes;
+  return byte_count <= std::min(context_.options.memory_bytes / kUnsyncedMemoryDivisor, kMaxUnsyncedBytes) &&
+         !state_.get_index().is_backlogged() &&
+         std::ranges::none_of(log_.find_cached_entry(index)->payloads,
+                              [](const Bytes& payload) { return is_bulk(payload.size()); });
+}
 
 void Generation::begin_entry(LogIndex index) {
   LogDirectory& directory = log_.get_directory();
-  const std::optional<Term> term = directory.get_term(index);
-  SHOAL_CHECK(term && index == directory.get_applied_index() + 1,
-              "index={} applied_index={} durable_index={}", index, directory.get_applied_index(),
+  const std::optional<Term> term = log_.get_term(index);
+  const bool is_durable = index <= directory.get_last_index();
+  SHOAL_CHECK(term && index == state_.get_position().index + 1 && (is_durable || can_apply_before_sync()),
+              "index={} applied_index={} durable_index={}", index, state_.get_position().index,
               directory.get_last_index());
   state_.begin_entry(*term);
-  payload_locations_ = directory.pop_unapplied_entry();
+  if (is_durable) {
+    payload_locations_ = directory.pop_unapplied_entry();
+    state_.get_index().set_synced_index(index);
+    return;
+  }
+  const LogEntryPointer entry = log_.find_cached_entry(index);
+  for (const Bytes& payload : entry->payloads) {
+    payload_locations_.push_back({.position = {.offset = ++last_temporary_offset_},
+                                  .size = static_cast<std::uint32_t>(payload.size()),
+                                  .checksums = compute_checksums(payload.view())});
+  }
 }
 
 void Generation::put_blob(std::string_view key, std::size_t payload_index) {
-  SHOAL_CHECK(
-      payload_index < payload_locations_.size() && payload_locations_[payload_index].position.segment_id != 0,
-      "payload is missing or already has a key: payload_index={}", payload_index);
+  SHOAL_CHECK(payload_index < payload_locations_.size() &&
+                  payload_locations_[payload_index].position != SegmentPosition(),
+              "payload is missing or already has a key: payload_index={}", payload_index);
   BlobLocation location = std::exchange(payload_locations_[payload_index], {});
   // The payloads of an entry that is not cached, as in a replay, stay in the log whatever their size.
   if (const LogEntryPointer entry = log_.find_cached_entry(state_.get_position().index + 1)) {
     const Bytes& content = entry->payloads[payload_index];
     if (content.size() <= context_.options.max_inline_blob_bytes) {
       location.inline_content = content.view();
+    } else if (entry->index > log_.get_directory().get_last_index()) {
+      location.inline_content = content.view();
+      unsynced_blobs_.push_back({entry->index, payload_index, std::string(key), location.position});
     } else {
       blob_reader_.add_to_cache(location.position, content);
     }
   }
   state_.get_catalog().put_blob(key, location);
+}
+
+void Generation::handle_frame() {
+  LogDirectory& directory = log_.get_directory();
+  while (directory.get_applied_index() < std::min(state_.get_position().index, directory.get_last_index())) {
+    const std::vector<BlobLocation> locations = directory.pop_unapplied_entry();
+    for (; !unsynced_blobs_.empty() && unsynced_blobs_.front().index == directory.get_applied_index();
+         unsynced_blobs_.pop_front()) {
+      move_blob_to_log(unsynced_blobs_.front(), locations[unsynced_blobs_.front().payload_index]);
+    }
+  }
+  state_.get_index().set_synced_index(directory.get_applied_index());
+}
+
+void Generation::move_blob_to_log(const UnsyncedBlob& blob, const BlobLocation& location) {
+  Result<BlobLocation> current = state_.get_catalog().find_blob(blob.key);
+  if (!current || current->position != blob.temporary_position) return;
+  blob_reader_.add_to_cache(location.position, Bytes(std::move(current->inline_content)));
+  state_.get_catalog().put_blob(blob.key, location);
 }
 
 void Generation::finish_entry() {
@@ -117,6 +168,7 @@ void Generation::handle_tick(LogRetention retention) {
 void Generation::stop() {
   is_stopped_ = true;
   log_.stop();
+  state_.get_index().handle_stopped_log();
   flush_task_.cancel_all();
   reclaim_task_.cancel_all();
 }

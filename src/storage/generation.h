@@ -2,6 +2,8 @@
 // A replaced generation stays readable for as long as a checkpoint or a read refers to it.
 #pragma once
 
+#include <deque>
+
 #include "storage/blob_reader.h"
 #include "storage/generation_files.h"
 #include "storage/segmented_log.h"
@@ -19,6 +21,7 @@ class Generation {
   BlobReader& get_blob_reader() { return blob_reader_; }
 
   // As in StorageEngine and Store.
+  [[nodiscard]] bool can_apply_before_sync();
   void begin_entry(LogIndex index);
   void put_blob(std::string_view key, std::size_t payload_index);
   void finish_entry();
@@ -35,6 +38,18 @@ class Generation {
   void stop();
 
  private:
+  // A payload of an entry that is applied and not durable. It is inline in the index until its frame is
+  // synced.
+  struct UnsyncedBlob {
+    LogIndex index;
+    std::size_t payload_index;
+    std::string key;
+    SegmentPosition
+        temporary_position;  // Unique, in segment 0. It shows whether `key` still names this blob.
+  };
+
+  void handle_frame();
+  void move_blob_to_log(const UnsyncedBlob& blob, const BlobLocation& location);
   [[nodiscard]] std::uint64_t get_max_retained_bytes(LogRetention retention) const;
   void start_flush_if_due(std::uint64_t threshold_bytes);
 
@@ -47,6 +62,8 @@ class Generation {
   SpaceReclaimer reclaimer_;
 
   std::vector<BlobLocation> payload_locations_;  // Of the entry being applied.
+  std::deque<UnsyncedBlob> unsynced_blobs_;
+  std::uint64_t last_temporary_offset_ = 0;
   // The replay work since the last flush is the larger of the logged bytes and a charge per entry.
   std::uint64_t logged_bytes_at_flush_;
   LogIndex applied_index_at_flush_;

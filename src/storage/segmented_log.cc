@@ -49,13 +49,15 @@ Result<std::vector<LogEntryPointer>> read_run(SegmentFiles& files, const LogRun&
 }  // namespace
 
 SegmentedLog::SegmentedLog(EngineContext& context, std::shared_ptr<SegmentFiles> files, std::uint64_t salt,
-                           LogDirectory directory, SegmentAllocator& allocator, const BufferedIndex& index)
+                           LogDirectory directory, SegmentAllocator& allocator, const BufferedIndex& index,
+                           Callback on_frame)
     : context_(context),
       files_(std::move(files)),
       salt_(salt),
       directory_(std::move(directory)),
       allocator_(allocator),
       index_(index),
+      on_frame_(std::move(on_frame)),
       first_cached_index_(directory_.get_last_index() + 1),
       frame_buffer_(std::make_shared<AlignedBuffer>()) {}
 
@@ -149,7 +151,8 @@ Frame SegmentedLog::collect_frame() {
 Task<> SegmentedLog::write_frames() {
   while (has_pending_frame()) {
     co_await wait_for_iteration_end(context_.loop);
-    while (index_.is_backlogged()) co_await sleep_for(context_.loop, kBacklogPollInterval);
+    while (index_.is_backlogged() && !index_.needs_log_sync())
+      co_await sleep_for(context_.loop, kBacklogPollInterval);
     if (!has_pending_frame()) break;
     Result<Frame> frame = co_await write_frame(collect_frame());
     if (frame) {
@@ -210,6 +213,7 @@ void SegmentedLog::finish_frame(Frame frame) {
   directory_.add_frame(std::move(frame));
   if (first_truncated_index_ <= directory_.get_last_index())
     directory_.truncate_suffix(first_truncated_index_);
+  on_frame_();
   if (directory_.get_last_index() > previous_durable_index && context_.callbacks.on_durable &&
       !context_.has_failed) {
     context_.callbacks.on_durable();

@@ -11,8 +11,10 @@ namespace shoal::storage {
 
 class SegmentedLog {
  public:
+  // `on_frame` is called when a frame has been added to the directory, before StorageCallbacks::on_durable.
   SegmentedLog(EngineContext& context, std::shared_ptr<SegmentFiles> files, std::uint64_t salt,
-               LogDirectory directory, SegmentAllocator& allocator, const BufferedIndex& index);
+               LogDirectory directory, SegmentAllocator& allocator, const BufferedIndex& index,
+               Callback on_frame);
 
   // Describes the durable entries.
   LogDirectory& get_directory() { return directory_; }
@@ -54,6 +56,7 @@ class SegmentedLog {
   LogDirectory directory_;
   SegmentAllocator& allocator_;
   const BufferedIndex& index_;
+  Callback on_frame_;
 
   std::deque<LogEntryPointer> cache_;  // A suffix of the log that includes every entry that is not durable.
   LogIndex first_cached_index_;

@@ -143,6 +143,9 @@ class Engine final : public StorageEngine {
   [[nodiscard]] const AppliedPosition& get_applied_position() const override {
     return get_state().get_position();
   }
+  [[nodiscard]] bool can_apply_before_sync() const override {
+    return get_generation().can_apply_before_sync();
+  }
   void begin_entry(LogIndex index) override {
     write_checksum_ = 0;
     get_generation().begin_entry(index);

@@ -1,7 +1,8 @@
 // The durable state of one replica: a metadata record, the log, and the Store built by applying the log.
 //
 // Invariants:
-// - first_index - 1 <= applied_index <= durable_index <= last_index.
+// - applied_index and durable_index are in [first_index - 1, last_index].
+// - The saved state reflects only durable entries, even while applied_index exceeds durable_index.
 // - Callbacks run from the event loop, never inside a call, except on_fatal_error.
 // - The engine may be destroyed at any moment, which is equivalent to a crash of the process. Tasks,
 //   checkpoints and installers that it returned must be destroyed before it.
@@ -171,8 +172,12 @@ class StorageEngine : public Store {
 
   // Applying. After a restart the position may be older than before; the log holds the entries after it.
   [[nodiscard]] virtual const AppliedPosition& get_applied_position() const = 0;
-  // Starts the atomic write of entry `index` == applied_index + 1 <= durable_index. Store writes and
-  // set_applied_record are valid until finish_entry, which must be called before returning to the loop.
+  // True if entry applied_index + 1, which must be appended and not durable, may be applied already. Its
+  // payloads then stay in memory, so the result is false for a bulk payload and beyond a few MiB.
+  [[nodiscard]] virtual bool can_apply_before_sync() const = 0;
+  // Starts the atomic write of entry `index` == applied_index + 1, which is durable unless
+  // can_apply_before_sync. Store writes and set_applied_record are valid until finish_entry, which must be
+  // called before returning to the loop.
   virtual void begin_entry(LogIndex index) = 0;
   virtual void set_applied_record(std::string record) = 0;
   virtual void finish_entry() = 0;

@@ -91,11 +91,39 @@ TEST_F(ElectionTest, SlowDisksEverywhereCauseNoElection) {
 TEST_F(ElectionTest, LeaderWithHungDiskHandsOver) {
   leader->machine.get_disk_conditions() = {.min_latency = 20s, .max_latency = 20s};
   const Duration start_time = simulation.now();
-  EXPECT_EQ(simulation.run_task(group.write(*leader, 0)).code(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(simulation.run_task(group.write(*leader, 0, 4 * kKiB)));
+  EXPECT_TRUE(simulation.run_task(group.read(*leader, 0)));
+  EXPECT_LT(simulation.now() - start_time, 20ms);
+  // A bulk command waits for the leader's disk.
+  EXPECT_EQ(simulation.run_task(group.write(*leader, 0, 64 * kKiB)).code(), ErrorCode::kUnavailable);
   group.write_commands(1);
   EXPECT_LT(simulation.now() - start_time, 2s);
   leader->machine.lose_power();
   leader->machine.get_disk_conditions() = {};
+}
+
+TEST_F(ElectionTest, CommandAppliedBeforeTheLeadersSyncSurvivesPowerLossEverywhere) {
+  leader->machine.get_disk_conditions() = {.min_latency = 20s, .max_latency = 20s};
+  EXPECT_TRUE(simulation.run_task(group.write(*leader, 0, 4 * kKiB)));
+  EXPECT_GT(leader->engine->get_applied_position().index, leader->engine->get_durable_index());
+  // The index may now be written at once, while the log's write is still in progress.
+  leader->machine.get_disk_conditions() = {};
+  leader->machine.get_process().spawn(leader->engine->flush_applied_state());
+  simulation.run_for(20ms);
+  for (Server& server : group.servers) server.machine.lose_power();
+  group.start_stopped_servers();
+  EXPECT_FALSE(leader->engine->get_recovery_report().has_data_loss);
+  EXPECT_TRUE(simulation.run_task(group.read(group.wait_for_leader(), 0)));
+}
+
+TEST_F(ElectionTest, BlobAppliedBeforeTheLeadersSyncMovesToTheLog) {
+  leader->machine.get_disk_conditions() = {.min_latency = 200ms, .max_latency = 200ms};
+  for (const std::uint32_t key : {0, 0, 1})
+    EXPECT_TRUE(simulation.run_task(group.write(*leader, key, 4 * kKiB)));
+  EXPECT_EQ(leader->engine->get_statistics().blob_bytes, 0U);
+  leader->machine.get_disk_conditions() = {};
+  simulation.run_for(500ms);
+  EXPECT_EQ(leader->engine->get_statistics().blob_bytes, 8 * kKiB);
 }
 
 TEST_F(ElectionTest, PlannedStopFinishesProposalsAndStallsBriefly) {
