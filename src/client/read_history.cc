@@ -37,16 +37,16 @@ ReadHistory::Advice ReadHistory::count_read(const LeaseKey& key, MonotonicTime n
 }
 
 void ReadHistory::record_answer(const LeasedRead& read, const pb::Outcome& outcome, bool is_shared) {
-  const bool is_first_answer =
+  const std::optional<bool> was_shared =
       !std::exchange(items_[{read.inode_id, read.name}].get_sharing(read), is_shared);
   if (read.name.empty()) return;
-  if (is_first_answer) {
+  if (!was_shared.has_value()) {
     int& score = items_[{.inode_id = read.inode_id}].shared_entry_score;
     score = std::clamp(score + (is_shared ? 2 : -1), kMinSharedEntryScore, kMaxSharedEntryScore);
   }
   if (!outcome.has_entry() || (!is_shared && !S_ISDIR(outcome.entry().file_type()))) return;
   Item& inode = items_[{.inode_id = outcome.entry().inode_id()}];
-  if (is_shared && !inode.is_shared.has_value()) inode.is_shared = true;
+  if (is_shared && was_shared != true) inode.is_shared = true;
   const bool is_own_directory = inode.is_own_directory;
   items_[{read.inode_id, read.name}].is_own_directory = is_own_directory;
 }

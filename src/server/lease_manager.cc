@@ -177,7 +177,8 @@ Task<bool> LeaseManager::drain(SlotSet slots) {
   drained_slots_.add(slots);
   std::vector<std::string> keys = context_.state.leases.list_keys({});
   std::erase_if(keys, [&](const std::string& key) {
-    return is_write_mark(*context_.state.leases.find(key)) ||
+    const pb::LeaseMark& mark = *context_.state.leases.find(key);
+    return is_write_mark(mark) || is_shared_mark(mark) ||
            !slots.contains(*find_record_slot(key, std::nullopt));
   });
   if (keys.empty()) co_return false;
