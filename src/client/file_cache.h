@@ -26,7 +26,8 @@ class FileCache {
   }
   // Offers the whole content of a small file, as of `version`.
   virtual void add_content(std::uint64_t version, Bytes content) = 0;
-  // Until `expiry_time`, no other session's change returns before the cache has applied it.
+  // Until `expiry_time`, no other session's change returns before the cache has applied it. The time can
+  // be earlier than that of the previous call.
   virtual void extend_watch(MonotonicTime expiry_time) = 0;
   // Writes back the modified pages in `pages`, and returns once the cache has none of `pages`.
   virtual Task<> remove_pages(PageRanges pages) = 0;

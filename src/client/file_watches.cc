@@ -11,7 +11,6 @@
 namespace shoal {
 namespace {
 
-constexpr Duration kRenewalCheckPeriod = kShortWatchTerm / 5;
 constexpr Duration kListingAge = 2s;
 // After this many grants that have expired on arrival, a watch is listed at once.
 constexpr int kMaxLateGrantCount = 2;
@@ -21,7 +20,10 @@ constexpr std::size_t kUnusedGrantCapacity = 1024;
 }  // namespace
 
 FileWatches::FileWatches(Session& session)
-    : session_(session), created_versions_(kCreatedIdCapacity), unused_grants_(kUnusedGrantCapacity) {}
+    : session_(session),
+      created_versions_(kCreatedIdCapacity),
+      unused_grants_(kUnusedGrantCapacity),
+      recalls_(session.leases.recall_hooks, std::bind_front(&FileWatches::replace_lease_with_watch, this)) {}
 
 void FileWatches::add_interest(pb::SetRequest& mutation) {
   const InodeId inode_id = find_written_inode(mutation);
@@ -65,7 +67,10 @@ Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache>
     if (grant && now < grant->send_time + kShortWatchTerm - 2 * kRenewalCheckPeriod)
       apply_grant(watch, grant->attributes, grant->send_time, /*is_long=*/false);
   }
-  for (int index = 0; session_.get_loop().now() >= watch->expiry_time; ++index) {
+  if (now >= watch->get_expiry_time() && !try_apply_lease(*watch) &&
+      session_.leases.find_shared_attributes(inode_id) != nullptr)
+    co_await request_lease(watch);
+  for (int index = 0; session_.get_loop().now() >= watch->get_expiry_time(); ++index) {
     if (session_.get_loop().now() - now >= session_.router.get_request_timeout())
       co_return make_error(ErrorCode::kTimeout, "each watch of inode {} expired before its grant arrived",
                            inode_id);
@@ -156,7 +161,7 @@ void FileWatches::apply_grant(const std::shared_ptr<Watch>& watch,
   watch->is_renewing = false;
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
   if (!cache) return;
-  cache->extend_watch(watch->expiry_time);
+  cache->extend_watch(watch->get_expiry_time());
   if (attributes) cache->add_attributes(*attributes);
 }
 
@@ -199,8 +204,14 @@ Task<> FileWatches::renew_periodically() {
     co_await sleep_for(session_.get_loop(), kRenewalCheckPeriod);
     const MonotonicTime now = session_.get_loop().now();
     std::map<SetId, std::multimap<Slot, std::shared_ptr<Watch>>> batches;
-    std::vector<std::shared_ptr<Watch>> short_watches;
+    std::vector<std::shared_ptr<Watch>> due_watches;
     for (const auto& [inode_id, watch] : watches_) {
+      if (now >= std::min(watch->renewal_time, watch->lease_request_time)) due_watches.push_back(watch);
+    }
+    std::vector<std::shared_ptr<Watch>> short_watches;
+    for (const std::shared_ptr<Watch>& watch : due_watches) {
+      const InodeId inode_id = watch->inode_id;
+      maintain_lease(watch);
       if (watch->is_renewing || now < watch->renewal_time) continue;
       if (watch->is_long) {
         auto& batch = batches[session_.layout.get_slot_map().find_owner(get_slot(inode_id)).set_id];

@@ -2,14 +2,19 @@
 //
 // A watch begins with the short term, so a file that is open briefly costs no log entry. Later it is listed
 // in the inode, and renewed with one request for each replica set.
+//
+// A popular file needs no watch at its owner while a proxy's lease covers its attributes. The recall of that
+// lease is acknowledged only once the owner has granted a watch (journal/quiet-files.md).
 #pragma once
 
 #include <map>
 #include <memory>
 #include <set>
 
+#include "client/recall_hooks.h"
 #include "client/types.h"
 #include "common/generation_cache.h"
+#include "layout/file_cache_rules.h"
 #include "routing/router.h"
 #include "runtime/async.h"
 
@@ -45,13 +50,24 @@ class FileWatches {
 
   void handle_change(const pb::Recall& change);
 
+  // Returns the valid lease that can replace a watch of the file, or null. Such a file has a link.
+  std::shared_ptr<ReadLease> find_lease(InodeId inode_id);
+
  private:
+  static constexpr Duration kRenewalCheckPeriod = kShortWatchTerm / 5;
+
   struct Watch {
+    [[nodiscard]] MonotonicTime get_expiry_time() const { return std::max(expiry_time, lease_expiry_time); }
+
     InodeId inode_id = 0;
     std::weak_ptr<FileCache> cache;
     MonotonicTime start_time;
     MonotonicTime renewal_time;
-    MonotonicTime expiry_time;
+    MonotonicTime expiry_time;  // Of the owner's grant.
+    LeaseRef lease;
+    MonotonicTime lease_expiry_time;  // The cache relies on `lease` until then.
+    MonotonicTime lease_request_time = MonotonicTime::max();
+    Duration lease_retry_delay{};
     bool is_listed = false;  // Or may be.
     bool is_long = false;
     bool is_renewing = false;
@@ -71,6 +87,12 @@ class FileWatches {
   Task<> renew_periodically();
   Task<> apply_change(pb::Recall change);
 
+  // These are in file_watch_leases.cc.
+  bool try_apply_lease(Watch& watch);
+  Task<> request_lease(std::shared_ptr<Watch> watch);
+  void maintain_lease(const std::shared_ptr<Watch>& watch);
+  Task<> replace_lease_with_watch(LeaseKey key);
+
   Session& session_;
   bool watches_creations_ = false;
   GenerationCache<InodeId, Timestamp> created_versions_;
@@ -81,6 +103,8 @@ class FileWatches {
   std::set<InodeId> abandoned_ids_;
   TaskScope tasks_;
   TaskScope renewal_task_;
+  TaskScope lease_renewal_task_;
+  RecallHooks::Subscription recalls_;
 };
 
 }  // namespace shoal

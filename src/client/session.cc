@@ -198,6 +198,8 @@ Task<> Session::renew_handles() {
     // A batch has one owner, so that a set that does not answer delays no renewal on another.
     std::map<SetId, std::multimap<Slot, InodeId>> batches;
     for (const auto& [inode_id, count] : handle_counts_) {
+      // The grace period would begin only after the recall of that lease.
+      if (watches.find_lease(inode_id)) continue;
       std::multimap<Slot, InodeId>& inode_ids = batches[router.find_owner(get_slot(inode_id))];
       inode_ids.emplace(get_slot(inode_id), inode_id);
       if (std::ssize(inode_ids) == kMaxBatchItemCount)

@@ -1,6 +1,7 @@
 // Files that have not changed for some seconds are read through the page cache, which outlasts their
 // descriptors.
 #include <csignal>
+#include <future>
 #include <latch>
 
 #include "cluster/metrics_client.h"
@@ -185,6 +186,20 @@ TEST_P(QuietFileTest, AStoppedMountGivesNoOldContent) {
     std::this_thread::sleep_for(200ms);
     for (const pid_t process_id : process_ids) ASSERT_EQ(::kill(process_id, SIGCONT), 0);
   }
+}
+
+TEST_P(QuietFileTest, ACutOffMountAnswersNoRead) {
+  create_quiet_files({"file"});
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  EXPECT_TRUE(read_content(file) == content_);
+  cluster_.signal_nodes(cluster_.list_nodes(), SIGSTOP);
+  std::this_thread::sleep_for(3s);
+  std::vector<std::future<std::string>> results;
+  for (const auto read_range : {read_at, read_with_sendfile})
+    results.push_back(std::async(std::launch::async, read_range, std::cref(file), 0, 10));
+  for (const auto& result : results) EXPECT_EQ(result.wait_for(200ms), std::future_status::timeout);
+  cluster_.signal_nodes(cluster_.list_nodes(), SIGCONT);
+  for (auto& result : results) EXPECT_EQ(result.get(), content_.substr(0, 10));
 }
 
 TEST_F(MountTest, OnlyAnEmptyFileHasALargeBlockSize) {

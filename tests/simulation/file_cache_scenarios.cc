@@ -1,8 +1,10 @@
 // Watches and page leases, with a model of a kernel's cache.
 #include "client/page_lease.h"
 #include "layout/file_cache_rules.h"
+#include "layout/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
 
 namespace shoal::simulation {
@@ -172,6 +174,73 @@ void run_cut_off_watcher(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A popular file's owner gets no request for its open handles. They still see each change, and keep the file.
+void run_leased_watchers(Simulation& simulation) {
+  constexpr std::size_t kWatcherCount = 12;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 3), kNoWorkers);
+  const Location location = test_bed.find_name_on_set(kRootInodeId, 1);
+  const InodeId inode_id =
+      expect_value(simulation.run_task(test_bed.get_client().create(location, {.content = Bytes("x")})),
+                   "create")
+          .inode_id;
+  std::vector<ClientConnection> connections;
+  std::vector<ModelCache*> caches;
+  for (std::size_t index = 0; index < kWatcherCount; ++index) {
+    connections.push_back(test_bed.connect_client(fmt::format("watcher{}", index)));
+    caches.push_back(&ModelCache::create(connections.back(), inode_id));
+  }
+  for (int round = 0; round < 4; ++round) {
+    for (const ClientConnection& connection : connections)
+      expect_value(simulation.run_task(connection.client.get_attributes(inode_id)), "get_attributes");
+    simulation.run_for(2s);
+  }
+  const auto expect_no_watch = [](const SetPacket& packet) {
+    expect_true(!packet.request.has_watch_interest(), "the owner of a popular file got a watch request");
+    return 0s;
+  };
+  const auto verify_idle_owner = [&] {
+    const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+      expect_true(!packet.request.has_renew_handles(), "the owner of a popular file got a renewal");
+      return expect_no_watch(packet);
+    });
+    simulation.run_for(45s);
+    for (const ModelCache* cache : caches)
+      expect_true(cache->find_cached_size().has_value(), "a watch has expired");
+  };
+  {
+    const SetTraffic traffic(simulation, expect_no_watch);
+    for (ModelCache* cache : caches) expect_value(simulation.run_task(cache->start_watch()), "watch");
+  }
+  verify_idle_owner();
+  const auto extend_file = [&](std::initializer_list<std::uint64_t> sizes) {
+    const std::unique_ptr<OpenFile> file = test_bed.get_client().open_file(inode_id);
+    for (const std::uint64_t size : sizes) {
+      write_content(test_bed, *file, size - 1, "x");
+      for (const ModelCache* cache : caches)
+        expect_true(cache->find_cached_size().value_or(size) == size,
+                    "a watcher has an outdated size after write {}", size);
+    }
+    expect_value(simulation.run_task(file->sync()), "sync");
+  };
+  extend_file({2, 3});
+  simulation.run_for(30s);
+  verify_idle_owner();
+  simulation.get_network().isolate("watcher0");
+  move_file_authority(test_bed, inode_id);
+  extend_file({4, 5, 6});
+  simulation.get_network().heal();
+  simulation.run_for(30s);
+  expect_value(simulation.run_task(test_bed.get_client().unlink(location)), "unlink");
+  simulation.run_for(3 * kOrphanGracePeriod);
+  for (ModelCache* cache : caches) {
+    expect_true(expect_value(simulation.run_task(cache->get_file().read(0, 10)), "read").view() == "xxxxxx",
+                "an unlinked file has lost its content");
+    cache->stop_watch();
+    cache->close_file();
+  }
+  test_bed.verify_convergence();
+}
+
 // A leader that takes over between a create and its first write waits for no watch.
 void run_handover_during_publish(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
@@ -331,6 +400,7 @@ void run_deferred_watcher(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{{"cut-off-watcher", run_cut_off_watcher},
+                                   {"leased-watchers", run_leased_watchers},
                                    {"deferred-watcher", run_deferred_watcher},
                                    {"handover-during-publish", run_handover_during_publish},
                                    {"conditional-appends", run_conditional_appends},
