@@ -8,15 +8,23 @@ set -euo pipefail
 source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
 
 readonly DEFAULT_SYSTEMS=(machine glusterfs glusterfs-strict moosefs cephfs shoalfs)
+readonly OPTIONAL_SYSTEMS=(baseline local)
+readonly PROGRAM_DIRECTORY=$REPOSITORY_ROOT/scripts/compare/programs
+ALL_PROGRAMS=$("$PROGRAM_DIRECTORY/run.sh" list | paste --serial --delimiters ,)
+readonly ALL_PROGRAMS
+export PROGRAM_INPUT_DIRECTORY=$BUILD_DIRECTORY/program-inputs
 readonly DEFAULT_PARAMETERS=(
-  "groups=files,publish,serial,pipeline,stream,wide,patterns,library,growth" seconds=3 stream_mib=2048 drop_caches=1)
+  "groups=files,publish,serial,pipeline,stream,wide,patterns,library,growth" seconds=3 stream_mib=2048 drop_caches=1
+  "programs=$ALL_PROGRAMS")
 
 exit_with_usage() {
   cat >&2 <<USAGE
 error: invalid argument '$1'
 usage: scripts/compare.sh [SYSTEM]... [PARAMETER=VALUE]...
-Systems (default: all but baseline): ${DEFAULT_SYSTEMS[*]} baseline
+Default systems: ${DEFAULT_SYSTEMS[*]}
+Other systems: ${OPTIONAL_SYSTEMS[*]}
 Defaults: ${DEFAULT_PARAMETERS[*]}
+The parameter "programs" applies to groups=programs.
 USAGE
   exit 2
 }
@@ -29,8 +37,47 @@ install_systems() (
     printf '#!/bin/sh\nexit 101\n' >"$policy_path"
     chmod +x "$policy_path"
   fi
-  install_packages run "${systems[@]%-strict}"
+  install_packages run "${systems[@]%-strict}" "${groups[@]}"
 )
+
+# Usage: is_program_list NAME,... Each program may occur once.
+is_program_list() {
+  [[ -z $(comm -23 <(tr , '\n' <<<"$1" | sort) <(tr , '\n' <<<"$ALL_PROGRAMS" | sort)) ]]
+}
+
+update_program_inputs() {
+  local marker_path=$PROGRAM_INPUT_DIRECTORY/complete
+  [[ ! -e $marker_path || -n $(find "$PROGRAM_DIRECTORY" -type f -newer "$marker_path") ]] || return 0
+  echo "Creating $PROGRAM_INPUT_DIRECTORY"
+  "$PROGRAM_DIRECTORY/create-inputs.sh" "$PROGRAM_INPUT_DIRECTORY"
+}
+
+# Usage: append_program_ratios RESULT_FILE... Divides the programs' times by their geometric mean over the runs of
+# MooseFS. Omits the times of runs that failed.
+append_program_ratios() {
+  awk -F '\t' '
+    FNR == 1 { system_name = $2 }
+    sub(/ wall s$/, "", $1) && $2 ~ /^[0-9.]+$/ {
+      paths[FILENAME]
+      log_times[FILENAME, $1] = log($2)
+      if (system_name == "moosefs") { log_sums[$1] += log($2); ++run_counts[$1] }
+    }
+    END {
+      for (path in paths) {
+        count = sum = 0
+        for (program in run_counts) {
+          if (!((path, program) in log_times)) continue
+          log_ratio = log_times[path, program] - log_sums[program] / run_counts[program]
+          sum += log_ratio
+          if (++count == 1 || log_ratio > worst) { worst = log_ratio; worst_program = program }
+        }
+        if (count == 0) continue
+        printf "programs compared with moosefs\t%d\n", count >>path
+        printf "time / moosefs, geometric mean\t%.2f\n", exp(sum / count) >>path
+        printf "time / moosefs, worst\t%.2f %s\n", exp(worst), worst_program >>path
+      }
+    }' "$@"
+}
 
 # Usage: print_table RESULT_FILE... Each file is a column, named by its first line, and has a figure on each line.
 print_table() {
@@ -49,11 +96,15 @@ print_table() {
 }
 
 systems=()
+groups=() # Those that an argument names.
 parameter_arguments=("${DEFAULT_PARAMETERS[@]}")
 for argument in "$@"; do
+  [[ $argument != groups=* ]] || IFS=, read -ra groups <<<"${argument#*=}"
   if [[ $argument =~ ^(groups=[a-z,]+|(seconds|stream_mib)=[1-9][0-9]{0,5}|drop_caches=[01])$ ]]; then
     parameter_arguments+=("$argument")
-  elif [[ $argument =~ ^[a-z-]+$ && " ${DEFAULT_SYSTEMS[*]} baseline " == *" $argument "* ]]; then
+  elif [[ $argument == programs=* ]] && is_program_list "${argument#*=}"; then
+    parameter_arguments+=("$argument")
+  elif [[ $argument =~ ^[a-z-]+$ && " ${DEFAULT_SYSTEMS[*]} ${OPTIONAL_SYSTEMS[*]} " == *" $argument "* ]]; then
     systems+=("$argument")
   else
     exit_with_usage "$argument"
@@ -70,6 +121,7 @@ if [[ -z ${SHOAL:-} ]]; then
   SHOAL=$BUILD_DIRECTORY/bin/shoal
 fi
 export SHOAL
+[[ " ${groups[*]} " != *" programs "* ]] || update_program_inputs >&2
 
 result_directory=$(mktemp --directory)
 trap 'rm -rf "$result_directory"' EXIT
@@ -80,5 +132,6 @@ for system in "${systems[@]}"; do
   unshare --net --mount "$REPOSITORY_ROOT/scripts/compare/measure.sh" "$system" "${parameter_arguments[@]}" \
     >"${result_paths[-1]}" || failed_systems+=("$system")
 done
+append_program_ratios "${result_paths[@]}"
 print_table "${result_paths[@]}"
 ((${#failed_systems[@]} == 0)) || exit_with_error "failed systems: ${failed_systems[*]}"

@@ -9,6 +9,8 @@ source "$(dirname "${BASH_SOURCE[0]}")/../lib/common.sh"
 source "$REPOSITORY_ROOT/scripts/lib/experiment.sh"
 # shellcheck source=scripts/compare/workloads.sh
 source "$REPOSITORY_ROOT/scripts/compare/workloads.sh"
+# shellcheck source=scripts/compare/programs.sh
+source "$REPOSITORY_ROOT/scripts/compare/programs.sh"
 
 # The other systems listen on this address, which exists only in the namespace.
 readonly SERVER_ADDRESS=192.0.2.1
@@ -30,7 +32,10 @@ measure_system() {
   add_mounts "$MOUNT_COUNT"
   configure_root
   local group
-  for group in ${parameters[groups]//,/ }; do "measure_$group"; done
+  for group in ${parameters[groups]//,/ }; do
+    add_mounts "$MOUNT_COUNT"
+    "measure_$group"
+  done
 }
 
 # Usage: start_daemon LOG_NAME COMMAND... The command must stay in the foreground.
@@ -57,16 +62,17 @@ add_mounts() {
   for mount_point in "${mount_points[@]}"; do wait_until 60 mountpoint --quiet "$mount_point"; done
 }
 
-# Gives the daemons time to end their sessions: a server would otherwise wait for their leases to expire.
+# Removes all mounts but the first $1 (default: 0). Gives the daemons time to end their sessions: a server would
+# otherwise wait for their leases to expire.
 remove_mounts() {
-  local mount_point pid deadline=$((SECONDS + 20))
-  for mount_point in "${mount_points[@]}"; do umount --lazy --no-canonicalize "$mount_point" || true; done
-  for pid in "${mount_pids[@]}"; do
+  local kept_count=${1:-0} mount_point pid deadline=$((SECONDS + 20))
+  for mount_point in "${mount_points[@]:kept_count}"; do umount --lazy --no-canonicalize "$mount_point" || true; done
+  for pid in "${mount_pids[@]:kept_count}"; do
     until has_exited "$pid" || ((SECONDS >= deadline)); do sleep 0.1; done
   done
-  kill_processes "${mount_pids[@]}"
-  mount_pids=()
-  mount_points=()
+  kill_processes "${mount_pids[@]:kept_count}"
+  mount_pids=("${mount_pids[@]:0:kept_count}")
+  mount_points=("${mount_points[@]:0:kept_count}")
 }
 
 stop_system() {

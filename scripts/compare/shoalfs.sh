@@ -3,6 +3,7 @@
 # and the loads through libshoal and internal sessions.
 
 readonly SESSION_COUNT=1000 ADDED_SERVER_COUNT=3
+readonly FIRST_METRICS_PORT=9100 # Of mount-0, in the network namespace.
 # Fixed offered loads in operations a second, so that versions can be compared.
 readonly STREAM_NEIGHBOR_RATE=2000 MAIN_JOB_SESSION_RATE=4000 MAIN_JOB_MOUNT_RATE=400
 # Enough sessions that an arrival seldom waits for one, and enough files that their directory is already wide.
@@ -14,7 +15,15 @@ start_system() {
 }
 
 run_mount_daemon() {
-  exec "$SHOAL" mount --config cluster/client.toml --foreground "$1"
+  local options=()
+  [[ ! -v is_running_programs ]] || options=(--allow-other --metrics-address "127.0.0.1:$((FIRST_METRICS_PORT + ${1##*-}))")
+  exec "$SHOAL" mount --config cluster/client.toml --foreground "${options[@]}" "$1"
+}
+
+list_request_counts() {
+  curl --silent --show-error --noproxy '*' "http://127.0.0.1:$((FIRST_METRICS_PORT + ${mount_points[-1]##*-}))/metrics" |
+    sed -nE 's/^shoal_mount_request_duration_seconds_count\{.*operation="([^"]*)".*\}/kernel \1/p'
+  query_counters '.request_counts | to_entries[] | "server \(.key) \(.value)"'
 }
 
 run_on_sessions() {
