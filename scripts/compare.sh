@@ -46,10 +46,12 @@ is_program_list() {
 }
 
 update_program_inputs() {
-  local marker_path=$PROGRAM_INPUT_DIRECTORY/complete
-  [[ ! -e $marker_path || -n $(find "$PROGRAM_DIRECTORY" -type f -newer "$marker_path") ]] || return 0
+  local checksum_path=$PROGRAM_INPUT_DIRECTORY/checksum checksum
+  checksum=$(cat "$PROGRAM_DIRECTORY"/* | cksum)
+  [[ ! -e $checksum_path || $(<"$checksum_path") != "$checksum" ]] || return 0
   echo "Creating $PROGRAM_INPUT_DIRECTORY"
   "$PROGRAM_DIRECTORY/create-inputs.sh" "$PROGRAM_INPUT_DIRECTORY"
+  echo "$checksum" >"$checksum_path"
 }
 
 # Usage: append_program_ratios RESULT_FILE... Divides the programs' times by their geometric mean over the runs of

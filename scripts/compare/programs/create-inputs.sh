@@ -1,6 +1,5 @@
 #!/bin/bash
 # Usage: create-inputs.sh DIRECTORY. Replaces it with the inputs of run.sh, and each program's expected result.
-# The file DIRECTORY/complete is written last.
 set -euo pipefail
 export LC_ALL=C PATH=/usr/bin:/bin
 umask 022
@@ -90,4 +89,3 @@ create_workflow
 create_sources
 create_expected_results
 rm -rf scratch
-touch complete
