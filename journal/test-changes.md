@@ -180,6 +180,7 @@ A reader who wrote none of these commits checked every change to an existing tes
 | `ModelCache` keeps a size until the watch's expiry plus `kSizeGracePeriod` | Intended: it follows the mount's new rule. The assertions are unchanged |
 | The fault injector also changes configuration servers | No fault or limit is removed, but the random seeds draw other schedules |
 | Before Linux 6.6, the checker's mounts have `page_cache`, and it opens files with `O_DIRECT` | Unchanged from 6.6 on. **Weaker before:** the checker covers neither a default mount nor a cached descriptor there. Its mapping workloads need that option, and cached reads are not atomic. Not mended, since no such kernel was available |
+| `LeaderWithHungDiskHandsOver` expects a small write to succeed within 20 ms, and `kUnavailable` only for a bulk write | Intended: a commit no longer waits for the leader's disk. The limit of 2 s for the handover is unchanged |
 | Renames, and reads that return a `Result` | The same values and assertions. No assertion now tests success where it tested a value |
 
 The new `DirectReadsAreKeptWhileTheirBufferIsReplacedContinuously` would have passed if every read had failed with `EBUSY`. It now requires a successful one.
