@@ -96,7 +96,7 @@ A file of 192 MiB, read on a second mount, in three alternating runs. CPU time i
 One of the two new requests is the kernel's permission check, and the other is the watch.
 
 Cached reads pay only with attribute timeouts. To be atomic too, a change must wait for the reads in progress, as it would for those
-timeouts. `FileSystem::uses_direct_io` is the only place that chooses.
+timeouts. Quiet files were later cached without that wait: see [quiet-files.md](quiet-files.md).
 
 Before Linux 6.6 the page cache was at first the default, because shared mappings need it there. A cached write beside another mount's
 truncation then lost data in 12 of 12 runs. Direct I/O is now the default on every kernel, as in 0.2.1, and such a mapping fails instead.

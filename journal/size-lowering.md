@@ -37,7 +37,7 @@ The leader keeps no new state. Writeback never waits for a deferred watcher, so 
 lowering has returned, unless a request may be blocking that. A call that follows the truncation then meets no lowering.
 
 A truncation holds back writeback, for which a lowering can wait. So a growing one fails with `EBUSY` after 3 s, and a writer gives up on a deferring
-watcher after 15 s. `FUSE_EXPLICIT_INVAL_DATA` limits the lowering to the pages beyond the size. The kernel ignores it with the option `page_cache`.
+watcher after 15 s. `FUSE_EXPLICIT_INVAL_DATA` limited the lowering to the pages beyond the size, until [cached reads](quiet-files.md) excluded that flag.
 
 ## Cached writes
 
