@@ -78,8 +78,8 @@ class Client {
   void describe_process(const std::string& mount_point = {});
   // Requests count towards the user whose call has started last.
   void set_caller_uid(std::uint32_t uid);
-  // Keeps the client listed while it is idle. Runs until it is cancelled.
-  Task<> send_presence_pings();
+  // Makes one set list a mount that has yet to be used.
+  Task<> announce_presence();
   [[nodiscard]] std::uint64_t get_id() const;
 
   Task<Result<Attributes>> lookup(Location location);
@@ -91,8 +91,12 @@ class Client {
   // Resolves a path from the root. Symbolic links are not followed.
   Task<Result<Attributes>> lookup_path(std::string path);
   Task<Result<Attributes>> get_attributes(InodeId inode_id);
+  // True if get_attributes would now wait for no request.
+  bool has_leased_attributes(InodeId directory_id);
   // Of the result, only the id, mode, uid, gid, ACLs and parent id are current.
   Task<Result<Attributes>> get_permissions(InodeId inode_id);
+  // As get_permissions, but not under a short lease, so it renews the watch for a directory's moves.
+  Task<Result<Attributes>> fetch_permissions(InodeId inode_id);
   // One request per replica set. The result has the order of `inode_ids`, and no value for a missing inode.
   Task<Result<std::vector<std::optional<Attributes>>>> get_many_attributes(std::vector<InodeId> inode_ids);
   Task<Result<Attributes>> set_attributes(InodeId inode_id, AttributeChanges changes);

@@ -33,14 +33,11 @@ void Client::describe_process(const std::string& mount_point) {
 
 void Client::set_caller_uid(std::uint32_t uid) { session_->router.set_caller_uid(uid); }
 
-Task<> Client::send_presence_pings() {
+Task<> Client::announce_presence() {
   const Slot slot = get_slot(session_->id);
   pb::SetRequest request;
   request.mutable_ping();
-  while (true) {
-    static_cast<void>(co_await session_->router.call_owners(SlotSet({slot, slot + 1}), request));
-    co_await sleep_for(session_->get_loop(), kPresencePingPeriod);
-  }
+  static_cast<void>(co_await session_->router.call_owners(SlotSet({slot, slot + 1}), std::move(request)));
 }
 
 std::uint64_t Client::get_id() const { return session_->id; }

@@ -1,14 +1,10 @@
 #include "client/leased_entries.h"
 
 #include "client/directory_scan.h"
+#include "layout/protocol_limits.h"
 
 namespace shoal {
 namespace {
-
-// Returns null unless all attributes are leased. The pointer is valid until the session's leases are used.
-const pb::Attributes* find_leased_directory(Session& session, InodeId directory_id) {
-  return session.short_leases.find_attributes(directory_id);
-}
 
 pb::Outcome make_outcome(const DirectoryContents::Target& target) {
   pb::Outcome outcome;
@@ -24,18 +20,31 @@ Task<> prefetch_listing(Session& session, InodeId directory_id) {
 
 }  // namespace
 
-std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location,
-                                             LeaseRef* /*lease*/) {
+const pb::Attributes* find_leased_directory(Session& session, InodeId directory_id, LeaseRef* read_lease) {
+  if (const pb::Attributes* attributes = session.short_leases.find_attributes(directory_id))
+    return attributes;
+  const std::shared_ptr<ReadLease> lease = session.leases.find_valid_lease(
+      {.inode_id = directory_id, .operation = pb::SetRequest::kGetAttributes});
+  if (!lease) return nullptr;
+  if (read_lease != nullptr) *read_lease = {.lease = lease};
+  return &lease->reply.response.outcome().attributes();
+}
+
+std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location, LeaseRef* lease) {
   if (const DirectoryContents::Target* target = session.short_leases.find_target(location))
     return make_outcome(*target);
-  const pb::Attributes* directory = find_leased_directory(session, location.directory_id);
+  LeaseRef directory_lease;
+  const pb::Attributes* directory = find_leased_directory(session, location.directory_id, &directory_lease);
   const DirectoryContents::Entries* entries =
       directory == nullptr ? nullptr : session.directories.find_entries(*directory);
   if (entries == nullptr) return std::nullopt;
   const auto entry = entries->find(location.name);
-  if (entry == entries->end()) return pb::Outcome();
-  // The owner returns a file's attributes with its entry, and leases both.
-  if (!S_ISDIR(entry->second.file_type)) return std::nullopt;
+  if (entry == entries->end()) {
+    if (lease != nullptr) *lease = std::move(directory_lease);
+    return pb::Outcome();
+  }
+  // A lookup also returns a file's attributes, and the lease on an entry outlasts changes of the other ones.
+  if (!S_ISDIR(entry->second.file_type) || !directory_lease.lease.expired()) return std::nullopt;
   return make_outcome(entry->second);
 }
 
@@ -53,9 +62,14 @@ Task<Result<NarrowListing>> fetch_narrow_listing(Session& session, InodeId direc
     if (std::optional<std::vector<DirectoryEntry>> entries = session.directories.find_listing(*directory))
       co_return NarrowListing{.entries = *std::move(entries)};
   }
-  pb::SetRequest request;
-  request.set_list_narrow_directory(directory_id);
-  const SetReply reply = co_await session.router.call_slot(get_slot(directory_id), std::move(request));
+  const LeasedRead read{.inode_id = directory_id, .operation = pb::SetRequest::kListNarrowDirectory};
+  const pb::Attributes* shared = session.leases.find_shared_attributes(directory_id);
+  const bool uses_proxy = shared != nullptr && shared->directory().spread() == pb::SPREAD_NARROW &&
+                          shared->directory().entry_count() <= kEntryPageSize;
+  Task<SetReply> call = uses_proxy
+                            ? session.leases.read_shared(read)
+                            : session.router.call_slot(get_slot(directory_id), make_owner_request(read));
+  const SetReply reply = co_await call;
   SHOAL_CO_TRY(reply.get_status());
   const pb::ListingPage& page = reply.response.listing_page();
   if (page.has_snapshot_timestamp()) co_return NarrowListing{.snapshot_timestamp = page.snapshot_timestamp()};

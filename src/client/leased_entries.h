@@ -5,6 +5,10 @@
 
 namespace shoal {
 
+// Returns null unless all attributes are leased. The pointer is valid until the session's leases are next
+// used.
+const pb::Attributes* find_leased_directory(Session& session, InodeId directory_id,
+                                            LeaseRef* read_lease = nullptr);
 // The outcome has no entry for a missing name. `lease`, unless null, receives the read lease that covers it,
 // whose key is the directory's with kDirectoryAttributesName.
 std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location, LeaseRef* lease);

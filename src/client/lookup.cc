@@ -57,6 +57,10 @@ Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id
   SHOAL_CO_TRY(to_status(answer.outcome));
   if (!answer.is_cached) session.short_leases.record_attributes(answer.outcome, start);
   if (lease != nullptr) *lease = std::move(answer.lease);
+  if (answer.outcome.has_short_lease()) {
+    if (const pb::Attributes* leased = session.short_leases.find_attributes(inode_id, lease))
+      co_return *leased;
+  }
   co_return std::move(*answer.outcome.mutable_attributes());
 }
 
@@ -117,11 +121,20 @@ Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
   co_return attributes;
 }
 
+bool Client::has_leased_attributes(InodeId directory_id) {
+  return find_leased_directory(*session_, directory_id) != nullptr;
+}
+
 Task<Result<Attributes>> Client::get_permissions(InodeId inode_id) {
   if (const pb::Attributes* leased = session_->short_leases.find_attributes(inode_id))
-    co_return session_->import_attributes(*leased);
+    return make_ready_task<Result<Attributes>>(session_->import_attributes(*leased));
+  return fetch_permissions(inode_id);
+}
+
+Task<Result<Attributes>> Client::fetch_permissions(InodeId inode_id) {
   pb::SetRequest request;
   request.set_get_permissions(inode_id);
+  request.set_watches_moves(session_->move_listener != nullptr);
   const LeaseCache::Answer answer = co_await session_->leases.read(get_slot(inode_id), std::move(request));
   SHOAL_CO_TRY(to_status(answer.outcome));
   Attributes attributes = session_->import_attributes(answer.outcome.attributes());

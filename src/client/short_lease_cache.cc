@@ -51,17 +51,17 @@ void ShortLeaseCache::Change::record_reply(const pb::Outcome& outcome) {
   if (!steps_) return;
   const pb::ShortLeaseGrant& grant = cache_.get_grant(outcome);
   const pb::EntryName& name = *find_entry_name(*steps_->steps().rbegin());
-  if (grant.covers_outcome())
-    cache_.add_file({name.directory_id(), name.name()}, outcome.attributes(), start_, keys_);
+  if (grant.covers_outcome()) cache_.add_file({name.directory_id(), name.name()}, outcome, start_, keys_);
   if (grant.covers_final_name()) {
     Location location{name.directory_id(), std::string(strip_temporary_affixes(name.name()))};
     const ShortLeaseKey key = make_short_lease_key(location.directory_id, location.name);
     if (cache_.is_unchanged(key, start_, keys_))
-      cache_.names_[key] = {.location = std::move(location), .expiry_time = start_.time + kShortLeaseTerm};
+      cache_.names_[key] = {.location = std::move(location),
+                            .expiry_time = start_.time + grant.term_ms() * 1ms};
   }
   if (!grant.has_directory()) return;
   cache_.contents_.apply_change(*steps_, grant);
-  cache_.add_directory(grant.directory(), start_, keys_);
+  cache_.add_directory(grant.directory(), grant, start_, keys_);
 }
 
 ShortLeaseCache::RequestStart ShortLeaseCache::start_read(pb::SetRequest& request) const {
@@ -76,27 +76,29 @@ const pb::ShortLeaseGrant& ShortLeaseCache::get_grant(const pb::Outcome& outcome
 
 void ShortLeaseCache::record_lookup(const Location& location, const pb::Outcome& outcome,
                                     RequestStart start) {
-  if (get_grant(outcome).covers_outcome()) add_file(location, outcome.attributes(), start);
+  if (get_grant(outcome).covers_outcome()) add_file(location, outcome, start);
 }
 
 void ShortLeaseCache::record_attributes(const pb::Outcome& outcome, RequestStart start) {
-  if (get_grant(outcome).covers_outcome()) add_directory(outcome.attributes(), start);
+  if (get_grant(outcome).covers_outcome()) add_directory(outcome.attributes(), outcome.short_lease(), start);
 }
 
-void ShortLeaseCache::add_file(Location location, const pb::Attributes& attributes, RequestStart start,
+void ShortLeaseCache::add_file(Location location, const pb::Outcome& outcome, RequestStart start,
                                const ShortLeaseKeys& own_keys) {
+  const pb::Attributes& attributes = outcome.attributes();
   const InodeId inode_id = attributes.inode_id();
   const ShortLeaseKey name_key = make_short_lease_key(location.directory_id, location.name);
   if (!is_unchanged(name_key, start, own_keys) || !is_unchanged(inode_id, start, own_keys)) return;
-  const MonotonicTime expiry_time = start.time + kShortLeaseTerm;
+  const MonotonicTime expiry_time = start.time + outcome.short_lease().term_ms() * 1ms;
   names_[name_key] = {std::move(location), {inode_id, attributes.mode() & S_IFMT}, expiry_time};
   inodes_[inode_id] = {attributes, expiry_time, name_key};
 }
 
-void ShortLeaseCache::add_directory(const pb::Attributes& attributes, RequestStart start,
-                                    const ShortLeaseKeys& own_keys) {
+void ShortLeaseCache::add_directory(const pb::Attributes& attributes, const pb::ShortLeaseGrant& grant,
+                                    RequestStart start, const ShortLeaseKeys& own_keys) {
   if (!is_unchanged(attributes.inode_id(), start, own_keys)) return;
-  inodes_[attributes.inode_id()] = {.attributes = attributes, .expiry_time = start.time + kShortLeaseTerm};
+  inodes_[attributes.inode_id()] = {.attributes = attributes,
+                                    .expiry_time = start.time + grant.term_ms() * 1ms};
 }
 
 void ShortLeaseCache::drop_lease(ShortLeaseKey key) {

@@ -90,9 +90,9 @@ class ShortLeaseCache {
   [[nodiscard]] bool is_unchanged(ShortLeaseKey key, RequestStart start,
                                   const ShortLeaseKeys& own_keys) const;
   [[nodiscard]] const pb::ShortLeaseGrant& get_grant(const pb::Outcome& outcome) const;
-  void add_file(Location location, const pb::Attributes& attributes, RequestStart start,
+  void add_file(Location location, const pb::Outcome& outcome, RequestStart start,
                 const ShortLeaseKeys& own_keys = {});
-  void add_directory(const pb::Attributes& attributes, RequestStart start,
+  void add_directory(const pb::Attributes& attributes, const pb::ShortLeaseGrant& grant, RequestStart start,
                      const ShortLeaseKeys& own_keys = {});
   void end_references(ShortLeaseKey key);
   KeyHistory& record_event(ShortLeaseKey key);

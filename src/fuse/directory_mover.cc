@@ -63,11 +63,11 @@ Task<> DirectoryMover::handle_announcement(InodeId directory_id, Location destin
   co_await restore_entry(node_id);
 }
 
-// Reading a directory's attributes also renews the watch for its announcements.
 Task<> DirectoryMover::check_used_directories() {
   while (true) {
     co_await sleep_for(loop_, kCheckPeriod);
-    if (std::exchange(may_have_new_uses_, false)) co_await scanner_.scan_uses();
+    if (std::exchange(may_have_new_uses_, false) || !scanner_.get_last_uses().used_nodes.empty())
+      co_await scanner_.scan_uses();
     for (const NodeId node_id : scanner_.get_last_uses().used_nodes) tasks_.spawn(check_location(node_id));
   }
 }
@@ -76,7 +76,7 @@ Task<> DirectoryMover::check_location(NodeId node_id) {
   if (nodes_.find_state(node_id) == nullptr || !checked_nodes_.insert(node_id).second) co_return;
   const NodeLocation location = nodes_.get_location(node_id);
   const InodeId inode_id = nodes_.get_inode_id(node_id);
-  const Result<Attributes> attributes = co_await client_.get_attributes(inode_id);
+  const Result<Attributes> attributes = co_await client_.fetch_permissions(inode_id);
   if (attributes) {
     const Location entry{nodes_.get_inode_id(location.parent), location.name};
     const Result<Resolved> found = co_await client_.resolve(entry);

@@ -12,6 +12,7 @@
 
 #include "client/client.h"
 #include "fuse/create_conflicts.h"
+#include "fuse/directory_checks.h"
 #include "fuse/directory_handle.h"
 #include "fuse/directory_mover.h"
 #include "fuse/file_creations.h"
@@ -224,7 +225,7 @@ class FileSystem {
   PermissionInstaller permissions_;
   KernelTimeouts timeouts_;
   DirectoryMover mover_;
-  GenerationCache<NodeId, MonotonicTime> directory_change_times_{1024};  // When a change was last seen.
+  DirectoryChecks directory_checks_;
   FileTable files_;
   ReadBufferWriter read_buffers_;
   FileCreations creations_;

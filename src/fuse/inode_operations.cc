@@ -8,8 +8,9 @@
 namespace shoal {
 namespace {
 
-// For this long after a change, servers do not lease the times of a narrow directory.
-constexpr Duration kBusyPeriod = 1s;
+// For a caller to go to sleep. Without its system call, a wide directory's home may have to poll every set.
+constexpr Duration kWideCheckTimeout = 5ms;
+constexpr Duration kNarrowCheckTimeout = 200us;
 // A walk takes at most this long from the permission check of a directory to that of its "..".
 constexpr Duration kParentCheckTimeout = 2s;
 
@@ -32,12 +33,16 @@ Result<Attributes> FileSystem::map_missing_node(NodeId node_id, Result<Attribute
 
 Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Request& request,
                                                                       NodeId node_id) {
-  const MonotonicTime* change_time = directory_change_times_.find(node_id);
-  if (change_time == nullptr || loop_.now() - *change_time >= kBusyPeriod) co_return std::nullopt;
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 0s);
+  std::optional<Attributes> last = nodes_.find_attributes(node_id);
+  if (!last || !directory_checks_.count_request(node_id, last->is_wide, loop_.now()) ||
+      (!last->is_wide && client_.has_leased_attributes(last->inode_id))) {
+    co_return std::nullopt;
+  }
+  const Duration timeout = last->is_wide ? kWideCheckTimeout : kNarrowCheckTimeout;
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), timeout);
   if (!call || !call->only_checks_permissions()) co_return std::nullopt;
   const Result<Attributes> current = co_await get_permissions(node_id);
-  std::optional<Attributes> last = nodes_.find_attributes(node_id);
+  last = nodes_.find_attributes(node_id);
   if (!current || !last || PermissionBits::extract(*current) != PermissionBits::extract(*last) ||
       !mover_.confirm_parent(node_id, current->parent_id)) {
     co_return std::nullopt;
@@ -63,7 +68,7 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
                     map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id))));
     const std::optional<Attributes> last = nodes_.find_attributes(node_id);
     if (last && !attributes.is_wide && last->change_time != attributes.change_time)
-      directory_change_times_[node_id] = loop_.now();
+      directory_checks_.record_change(node_id, loop_.now());
     if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired) {
       const NodeId parent = nodes_.get_location(node_id).parent;
       lookup_history_.record_removed_directory(request.get_thread(), parent);

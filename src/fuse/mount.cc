@@ -83,8 +83,9 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
                          options.config_path.string(), status.error().to_string());
   }
   client.describe_process(options.mount_point.string());
+  client.enable_short_leases();
   TaskScope presence;
-  presence.spawn(client.send_presence_pings());
+  presence.spawn(client.announce_presence());
   RequestTimer timer;
   const auto collect_metrics = [&](MetricSnapshot& snapshot) {
     collect_mount_metrics(timer, client.get_router(), snapshot);

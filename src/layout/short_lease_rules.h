@@ -9,8 +9,8 @@
 
 namespace shoal {
 
-// It spans the requests of one file's creation. Every new leader waits it out before its first change.
-constexpr Duration kShortLeaseTerm = 80ms;
+// A lease also ends with its leader's own lease, which on a busy set has 30 to 130 ms left.
+constexpr Duration kMaxShortLeaseTerm = 130ms;
 
 // An inode id or the hash of a name. A collision only causes a needless recall or refusal.
 using ShortLeaseKey = std::uint64_t;

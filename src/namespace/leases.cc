@@ -24,6 +24,14 @@ InodeId find_changed_directory(const pb::Step& step) {
   return step.has_set_parent() ? step.set_parent().directory_id() : step.remove_directory();
 }
 
+// An insertion that fails with kExists recalls nothing. Disk format 2 had no leases on missing names.
+bool may_change_entry(const SetState& state, const pb::Step& step, const std::string& key) {
+  if (step.has_remove_entry() || step.insert_entry().replace()) return true;
+  if (state.command_version == 0 || !is_enforced(SafetyRule::kRecallMissingNames)) return false;
+  const Result<std::optional<std::string_view>> entry = state.store.find(key);
+  return !entry || !entry->has_value();
+}
+
 void add_directory_conflict(const SetState& state, InodeId directory_id,
                             absl::InlinedVector<std::string, 2>& keys) {
   if (directory_id == 0 || !is_enforced(SafetyRule::kRecallDirectoryAttributes)) return;
@@ -47,9 +55,10 @@ absl::InlinedVector<std::string, 2> find_conflicting_marks(const SetState& state
   const InodeAccess access = reads.inode_access.value_or(InodeAccess());
   for (const pb::Step* step : get_steps(request)) {
     add_directory_conflict(state, find_changed_directory(*step), keys);
-    if (step->has_remove_entry() || step->insert_entry().replace()) {
-      std::string key = make_entry_key(*find_entry_name(*step));
-      if (state.leases.find(key) != nullptr) keys.push_back(std::move(key));
+    if (const pb::EntryName* name = find_entry_name(*step)) {
+      std::string key = make_entry_key(*name);
+      if (state.leases.find(key) != nullptr && may_change_entry(state, *step, key))
+        keys.push_back(std::move(key));
     }
   }
   if (access.may_change_directory) add_directory_conflict(state, access.inode_id, keys);

@@ -36,7 +36,25 @@ void Election::wait_for_leader() {
   campaign_.cancel_all();
   heartbeat_connection_id_ = 0;
   timer_.set_leader_disconnected(false);
+  if (const MonotonicTime now = node_.loop.now(); now < delegation_expiry_)
+    timer_.renew_promise(delegation_expiry_ - now);
   timer_.postpone();
+}
+
+void Election::extend_delegation(MonotonicTime expiry_time) {
+  const MonotonicTime now = node_.loop.now();
+  const Duration duration = (expiry_time - now) * (100 + 2 * kMaxClockRateErrorPercent) / 100;
+  delegation_expiry_ = std::max(delegation_expiry_, now + duration);
+}
+
+Task<> Election::send_campaign_order(pb::RaftMember successor) {
+  const Term term = node_.get_term();
+  if (const MonotonicTime now = node_.loop.now(); now < delegation_expiry_)
+    co_await sleep_for(node_.loop, delegation_expiry_ - now);
+  if (term != node_.get_term()) co_return;
+  Packet packet;
+  packet.envelope.mutable_campaign_order();
+  node_.messenger.send(successor, Channel::kHeartbeat, std::move(packet));
 }
 
 void Election::abandon_campaign() {

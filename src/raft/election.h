@@ -23,6 +23,13 @@ class Election {
   void abandon_campaign();
   void disable_campaigns() { is_campaigning_enabled_ = false; }
 
+  // See ReplicatedLog::delegate_lease. A former leader neither votes nor orders a campaign until it has
+  // ended.
+  void extend_delegation(MonotonicTime expiry_time);
+  void end_delegation() { delegation_expiry_ = {}; }
+  // Call after stepping down.
+  void order_campaign(pb::RaftMember successor) { replies_.spawn(send_campaign_order(std::move(successor))); }
+
   // Call for every message from the current term's leader.
   void handle_leader_message(const wire::Envelope& envelope, ConnectionId connection_id);
   void handle_disconnect(ConnectionId connection_id);
@@ -41,6 +48,7 @@ class Election {
   void handle_timeout();
   [[nodiscard]] bool can_campaign() const;
   [[nodiscard]] bool is_eligible() const;
+  Task<> send_campaign_order(pb::RaftMember successor);
   Task<> run_campaign(bool is_transfer);
   Task<std::optional<Ballot>> win_term(ElectionRule rule, bool is_transfer);
   Task<Ballot> run_round(wire::VoteRequest request, ElectionRule rule, const Ballot* previous_ballot);
@@ -57,6 +65,7 @@ class Election {
   ConnectionId heartbeat_connection_id_ = 0;  // Of the last heartbeat.
   Term contact_term_ = 0;
   MonotonicTime next_contact_time_;
+  MonotonicTime delegation_expiry_;  // By then, it has ended on every clock.
   // Stale heartbeats up to this term are already counted, or were merely in flight during a transfer.
   Term false_alarm_term_ = 0;
   // The greatest term in a reply to this campaign; adopted when the campaign ends.

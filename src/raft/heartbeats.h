@@ -27,6 +27,7 @@ class Heartbeats {
 
   [[nodiscard]] std::uint64_t get_round() const { return round_; }
   [[nodiscard]] bool has_lease() const;
+  [[nodiscard]] MonotonicTime get_lease_expiry() const { return lease_expiry_; }
   // Succeeds once a majority has answered a round that started after this call.
   Future<Status> confirm_term();
   void fail_waiters();

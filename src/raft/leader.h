@@ -22,6 +22,7 @@ class Leader {
   // True once every entry of earlier terms is applied, unless the state is disputed.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] bool has_lease() const { return is_serving_ && heartbeats_.has_lease(); }
+  [[nodiscard]] MonotonicTime get_lease_expiry() const { return heartbeats_.get_lease_expiry(); }
   Future<Status> confirm_term() { return heartbeats_.confirm_term(); }
   void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise);
   void flush_deferred() { proposals_.flush(); }

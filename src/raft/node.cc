@@ -259,9 +259,7 @@ void Node::finish_resignation() {
   step_down();
   if (!successor_) return;
   loop.get_logger().info("raft: handing over to {}: term={}", successor_->name(), get_term());
-  Packet packet;
-  packet.envelope.mutable_campaign_order();
-  messenger.send(*successor_, Channel::kHeartbeat, std::move(packet));
+  election.order_campaign(*successor_);
   set_known_leader(*successor_);
 }
 

@@ -136,6 +136,16 @@ void Replica::flush_deferred() {
   if (raft::Leader* leader = find_leader(*node_)) leader->flush_deferred();
 }
 
+Duration Replica::delegate_lease(Duration max_duration) {
+  const MonotonicTime now = node_->loop.now();
+  if (!has_leader_lease()) return 0s;
+  const MonotonicTime expiry_time = std::min(now + max_duration, node_->leader->get_lease_expiry());
+  node_->election.extend_delegation(expiry_time);
+  return expiry_time - now;
+}
+
+void Replica::end_delegation() { node_->election.end_delegation(); }
+
 bool Replica::has_leader_lease() const {
   const raft::Leader* leader = find_leader(*node_);
   return leader != nullptr && leader->has_lease();

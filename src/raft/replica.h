@@ -92,6 +92,8 @@ class Replica final : public ReplicatedLog {
   Future<Result<std::any>> propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) override;
   void flush_deferred() override;
   [[nodiscard]] bool has_leader_lease() const override;
+  Duration delegate_lease(Duration max_duration) override;
+  void end_delegation() override;
   [[nodiscard]] bool has_diverged() const override;
   Task<Status> confirm_leadership() override;
   [[nodiscard]] std::uint64_t get_term() const override;

@@ -65,6 +65,11 @@ class ReplicatedLog {
 
   // True if the Store holds every acknowledged command and no other replica can be leader now.
   [[nodiscard]] virtual bool has_leader_lease() const = 0;
+  // Returns a duration of at most `max_duration` within which no other replica leads, on any clock. That
+  // holds even if this one steps down, so it delays a handover until end_delegation.
+  virtual Duration delegate_lease(Duration max_duration) = 0;
+  // Nothing relies on the earlier results of delegate_lease any more.
+  virtual void end_delegation() = 0;
   // True if the Store may differ from the group's state, so that nothing may be served from it.
   [[nodiscard]] virtual bool has_diverged() const = 0;
   // Returns once reading the Store is linearizable with respect to this call, or fails with kNotLeader.

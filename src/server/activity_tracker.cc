@@ -20,12 +20,15 @@ InodeId find_used_directory(const pb::SetRequest& request) {
 
 }  // namespace
 
+bool ActivityTracker::has_expired(const ClientRecord& client, MonotonicTime now) const {
+  return now - client.last_request_time >= kClientIdleTimeout &&
+         (client.connection_id == 0 || !is_connected_(client.connection_id));
+}
+
 ActivityTracker::ClientRecord& ActivityTracker::touch_client(std::uint64_t client_id, MonotonicTime now) {
   if (now - last_sweep_time_ >= kClientIdleTimeout) {
     last_sweep_time_ = now;
-    absl::erase_if(clients_, [now](const auto& item) {
-      return now - item.second.last_request_time >= kClientIdleTimeout;
-    });
+    absl::erase_if(clients_, [&](const auto& item) { return has_expired(item.second, now); });
   }
   if (clients_.size() >= kMaxClientCount)
     remove_lower_half(clients_, [](const ClientRecord& client) { return client.last_request_time; });
@@ -34,8 +37,10 @@ ActivityTracker::ClientRecord& ActivityTracker::touch_client(std::uint64_t clien
   return client;
 }
 
-void ActivityTracker::record_identity(pb::ClientIdentity identity, MonotonicTime now) {
+void ActivityTracker::record_identity(pb::ClientIdentity identity, MonotonicTime now,
+                                      ConnectionId connection_id) {
   ClientRecord& client = touch_client(identity.client_id(), now);
+  client.connection_id = connection_id;
   client.identity = std::make_unique<pb::ClientIdentity>(std::move(identity));
 }
 
@@ -76,7 +81,7 @@ pb::ActivityReport ActivityTracker::make_report(MonotonicTime now) const {
   *report.mutable_users() = users_.list_busiest_keys(window_index);
   *report.mutable_directories() = directories_.list_busiest_keys(window_index);
   for (const auto& [client_id, record] : clients_) {
-    if (now - record.last_request_time >= kClientIdleTimeout) continue;
+    if (has_expired(record, now)) continue;
     pb::ClientActivity& client = *report.add_clients();
     client.set_client_id(client_id);
     client.set_idle_ms((now - record.last_request_time) / 1ms);

@@ -76,7 +76,8 @@ Status ClientManager::record_identity(const Peer& peer, std::uint64_t client_id,
     identity.set_address(connection->remote_address);
     identity.set_credential_name(connection->credential.name);
   }
-  activity_.record_identity(std::move(identity), now);
+  activity_.record_identity(std::move(identity), now,
+                            description.mount_point().empty() ? 0 : peer.connection_id);
   return {};
 }
 

@@ -23,7 +23,9 @@ class ClientManager {
         leases_(leases),
         proxy_(proxy),
         page_leases_(page_leases),
-        activity_(context.loop.now()) {}
+        activity_(context.loop.now(), [this](ConnectionId connection_id) {
+          return transport_.describe_connection(connection_id).has_value();
+        }) {}
 
   // Call it before each request. Fails with kEvicted. Clears the fields that the log does not need.
   Status start_request(const Peer& peer, pb::SetRequest& request, std::span<const Bytes> payloads);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "namespace/leases.h"
+#include "namespace/records.h"
 #include "namespace/wide_directories.h"
 
 namespace shoal {
@@ -33,11 +34,31 @@ std::optional<LeaseTarget> find_directory_target(const LeaderContext& context,
                      .max_lifetime = is_busy ? std::optional(kBusyDirectoryLifetime) : std::nullopt};
 }
 
+// A narrow directory has this mark only while it is quiet.
+bool has_attributes_mark(const SetState& state, InodeId directory_id) {
+  return state.leases.find(make_directory_attributes_key(directory_id)) != nullptr &&
+         !is_widening(state, directory_id);
+}
+
+// Of a wide directory, only this set's share counts.
+bool is_in_quiet_directory(const LeaderContext& context, const pb::EntryName& name) {
+  if (!name.wide()) return has_attributes_mark(context.state, name.directory_id());
+  const Result<Timestamp> changed_at =
+      get_integer_record(context.state.store, make_key(Table::kDirectoryTime, name.directory_id()));
+  return changed_at && (*changed_at == 0 || context.estimate_age(*changed_at) >= kQuietPeriod);
+}
+
 }  // namespace
 
 std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
                                              const pb::SetResponse& response) {
   const pb::Outcome& outcome = response.outcome();
+  if (request.has_lookup() && !outcome.has_entry() && !is_in_quiet_directory(context, request.lookup()))
+    return std::nullopt;
+  if (const InodeId directory_id = request.list_narrow_directory();
+      directory_id != 0 && has_attributes_mark(context.state, directory_id) &&
+      !response.listing_page().has_snapshot_timestamp())
+    return LeaseTarget{.key = make_directory_attributes_key(directory_id), .is_directory = true};
   // A change of a file's first chunk or extended attributes changes its attributes too.
   if (request.has_get_inode() && response.has_inode() && !response.inode().attributes().has_directory())
     return LeaseTarget{.key = make_inode_key(request.get_inode())};

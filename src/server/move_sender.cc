@@ -147,11 +147,12 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
 
 Task<Status> MoveSender::hand_off(SlotSet slots) {
   // The changes that were made during the recalls are sent first.
-  const bool had_short_leases = co_await short_leases_.drain(slots);
+  const bool had_short_leases = co_await short_leases_.drain(ShortLeaseManager::Transfer::kHandoff, slots);
   if (had_short_leases) co_return {};
   if (co_await leases_.drain(std::move(slots))) co_return {};
   const Status status = co_await advance(pb::MOVE_PHASE_HANDED_OFF);
   leases_.resume_grants();
+  short_leases_.resume_grants(ShortLeaseManager::Transfer::kHandoff);
   pacer_.remove_write_limit();
   co_return status;
 }

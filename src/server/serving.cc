@@ -26,8 +26,11 @@ Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_f
   DirectoryTimePoller& poller = leader.directory_time_poller;
   for (bool needs_times = request.has_get_attributes();; needs_times = false) {
     SHOAL_CO_TRY(co_await begin_read(leader, call));
-    SHOAL_CO_TRY(
-        find_operation(request)->read(request, {leader.context.state, leader.context.moves, response}));
+    const Status status =
+        find_operation(request)->read(request, {leader.context.state, leader.context.moves, response});
+    // A missing name can be leased.
+    if (!request.has_lookup() || status.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(status);
+    if (!status) set_status(*response.mutable_outcome(), status);
     if (!needs_times || !poller.are_times_outdated(response.outcome().attributes())) break;
     response.Clear();
     co_await poller.update_times(request.get_attributes());

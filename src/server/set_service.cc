@@ -99,6 +99,7 @@ class ReplicaSetService final : public SetService {
     if (!std::exchange(is_handing_over_, false) || !leader_) return;
     leader_->leases.resume_grants();
     leader_->proxy.resume_grants();
+    leader_->short_leases.resume_grants(ShortLeaseManager::Transfer::kHandover);
   }
 
   ClientTraffic measure_client_traffic() override {
@@ -136,6 +137,7 @@ class ReplicaSetService final : public SetService {
   Task<> drain_leases(Promise<bool> finished) {
     const Promise<bool> proxy_drained(transport_.get_loop());
     request_tasks_.spawn(drain_proxy(proxy_drained));
+    co_await leader_->short_leases.drain(ShortLeaseManager::Transfer::kHandover, kAllSlots);
     while (is_handing_over_ && co_await leader_->leases.drain(kAllSlots))
       co_await sleep_for(transport_.get_loop(), 1ms);
     finished.set_value(co_await proxy_drained.get_future());

@@ -46,10 +46,8 @@ ShortLeaseManager::Change::~Change() {
 }
 
 bool ShortLeaseManager::Change::has_conflicts() const {
-  return std::ranges::any_of(keys_, [this](ShortLeaseKey key) {
-    return manager_.context_.loop.now() < manager_.inherited_expiry_time_ ||
-           manager_.find_conflict(key, session_id_) != nullptr;
-  });
+  return std::ranges::any_of(
+      keys_, [this](ShortLeaseKey key) { return manager_.find_conflict(key, session_id_) != nullptr; });
 }
 
 bool ShortLeaseManager::Change::is_only_change(ShortLeaseKey key) const {
@@ -64,7 +62,6 @@ void ShortLeaseManager::Change::grant_leases(const pb::SetRequest& request, Conn
     return;
   const Holder holder{.session_id = session_id_, .connection_id = connection_id};
   pb::ShortLeaseGrant& grant = *outcome.mutable_short_lease();
-  grant.set_session_id(session_id_);
   const pb::Step& step = *request.execute().steps().rbegin();
   // The leader does not count the creator of a file that is left closed among its users.
   if (step.has_create_entry() && !step.create_entry().inode().is_left_closed() &&
@@ -72,9 +69,11 @@ void ShortLeaseManager::Change::grant_leases(const pb::SetRequest& request, Conn
     grant.set_covers_outcome(manager_.try_grant_file(*name, outcome.attributes(), holder));
     grant.set_covers_final_name(manager_.try_grant_final_name(*name, holder));
   }
+  if (grant.covers_outcome() || grant.covers_final_name()) manager_.complete_grant(session_id_, grant);
   if (name->wide() || !is_only_change(name->directory_id())) return;
   std::optional<pb::Attributes> directory = manager_.find_directory_attributes(name->directory_id());
   if (!directory || !manager_.try_grant_directory(*directory, holder)) return;
+  if (grant.session_id() == 0) manager_.complete_grant(session_id_, grant);
   *grant.mutable_directory() = *std::move(directory);
   grant.set_previous_directory_version(previous_directory_version_);
   if (!step.has_create_entry()) return;
@@ -82,8 +81,13 @@ void ShortLeaseManager::Change::grant_leases(const pb::SetRequest& request, Conn
   grant.mutable_created_entry()->set_file_type(outcome.attributes().mode() & S_IFMT);
 }
 
-ShortLeaseManager::ShortLeaseManager(LeaderContext& context, Transport& transport)
-    : context_(context), transport_(transport) {}
+void ShortLeaseManager::complete_grant(std::uint64_t session_id, pb::ShortLeaseGrant& grant) {
+  grant.set_session_id(session_id);
+  const Duration term = is_enforced(SafetyRule::kWaitOutShortLeases)
+                            ? context_.log.delegate_lease(kMaxShortLeaseTerm)
+                            : kMaxShortLeaseTerm;
+  grant.set_term_ms(term / 1ms);
+}
 
 void ShortLeaseManager::grant_for_read(const pb::SetRequest& request, ConnectionId connection_id,
                                        pb::Outcome& outcome) {
@@ -100,13 +104,15 @@ void ShortLeaseManager::grant_for_read(const pb::SetRequest& request, Connection
                 context_.estimate_age(attributes.directory().modified_at()) < kMaxDirectoryAge &&
                 try_grant_directory(attributes, holder);
   if (!is_granted) return;
-  outcome.mutable_short_lease()->set_session_id(request.session_id());
+  complete_grant(request.session_id(), *outcome.mutable_short_lease());
   outcome.mutable_short_lease()->set_covers_outcome(true);
 }
 
 bool ShortLeaseManager::may_grant(ShortLeaseKey key, const Holder& holder) {
   if (key == 0 || holder.session_id == 0 || !context_.log.has_leader_lease() ||
-      !context_.state.owns(holder.slot) || drained_slots_.contains(holder.slot)) {
+      !context_.state.owns(holder.slot) || std::ranges::any_of(drained_slots_, [&](const auto& item) {
+        return item.second.contains(holder.slot);
+      })) {
     return false;
   }
   const auto lease = leases_.find(key);
@@ -115,7 +121,7 @@ bool ShortLeaseManager::may_grant(ShortLeaseKey key, const Holder& holder) {
 }
 
 void ShortLeaseManager::add_lease(ShortLeaseKey key, const Holder& holder) {
-  leases_[key] = {.holder = holder, .expiry_time = context_.loop.now() + add_clock_error(kShortLeaseTerm)};
+  leases_[key] = {.holder = holder, .expiry_time = context_.loop.now() + add_clock_error(kMaxShortLeaseTerm)};
   if (removal_task_.empty()) removal_task_.spawn(remove_expired_leases());
 }
 
@@ -181,7 +187,7 @@ ShortLeaseManager::Lease* ShortLeaseManager::find_conflict(ShortLeaseKey key, st
 // A lost recall is not repeated, since the lease expires about as soon.
 Task<> ShortLeaseManager::recall_leases(ShortLeaseKeys keys, std::uint64_t session_id) {
   while (is_enforced(SafetyRule::kRecallShortLeases)) {
-    MonotonicTime expiry_time = inherited_expiry_time_;
+    MonotonicTime expiry_time;
     for (const ShortLeaseKey key : keys) {
       Lease* lease = find_conflict(key, session_id);
       if (lease == nullptr) continue;
@@ -228,11 +234,12 @@ Task<> ShortLeaseManager::recall_directory(InodeId directory_id) {
       list_leased_keys([&](const Holder& holder) { return holder.directory_id == directory_id; }));
 }
 
-Task<bool> ShortLeaseManager::drain(SlotSet slots) {
-  drained_slots_.add(slots);
+Task<bool> ShortLeaseManager::drain(Transfer transfer, SlotSet slots) {
+  drained_slots_[transfer] = slots;
   ShortLeaseKeys keys = list_leased_keys([&](const Holder& holder) { return slots.contains(holder.slot); });
-  const bool has_leases = !keys.empty() || context_.loop.now() < inherited_expiry_time_;
+  const bool has_leases = !keys.empty();
   co_await recall_leases(std::move(keys));
+  if (list_leased_keys([](const Holder&) { return true; }).empty()) context_.log.end_delegation();
   co_return has_leases;
 }
 

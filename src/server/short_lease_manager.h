@@ -6,13 +6,14 @@
 // Invariants:
 // - While a mutation is being served, no lease on its keys is granted, and it is proposed only after those of
 //   other sessions have ended. The sender ends its own before it sends the mutation.
-// - A lease needs the leader's lease and no intent on its record. A new leader waits out one term.
+// - A lease needs a record without intents, and ends before another member can lead.
 // - A handoff or a widening ends the leases on the records that it moves.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <optional>
 
 #include "layout/short_lease_rules.h"
@@ -22,6 +23,8 @@ namespace shoal {
 
 class ShortLeaseManager {
  public:
+  enum class Transfer : std::uint8_t { kHandover, kHandoff };
+
   // Exists from the arrival of a mutation to its reply.
   class Change {
    public:
@@ -44,7 +47,8 @@ class ShortLeaseManager {
     Timestamp previous_directory_version_ = 0;
   };
 
-  ShortLeaseManager(LeaderContext& context, Transport& transport);
+  ShortLeaseManager(LeaderContext& context, Transport& transport)
+      : context_(context), transport_(transport) {}
 
   // For a successful lookup or get_attributes. The caller has not suspended since reading.
   void grant_for_read(const pb::SetRequest& request, ConnectionId connection_id, pb::Outcome& outcome);
@@ -55,8 +59,8 @@ class ShortLeaseManager {
   Task<> recall_directory(InodeId directory_id);
   // Grants no lease in `slots` until resume_grants, and ends the present ones. Returns false if there were
   // none.
-  Task<bool> drain(SlotSet slots);
-  void resume_grants() { drained_slots_ = {}; }
+  Task<bool> drain(Transfer transfer, SlotSet slots);
+  void resume_grants(Transfer transfer) { drained_slots_.erase(transfer); }
 
  private:
   struct Holder {
@@ -83,6 +87,8 @@ class ShortLeaseManager {
   [[nodiscard]] ShortLeaseKeys list_leased_keys(absl::FunctionRef<bool(const Holder&)> predicate) const;
   bool may_grant(ShortLeaseKey key, const Holder& holder);
   void add_lease(ShortLeaseKey key, const Holder& holder);
+  // Sets the session id and the term, for the leases that were just added.
+  void complete_grant(std::uint64_t session_id, pb::ShortLeaseGrant& grant);
   // These take the session and the connection from `holder`. The caller checks for pending changes of the
   // name or the directory.
   bool try_grant_file(const pb::EntryName& name, const pb::Attributes& attributes, Holder holder);
@@ -94,8 +100,7 @@ class ShortLeaseManager {
 
   LeaderContext& context_;
   Transport& transport_;
-  MonotonicTime inherited_expiry_time_;
-  SlotSet drained_slots_;
+  std::map<Transfer, SlotSet> drained_slots_;
   absl::flat_hash_map<ShortLeaseKey, Lease> leases_;
   absl::flat_hash_map<ShortLeaseKey, PendingChanges> pending_changes_;
   Notifier acknowledged_{context_.loop};

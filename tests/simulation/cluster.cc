@@ -234,7 +234,9 @@ Client& Cluster::start_client(Machine& machine, Duration request_timeout) {
   RouterOptions options{.request_timeout = request_timeout, .min_replica_read_bytes = 2};
   for (const Node* node : list_storage_nodes()) options.seed_addresses.push_back(node->get_address());
   simulator::Process& process = machine.start_process();
-  return process.emplace<Client>(process.get_transport(), std::move(options));
+  auto& client = process.emplace<Client>(process.get_transport(), std::move(options));
+  client.enable_short_leases();
+  return client;
 }
 
 Task<> Cluster::wait_for_registration(const pb::AddServers& servers) {

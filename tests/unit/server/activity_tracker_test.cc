@@ -39,6 +39,19 @@ TEST(ActivityTracker, CountsNoPingAndListsNoServer) {
   EXPECT_EQ(report.clients(0).ShortDebugString(), "client_id: 7 idle_ms: 0");
 }
 
+TEST(ActivityTracker, ListsAnIdleMountWhileItIsConnected) {
+  ConnectionId open_connection_id = 5;
+  ActivityTracker tracker(kStartTime, [&](ConnectionId id) { return id == open_connection_id; });
+  pb::ClientIdentity identity;
+  identity.set_client_id(1);
+  tracker.record_identity(identity, kStartTime, open_connection_id);
+  const MonotonicTime now = kStartTime + 10 * kClientIdleTimeout;
+  tracker.record_request(2, parse_request("ping {}"), {}, now);
+  EXPECT_EQ(tracker.make_report(now).clients_size(), 2);
+  open_connection_id = 6;
+  EXPECT_EQ(tracker.make_report(now).clients_size(), 1);
+}
+
 TEST(ActivityTracker, ForgetsTheClientsThatAreIdleForLongest) {
   ActivityTracker tracker(kStartTime);
   const pb::SetRequest request = parse_request("get_attributes: 1");

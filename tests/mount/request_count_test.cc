@@ -1,0 +1,51 @@
+// The server requests that system calls cause.
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "mount/mount_test.h"
+
+namespace shoal::mount_test {
+namespace {
+
+class RequestCountTest : public MountTest {
+ protected:
+  std::int64_t count_requests(const std::string& operation) {
+    return cluster_.query_admin({"counters"}).at("request_counts").value(operation, std::int64_t{0});
+  }
+};
+
+// Without short leases, each publish has three lookups. On a slow machine, some leases expire before their
+// use.
+TEST_F(RequestCountTest, PublishesInAPrivateDirectoryNeedFewLookups) {
+  constexpr int kFileCount = 200;
+  std::filesystem::create_directory(first_ / "task");
+  const std::int64_t initial_count = count_requests("lookup");
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string published = first_ / "task" / std::to_string(index);
+    write_file(published + ".tmp", "content");
+    std::filesystem::rename(published + ".tmp", published);
+  }
+  EXPECT_LT(count_requests("lookup") - initial_count, 2 * kFileCount);
+  EXPECT_EQ(list_names(second_ / "task").size(), kFileCount);
+}
+
+TEST_F(RequestCountTest, OnlyStatMakesAWideDirectoryPollTheSets) {
+  std::filesystem::create_directory(first_ / "wide");
+  for (int index = 0; index < 2100; ++index) write_file(first_ / "wide" / std::to_string(index), "");
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  const std::int64_t initial_count = count_requests("poll_directory_time");
+  struct stat file = {};
+  for (int index = 0; index < 20; ++index) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    file = get_status(open_file(second_ / "wide" / ("new" + std::to_string(index)), O_CREAT | O_WRONLY));
+  }
+  EXPECT_EQ(count_requests("poll_directory_time"), initial_count);
+
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  const struct stat directory = get_status(first_ / "wide");
+  EXPECT_EQ(std::tuple(directory.st_mtim.tv_sec, directory.st_mtim.tv_nsec),
+            std::tuple(file.st_mtim.tv_sec, file.st_mtim.tv_nsec));
+}
+
+}  // namespace
+}  // namespace shoal::mount_test
