@@ -49,9 +49,16 @@ has_output() {
   [[ $("${@:2}" 2>&1) =~ $1 ]]
 }
 
+# Usage: is_mount_ready INDEX. Exits if the mount's daemon has ended.
+is_mount_ready() {
+  mountpoint --quiet "${mount_points[$1]}" && return
+  has_exited "${mount_pids[$1]}" && exit_with_error "the daemon of mount $1 ended: $(tail -n 5 "${mount_points[$1]}.log")"
+  return 1
+}
+
 # Adds mounts until there are $1.
 add_mounts() {
-  local mount_point
+  local index mount_point
   while ((${#mount_points[@]} < $1)); do
     mount_point=$PWD/mount-${#mount_points[@]}
     mkdir -p "$mount_point"
@@ -59,7 +66,7 @@ add_mounts() {
     mount_pids+=($!)
     mount_points+=("$mount_point")
   done
-  for mount_point in "${mount_points[@]}"; do wait_until 60 mountpoint --quiet "$mount_point"; done
+  for index in "${!mount_points[@]}"; do wait_until 60 is_mount_ready "$index"; done
 }
 
 # Removes all mounts but the first $1 (default: 0). Gives the daemons time to end their sessions: a server would

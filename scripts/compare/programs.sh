@@ -29,12 +29,6 @@ prepare_programs() {
   sleep "${parameters[seconds]}"
 }
 
-# Keeps the first mount, which wrote the inputs, and adds one with empty caches.
-replace_second_mount() {
-  remove_mounts 1
-  add_mounts 2
-}
-
 # Prints the user and system time of the newest mount's daemon.
 get_mount_cpu_seconds() {
   awk -v tick_rate="$(getconf CLK_TCK)" '{ print ($14 + $15) / tick_rate }' "/proc/${mount_pids[-1]}/stat"
@@ -53,7 +47,7 @@ summarize_requests() {
 # Writes program-$1.json, in the form that print_result reads.
 time_program() {
   local start_time end_time cpu_seconds requests error_count=0 wrong_answer_count=0
-  replace_second_mount
+  add_mounts 2 # The first wrote the inputs, and checks the result. The second has empty caches.
   print_step "Running $1"
   list_request_counts >initial.counts
   cpu_seconds=$(get_mount_cpu_seconds)
@@ -63,7 +57,7 @@ time_program() {
   cpu_seconds="$(get_mount_cpu_seconds) - $cpu_seconds"
   requests=$(summarize_requests)
 
-  replace_second_mount
+  remove_mounts 1
   if ((error_count == 0)); then
     run_program_step check "$1" <program.output | cmp - "home/inputs/expected/$1" >&2 || wrong_answer_count=1
   fi
