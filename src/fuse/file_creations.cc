@@ -7,8 +7,7 @@ namespace shoal {
 bool FileCreations::detect_concurrent_creators(NodeId parent, pid_t thread_id,
                                                absl::FunctionRef<bool(NodeId)> is_open) {
   DirectoryHistory* history = directory_histories_.find(parent);
-  static const bool kIsDisabled = std::getenv("SHOAL_SERIAL_CREATES") != nullptr;
-  if (history == nullptr || kIsDisabled) return false;
+  if (history == nullptr) return false;
   if (!history->has_concurrent_creators && history->last_thread_id != thread_id)
     history->has_concurrent_creators =
         creations_.contains(history->last_node_id) || is_open(history->last_node_id);

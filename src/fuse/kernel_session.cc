@@ -41,23 +41,10 @@ bool is_direct_read(const fuse_in_header* header) {
          (reinterpret_cast<const fuse_read_in*>(header + 1)->read_flags & FUSE_READ_LOCKOWNER) != 0;
 }
 
-// The kernel applies the reply in the caller's thread, and the caller holds no exclusive lock.
-bool may_queue_reply(const fuse_in_header* header) {
-  return header->opcode == FUSE_LOOKUP || header->opcode == FUSE_GETATTR || header->opcode == FUSE_GETXATTR ||
-         header->opcode == FUSE_OPEN || header->opcode == FUSE_FLUSH || header->opcode == FUSE_FSYNC ||
-         header->opcode == FUSE_READDIR;
-}
-
-int read_experiment_setting(const char* name, int default_value) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? std::stoi(value) : default_value;
-}
-
 }  // namespace
 
 KernelSession::~KernelSession() {
   watch_.reset();
-  reply_queue_.reset();
   std::free(buffer_.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
@@ -97,8 +84,6 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
   SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
   SHOAL_CO_TRY(kernel_.attach_device(descriptor, mount_point));
   SHOAL_CO_TRY(watchdog_.start_process(descriptor, kernel_.get_mount_point().device));
-  if (const int thread_count = read_experiment_setting("SHOAL_REPLY_THREADS", 0))
-    reply_queue_.emplace(descriptor, thread_count);
   request_reader_.emplace(watchdog_.get_shared_requests(), descriptor);
   size_reply_guard_.emplace(loop_, watchdog_, descriptor, [this](SizeReplyGuard::GetattrRequest request) {
     if (!watch_) return;
@@ -139,10 +124,8 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
 }
 
 void KernelSession::read_requests() {
-  static const int kBatchSize = read_experiment_setting("SHOAL_BATCH_SIZE", kMaxRequestsPerIteration);
-  std::uint32_t previous_caller_id = 0;
-  int caller_count = 0;
-  for (int request_index = 0; request_index < kBatchSize || request_reader_->has_forwarded_request();
+  for (int request_index = 0;
+       request_index < kMaxRequestsPerIteration || request_reader_->has_forwarded_request();
        ++request_index) {
     const int size = fuse_session_receive_buf(session_, &buffer_);
     if (size == -EAGAIN || size == -EINTR) return;
@@ -159,8 +142,6 @@ void KernelSession::read_requests() {
     if (file_system_->get_sync_barrier().handle_request(*header)) continue;
     if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
     size_reply_guard_->record_request(header);
-    if (header->pid != 0 && std::exchange(previous_caller_id, header->pid) != header->pid) ++caller_count;
-    if (reply_queue_ && caller_count > 1 && may_queue_reply(header)) queued_reply_ids_.insert(header->unique);
     if (is_direct_read(header)) direct_read_ids_.insert(header->unique);
     request_flags_ = extract_request_flags(buffer_);
     fuse_session_process_buf(session_, &buffer_);
@@ -176,7 +157,6 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
   if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
   request_reader_->record_reply(header->unique);
-  const bool uses_queue = queued_reply_ids_.erase(header->unique) != 0;
   if (const auto size =
           file_system_->get_timeout_reply_guard().try_write_reply(fuse_session_fd(session_), parts)) {
     size_reply_guard_->forget_request(header->unique);
@@ -185,7 +165,6 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   if (const std::optional<ssize_t> size = size_reply_guard_->try_write_reply(parts)) return *size;
   if (direct_read_ids_.erase(header->unique) != 0 && file_system_->has_mapped_files())
     return write_blocking_reply(kernel_, fuse_session_fd(session_), parts);
-  if (uses_queue) return reply_queue_->add_reply(parts);
   return ::writev(fuse_session_fd(session_), parts.data(), static_cast<int>(parts.size()));
 }
 

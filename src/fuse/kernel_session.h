@@ -14,7 +14,6 @@
 
 #include "fuse/file_system.h"
 #include "fuse/libfuse.h"
-#include "fuse/reply_queue.h"
 #include "fuse/request_timer.h"
 #include "fuse/shared_requests.h"
 #include "fuse/size_reply_guard.h"
@@ -60,8 +59,6 @@ class KernelSession {
   RequestFlags request_flags_;  // Of the request in `buffer_`.
   std::unique_ptr<DescriptorWatch> watch_;
   std::optional<RequestReader> request_reader_;
-  std::optional<ReplyQueue> reply_queue_;
-  absl::flat_hash_set<std::uint64_t> queued_reply_ids_;  // The requests whose replies may use the queue.
   std::optional<SizeReplyGuard> size_reply_guard_;
   absl::flat_hash_set<std::uint64_t> direct_read_ids_;  // The unanswered ones.
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.

@@ -40,8 +40,6 @@ bool SystemCall::is_write() const {
 }
 
 bool SystemCall::only_checks_permissions() const {
-  static const bool kIsDisabled = std::getenv("SHOAL_NO_CHECK_GUESS") != nullptr;
-  if (kIsDisabled) return false;
   constexpr auto kNumbers = std::to_array<long>({
 #ifdef SYS_open
       SYS_open, SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename, SYS_renameat, SYS_link, SYS_symlink, SYS_access,
@@ -75,8 +73,6 @@ std::optional<SystemCall> parse_system_call(std::string_view text) {
 }
 
 Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout) {
-  static const bool kWaits = std::getenv("SHOAL_WAIT_FOR_CALLER") != nullptr;
-  if (kWaits && timeout == 0s) timeout = 200us;
   const MonotonicTime deadline = loop.now() + timeout;
   for (Duration delay = 10us;; delay *= 2) {
     const std::string_view text = read_system_call_text(thread_id);

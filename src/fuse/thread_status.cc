@@ -16,7 +16,6 @@
 #include <sstream>
 #include <string>
 
-#include "fuse/reply_queue.h"
 #include "fuse/system_call.h"
 #include "fuse/thread_file_reader.h"
 
@@ -42,7 +41,6 @@ std::uint64_t read_mask(pid_t thread_id, std::string_view label) {
 std::optional<char> read_thread_state(pid_t thread_id) {
   constexpr std::string_view kLabel = "\nState:\t";
   thread_local ThreadFileReader reader("status");
-  ReplyQueue::wait_for_queued_replies();
   const std::string_view text = reader.read_prefix(thread_id);
   const std::size_t offset = text.find(kLabel);
   if (offset == std::string_view::npos || offset + kLabel.size() == text.size()) return std::nullopt;
