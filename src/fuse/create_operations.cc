@@ -119,18 +119,23 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
   SHOAL_CO_ASSIGN(FileCreation creation, co_await prepare_creation(request, std::move(location), mode));
   while (!call.open_flags) {
     const Result<Attributes> created = co_await commit_creation(creation);
+    // The caller has gone to sleep by now.
+    call = find_creating_call(request.get_thread_id());
     if (created.code() != ErrorCode::kExists) {
       SHOAL_CO_TRY(created);
+      if (call.is_mknod) {
+        reply_entry(request, add_new_node(creation.location, *created), *created);
+        co_return {};
+      }
       creation.is_started = true;
       creation.result = created;
       break;
     }
-    // The answer depends on O_EXCL.
-    call = find_creating_call(request.get_thread_id());
     if (call.is_mknod) co_return ErrorCode::kExists;
     if (!call.open_flags) SHOAL_CO_TRY(co_await wait_for_removal(creation));
   }
   creation.open_flags = call.open_flags.value_or(0);
+  creation.expects_open = call.open_flags.has_value();
   if (!creation.is_started && !defers_commit) {
     SHOAL_CO_ASSIGN(creation.result, co_await commit_until_decided(creation));
     creation.is_started = true;
@@ -141,13 +146,18 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
   creations_.cancel_retraction(creation.location);
   creations_.add(node_id, std::move(creation));
   if (defers_commit && creation_poller_.empty()) creation_poller_.spawn(poll_overdue_creations());
-  reply_entry(request, node_id, attributes);
+  // This saves the GETATTR of the creator's permission check. No lookup returns the node until it is bound.
+  fuse_entry_param entry = make_entry(node_id, attributes);
+  entry.attr_timeout = std::chrono::duration<double>(FileCreations::kStartTimeout).count();
+  if (!request.send_reply(fuse_reply_entry, &entry)) forget_node(node_id, 1);
   co_return {};
 }
 
 Task<Result<bool>> FileSystem::open_created_file(Request& request, NodeId node_id, int flags) {
   const std::shared_ptr<FileCreation> creation = creations_.find(node_id);
   if (!creation) co_return false;
+  kernel_.invalidate_attributes(node_id);
+  creations_.record_open(*creation);
   if (!std::exchange(creation->is_started, true)) {
     const Result<Attributes> created = co_await commit_until_decided(*creation);
     creations_.set_result(*creation, created);

@@ -39,6 +39,11 @@ std::shared_ptr<FileCreation> FileCreations::find(NodeId node_id) const {
 
 void FileCreations::set_result(FileCreation& creation, Result<Attributes> result) {
   creation.result = std::move(result);
+  record_open(creation);
+}
+
+void FileCreations::record_open(FileCreation& creation) {
+  creation.expects_open = false;
   finished_.notify_all();
 }
 
@@ -79,7 +84,7 @@ Task<> FileCreations::wait_for_results(NodeId parent, std::optional<std::string_
   }
   for (const std::shared_ptr<FileCreation>& creation : awaited) {
     const MonotonicTime start_deadline = creation->added_at + kStartTimeout;
-    while (!creation->is_started && loop_.now() < start_deadline)
+    while (creation->expects_open && loop_.now() < start_deadline)
       co_await finished_.wait_for(start_deadline - loop_.now());
     while (creation->is_started && !creation->result) co_await finished_.wait();
   }

@@ -34,6 +34,7 @@ struct FileCreation {
   NodeLocation location;
   NewFile file;  // With its final owner and permissions.
   int open_flags = 0;
+  bool expects_open = false;  // A lookup before that OPEN would replace the creator's dentry.
   bool is_started = false;
   std::optional<Result<Attributes>> result;
   MonotonicTime added_at;
@@ -52,6 +53,7 @@ class FileCreations {
   // Returns null if there is none.
   [[nodiscard]] std::shared_ptr<FileCreation> find(NodeId node_id) const;
   void set_result(FileCreation& creation, Result<Attributes> result);
+  void record_open(FileCreation& creation);
   void remove(NodeId node_id);
 
   // Waits for the present creations of `name`, or of any name, in `parent`.

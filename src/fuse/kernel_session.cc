@@ -24,7 +24,8 @@ constexpr std::uint64_t kReceiveSyncfs = std::uint64_t{1} << 44;
 constexpr std::uint64_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
                                           kAllowMmapWithDirectIo | kRefuseFileHandles | kReceiveSyncfs;
 constexpr int kSecondFlagsShift = 32;
-constexpr int kMaxRequestsPerIteration = 64;
+// Server requests and replies wait for the end of a batch, while their callers may hold a directory's lock.
+constexpr int kMaxRequestsPerIteration = 8;
 // Read-ahead can wait for a recall, whose writeback must not be queued behind it.
 constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
 constexpr unsigned kCongestionThreshold = 192;

@@ -89,6 +89,24 @@ TEST_F(CreationTest, DescriptorKeepsItsInodeNumberAndPathThroughLookupsAndRename
   EXPECT_EQ(read_file(first_ / "link"), "content");
 }
 
+TEST_F(CreationTest, DescriptorKeepsItsPathBesideAThreadThatPollsForTheName) {
+  std::filesystem::create_directory(first_ / "serial");
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const path file_path = first_ / "serial" / std::to_string(iteration);
+    const std::jthread poller([&](const std::stop_token& stop) {
+      while (!stop.stop_requested() && !std::filesystem::exists(file_path)) std::this_thread::yield();
+    });
+    const FileDescriptor file = open_file(file_path, O_CREAT | O_WRONLY);
+    ASSERT_EQ(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get())), file_path);
+  }
+}
+
+TEST_F(CreationTest, FirstFstatOfTheCreatorShowsAnotherMountsChange) {
+  const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_RDONLY);
+  ASSERT_EQ(get_errno(::chmod((second_ / "file").c_str(), 0604)), 0);
+  EXPECT_EQ(get_status(file).st_mode, S_IFREG | 0604);
+}
+
 TEST_F(CreationTest, WatcherFindsTheFileThatInotifyReports) {
   const FileDescriptor watcher(::inotify_init());
   ASSERT_GE(::inotify_add_watch(watcher.get(), first_.c_str(), IN_CREATE), 0);
