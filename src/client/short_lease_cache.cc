@@ -51,17 +51,23 @@ void ShortLeaseCache::Change::record_reply(const pb::Outcome& outcome) {
   if (!steps_) return;
   const pb::ShortLeaseGrant& grant = cache_.get_grant(outcome);
   const pb::EntryName& name = *find_entry_name(*steps_->steps().rbegin());
-  if (grant.covers_outcome()) cache_.add_file({name.directory_id(), name.name()}, outcome, start_, keys_);
-  if (grant.covers_final_name()) {
-    Location location{name.directory_id(), std::string(strip_temporary_affixes(name.name()))};
-    const ShortLeaseKey key = make_short_lease_key(location.directory_id, location.name);
-    if (cache_.is_unchanged(key, start_, keys_))
-      cache_.names_[key] = {.location = std::move(location),
-                            .expiry_time = start_.time + grant.term_ms() * 1ms};
+  if (grant.covers_outcome() && S_ISDIR(grant.created_entry().file_type())) {
+    add_name({name.directory_id(), name.name()}, {grant.created_entry().inode_id(), S_IFDIR}, grant);
+  } else if (grant.covers_outcome()) {
+    cache_.add_file({name.directory_id(), name.name()}, outcome, start_, keys_);
   }
+  if (grant.covers_final_name())
+    add_name({name.directory_id(), std::string(strip_temporary_affixes(name.name()))}, {}, grant);
   if (!grant.has_directory()) return;
   cache_.contents_.apply_change(*steps_, grant);
   cache_.add_directory(grant.directory(), grant, start_, keys_);
+}
+
+void ShortLeaseCache::Change::add_name(Location location, DirectoryContents::Target target,
+                                       const pb::ShortLeaseGrant& grant) {
+  const ShortLeaseKey key = make_short_lease_key(location.directory_id, location.name);
+  if (cache_.is_unchanged(key, start_, keys_))
+    cache_.names_[key] = {std::move(location), target, start_.time + grant.term_ms() * 1ms};
 }
 
 ShortLeaseCache::RequestStart ShortLeaseCache::start_read(pb::SetRequest& request) const {

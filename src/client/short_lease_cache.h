@@ -38,6 +38,8 @@ class ShortLeaseCache {
     void record_reply(const pb::Outcome& outcome);
 
    private:
+    void add_name(Location location, DirectoryContents::Target target, const pb::ShortLeaseGrant& grant);
+
     ShortLeaseCache& cache_;
     ShortLeaseKeys keys_;
     RequestStart start_;

@@ -10,6 +10,7 @@ namespace {
 // With the time that a report takes, this keeps a wide directory's modification time within 1 s.
 constexpr Duration kReportPeriod = 400ms;
 constexpr std::size_t kScanPageSize = 1024;
+constexpr Duration kFinalReportTimeout = 5s;
 
 }  // namespace
 
@@ -58,6 +59,12 @@ Result<pb::DirectoryTime> DirectoryTimeReporter::answer_poll(InodeId directory_i
 void DirectoryTimeReporter::start_pending_report() {
   if (!is_reporting_ && (!context_.state.changed_wide_directories.empty() || !unsent_times_.empty()))
     tasks_.spawn(report_changes());
+}
+
+Task<> DirectoryTimeReporter::wait_until_reported() {
+  const MonotonicTime deadline = context_.loop.now() + kFinalReportTimeout;
+  while (!tasks_.empty() && context_.loop.now() < deadline)
+    co_await sleep_for(context_.loop, kReportPeriod / 8);
 }
 
 Task<> DirectoryTimeReporter::report_changes() {

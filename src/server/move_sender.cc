@@ -17,11 +17,12 @@ constexpr int kMaxStalledBatchCount = 64;
 }  // namespace
 
 MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases, ShortLeaseManager& short_leases,
-                       FileUseLog& file_uses)
+                       FileUseLog& file_uses, DirectoryTimeReporter& directory_times)
     : context_(context),
       leases_(leases),
       short_leases_(short_leases),
       file_uses_(file_uses),
+      directory_times_(directory_times),
       phase_changed_(context.loop),
       pacer_(context.loop) {
   tasks_.spawn(run_outgoing_moves());
@@ -130,7 +131,11 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
   SHOAL_CO_TRY(reply.get_status());
   exported_bytes_ += output.byte_count;
 
-  if (reply.response.move_status().transferred()) co_return co_await advance(pb::MOVE_PHASE_TRANSFERRED);
+  if (reply.response.move_status().transferred()) {
+    // A set without slots may be removed, and its deferred reports with it.
+    if (context_.state.get_owned_slots().empty()) co_await directory_times_.wait_until_reported();
+    co_return co_await advance(pb::MOVE_PHASE_TRANSFERRED);
+  }
   transfer.progress = reply.response.move_status().progress();
   transfer.scan_history.finish_batch(transfer.progress);
   const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();

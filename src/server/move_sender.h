@@ -3,6 +3,7 @@
 #pragma once
 
 #include "migration/scan_history.h"
+#include "server/directory_time_reporter.h"
 #include "server/file_use_log.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
@@ -14,7 +15,7 @@ namespace shoal {
 class MoveSender {
  public:
   MoveSender(LeaderContext& context, LeaseManager& leases, ShortLeaseManager& short_leases,
-             FileUseLog& file_uses);
+             FileUseLog& file_uses, DirectoryTimeReporter& directory_times);
 
   // Starts the move if it is new, and waits briefly for its transfer.
   Task<Result<pb::MoveStatus>> run_move(const pb::SetRequest& request);
@@ -47,6 +48,7 @@ class MoveSender {
   LeaseManager& leases_;
   ShortLeaseManager& short_leases_;
   FileUseLog& file_uses_;
+  DirectoryTimeReporter& directory_times_;
   Notifier phase_changed_;
   MovePacer pacer_;
   bool is_paused_ = false;

@@ -29,7 +29,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
                     Result<LocksBySession> locks = list_held_locks(context.state, inode_id);
                     return locks ? *std::move(locks) : LocksBySession();
                   }),
-      move_sender(context, leases, short_leases, file_uses) {
+      move_sender(context, leases, short_leases, file_uses, directory_times) {
   widener.start_pending_widenings();
   directory_times.start_pending_report();
 }

@@ -23,6 +23,14 @@ bool is_widening_name(const SetState& state, const pb::EntryName& name) {
   return !name.wide() && state.widening_directories.contains(name.directory_id());
 }
 
+// Returns the directory to which a successful step has given its name, or 0.
+InodeId find_named_directory(const pb::Step& step, const pb::Outcome& outcome) {
+  if (S_ISDIR(step.create_entry().inode().mode())) return outcome.attributes().inode_id();
+  const pb::Entry& entry = step.insert_entry().entry();
+  if (S_ISDIR(entry.file_type())) return entry.inode_id();
+  return step.has_insert_entry() ? outcome.renamed_directory_id() : 0;
+}
+
 }  // namespace
 
 ShortLeaseManager::Change::Change(ShortLeaseManager& manager, const pb::SetRequest& request)
@@ -63,9 +71,13 @@ void ShortLeaseManager::Change::grant_leases(const pb::SetRequest& request, Conn
   const Holder holder{.session_id = session_id_, .connection_id = connection_id};
   pb::ShortLeaseGrant& grant = *outcome.mutable_short_lease();
   const pb::Step& step = *request.execute().steps().rbegin();
-  // The leader does not count the creator of a file that is left closed among its users.
-  if (step.has_create_entry() && !step.create_entry().inode().is_left_closed() &&
-      is_only_change(make_short_lease_key(name->directory_id(), name->name()))) {
+  const bool is_name_current = is_only_change(make_short_lease_key(name->directory_id(), name->name()));
+  if (const InodeId directory_id = find_named_directory(step, outcome); directory_id != 0) {
+    grant.mutable_created_entry()->set_inode_id(directory_id);
+    grant.mutable_created_entry()->set_file_type(S_IFDIR);
+    grant.set_covers_outcome(is_name_current && manager_.try_grant_name(*name, holder));
+  } else if (is_name_current && step.has_create_entry() && !step.create_entry().inode().is_left_closed()) {
+    // The leader does not count the creator of a file that is left closed among its users.
     grant.set_covers_outcome(manager_.try_grant_file(*name, outcome.attributes(), holder));
     grant.set_covers_final_name(manager_.try_grant_final_name(*name, holder));
   }
@@ -155,21 +167,25 @@ bool ShortLeaseManager::try_grant_directory(const pb::Attributes& attributes, Ho
   return true;
 }
 
+bool ShortLeaseManager::try_grant_name(const pb::EntryName& name, Holder holder) {
+  const ShortLeaseKey key = make_short_lease_key(name.directory_id(), name.name());
+  holder.slot = get_entry_slot(name);
+  holder.directory_id = name.directory_id();
+  if (is_widening_name(context_.state, name) || !may_grant(key, holder)) return false;
+  add_lease(key, holder);
+  return true;
+}
+
 bool ShortLeaseManager::try_grant_final_name(pb::EntryName name, Holder holder) {
   std::string final_name(strip_temporary_affixes(name.name()));
   if (final_name.size() == name.name().size()) return false;
   name.set_name(std::move(final_name));
-  const ShortLeaseKey key = make_short_lease_key(name.directory_id(), name.name());
-  holder.slot = get_entry_slot(name);
-  holder.directory_id = name.directory_id();
-  if (is_widening_name(context_.state, name) || pending_changes_.contains(key) || !may_grant(key, holder) ||
+  if (pending_changes_.contains(make_short_lease_key(name.directory_id(), name.name())) ||
       context_.state.transactions.find_conflict({make_entry_key(name), false}) != nullptr) {
     return false;
   }
   const Result<std::optional<pb::Entry>> entry = find_entry(context_.state, name);
-  if (!entry || entry->has_value()) return false;
-  add_lease(key, holder);
-  return true;
+  return entry && !entry->has_value() && try_grant_name(name, holder);
 }
 
 std::optional<pb::Attributes> ShortLeaseManager::find_directory_attributes(InodeId directory_id) {

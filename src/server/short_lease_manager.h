@@ -93,6 +93,7 @@ class ShortLeaseManager {
   // name or the directory.
   bool try_grant_file(const pb::EntryName& name, const pb::Attributes& attributes, Holder holder);
   bool try_grant_directory(const pb::Attributes& attributes, Holder holder);
+  bool try_grant_name(const pb::EntryName& name, Holder holder);
   bool try_grant_final_name(pb::EntryName name, Holder holder);
   // Returns no value if an intent may change the attributes.
   std::optional<pb::Attributes> find_directory_attributes(InodeId directory_id);

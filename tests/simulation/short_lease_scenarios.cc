@@ -12,8 +12,8 @@ using enum OperationType;
 
 // The test bed's own client makes the changes that conflict with the holder's leases.
 struct LeaseTest {
-  LeaseTest(Simulation& simulation, std::uint32_t widening_threshold)
-      : test_bed(simulation, generate_cluster_options(simulation, 1, widening_threshold), kNoWorkers),
+  LeaseTest(Simulation& simulation, std::uint32_t widening_threshold, std::size_t set_count = 1)
+      : test_bed(simulation, generate_cluster_options(simulation, set_count, widening_threshold), kNoWorkers),
         holder(test_bed.connect_client("holder")) {}
 
   const Operation& run_on_holder(Operation operation) {
@@ -38,6 +38,8 @@ enum class Event : std::uint8_t { kCrash, kPlannedStop, kHandoff, kWidening };
 
 Event choose_event(const Simulation& simulation) { return static_cast<Event>(simulation.get_seed() % 4); }
 
+std::size_t get_set_count(Event event) { return event == Event::kWidening ? 2 : 1; }
+
 // The caller causes a widening by adding entries.
 void start_event(TestBed& test_bed, Event event) {
   Simulation& simulation = test_bed.get_simulation();
@@ -52,7 +54,7 @@ void start_event(TestBed& test_bed, Event event) {
 // Throughout an event, another client changes what the holder has leased moments before.
 void run_short_leases_across_event(Simulation& simulation) {
   const Event event = choose_event(simulation);
-  LeaseTest test(simulation, event == Event::kWidening ? 24 : kNeverWideningThreshold);
+  LeaseTest test(simulation, event == Event::kWidening ? 24 : kNeverWideningThreshold, get_set_count(event));
   const auto make_location = [](int index, std::string_view suffix) {
     return Location{kRootInodeId, fmt::format("{}{}", index, suffix)};
   };
@@ -143,7 +145,7 @@ void run_private_directory(Simulation& simulation) {
 void run_leased_missing_name(Simulation& simulation) {
   const Event event = choose_event(simulation);
   const bool is_wide = event != Event::kWidening && simulation.get_random().choose_value({false, true});
-  LeaseTest test(simulation, is_wide ? 0 : 6);
+  LeaseTest test(simulation, is_wide ? 0 : 6, get_set_count(event));
   const Location missing{test.test_bed.create_file({kRootInodeId, "quiet"}, S_IFDIR), "missing"};
   test.test_bed.create_file({missing.directory_id, "present"});
   std::vector<ClientConnection> pollers{test.holder};

@@ -1,0 +1,104 @@
+// A directory that many clients change does not load its home.
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+// By the seed: nothing, a failover of every set, a power loss of every machine, or the move of the home.
+void disturb_servers(TestBed& test_bed, InodeId directory_id) {
+  Simulation& simulation = test_bed.get_simulation();
+  Cluster& cluster = test_bed.get_cluster();
+  const std::uint64_t choice = simulation.get_seed() % 4;
+  if (choice == 0) return;
+  if (choice == 1) {
+    for (SetId set_id = 1; set_id <= cluster.get_options().set_count; ++set_id)
+      cluster.find_leader(set_id)->machine.crash();
+  } else if (choice == 2) {
+    for (Node* node : cluster.list_storage_nodes()) node->machine.lose_power();
+  } else {
+    expect_value(simulation.run_task(cluster.drain_set(test_bed.find_owner(get_slot(directory_id)))),
+                 "draining the home");
+  }
+  cluster.start_all_nodes();
+  simulation.run_for(3s);
+  cluster.wait_until_healthy();
+}
+
+void run_deferred_directory_times(Simulation& simulation) {
+  constexpr std::size_t kSetCount = 3;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, kSetCount), kNoWorkers);
+  const InodeId directory_id = test_bed.create_file({kRootInodeId, "output"}, S_IFDIR);
+  Client& reader = test_bed.connect_client("reader").client;
+  int file_count = 0;
+  const auto create_file = [&] {
+    const Location location{directory_id, std::to_string(file_count++)};
+    return test_bed
+        .expect_success({.type = OperationType::kCreate, .location = location, .file_type = S_IFREG})
+        .attributes.version;
+  };
+  const auto expect_version = [&](std::uint64_t version) {
+    simulation.run_for(1s);
+    const Attributes directory =
+        expect_value(simulation.run_task(reader.get_attributes(directory_id)), "stat");
+    expect_true(directory.version == version, "a wide directory has version {}, and its last change {}",
+                directory.version, version);
+  };
+  std::size_t message_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    if (packet.is_request(pb::SetRequest::kTouchDirectories) ||
+        packet.is_request(pb::SetRequest::kPollDirectoryTime))
+      ++message_count;
+    return 0s;
+  });
+  for (int index = 0; index < 200; ++index) {
+    create_file();
+    simulation.run_for(100ms);
+  }
+  // A first request may try each member of the home.
+  expect_true(message_count <= 3 * (kSetCount + 1), "times that nobody read cost {} requests", message_count);
+
+  const std::uint64_t deferred_version = create_file();
+  disturb_servers(test_bed, directory_id);
+  expect_version(deferred_version);
+  std::uint64_t version = 0;
+  for (int index = 0; index < 20; ++index) {
+    version = create_file();
+    expect_version(version);
+  }
+  for (int index = 0; index < 5; ++index) expect_version(version);
+  message_count = 0;
+  for (int index = 0; index < 5; ++index) expect_version(version);
+  expect_true(message_count == 0, "the times of a quiet directory cost {} requests", message_count);
+  test_bed.verify_convergence();
+}
+
+// Writers that never overlap widen a directory only if there are many.
+void run_directory_with_slow_writers(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2, kNeverWideningThreshold), kNoWorkers);
+  const InodeId directory_id = test_bed.create_file({kRootInodeId, "output"}, S_IFDIR);
+  const std::size_t writer_count = simulation.get_seed() % 2 == 0 ? 3 : 10;
+  std::vector<ClientConnection> writers;
+  writers.reserve(writer_count);
+  for (std::size_t index = 0; index < writer_count; ++index)
+    writers.push_back(test_bed.connect_client(fmt::format("writer{}", index)));
+  for (std::size_t index = 0; index < 80; ++index) {
+    const Operation create{.type = OperationType::kCreate,
+                           .location = {directory_id, std::to_string(index)},
+                           .file_type = S_IFREG};
+    test_bed.wait_for_return(test_bed.start_operation(writers[index % writer_count], create));
+    simulation.run_for(500ms);
+  }
+  const bool is_wide =
+      expect_value(simulation.run_task(test_bed.get_client().get_attributes(directory_id)), "stat").is_wide;
+  expect_true(is_wide == (writer_count == 10), "writer_count={} is_wide={}", writer_count, is_wide);
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"deferred-directory-times", run_deferred_directory_times},
+                                   {"directory-with-slow-writers", run_directory_with_slow_writers}};
+
+}  // namespace
+}  // namespace shoal::simulation
