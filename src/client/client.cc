@@ -23,6 +23,7 @@ Task<Result<pb::VolumeUsage>> Client::get_usage() { return session_->usage.fetch
 Task<> Client::disconnect(Duration timeout) {
   EventLoop& loop = session_->get_loop();
   const MonotonicTime deadline = loop.now() + timeout;
+  session_->start_cleanup(session_->leases.release_leases());
   co_await session_->announce_end();
   while (session_->has_pending_cleanup() && loop.now() < deadline) co_await sleep_for(loop, 10ms);
 }

@@ -1,11 +1,16 @@
 #include "client/lease_cache.h"
 
+#include <set>
+
 #include "runtime/async.h"
 
 namespace shoal {
 namespace {
 
 constexpr std::size_t kMaxCacheSize = 32 * kMiB;
+constexpr Duration kMaxRecallWait = 3s;
+// An exit must not wait for the end of an outage.
+constexpr Duration kReleaseTimeout = 500ms;
 
 }  // namespace
 
@@ -67,6 +72,10 @@ Task<LeaseCache::Answer> LeaseCache::fetch_answer(LeasedRead read, pb::SetReques
 Task<LeaseCache::Fetched> LeaseCache::fetch(LeasedRead read, pb::SetRequest request, bool uses_proxy) {
   const std::uint64_t recall_count = holder_.get_recall_count();
   const Slot slot = request.slot();
+  if (has_released_leases_) {
+    request.clear_lease_request();
+    co_return Fetched{.reply = co_await router_.call_slot(slot, std::move(request))};
+  }
   holder_.prepare_request({.set_id = router_.find_owner(slot)}, request);
   Fetched fetched;
   if (const SetId proxy_id = uses_proxy ? proxies_.choose_proxy() : kNoSet; proxy_id != kNoSet) {
@@ -78,6 +87,7 @@ Task<LeaseCache::Fetched> LeaseCache::fetch(LeasedRead read, pb::SetRequest requ
   } else {
     fetched.reply = co_await router_.call_slot(slot, std::move(request));
   }
+  if (has_released_leases_) co_return fetched;
   const LeaseHolder::Update update = holder_.apply_reply(&read, fetched.reply, recall_count);
   fetched.lease = {update.lease};
   run_hooks(update.ended_leases);
@@ -121,6 +131,39 @@ Task<> LeaseCache::keep_valid(LeaseRef reference) {
 
 void LeaseCache::run_hooks(const LeaseList& ended_leases) {
   for (const std::shared_ptr<ReadLease>& lease : ended_leases) recall_hooks.run_hooks(lease->key, nullptr);
+}
+
+Task<> LeaseCache::release_leases() {
+  if (recall_hooks.has_ended_subscription()) co_return;
+  has_released_leases_ = true;
+  EventLoop& loop = router_.get_loop();
+  std::set<SetId> set_ids;
+  while (!holder_.get_sessions().empty()) {
+    const auto& [grantor, session] = *holder_.get_sessions().begin();
+    // The grantor has stopped waiting for any other session.
+    if (loop.now() - session.renewed_at < kMaxRecallWait) set_ids.insert(grantor.set_id);
+    run_hooks(holder_.end_session(grantor));
+  }
+  if (set_ids.empty()) co_return;
+  const Promise<bool> finished(loop);
+  const auto send_releases = [&]() -> Task<> {
+    const Promise<bool> hooks_finished(loop);
+    recall_hooks.call_when_idle([hooks_finished] { hooks_finished.set_value(true); });
+    co_await hooks_finished.get_future();
+    pb::SetRequest request;
+    request.set_session_id(session_id_);
+    request.mutable_release_read_lease();
+    std::vector<Task<SetReply>> calls;
+    calls.reserve(set_ids.size());
+    for (const SetId set_id : set_ids) calls.push_back(router_.call_set(set_id, request));
+    co_await await_all(loop, std::move(calls));
+    finished.set_value(true);
+  };
+  Timer timeout(loop);
+  timeout.start(kReleaseTimeout, [&finished] { finished.set_value(false); });
+  TaskScope release;
+  release.spawn(send_releases());
+  co_await finished.get_future();
 }
 
 void LeaseCache::handle_recall(const pb::Recall& recall) {

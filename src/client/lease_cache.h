@@ -44,6 +44,8 @@ class LeaseCache {
   bool count_content_read(InodeId inode_id);
   // `recall` has read_lease.
   void handle_recall(const pb::Recall& recall);
+  // Ends all leases for good, and tells their grantors, so that no change waits for their expiry.
+  Task<> release_leases();
 
   ReadHistory history;
   RecallHooks recall_hooks;
@@ -66,6 +68,7 @@ class LeaseCache {
   LeaseHolder holder_;
   ProxyCaller proxies_;
   bool watches_moves_ = false;
+  bool has_released_leases_ = false;
   TaskScope tasks_;
 };
 

@@ -38,7 +38,7 @@ ReadHistory::Advice ReadHistory::count_read(const LeaseKey& key, MonotonicTime n
 
 void ReadHistory::record_answer(const LeasedRead& read, const pb::Outcome& outcome, bool is_shared) {
   const std::optional<bool> was_shared =
-      !std::exchange(items_[{read.inode_id, read.name}].get_sharing(read), is_shared);
+      std::exchange(items_[{read.inode_id, read.name}].get_sharing(read), is_shared);
   if (read.name.empty()) return;
   if (!was_shared.has_value()) {
     int& score = items_[{.inode_id = read.inode_id}].shared_entry_score;

@@ -29,7 +29,10 @@ RecallHooks::Subscription::Subscription(RecallHooks& hooks, Hook hook)
   hooks_.subscriptions_.push_back(this);
 }
 
-RecallHooks::Subscription::~Subscription() { std::erase(hooks_.subscriptions_, this); }
+RecallHooks::Subscription::~Subscription() {
+  std::erase(hooks_.subscriptions_, this);
+  hooks_.has_ended_subscription_ = true;
+}
 
 void RecallHooks::run_hooks(const LeaseKey& key, std::function<void()> acknowledge) {
   const auto recall =

@@ -37,11 +37,14 @@ class RecallHooks {
   void run_hooks(const LeaseKey& key, std::function<void()> acknowledge);
   // Calls `callback` as soon as no hook is running.
   void call_when_idle(std::function<void()> callback);
+  // Then a cache that no hook reaches may answer until the leases expire.
+  [[nodiscard]] bool has_ended_subscription() const { return has_ended_subscription_; }
 
  private:
   struct PendingRecall;
   Task<> wait_for_hook(Task<> hook, std::shared_ptr<PendingRecall> recall);
 
+  bool has_ended_subscription_ = false;
   std::size_t running_count_ = 0;
   std::vector<std::function<void()>> idle_callbacks_;
   std::vector<Subscription*> subscriptions_;

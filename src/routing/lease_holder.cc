@@ -74,13 +74,16 @@ LeaseHolder::Update LeaseHolder::apply_reply(const LeasedRead* read, const SetRe
   const pb::LeaseGrant& grant = reply.response.lease();
   LeaseList granted_leases;
   for (const pb::PrefetchedRead& prefetched : grant.prefetched_reads()) {
-    if (const Result<LeasedRead> other_read = decode_leased_read(prefetched.read()))
-      granted_leases.push_back(make_lease(*other_read, prefetched.key_name(), prefetched.outcome(), reply));
+    const Result<LeasedRead> other_read = decode_leased_read(prefetched.read());
+    if (!other_read) continue;
+    granted_leases.push_back(make_lease(*other_read, prefetched.key_name(), prefetched.outcome(), reply));
+    if (other_read->operation == pb::SetRequest::kReadChunk) copy_content(reply, *granted_leases.back());
   }
   if (read != nullptr) {
     ReadLease& lease =
         *granted_leases.emplace_back(make_lease(*read, grant.key_name(), reply.response.outcome(), reply));
-    copy_content(reply, lease);
+    // The payloads of a lookup belong to a prefetched read.
+    if (read->operation != pb::SetRequest::kLookup) copy_content(reply, lease);
     if (grant.has_lifetime_ms()) lease.lifetime = grant.lifetime_ms() * 1ms;
   }
   // The recalls that this reply carries are older than its grants, so they are applied after this check.

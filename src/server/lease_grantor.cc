@@ -155,6 +155,14 @@ Task<bool> LeaseGrantor::recall_from_proxy(SetId set_id, pb::ReadRecall recall) 
 void LeaseGrantor::acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall) {
   const auto session = sessions_.find(session_id);
   if (session_id == 0 || session == sessions_.end()) return;
+  if (recall.recall_id() == 0) {
+    sessions_.erase(session);
+    for (auto next = pending_recalls_.begin(); next != pending_recalls_.end();) {
+      if (const auto pending = next++; pending->second.session_id == session_id)
+        finish_recall(RecallId(pending->first));
+    }
+    return;
+  }
   session->second.queued_recalls.erase(recall.recall_id());
   const RecallId id{{recall.inode_id(), recall.name()}, recall.recall_id()};
   const auto pending = pending_recalls_.find(id);

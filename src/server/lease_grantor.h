@@ -53,6 +53,7 @@ class LeaseGrantor {
   void start_inherited_recall(const LeaseKey& key, SetId proxy_set_id, MonotonicTime deadline);
   // Recalls all leases, with one recall of LeaseKey() for each session.
   void start_recall_of_all_leases();
+  // With recall id 0, the holder has ended all its leases and takes no more.
   void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall);
   [[nodiscard]] bool has_pending_recall(const LeaseKey& key) const;
   Task<> wait_for_recalls(LeaseKey key);

@@ -131,6 +131,7 @@ Task<> LeaseProxy::run_fetch(LeasedRead read, std::shared_ptr<Fetch> fetch) {
   fetch->reply = co_await call_owner(context_.router.find_owner(request.slot()), request, &read);
   fetch->reply.response.clear_lease();
   fetch->reply.response.clear_layout_delta();
+  if (read.operation == pb::SetRequest::kLookup) fetch->reply.payloads.clear();
   fetches_.erase(read);
   fetch->finished.notify_all();
 }
@@ -213,7 +214,8 @@ void LeaseProxy::add_move_watches(const LeaseKey& key) {
 Task<> LeaseProxy::relay_move(const pb::DirectoryMove& move, std::uint64_t sender_id) {
   add_move_watches({.inode_id = move.directory_id()});
   add_move_watches({move.directory_id(), std::string(kDirectoryAttributesName)});
-  return move_announcer_.announce_move(move, sender_id);
+  if (const SlotSet& slots = context_.state.get_owned_slots(); !slots.empty())
+    co_await move_announcer_.announce_move(move, sender_id, slots.get_intervals().front().begin);
 }
 
 Task<> LeaseProxy::drain() {

@@ -30,6 +30,9 @@ class LeaseProxy {
   }
   // As MoveAnnouncer::announce_move, for the clients that read the directory through this proxy.
   Task<> relay_move(const pb::DirectoryMove& move, std::uint64_t sender_id);
+  void acknowledge_move(std::uint64_t session_id, const pb::RecallAcknowledgement& acknowledgement) {
+    move_announcer_.acknowledge_move(session_id, acknowledgement);
+  }
   void count_read_leases(absl::flat_hash_map<std::uint64_t, std::uint32_t>& counts) const {
     grantor_.count_valid_leases(counts);
   }

@@ -19,14 +19,14 @@ void MoveAnnouncer::add_watch(InodeId directory_id, std::uint64_t session_id, Co
   silent_sessions_.erase(session_id);
 }
 
-Task<> MoveAnnouncer::announce_move(pb::DirectoryMove move, std::uint64_t sender_id) {
+Task<> MoveAnnouncer::announce_move(pb::DirectoryMove move, std::uint64_t sender_id, Slot owned_slot) {
   const std::uint64_t recall_id = loop_.generate_random();
   std::set<std::uint64_t>& awaited_ids = awaited_sessions_[recall_id];
   const absl::Cleanup remove_announcement = [&] { awaited_sessions_.erase(recall_id); };
   pb::Recall recall;
   recall.set_inode_id(move.directory_id());
   recall.set_name(std::string(kDirectoryLocationName));
-  recall.set_slot(get_slot(move.directory_id()));
+  recall.set_slot(owned_slot);
   recall.mutable_acknowledgement()->set_recall_id(recall_id);
   *recall.mutable_move() = move;
   for (auto watch = watches_.lower_bound({move.directory_id(), 0});

@@ -24,7 +24,8 @@ class MoveAnnouncer {
 
   void add_watch(InodeId directory_id, std::uint64_t session_id, ConnectionId connection_id);
   // Returns when the watchers other than `sender_id` have acknowledged, or after kAcknowledgementTimeout.
-  Task<> announce_move(pb::DirectoryMove move, std::uint64_t sender_id);
+  // They send their acknowledgements to the owner of `owned_slot`.
+  Task<> announce_move(pb::DirectoryMove move, std::uint64_t sender_id, Slot owned_slot);
   void acknowledge_move(std::uint64_t session_id, const pb::RecallAcknowledgement& acknowledgement);
 
  private:

@@ -2,6 +2,8 @@
 //
 // A task reads the attributes of a project's input file, and resolves the project's output directory. The
 // publish itself is not simulated: it counts as kPublishRequestCount requests, spread evenly over the sets.
+// With --files, all clients instead start at once and read the same small files, as of one Python
+// environment.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
@@ -15,6 +17,7 @@ namespace {
 
 // Two lookups, a create, a write and a rename.
 constexpr double kPublishRequestCount = 5;
+constexpr std::size_t kModulesPerPackage = 10;
 
 struct ModelOptions {
   std::size_t server_count = 12;
@@ -25,6 +28,7 @@ struct ModelOptions {
   std::size_t tasks_per_project = 10;
   std::size_t warmup_task_count = 20;
   std::size_t measured_task_count = 20;
+  std::size_t file_count = 0;
 };
 
 using Path = std::vector<std::string>;
@@ -47,20 +51,25 @@ class LeaseModel {
   ~LeaseModel() { simulation_.end_all_processes(); }
 
   void run_and_print() {
-    simulation_.run_task(create_projects());
+    simulation_.run_task(options_.file_count == 0 ? create_projects() : create_environment());
     simulation_.run_for(5s);
     for (std::size_t index = 0; index < options_.client_count; ++index) {
       Machine& machine = simulation_.add_machine(fmt::format("client{}", index), Role::kClient);
       Client& client = cluster_.start_client(machine);
-      machine.get_process().spawn(run_client(client));
+      machine.get_process().spawn(options_.file_count == 0 ? run_client(client) : read_environment(client));
     }
-    simulation_.run_for(options_.warmup_task_count * get_task_period());
+    if (options_.file_count == 0) simulation_.run_for(options_.warmup_task_count * get_task_period());
     task_count_ = 0;
     simulation_.get_network().set_filter([this](const simulator::Packet& packet) {
       count_packet(packet);
       return std::optional<Duration>(0s);
     });
-    simulation_.run_for(options_.measured_task_count * get_task_period());
+    if (options_.file_count == 0) {
+      simulation_.run_for(options_.measured_task_count * get_task_period());
+    } else {
+      const auto is_finished = [this] { return task_count_ == options_.client_count * options_.file_count; };
+      expect_true(simulation_.run_until(is_finished, 1h), "the clients did not read all files");
+    }
     simulation_.get_network().set_filter(nullptr);
     for (const auto& [set_id, leader] : leaders_)
       expect_true(cluster_.find_leader(set_id) == leader, "set {} changed its leader", set_id);
@@ -94,6 +103,33 @@ class LeaseModel {
         inode_id = co_await create_file({inode_id, name}, S_IFDIR);
       co_await create_file({inode_id, "input"}, S_IFREG);
       co_await create_file({inode_id, "output"}, S_IFDIR);
+    }
+  }
+
+  static Path make_module_path(std::size_t index) {
+    return {"data", fmt::format("package{}", index / kModulesPerPackage), fmt::format("module{}", index)};
+  }
+
+  Task<> create_environment() {
+    expect_value(co_await writer_.connect(1min), "connect");
+    const InodeId top_id = co_await create_file({kRootInodeId, "data"}, S_IFDIR);
+    InodeId package_id = 0;
+    for (std::size_t index = 0; index < options_.file_count; ++index) {
+      const Path path = make_module_path(index);
+      if (index % kModulesPerPackage == 0) package_id = co_await create_file({top_id, path[1]}, S_IFDIR);
+      expect_value(co_await writer_.create({package_id, path[2]}, {.content = Bytes(path[2])}), "create");
+    }
+  }
+
+  // Each file counts as a task.
+  Task<> read_environment(Client& client) {
+    expect_value(co_await client.connect(1min), "connect");
+    for (std::size_t index = 0; index < options_.file_count; ++index) {
+      const Path path = make_module_path(index);
+      const std::unique_ptr<OpenFile> file = client.open_file(co_await resolve_path(client, path));
+      expect_true(expect_value(co_await file->read(0, kKiB), "read").view() == path[2],
+                  "{} has wrong content", path[2]);
+      ++task_count_;
     }
   }
 
@@ -154,14 +190,15 @@ class LeaseModel {
     for (const auto& [set_id, count] : counts_by_set_) request_count += counts.emplace_back(count);
     counts.resize(options_.server_count / 3);
     std::ranges::sort(counts);
-    const double publish_count = kPublishRequestCount * task_count / static_cast<double>(counts.size());
+    const double added_count = options_.file_count == 0 ? kPublishRequestCount : 0;
+    const double publish_count = added_count * task_count / static_cast<double>(counts.size());
     const double median = (counts[(counts.size() - 1) / 2] + counts[counts.size() / 2]) / 2;
     fmt::print(
         "servers={} clients={} depth={} rate={} requests_per_task={:.2f} busiest_over_median={:.2f} "
         "rename_ms={}",
         options_.server_count, options_.client_count, options_.depth, options_.tasks_per_second,
-        kPublishRequestCount + request_count / task_count,
-        (counts.back() + publish_count) / (median + publish_count), rename_duration / 1ms);
+        added_count + request_count / task_count, (counts.back() + publish_count) / (median + publish_count),
+        rename_duration / 1ms);
     for (const auto& [operation, count] : counts_by_operation_)
       fmt::print(" {}={:.2f}", pb::SetRequest::descriptor()->FindFieldByNumber(operation)->name(),
                  count / task_count);
@@ -198,6 +235,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--warmup-tasks", options.warmup_task_count, "For each client");
   app.add_option("--measured-tasks", options.measured_task_count, "For each client")
       ->check(CLI::PositiveNumber);
+  app.add_option("--files", options.file_count, "Read this many files instead of running tasks");
   CLI11_PARSE(app, argc, argv);
   shoal::simulation::LeaseModel(options).run_and_print();
 }

@@ -1,6 +1,6 @@
 // Races and failures of the leases that clients hold through proxies.
 #include "layout/protocol_limits.h"
-#include "server/lease_grantor.h"
+#include "server/lease_proxy.h"
 #include "simulation/failure.h"
 #include "simulation/proxy_test_bed.h"
 #include "simulation/scenario.h"
@@ -18,6 +18,20 @@ constexpr Duration kMaxOutageDelay = ProxyTestBed::kProxyExpiryTime + kMaxFailur
 
 // By the seed, one server is the owner and the proxy.
 SetId choose_proxy(Simulation& simulation) { return simulation.get_seed() % 2 == 0 ? kOwnerId : kProxyId; }
+
+// Two clients take turns to read the file's attributes, until `reader` has a lease from its proxy.
+void share_file(TestBed& test_bed, Client& reader, InodeId inode_id) {
+  Simulation& simulation = test_bed.get_simulation();
+  for (int round = 0; round < 100; ++round) {
+    expect_value(simulation.run_task(test_bed.get_client().get_attributes(inode_id)), "get_attributes");
+    const std::shared_ptr<ReadLease> lease =
+        expect_value(simulation.run_task(reader.get_attributes(inode_id)), "get_attributes")
+            .lease.lease.lock();
+    if (lease && lease->session->grantor.is_proxy) return;
+    simulation.run_for(50ms);
+  }
+  fail_scenario("a popular file got no lease from a proxy");
+}
 
 void run_dead_proxy_client(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
@@ -211,6 +225,35 @@ void run_recall_queue_overflow(Simulation& simulation) {
   test_bed.verify_last_change(reader, inode_ids.front());
 }
 
+// Popular files push the key out of the proxy's cache. The reader is then cut off.
+void run_full_proxy_cache(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  test_bed.start_renewals(reader, kOtherId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  Client& filler = test_bed.connect_reader(kProxyId).client;
+  const InodeId parent_id = test_bed.create_unrecorded_directory();
+  const NewFile file{.content = Bytes(std::string(kMaxLeasedContentSize, 'x'))};
+  bool was_recalled = false;
+  const RecallHooks::Subscription subscription(reader.client.get_recall_hooks(), [&](LeaseKey key) -> Task<> {
+    was_recalled |= key.inode_id == test_bed.directory_id;
+    co_return;
+  });
+  for (std::size_t index = 0; index <= LeaseProxy::kMaxCacheSize / kMaxLeasedContentSize; ++index) {
+    const InodeId inode_id =
+        expect_value(
+            simulation.run_task(test_bed.get_client().create({parent_id, std::to_string(index)}, file)),
+            "create")
+            .inode_id;
+    share_file(test_bed, filler, inode_id);
+    expect_value(simulation.run_task(filler.open_file(inode_id)->read(0, 1)), "read");
+  }
+  expect_true(was_recalled, "the proxy did not recall the key that it evicted");
+  simulation.get_network().isolate(reader.machine.get_address());
+  test_bed.change_mode(test_bed.directory_id, kMaxFailureDelay);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
 void run_shared_key_in_moved_slot(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
@@ -268,10 +311,7 @@ void run_proxied_opener(Simulation& simulation) {
   test_bed.expect_success(
       {.type = OperationType::kWrite, .inode_id = inode_id, .offset = kChunkSize, .content = "data"});
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
-  for (int round = 0; round < 8; ++round) {
-    for (Client* client : {&reader.client, &test_bed.get_client()})
-      expect_value(simulation.run_task(client->get_attributes(inode_id)), "get_attributes");
-  }
+  share_file(test_bed, reader.client, inode_id);
   simulation.run_for(2 * kUseRetention);
   expect_value(simulation.run_task(reader.client.get_attributes(inode_id)), "get_attributes");
   std::unique_ptr<OpenFile> file = reader.client.open_file(inode_id);
@@ -286,7 +326,8 @@ void run_proxied_opener(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"dead-proxy-client", run_dead_proxy_client},
+const DirectedScenarios kScenarios{{"full-proxy-cache", run_full_proxy_cache},
+                                   {"dead-proxy-client", run_dead_proxy_client},
                                    {"proxy-failover", run_proxy_failover},
                                    {"proxy-handover", run_proxy_handover},
                                    {"overtaken-proxy-grant", run_overtaken_proxy_grant},

@@ -137,8 +137,10 @@ void run_proxied_directory_move(Simulation& simulation) {
     expect_value(simulation.run_task(client.lookup(location)), "lookup");
     expect_value(simulation.run_task(client.get_attributes(inode_id)), "get_attributes");
   }
-  test_bed.expect_success(
+  const Operation& rename = test_bed.expect_success(
       {.type = OperationType::kRename, .location = location, .destination = {location.directory_id, "new"}});
+  expect_true(rename.return_time - rename.call_time < 500ms, "a rename waited for a timeout: {}",
+              rename.describe());
   expect_true(has_hook_finished, "a rename did not wait for a recall hook");
   expect_true(announced_name == "new", "a move was not announced through the proxy");
   test_bed.verify_convergence();
@@ -158,7 +160,19 @@ void run_evicted_proxy_client(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"known-path-after-pause", run_known_path_after_pause},
+void run_disconnected_proxy_client(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(ProxyTestBed::kProxyId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  simulation.run_task(reader.client.disconnect(1s));
+  test_bed.wait_for_return(test_bed.start_read(reader, test_bed.directory_id));
+  simulation.get_network().isolate(reader.machine.get_address());
+  test_bed.change_mode(test_bed.directory_id, 200ms);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+const DirectedScenarios kScenarios{{"disconnected-proxy-client", run_disconnected_proxy_client},
+                                   {"known-path-after-pause", run_known_path_after_pause},
                                    {"private-task-directory", run_private_task_directory},
                                    {"popular-file", run_popular_file},
                                    {"proxied-directory-move", run_proxied_directory_move},

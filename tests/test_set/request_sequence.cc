@@ -80,6 +80,8 @@ class RequestSequence {
         return store(&Reflection::AddBool, &Reflection::SetBool, choose_index(4) == 3);
       case FieldDescriptor::CPPTYPE_ENUM:
         return store(&Reflection::AddEnumValue, &Reflection::SetEnumValue, choose_index(4));
+      case FieldDescriptor::CPPTYPE_INT32:
+        return store(&Reflection::AddInt32, &Reflection::SetInt32, choose_integer(field->name()));
       case FieldDescriptor::CPPTYPE_UINT32:
         return store(&Reflection::AddUInt32, &Reflection::SetUInt32, choose_integer(field->name()));
       case FieldDescriptor::CPPTYPE_UINT64:

@@ -9,6 +9,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   leader.short_leases.acknowledge_recall(call.request.acknowledge_recall());
   leader.file_watches.acknowledge_change(call.request);
   leader.move_announcer.acknowledge_move(call.request.session_id(), call.request.acknowledge_recall());
+  leader.proxy.acknowledge_move(call.request.session_id(), call.request.acknowledge_recall());
   co_return {};
 }
 

@@ -37,7 +37,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
         relays.spawn(relay_move(context.router, set_id, request, pending_count, finished));
     }
   }
-  co_await leader.move_announcer.announce_move(move, call.request.session_id());
+  co_await leader.move_announcer.announce_move(move, call.request.session_id(), call.request.slot());
   if (pending_count != 0) co_await finished.wait_for(std::max<Duration>(deadline - context.loop.now(), 0s));
   co_return {};
 }
