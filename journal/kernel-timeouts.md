@@ -29,6 +29,12 @@ this mount starts to change a directory. So a name's timeout is half of the time
 A thread could start a timeout after the notification. The mount first waits for that thread's next LOOKUP or GETATTR, or sees it asleep, or
 sees it use 10 ms of CPU time. A LOOKUP gives no attribute timeout, so a GETATTR nearly always follows at once.
 
+The first version did not count an uninterruptible sleep, because applying a reply can wait for memory or pages. It gave up after 5 s. But such a thread
+can be queued for the lock that a delayed caller holds. Now the mount invalidates the inode just before the reply. That shows that the inode exists, and the caller
+discards the attributes, so it cannot sleep. `/proc` still shows a thread as asleep if it is preempted within the few instructions of the kernel's wait loop. That was not observed.
+
+The first version also needed only the name's lease. The kernel checks the owner for `chmod` without a GETATTR, so it refused a new owner until the name expired.
+
 ## Gain
 
 Kernel requests at depth 8, for a user with group access, with 2 ms between calls. Both columns are one commit, before short leases and leases on missing names.

@@ -11,8 +11,8 @@ namespace {
 
 // Applying a reply takes microseconds.
 constexpr Duration kResumedCpuTime = 10ms;
-// A thread that sleeps uninterruptibly this long after its reply is taken to be in a later system call.
-constexpr Duration kMaxUninterruptibleSleep = 5s;
+// For a thread whose state or CPU time /proc does not show.
+constexpr Duration kResumeTimeout = 5s;
 
 // Reading /proc/ID/stat instead would wait for an execve, which can be waiting for this mount.
 std::optional<Duration> find_cpu_time(pid_t thread_id) {
@@ -65,10 +65,9 @@ void EntryReplies::remove_expired(ReplyList& replies) {
 bool EntryReplies::has_resumed(EntryReply& reply) const {
   if (has_applied_reply(reply.thread_id)) return true;
   const std::optional<Duration> cpu_time = find_cpu_time(reply.thread_id);
-  if (loop_.now() - reply.sent_at >= kMaxUninterruptibleSleep && (!cpu_time || !is_runnable(reply.thread_id)))
-    return true;
+  if (!cpu_time) return loop_.now() - reply.sent_at >= kResumeTimeout;
   if (!reply.first_cpu_time) reply.first_cpu_time = cpu_time;
-  return cpu_time && reply.first_cpu_time && *cpu_time - *reply.first_cpu_time >= kResumedCpuTime;
+  return !is_runnable(reply.thread_id) || *cpu_time - *reply.first_cpu_time >= kResumedCpuTime;
 }
 
 bool EntryReplies::poll_replies(ReplyList& replies) {

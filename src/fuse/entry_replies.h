@@ -1,7 +1,7 @@
 // Finds out when the kernel has started the timeouts of dentries.
 //
 // The calling thread starts a timeout when it resumes after the reply, which can be arbitrarily late. Until
-// then, expiring the dentry has no lasting effect.
+// then, expiring the dentry has no lasting effect. The thread must not sleep between those two steps.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -165,9 +165,8 @@ class FileSystem {
   Task<Result<Resolved>> resolve_name(const Caller& caller, const NodeLocation& location,
                                       LeaseRef& missing_name_lease);
   Status reply_missing_name(Request& request, const NodeLocation& location, const LeaseRef& lease);
-  // `node_id` is 0 for a missing name.
-  Duration grant_entry_timeout(const Request& request, const NodeLocation& location, NodeId node_id,
-                               const LeaseRef& lease);
+  Duration grant_entry_timeout(const Request& request, const NodeLocation& location,
+                               const LeasedEntry& entry);
   // True if the LOOKUP may be for the destination of a rename whose source is the same inode.
   Task<bool> needs_alias(CallingThread thread, const NodeLocation& location, InodeId inode_id,
                          bool has_other_cached_name);

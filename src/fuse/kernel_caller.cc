@@ -140,7 +140,12 @@ Task<std::optional<int>> KernelCaller::call_until_blocked(std::function<int()> f
 }
 
 void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
-  write_notification(device_.get(), FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
+  std::ignore = try_invalidate_attributes(node_id);
+}
+
+bool KernelCaller::try_invalidate_attributes(std::uint64_t node_id) const {
+  const fuse_notify_inval_inode_out body{node_id, -1, 0};
+  return write_notification(device_.get(), FUSE_NOTIFY_INVAL_INODE, body) == 0;
 }
 
 Task<bool> KernelCaller::expire_entries(std::uint64_t directory_node_id, std::vector<std::string> names) {

@@ -56,6 +56,8 @@ class KernelCaller {
 
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
   void invalidate_attributes(std::uint64_t node_id) const;
+  // The same. Returns false if the kernel has no such inode.
+  [[nodiscard]] bool try_invalidate_attributes(std::uint64_t node_id) const;
   // Ends the timeouts of dentries, which stay in the tree. Waits for the directory's lock.
   Task<bool> expire_entries(std::uint64_t directory_node_id, std::vector<std::string> names);
   // As invalidate_attributes, but also unmaps, writes back and removes the pages in `ranges`.

@@ -29,6 +29,11 @@ std::string get_acl_value(const Attributes& attributes) {
 
 }  // namespace
 
+MonotonicTime LeasedEntry::get_expiry_time() const {
+  const MonotonicTime name_expiry_time = name_lease.get_any_expiry_time();
+  return node_id == 0 ? name_expiry_time : std::min(name_expiry_time, inode_lease.get_any_expiry_time());
+}
+
 KernelTimeouts::KernelTimeouts(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
                                const NodeTable& nodes)
     : loop_(loop),
@@ -52,28 +57,41 @@ KernelTimeouts::Entry* KernelTimeouts::find_entry(NodeKey key, const std::string
   return entry == node->entries.end() ? nullptr : &entry->second;
 }
 
-Duration KernelTimeouts::limit_timeout(const LeaseRef& lease, Duration max_timeout) {
+void KernelTimeouts::remove_entry(NodeKey key, const std::string& name) {
+  CachedNode& node = cached_nodes_.at(key);
+  const auto entry = node.entries.extract(name);
+  if (entry.mapped().is_revoked) --node.revoked_count;
+  entries_by_inode_.erase({entry.mapped().inode_id, key, name});
+}
+
+Duration KernelTimeouts::limit_timeout(MonotonicTime expiry_time, Duration max_timeout) {
   const MonotonicTime start_time =
       loop_.now() + kWriteMargin + kResumeMargin + kRevocationMargin + get_timeout_rounding();
-  const MonotonicTime expiry_time = lease.get_any_expiry_time();
   return expiry_time <= start_time + 1ms ? 0s : std::min(expiry_time - start_time, max_timeout);
 }
 
-Duration KernelTimeouts::grant_entry_timeout(const NodeLocation& location, const LeaseRef& lease,
+Duration KernelTimeouts::grant_entry_timeout(const NodeLocation& location, const LeasedEntry& leased,
                                              pid_t thread_id) {
-  Duration timeout = limit_timeout(lease, kMaxEntryTimeout);
+  Duration timeout = limit_timeout(leased.get_expiry_time(), kMaxEntryTimeout);
   if (timeout == 0s || !kernel_.can_expire_entries() || !is_visible_in_proc(thread_id)) return 0s;
   run_due_checks();
   if (has_revoked_entries(location.parent)) return 0s;
   const MonotonicTime now = loop_.now();
   MonotonicTime& quiet_since = histories_[location.parent].quiet_since;
   if (quiet_since == MonotonicTime()) quiet_since = now;
-  timeout = limit_timeout(lease, std::clamp((now - quiet_since) / 2, kMinEntryTimeout, kMaxEntryTimeout));
+  timeout = limit_timeout(leased.get_expiry_time(),
+                          std::clamp((now - quiet_since) / 2, kMinEntryTimeout, kMaxEntryTimeout));
   if (timeout == 0s) return 0s;
+  // The caller then discards the reply's attributes. It sleeps neither to allocate an inode nor to remove
+  // pages.
+  if (leased.node_id != 0 && !kernel_.try_invalidate_attributes(leased.node_id)) return 0s;
   const NodeKey key = make_key(location.parent);
   Entry& entry = cached_nodes_[key].entries[location.name];
-  entry.lease = lease;
-  entry.deadline = lease.get_any_expiry_time() - kRevocationMargin;
+  entries_by_inode_.erase({entry.inode_id, key, location.name});
+  entry.leased = leased;
+  entry.inode_id = nodes_.get_inode_id(leased.node_id);
+  if (entry.inode_id != 0) entries_by_inode_.emplace(entry.inode_id, key, location.name);
+  entry.deadline = leased.get_expiry_time() - kRevocationMargin;
   replies_.remove_expired(entry.replies);
   entry.replies.push_back(replies_.add_reply(thread_id, timeout));
   schedule_check(key, location.name, entry.check_time, entry.deadline);
@@ -84,7 +102,7 @@ Duration KernelTimeouts::grant_entry_timeout(const NodeLocation& location, const
 Duration KernelTimeouts::grant_attribute_timeout(NodeId node_id, const Attributes& attributes,
                                                  MonotonicTime fetch_time) {
   const MonotonicTime now = loop_.now();
-  const Duration timeout = limit_timeout(attributes.lease, kMaxAttributeTimeout);
+  const Duration timeout = limit_timeout(attributes.lease.get_any_expiry_time(), kMaxAttributeTimeout);
   if (timeout == 0s) return 0s;
   run_due_checks();
   if (has_revoked_entries(node_id) || fetch_time <= histories_[node_id].suspended_until) return 0s;
@@ -153,10 +171,16 @@ Task<> KernelTimeouts::handle_recall(LeaseKey key) {
     revoke_attributes(node->first);
     // A directory's lease can cover its missing names.
     for (auto& [name, entry] : node->second.entries) {
-      if (entry.lease.get_any_expiry_time() <= loop_.now()) revoke_entry(node->first, entry);
+      if (entry.leased.get_expiry_time() <= loop_.now()) revoke_entry(node->first, entry);
     }
   }
-  co_return;
+  if (!is_inode_key) co_return;
+  for (auto item = entries_by_inode_.lower_bound({key.inode_id, {}, {}});
+       item != entries_by_inode_.end() && std::get<InodeId>(*item) == key.inode_id; ++item) {
+    const auto& [inode_id, directory_key, name] = *item;
+    Entry& entry = *find_entry(directory_key, name);
+    if (entry.leased.get_expiry_time() <= loop_.now()) revoke_entry(directory_key, entry);
+  }
 }
 
 void KernelTimeouts::revoke_attributes(NodeKey key) {
@@ -183,14 +207,14 @@ bool KernelTimeouts::has_revoked_entries(NodeId node_id) {
   return node != nullptr && node->revoked_count != 0;
 }
 
-std::vector<std::string> KernelTimeouts::poll_revoked_entries(CachedNode& node) {
+std::vector<std::string> KernelTimeouts::poll_revoked_entries(NodeKey key) {
   std::vector<std::string> names;
-  for (auto& [name, entry] : node.entries) {
-    if (entry.is_revoked && replies_.poll_replies(entry.replies) && !entry.replies.empty())
-      names.push_back(name);
+  std::vector<std::string> expired_names;
+  for (auto& [name, entry] : cached_nodes_.at(key).entries) {
+    if (entry.is_revoked && replies_.poll_replies(entry.replies))
+      (entry.replies.empty() ? expired_names : names).push_back(name);
   }
-  node.revoked_count -= absl::erase_if(
-      node.entries, [](const auto& item) { return item.second.is_revoked && item.second.replies.empty(); });
+  for (const std::string& name : expired_names) remove_entry(key, name);
   return names;
 }
 
@@ -198,7 +222,7 @@ Task<> KernelTimeouts::wait_for_revoked_entries(NodeId node_id) {
   const NodeKey key = make_key(node_id);
   for (Duration delay = 200us; CachedNode* node = find_node(key);
        delay = std::min<Duration>(2 * delay, 10ms)) {
-    std::vector<std::string> names = poll_revoked_entries(*node);
+    std::vector<std::string> names = poll_revoked_entries(key);
     if (node->revoked_count == 0) break;
     if (!names.empty() && !node->is_expiring_entries) tasks_.spawn(expire_entries(key, std::move(names)));
     co_await entries_expired_.wait_for(delay);
@@ -268,14 +292,9 @@ void KernelTimeouts::check_attributes(NodeKey key, CachedNode& node) {
 void KernelTimeouts::check_entry(NodeKey key, const std::string& name, Entry& entry) {
   entry.check_time = MonotonicTime::max();
   replies_.poll_replies(entry.replies);
-  if (entry.replies.empty()) {
-    CachedNode& node = cached_nodes_.at(key);
-    if (entry.is_revoked) --node.revoked_count;
-    node.entries.erase(name);
-    return;
-  }
+  if (entry.replies.empty()) return remove_entry(key, name);
   const MonotonicTime now = loop_.now();
-  if (const MonotonicTime expiry_time = entry.lease.get_any_expiry_time(); expiry_time > now)
+  if (const MonotonicTime expiry_time = entry.leased.get_expiry_time(); expiry_time > now)
     entry.deadline = expiry_time - kRevocationMargin;
   if (entry.deadline <= now) revoke_entry(key, entry);
   schedule_check(key, name, entry.check_time, entry.is_revoked ? now + kMaxEntryTimeout : entry.deadline);

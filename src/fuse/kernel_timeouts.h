@@ -18,6 +18,8 @@
 
 #include <map>
 #include <memory>
+#include <set>
+#include <tuple>
 
 #include "client/client.h"
 #include "client/recall_hooks.h"
@@ -31,6 +33,16 @@
 
 namespace shoal {
 
+// The result of a LOOKUP. The kernel reads the owner of a cached name's inode without a GETATTR, as for chmod
+// or in a sticky directory. So the name's timeout also needs a lease on the inode's permissions.
+struct LeasedEntry {
+  [[nodiscard]] MonotonicTime get_expiry_time() const;
+
+  NodeId node_id = 0;  // 0 for a missing name.
+  LeaseRef name_lease;
+  LeaseRef inode_lease;
+};
+
 class KernelTimeouts {
  public:
   // Also the longest wait of a GETATTR whose caller holds the directory's lock.
@@ -42,7 +54,7 @@ class KernelTimeouts {
   TimeoutReplyGuard& get_reply_guard() { return reply_guard_; }
 
   // These return the timeout for a reply, which must be the next one and be sent without suspending.
-  Duration grant_entry_timeout(const NodeLocation& location, const LeaseRef& lease, pid_t thread_id);
+  Duration grant_entry_timeout(const NodeLocation& location, const LeasedEntry& leased, pid_t thread_id);
   // The read of `attributes` began at `fetch_time`.
   Duration grant_attribute_timeout(NodeId node_id, const Attributes& attributes, MonotonicTime fetch_time);
 
@@ -68,8 +80,9 @@ class KernelTimeouts {
   using NodeKey = std::pair<InodeId, NodeId>;
 
   struct Entry {
-    LeaseRef lease;
-    MonotonicTime deadline;  // The lease is valid until then, unless it is recalled.
+    LeasedEntry leased;
+    InodeId inode_id = 0;
+    MonotonicTime deadline;  // The leases are valid until then, unless one is recalled.
     MonotonicTime check_time = MonotonicTime::max();
     std::vector<std::shared_ptr<EntryReply>> replies;  // Those whose timeout may not have ended.
     bool is_revoked = false;
@@ -94,8 +107,9 @@ class KernelTimeouts {
   [[nodiscard]] NodeKey make_key(NodeId node_id) const { return {nodes_.get_inode_id(node_id), node_id}; }
   CachedNode* find_node(NodeKey key);
   Entry* find_entry(NodeKey key, const std::string& name);
-  // Returns 0 if `lease` ends too soon.
-  Duration limit_timeout(const LeaseRef& lease, Duration max_timeout);
+  void remove_entry(NodeKey key, const std::string& name);
+  // Returns 0 if a lease with `expiry_time` ends too soon.
+  Duration limit_timeout(MonotonicTime expiry_time, Duration max_timeout);
   void record_acl(NodeId node_id, std::string_view value);
 
   Task<> handle_recall(LeaseKey key);
@@ -103,7 +117,7 @@ class KernelTimeouts {
   void revoke_entry(NodeKey key, Entry& entry);
   // Removes the revoked entries that the kernel no longer uses. Returns the names of those for which no reply
   // can start a timeout any more.
-  std::vector<std::string> poll_revoked_entries(CachedNode& node);
+  std::vector<std::string> poll_revoked_entries(NodeKey key);
   Task<> expire_entries(NodeKey key, std::vector<std::string> names);
 
   // An empty `name` means the node's attributes. `check_time` is that of the record.
@@ -120,6 +134,7 @@ class KernelTimeouts {
   EntryReplies replies_;
   TimeoutReplyGuard reply_guard_;
   std::map<NodeKey, CachedNode> cached_nodes_;
+  std::set<std::tuple<InodeId, NodeKey, std::string>> entries_by_inode_;
   GenerationCache<NodeId, NodeHistory> histories_{16384};
   std::multimap<MonotonicTime, std::pair<NodeKey, std::string>> checks_;
   Timer check_timer_;

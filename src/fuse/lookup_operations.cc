@@ -3,28 +3,45 @@
 #include "fuse/rename_call.h"
 
 namespace shoal {
+namespace {
+
+// From this many lookups of a directory on, caching its name is worth a logged lease on its permissions.
+constexpr std::uint64_t kFrequentLookupCount = 32;
+
+}  // namespace
 
 Task<Result<Resolved>> FileSystem::resolve_name(const Caller& caller, const NodeLocation& location,
                                                 LeaseRef& missing_name_lease) {
   SHOAL_CO_TRY(co_await check_node_access(caller, location.parent, X_OK));
   SHOAL_CO_TRY(validate_name(location.name));
   co_await creations_.wait_for_results(location.parent, location.name);
-  co_return co_await client_.look_up(to_location(location), /*needs_directory_times=*/false,
-                                     &missing_name_lease);
+  SHOAL_CO_ASSIGN(
+      Resolved resolved,
+      co_await client_.look_up(to_location(location), /*needs_directory_times=*/false, &missing_name_lease));
+  const NodeState* node = nodes_.find_state(nodes_.find_node(resolved.attributes.inode_id));
+  // A short lease has answered, and it ends with each change of the directory's entries.
+  if (!resolved.is_complete && node != nullptr && node->lookup_count >= kFrequentLookupCount &&
+      resolved.entry_lease.get_expiry_time() > loop_.now() &&
+      resolved.attributes.lease.get_expiry_time() <= loop_.now() &&
+      client_.has_leased_attributes(resolved.attributes.inode_id)) {
+    const Result<Attributes> permissions = co_await client_.fetch_permissions(resolved.attributes.inode_id);
+    if (permissions) resolved.attributes = *permissions;
+  }
+  co_return resolved;
 }
 
-Duration FileSystem::grant_entry_timeout(const Request& request, const NodeLocation& location, NodeId node_id,
-                                         const LeaseRef& lease) {
+Duration FileSystem::grant_entry_timeout(const Request& request, const NodeLocation& location,
+                                         const LeasedEntry& entry) {
   if (!may_grant_timeout(request) || creations_.find_retraction(location) != nullptr) return 0s;
-  const Duration timeout = timeouts_.grant_entry_timeout(location, lease, request.get_thread_id());
+  const Duration timeout = timeouts_.grant_entry_timeout(location, entry, request.get_thread_id());
   if (timeout != 0s)
-    lookup_history_.record_cached_entry(location, node_id, nodes_.get_inode_id(node_id),
+    lookup_history_.record_cached_entry(location, entry.node_id, nodes_.get_inode_id(entry.node_id),
                                         loop_.now() + timeout);
   return timeout;
 }
 
 Status FileSystem::reply_missing_name(Request& request, const NodeLocation& location, const LeaseRef& lease) {
-  const Duration timeout = grant_entry_timeout(request, location, 0, lease);
+  const Duration timeout = grant_entry_timeout(request, location, {.name_lease = lease});
   if (timeout == 0s) return ErrorCode::kNotFound;
   reply_entry(request, 0, {}, timeout);
   return {};
@@ -101,8 +118,10 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   const Result<Attributes> sent = co_await files_.prepare_reply(thread.thread_id, attributes);
   if (!sent) forget_node(node_id, 1);
   SHOAL_CO_TRY(sent);
-  const LeaseRef lease = is_alias || has_other_cached_name ? LeaseRef() : resolved->entry_lease;
-  reply_entry(request, node_id, *sent, grant_entry_timeout(request, location, node_id, lease));
+  const NodeState* node = nodes_.find_state(node_id);
+  const bool may_cache = node != nullptr && node->has_installed_permissions && !has_other_cached_name;
+  const LeasedEntry entry{node_id, resolved->entry_lease, resolved->attributes.lease};
+  reply_entry(request, node_id, *sent, may_cache ? grant_entry_timeout(request, location, entry) : 0s);
   co_return {};
 }
 

@@ -136,8 +136,7 @@ class KernelTimeoutTest : public PermissionsTest {
     for (std::size_t index = 0; index < cases.size(); ++index) {
       const auto probe = [&, index] { return cases[index].probe(second_ / cases[index].name); };
       std::int64_t old_result = 0;
-      EXPECT_TRUE(wait_until_cached([&] { old_result = probe(); }, kMissingNameRequestCount))
-          << cases[index].name;
+      EXPECT_TRUE(wait_until_cached([&] { old_result = probe(); })) << cases[index].name;
       probes.emplace_back([&, index, probe, old_result] {
         set_member_ids();
         for (int check_count = 0; check_count < 100; std::this_thread::sleep_for(500us)) {
@@ -168,8 +167,6 @@ class KernelTimeoutTest : public PermissionsTest {
       }
     });
   }
-
-  static constexpr int kMissingNameRequestCount = 1;
 };
 
 TEST_F(KernelTimeoutTest, RemoteChangesAreVisibleAtOnce) {
@@ -197,8 +194,7 @@ TEST_F(KernelTimeoutTest, CutOffMountAnswersNothingAfterItsLeases) {
     return get_errno(::fstatat(directory.get(), name, &status, AT_EMPTY_PATH));
   };
   const std::array names{"", "..", "b/file", "missing"};
-  ASSERT_TRUE(wait_until_cached([&] { std::ranges::for_each(names, get_relative_status); },
-                                kMissingNameRequestCount));
+  ASSERT_TRUE(wait_until_cached([&] { std::ranges::for_each(names, get_relative_status); }));
   cluster_.signal_nodes(cluster_.list_nodes(), SIGSTOP);
   std::this_thread::sleep_for(kLeaseExpiryDelay);
   std::atomic<bool> is_cut_off = true;
@@ -254,6 +250,28 @@ TEST_F(KernelTimeoutTest, OnlyOneMountRenamesACachedName) {
   }
 }
 
+// The kernel checks the owner for chmod without refreshing the attributes.
+TEST_F(KernelTimeoutTest, NewOwnerMayChangeTheModeThroughACachedName) {
+  create_case_directory("top");
+  for (const char* name : {"top/a/b/file", "top/empty"}) {
+    const auto change_mode = [&] { return get_errno(::chmod((second_ / name).c_str(), 0700)); };
+    const auto set_times = [&] {
+      const std::array<timespec, 2> times{};
+      return get_errno(::utimensat(AT_FDCWD, (second_ / name).c_str(), times.data(), 0));
+    };
+    for (int round = 0; round < 2; ++round) {
+      std::this_thread::sleep_for(1s);  // The second round's timeout is the longest.
+      ASSERT_TRUE(wait_until_cached([&] { EXPECT_EQ(set_times(), EPERM); }));
+    }
+    ASSERT_EQ(::chown((first_ / name).c_str(), kMember.uid, kSharedGroupId), 0);
+    std::jthread([&] {
+      set_member_ids();
+      EXPECT_EQ(set_times(), 0) << name;
+      EXPECT_EQ(change_mode(), 0) << name;
+    }).join();
+  }
+}
+
 TEST_F(KernelTimeoutTest, HardLinksOfACachedFileAreUsable) {
   create_case_directory("top");
   std::filesystem::create_hard_link(first_ / "top/a/b/file", first_ / "top/a/b/other");
@@ -278,7 +296,7 @@ TEST_F(KernelTimeoutTest, RequestCountsDoNotDependOnTheDepth) {
     }
     std::filesystem::rename(temporary_path, directory / std::to_string(file_count));
   };
-  EXPECT_TRUE(wait_until_cached(publish_file, 24));
+  EXPECT_TRUE(wait_until_cached(publish_file, 15));
   EXPECT_TRUE(wait_until_cached([&] { get_status(directory / "1"); }));
 }
 
