@@ -14,7 +14,6 @@ namespace {
 // remaining time is too short for a client's term.
 constexpr Duration kRenewalMargin = 4s;
 constexpr int kMaxPrefetchedReadCount = 96;
-constexpr std::size_t kMaxPrefetchedEntryCount = 8;  // Of one directory.
 
 }  // namespace
 
@@ -92,8 +91,11 @@ void LeaseProxy::grant_lease(const ReadLease& lease, const pb::SetRequest& reque
   }
   const bool is_renewal = grantor_.has_lease(request.session_id(), lease.key);
   grantor_.add_lease(request.session_id(), lease.key, kProxyClientTerm, lifetime);
-  if (!is_renewal && reply.response.outcome().has_entry())
-    prefetch_subtree(reply.response.outcome().entry().inode_id(), request.session_id(), reply.response);
+  const pb::Outcome& outcome = reply.response.outcome();
+  if (!is_renewal && (outcome.has_entry() || outcome.attributes().has_directory())) {
+    prefetch_subtree(outcome.has_entry() ? outcome.entry().inode_id() : lease.key.inode_id,
+                     request.session_id(), reply.response);
+  }
 }
 
 void LeaseProxy::prefetch_subtree(InodeId inode_id, std::uint64_t session_id, pb::SetResponse& response) {
@@ -103,10 +105,11 @@ void LeaseProxy::prefetch_subtree(InodeId inode_id, std::uint64_t session_id, pb
          holder_.list_leases(inode_ids.front(), kMaxPrefetchedEntryCount)) {
       if (grant.prefetched_reads_size() == kMaxPrefetchedReadCount) return;
       const pb::SetRequest::OperationCase operation = lease->read.operation;
-      const bool has_only_outcome = operation == pb::SetRequest::kLookup ||
-                                    operation == pb::SetRequest::kGetAttributes ||
-                                    operation == pb::SetRequest::kGetPermissions;
-      if (!has_only_outcome || lease->lifetime || grantor_.has_lease(session_id, lease->key)) continue;
+      // Each create recalls a directory's times, so only the clients that ask for them get them.
+      const bool is_path_read = operation == pb::SetRequest::kLookup ||
+                                operation == pb::SetRequest::kGetPermissions ||
+                                (operation == pb::SetRequest::kGetAttributes && lease->key.name.empty());
+      if (!is_path_read || lease->lifetime || grantor_.has_lease(session_id, lease->key)) continue;
       grantor_.add_lease(session_id, lease->key, kProxyClientTerm, std::nullopt);
       pb::PrefetchedRead& prefetched = *grant.add_prefetched_reads();
       *prefetched.mutable_read() = encode_leased_read(lease->read);

@@ -18,6 +18,7 @@ namespace shoal {
 class LeaseProxy {
  public:
   static constexpr std::size_t kMaxCacheSize = 64 * kMiB;
+  static constexpr std::size_t kMaxPrefetchedEntryCount = 8;  // Of one directory.
 
   LeaseProxy(LeaderContext& context, Transport& transport);
 

@@ -43,6 +43,9 @@ void run_known_path_after_pause(Simulation& simulation) {
   const std::uint64_t request_count =
       count_walk_requests(test_bed.connect_reader(ProxyTestBed::kProxyId).client);
   expect_true(request_count <= 4, "a path that the proxy knows cost {} requests", request_count);
+  const std::uint64_t cold_count =
+      count_walk_requests(test_bed.connect_reader(ProxyTestBed::kOtherId).client);
+  expect_true(cold_count <= kDepth + 4, "a path that the proxy does not know cost {} requests", cold_count);
   test_bed.verify_convergence();
 }
 

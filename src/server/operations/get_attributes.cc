@@ -1,7 +1,7 @@
 // Returns an inode's attributes.
 #include "server/operation_list.h"
+#include "server/owner_prefetch.h"
 #include "server/record_reads.h"
-#include "server/serving.h"
 
 namespace shoal {
 namespace {
@@ -25,7 +25,7 @@ constinit const Operation kGetAttributesOperation{
     .get_slot = get_request_slot,
     .add_reads = add_reads,
     .read = read_state,
-    .serve = serve_read,
+    .serve = serve_read_with_prefetch,
 };
 
 }  // namespace shoal

@@ -1,7 +1,7 @@
 // Returns an inode's attributes, of which only the mode, the owner and the ACLs are current.
 #include "server/operation_list.h"
+#include "server/owner_prefetch.h"
 #include "server/record_reads.h"
-#include "server/serving.h"
 
 namespace shoal {
 namespace {
@@ -24,7 +24,7 @@ constinit const Operation kGetPermissionsOperation{
     .get_slot = get_request_slot,
     .add_reads = add_reads,
     .read = read_state,
-    .serve = serve_read,
+    .serve = serve_read_with_prefetch,
 };
 
 }  // namespace shoal
