@@ -10,7 +10,7 @@ The goals: 400 µs of the mount's CPU time for a publish, 0.4 cores for one busy
 A 32-CPU virtual machine with Linux 7.3, at a load average of 45 to 108 from other jobs. Absolute times are inflated, and no idle machine was measured.
 Variants on separate clusters differed by a factor of two for no reason, even when they ran at once. So the variants in the tables shared one
 cluster of 6 servers, and ran at once for 3 s. Each had its own two mounts and 32 threads of `shoal bench mixed --large-file-size 4MiB --depth 5`.
-Commit EXPERIMENT has them all, behind environment variables.
+Commit 301941b has them all, behind environment variables.
 
 ## Where the time goes
 
@@ -28,14 +28,14 @@ requests and 3 server requests therefore takes 360 µs before any work. Only few
 
 | Change | Gain by itself |
 |---|---|
-| No reply thread, and no process spins by default | One publishing caller costs 0.18 to 0.36 cores. The loaded machine never spun, so the cost in latency was not measured |
+| No reply thread, and no process spins by default | One publishing caller costs 0.13 to 0.36 cores. The loaded machine never spun, so the cost in latency was not measured |
 | The `/proc` descriptors of 64 to 128 recent callers stay open | One caller's publish: 2,829 and 4,732 µs before, 2,187 and 4,463 after, on separate clusters |
 | A permission check waits up to 200 µs for its caller to sleep | Main job +15%, +16%, +11%, +4%. A preempted caller shows no system call, and its GETATTR went to a server, often under the directory's lock |
 | A batch has 8 kernel requests, not 64, so server requests leave earlier | With 4: +13%, +14%, +3%, +12%; after the previous change -3%, +3%, +11%. With 12: -3%, +3%, +16%. With 1, a missing name costs 30% more CPU time |
 | The reply to MKNOD has an attribute timeout, which OPEN ends | One kernel request for each create |
 | The watchdog sleeps while it has no entry | 10 wakeups and 750 µs a second before, none after |
 
-An idle mount has one thread, about one wakeup and 130 µs of CPU time a second, and 7 MB of private memory. Its watchdog has 6 MB.
+An idle mount has 1 to 4 threads, under two wakeups and 140 µs of CPU time a second, and 7 MB of private memory. Its watchdog has 6 MB.
 Its connections send only a TCP keepalive each minute. A set whose uses are over 16 s apart now gets no standby connections.
 
 A mount in use still scans `/proc` every 15 s. That took 26 to 40 ms for 1,050 processes, or 0.2% of a core. A process on the root mount now needs one
@@ -77,8 +77,9 @@ With kernel timeouts, those 8 threads use only 0.4 to 0.6 cores of the mount. De
 
 ## Result
 
-One caller is within 0.4 cores on the loaded machine. **The goals for CPU time are missed there:** a lone caller's publish took 1,340 µs with 19 kernel requests,
-against 2,700 to 3,000 before, kernel timeouts included. An operation of the main job took the mount 670 to 1,250 µs, against 1,800 to 2,400.
+One caller is within 0.4 cores on the loaded machine. **The goals for CPU time are missed there:** a lone caller's publish took 1,100 µs with 18 kernel requests,
+against 2,700 to 3,000 before, kernel timeouts and short leases included. An operation of the main job took the mount 670 to 1,250 µs, against 1,800 to 2,400.
+Runs that were starved of CPU time took up to 5,000.
 
 A library publish took 288 µs in the servers and 105 in the client, against a goal of 200 for both. Nothing was changed for it. Rebuilding
 read sets has 1.9% of the servers' samples. The profile is as flat as in [cpu.md](cpu.md): allocation has 6%, the write buffer's hash table 6%,
