@@ -57,7 +57,8 @@ for 45 s without a watch request or a handle's renewal.
 ## Small files and random reads
 
 The watch of a read-only `open` carries up to 32 KiB of content. A direct read uses it only if current attributes have its version. The watch alone
-would allow old content after another client has read the new.
+would allow old content after another client has read the new. A cold `open`, `read` and `close` in Python costs 2.1 server requests if the lookup brings a
+short lease, and 7 if it does not, because every GETATTR then reaches the owner. With 0.2.1 it cost 5.
 
 `FOPEN_NOFLUSH` would save one kernel request for each read-only `close`. It was rejected on paper: only FLUSH tells the mount to release the
 process's `fcntl` locks, and `open` cannot know whether there will be any.

@@ -126,8 +126,12 @@ Task<> FileLocks::send_announcement(pb::FileLock range, std::shared_ptr<Notifier
   answered->notify_all();
 }
 
+bool FileLocks::is_renewal_overdue() const {
+  return !locks_.empty() && loop_.now() - renewed_at_ >= kLocalLockTimeout;
+}
+
 Task<Status> FileLocks::check_locks() {
-  if (!locks_.empty() && loop_.now() - renewed_at_ >= kLocalLockTimeout) {
+  if (is_renewal_overdue()) {
     SHOAL_CO_TRY(co_await run_change(renew_if_due()));
   }
   co_return has_expired_ ? make_expiry_error() : Status();

@@ -41,6 +41,8 @@ class FileLocks {
 
   // Succeeds if the locks are still held. Sends a request only if their renewal is overdue.
   Task<Status> check_locks();
+  // False if check_locks would succeed without a request.
+  [[nodiscard]] bool may_have_expired() const { return has_expired_ || is_renewal_overdue(); }
   [[nodiscard]] bool has_locks_of_owner(const pb::FileLock& lock) const;
 
  private:
@@ -55,6 +57,7 @@ class FileLocks {
   Task<Status> run_change(Task<Status> change);
   Task<Status> acquire_lock(pb::FileLock lock);
   Task<Status> release_range(pb::FileLock range);
+  [[nodiscard]] bool is_renewal_overdue() const;
   Task<Status> renew_if_due();
   Task<Status> store_locks(FileLockList locks, const pb::FileLock* acquired);
   Task<> renew_periodically();

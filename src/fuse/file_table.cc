@@ -113,6 +113,11 @@ FileLocks& FileTable::get_locks(std::uint64_t handle_id) {
   return *inode.locks;
 }
 
+bool FileTable::may_have_expired_locks(InodeId inode_id) const {
+  const auto inode = inodes_.find(inode_id);
+  return inode != inodes_.end() && inode->second->locks && inode->second->locks->may_have_expired();
+}
+
 void FileTable::update_permissions(const Attributes& permissions) {
   const auto inode = inodes_.find(permissions.inode_id);
   if (inode != inodes_.end()) inode->second->permissions = permissions;

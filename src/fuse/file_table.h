@@ -55,6 +55,8 @@ class FileTable {
   // Saves the buffered writes of every handle, and returns the first error.
   Task<Status> sync_all_handles();
   FileLocks& get_locks(std::uint64_t handle_id);
+  // Each cached read must then send a GETATTR, which can fail it.
+  [[nodiscard]] bool may_have_expired_locks(InodeId inode_id) const;
 
   // Returns null unless the inode is open.
   [[nodiscard]] std::shared_ptr<CachedFile> find_cache(InodeId inode_id) const;

@@ -121,7 +121,7 @@ bool FileSystem::is_cacheable(NodeId node_id, const Attributes& fetched, const A
   if (node == nullptr || !node->has_installed_permissions || sent.link_count == 0) return false;
   if (S_ISDIR(sent.mode)) return nodes_.get_parent_inode_id(node_id) == sent.parent_id;
   return sent.version == fetched.version && sent.size == fetched.size && !sent.has_open_writes &&
-         !sent.has_writable_pages;
+         !sent.has_writable_pages && !files_.may_have_expired_locks(sent.inode_id);
 }
 
 // Sent for stat and before a permission check, and the request does not tell which.

@@ -1,5 +1,7 @@
 // Files that have not changed for some seconds are read through the page cache, which outlasts their
 // descriptors.
+#include <sys/file.h>
+
 #include <csignal>
 #include <future>
 #include <latch>
@@ -200,6 +202,26 @@ TEST_P(QuietFileTest, ACutOffMountAnswersNoRead) {
   for (const auto& result : results) EXPECT_EQ(result.wait_for(200ms), std::future_status::timeout);
   cluster_.signal_nodes(cluster_.list_nodes(), SIGCONT);
   for (auto& result : results) EXPECT_EQ(result.get(), content_.substr(0, 10));
+}
+
+TEST_F(MountTest, ACachedReadFailsAfterItsLockHasExpired) {
+  write_file(second_ / "file", "old");
+  std::this_thread::sleep_for(kQuietPeriod);
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  ASSERT_EQ(::flock(file.get(), LOCK_SH), 0);
+  EXPECT_EQ(read_content(file), "old");
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+  const FileDescriptor writer = open_file(second_ / "file", O_WRONLY);
+  EXPECT_EQ(::flock(writer.get(), LOCK_EX), 0);
+  write_at(writer, 0, "new");
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
+  // So many calls of stat acquire a lease, under which the kernel could keep the attributes.
+  for (int round = 0; round < 500; ++round) {
+    EXPECT_EQ(get_status(first_ / "file").st_size, 3);
+    char byte = 0;
+    ASSERT_EQ(get_errno(::pread(file.get(), &byte, 1, 0)), EIO) << "round " << round;
+    std::this_thread::sleep_for(5ms);
+  }
 }
 
 TEST_F(MountTest, OnlyAnEmptyFileHasALargeBlockSize) {

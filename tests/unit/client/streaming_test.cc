@@ -88,6 +88,26 @@ TEST_F(StreamingTest, ConcurrentReadersOfDifferentSpeedsFetchEachChunkOnce) {
   EXPECT_EQ(fetch_count, kReaderCount * kChunkCount);
 }
 
+TEST_F(StreamingTest, ShortRunsOfSmallReadsFetchNoWholeChunk) {
+  constexpr ChunkIndex kChunkCount = 8;
+  constexpr std::uint64_t kReadSize = 16 * kKiB;
+  const InodeId inode_id = create_file("indexed");
+  ASSERT_TRUE(run_task(write_stream(inode_id, kChunkCount)));
+  simulation_.run_for(1s);
+  std::uint64_t max_length = 0;
+  const SetTraffic traffic(simulation_, [&](const SetPacket& packet) {
+    max_length = std::max<std::uint64_t>(max_length, packet.request.read_chunk().length());
+    return Duration::zero();
+  });
+  const std::unique_ptr<OpenFile> file = client_.open_file(inode_id);
+  for (ChunkIndex index = 1; index < kChunkCount; ++index) {
+    const std::uint64_t begin = get_chunk_start(index) - index * kReadSize;
+    for (std::uint64_t offset = begin; offset < begin + 2 * kReadSize; offset += kReadSize)
+      EXPECT_TRUE(*run_task(file->read(offset, kReadSize)) == chunk_.slice(0, kReadSize));
+  }
+  EXPECT_EQ(max_length, 32 * kKiB);
+}
+
 TEST_F(StreamingTest, NewClientsReadAFileOfOneChunkFromEveryMember) {
   const InodeId inode_id = create_file("popular");
   ASSERT_TRUE(run_task(write_stream(inode_id, 1)));
