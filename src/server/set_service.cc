@@ -10,9 +10,11 @@
 #include "server/client_traffic_meter.h"
 #include "server/deferred_renewal.h"
 #include "server/operation.h"
+#include "server/record_prefetch.h"
 #include "server/record_reads.h"
 #include "server/reply_size.h"
 #include "server/request_validation.h"
+#include "server/scan_scheduler.h"
 #include "server/set_leader.h"
 
 namespace shoal {
@@ -214,11 +216,20 @@ class ReplicaSetService final : public SetService {
       co_return send_reply(context, reply);
     }
     if (request->has_renew_handles()) co_await defer_handle_renewal(transport_, *leader_, peer, *request);
+    SetState& state = machine_.get_state();
+    const bool needs_prefetch = state.store.needs_prefetch();
+    if (needs_prefetch) co_await prefetch_records(state, *request);
     if (may_have_large_reply(*request)) {
       // A read must not hold budget while it waits for a lease or a transaction.
       status = co_await leader_->wait_until_readable(*request);
       if (status) status = co_await admit_reply(peer, *request);
       if (!status) co_return send_refusal(context, *request, status);
+    }
+    if (needs_prefetch) co_await prefetch_scans(state, *request);
+    if (is_scan(state, *request)) {
+      co_await scans_.wait_for_turn(peer.connection_id, *request);
+    } else if (!request->has_ping()) {
+      scans_.record_small_request();
     }
     SetReply reply;
     LeaderCall call{peer.connection_id, *request, std::move(message.payloads), reply};
@@ -266,6 +277,7 @@ class ReplicaSetService final : public SetService {
 
   Task<> serve_blobs(Peer peer, ReplyContext context, pb::SetRequest request) {
     SetReply reply;
+    if (machine_.get_state().store.needs_prefetch()) co_await prefetch_records(machine_.get_state(), request);
     Status status = co_await admit_reply(peer, request);
     if (status)
       status = co_await read_blobs(machine_.get_state().store, request.read_blobs(), reply.payloads);
@@ -314,6 +326,7 @@ class ReplicaSetService final : public SetService {
   std::uint64_t stale_layout_count_ = 0;
   std::uint64_t exported_bytes_ = 0;
   ClientTrafficMeter traffic_;
+  ScanScheduler scans_{transport_.get_loop()};
   bool is_handing_over_ = false;
   std::uint64_t leader_term_ = 0;  // That of `leader_`.
   std::optional<pb::FileUses> predecessor_uses_;

@@ -10,6 +10,10 @@ constexpr std::uint64_t kActiveLayerDivisor = 16;
 constexpr std::uint64_t kBacklogDivisor = 4;
 // Bounds the time for which growing or ordering a layer stalls the event loop.
 constexpr std::uint64_t kMaxLayerBytes = 16 * kMiB;
+// Requests are prefetched for this long after a miss. An index that fits in memory thus costs no checks.
+constexpr Duration kPrefetchDuration = 5min;
+// Bounds the time for which one request occupies a read thread.
+constexpr std::size_t kMaxKeysPerPrefetchJob = 4;
 
 }  // namespace
 
@@ -59,6 +63,53 @@ Status BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVis
   note_first_key(end);
   // A read inside `visitor` may have failed.
   return check_running();
+}
+
+bool BufferedIndex::needs_prefetch() {
+  if (const std::uint64_t miss_count = index_->get_miss_count();
+      std::exchange(last_miss_count_, miss_count) != miss_count) {
+    prefetch_expiry_ = context_.loop.now() + kPrefetchDuration;
+  } else if (prefetch_expiry_ && context_.loop.now() > *prefetch_expiry_) {
+    prefetch_expiry_.reset();
+  }
+  return prefetch_expiry_.has_value();
+}
+
+bool BufferedIndex::try_cache_key(std::string_view key) {
+  const HashedKey hashed_key(key);
+  if (read_cache_.find_read(hashed_key) != nullptr || find_newest_write(layers_, hashed_key) != nullptr)
+    return true;
+  const Result<std::optional<std::string>> value = index_->get_cached(key);
+  if (value) read_cache_.add_read(hashed_key, *value);
+  return value.code() != ErrorCode::kWouldBlock;
+}
+
+// The values that a job reads may be outdated when it ends, so only the index's own caches keep them.
+Task<> BufferedIndex::prefetch_keys(std::vector<std::string> keys) {
+  for (auto next_key = keys.begin(); next_key != keys.end();) {
+    std::vector<std::string> missed_keys;
+    for (; next_key != keys.end() && missed_keys.size() < kMaxKeysPerPrefetchJob; ++next_key) {
+      if (!try_cache_key(*next_key)) missed_keys.push_back(std::move(*next_key));
+    }
+    if (missed_keys.empty()) co_return;
+    Future<Status> job = context_.run_on_disk(
+        DiskQueue::kRead, [index = index_, job_keys = std::move(missed_keys)]() -> Status {
+          for (const std::string& key : job_keys) SHOAL_TRY(to_status(index->get(key)));
+          return {};
+        });
+    if (!co_await job) co_return;
+  }
+}
+
+Task<> BufferedIndex::prefetch_range(std::string begin, std::string end, std::size_t max_key_count) {
+  const std::string start(empty_ranges_.skip_range(begin));
+  if (start >= end) co_return;
+  Future<Status> job = context_.run_on_disk(DiskQueue::kRead, [index = index_, start, end, max_key_count] {
+    std::size_t key_count = 0;
+    return index->scan(start, end,
+                       [&](std::string_view, std::string_view) { return ++key_count < max_key_count; });
+  });
+  static_cast<void>(co_await job);
 }
 
 // After a failure, the active layer may hold a part of an entry's writes.

@@ -26,6 +26,11 @@ class BufferedIndex {
   void put(std::string_view key, std::string_view value);
   void remove(std::string_view key);
 
+  // As in Store.
+  [[nodiscard]] bool needs_prefetch();
+  Task<> prefetch_keys(std::vector<std::string> keys);
+  Task<> prefetch_range(std::string begin, std::string end, std::size_t max_key_count);
+
   [[nodiscard]] bool should_freeze() const;
   // True while the frozen layers exceed their share of memory.
   [[nodiscard]] bool is_backlogged() const;
@@ -51,6 +56,8 @@ class BufferedIndex {
  private:
   Status check_running() const;
   [[nodiscard]] bool can_write_layers() const;
+  // Returns false if find would wait for the disk.
+  bool try_cache_key(std::string_view key);
   void start_layer();
   Task<> write_frozen_layers();
 
@@ -59,6 +66,8 @@ class BufferedIndex {
   std::shared_ptr<SegmentFiles> files_;
   ReadCache read_cache_;  // Of the index, for keys that are in no layer.
   std::optional<std::string> last_index_value_;
+  std::uint64_t last_miss_count_ = 0;
+  std::optional<MonotonicTime> prefetch_expiry_;
   EmptyRanges empty_ranges_;
   std::shared_ptr<WriteLayer> active_layer_;
   LayerStack layers_;  // The frozen layers, then the active one.

@@ -72,12 +72,16 @@ class FilteredIndex final : public Index {
   }
 
   Result<std::optional<std::string>> get(std::string_view key) override {
-    if (is_filtered(key)) {
-      const std::scoped_lock lock(mutex_);
-      if (filter_ && !filter_->may_contain(key)) return std::optional<std::string>();
-    }
+    if (!may_contain(key)) return std::optional<std::string>();
     return index_->get(key);
   }
+
+  Result<std::optional<std::string>> get_cached(std::string_view key) override {
+    if (!may_contain(key)) return std::optional<std::string>();
+    return index_->get_cached(key);
+  }
+
+  [[nodiscard]] std::uint64_t get_miss_count() const override { return index_->get_miss_count(); }
 
   Status write(std::span<const IndexWrite> batch) override {
     for (const IndexWrite& write : batch) {
@@ -106,6 +110,12 @@ class FilteredIndex final : public Index {
   std::shared_ptr<IndexReader> create_snapshot() override { return index_->create_snapshot(); }
 
  private:
+  bool may_contain(std::string_view key) {
+    if (!is_filtered(key)) return true;
+    const std::scoped_lock lock(mutex_);
+    return !filter_ || filter_->may_contain(key);
+  }
+
   void start_rebuild(std::uint64_t expected_key_count) {
     next_filter_ = std::make_unique<KeyFilter>(
         std::clamp(expected_key_count / kInitialKeysPerWord, kMinWordCount, max_word_count_));

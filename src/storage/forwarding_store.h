@@ -13,6 +13,11 @@ class ForwardingStore : public Store {
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) final {
     return store_.scan(begin, end, visitor);
   }
+  [[nodiscard]] bool needs_prefetch() final { return store_.needs_prefetch(); }
+  Task<> prefetch_keys(std::vector<std::string> keys) final { return store_.prefetch_keys(std::move(keys)); }
+  Task<> prefetch_range(std::string begin, std::string end, std::size_t max_key_count) final {
+    return store_.prefetch_range(std::move(begin), std::move(end), max_key_count);
+  }
   void put(std::string_view key, std::string_view value) override { store_.put(key, value); }
   void put_blob(std::string_view key, std::size_t payload_index) override {
     store_.put_blob(key, payload_index);

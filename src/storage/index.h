@@ -34,6 +34,10 @@ class IndexReader {
 
 class Index : public IndexReader {
  public:
+  // Like get, but fails with kWouldBlock instead of waiting for the disk.
+  virtual Result<std::optional<std::string>> get_cached(std::string_view key) { return get(key); }
+  // Counts the calls of get, get_cached and scan that needed the disk.
+  [[nodiscard]] virtual std::uint64_t get_miss_count() const { return 0; }
   // Atomic.
   virtual Status write(std::span<const IndexWrite> batch) = 0;
   // Blocks until the batches written before the call are durable.

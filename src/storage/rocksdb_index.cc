@@ -10,12 +10,14 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <filesystem>
 
 #include "common/units.h"
 #include "runtime/local_file.h"
 #include "storage/filtered_index.h"
+#include "storage/page_cache_check.h"
 
 namespace shoal {
 namespace {
@@ -74,11 +76,21 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   explicit RocksDbIndex(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
 
   Result<std::optional<std::string>> get(std::string_view key) override {
-    return get_value(*database_, read_options_, key);
+    return read_value(key, /*refuses_misses=*/false);
   }
 
+  Result<std::optional<std::string>> get_cached(std::string_view key) override {
+    return read_value(key, /*refuses_misses=*/true);
+  }
+
+  [[nodiscard]] std::uint64_t get_miss_count() const override { return miss_count_; }
+
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
-    return scan_range(*database_, read_options_, begin, end, visitor);
+    storage::PageCacheCheck check(
+        /*refuses_misses=*/false);  // NOLINT(misc-const-correctness): reads change it.
+    Status status = scan_range(*database_, read_options_, begin, end, visitor);
+    if (check.has_miss()) ++miss_count_;
+    return status;
   }
 
   Status write(std::span<const IndexWrite> writes) override {
@@ -129,6 +141,14 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     rocksdb::ReadOptions options_;
   };
 
+  Result<std::optional<std::string>> read_value(std::string_view key, bool refuses_misses) {
+    storage::PageCacheCheck check(refuses_misses);  // NOLINT(misc-const-correctness): reads change it.
+    Result<std::optional<std::string>> value = get_value(*database_, read_options_, key);
+    if (check.has_miss()) ++miss_count_;
+    if (check.has_miss() && refuses_misses) return ErrorCode::kWouldBlock;
+    return value;
+  }
+
   // RocksDB refuses writes after a full disk until it is resumed.
   Status run_resuming(std::string_view operation, absl::FunctionRef<rocksdb::Status()> run) {
     rocksdb::Status status = run();
@@ -138,6 +158,7 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
 
   std::unique_ptr<rocksdb::DB> database_;
   rocksdb::ReadOptions read_options_;
+  std::atomic<std::uint64_t> miss_count_ = 0;
 };
 
 // Sends RocksDB's warnings to the process's log. Its own log file fails an assertion after a full disk.
@@ -173,6 +194,7 @@ rocksdb::BlockBasedTableOptions make_table_options(std::uint64_t memory_bytes) {
 
 rocksdb::Options make_options(std::uint64_t memory_bytes) {
   rocksdb::Options options;
+  options.env = storage::get_page_cache_checking_env();
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(memory_bytes)));
   options.table_properties_collector_factories.push_back(

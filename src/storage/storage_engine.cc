@@ -37,6 +37,19 @@ class Engine final : public StorageEngine {
     return get_state().get_index().scan(begin, std::min(end, kFirstLocalKey), visitor);
   }
 
+  [[nodiscard]] bool needs_prefetch() override { return get_state().get_index().needs_prefetch(); }
+
+  Task<> prefetch_keys(std::vector<std::string> keys) override {
+    const std::shared_ptr<Generation> generation = generations_.get_current();
+    co_await generation->get_state().get_index().prefetch_keys(std::move(keys));
+  }
+
+  Task<> prefetch_range(std::string begin, std::string end, std::size_t max_key_count) override {
+    const std::shared_ptr<Generation> generation = generations_.get_current();
+    co_await generation->get_state().get_index().prefetch_range(std::move(begin), std::move(end),
+                                                                max_key_count);
+  }
+
   [[nodiscard]] bool has_failed() const override { return context_.has_failed; }
 
   void put(std::string_view key, std::string_view value) override {

@@ -18,6 +18,7 @@
 #include "common/bytes.h"
 #include "common/result.h"
 #include "runtime/future.h"
+#include "runtime/task.h"
 #include "storage/index.h"
 
 namespace shoal {
@@ -45,6 +46,14 @@ class Store {
   }
   // Visits [begin, end) in order. `visitor` may call find, but must not write. It may fail after some keys.
   virtual Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
+
+  // True if a read has recently needed the disk. find and scan then block, unless a prefetch precedes them.
+  [[nodiscard]] virtual bool needs_prefetch() { return false; }
+  // Both load records into the caches on other threads, and ignore failures. Cached keys cause no suspension.
+  virtual Task<> prefetch_keys(std::vector<std::string> /*keys*/) { co_return; }
+  virtual Task<> prefetch_range(std::string /*begin*/, std::string /*end*/, std::size_t /*max_key_count*/) {
+    co_return;
+  }
 
   // True once the store has stopped. A write can stop it too, since it may have to read.
   [[nodiscard]] virtual bool has_failed() const = 0;

@@ -135,6 +135,7 @@ void FaultInjector::inject_node_fault(FaultType fault, Node& node) {
       node.is_saturated = true;
       return schedule_recovery([&node] { node.is_saturated = false; });
     case kSlowDisk:
+      disk.is_index_cold = true;
       disk.stall_probability = random_.choose_value({0.02, 0.5});
       return schedule_recovery([&disk] { disk.stall_probability = 0; });
     case kFailedSync:

@@ -1,6 +1,7 @@
 #include "simulator/simulated_disk.h"
 
 #include <cerrno>
+#include <set>
 
 #include "runtime/local_file.h"
 
@@ -74,7 +75,16 @@ class SimulatedDisk::OpenIndex final : public Index {
  public:
   OpenIndex(SimulatedDisk& disk, std::shared_ptr<Index> index) : disk_(disk), index_(std::move(index)) {}
 
-  Result<std::optional<std::string>> get(std::string_view key) override { return index_->get(key); }
+  Result<std::optional<std::string>> get(std::string_view key) override {
+    if (disk_.conditions_.is_index_cold && cached_keys_.emplace(key).second && !disk_.is_in_job_)
+      ++disk_.conditions_.blocking_index_read_count;
+    return index_->get(key);
+  }
+  Result<std::optional<std::string>> get_cached(std::string_view key) override {
+    if (disk_.conditions_.is_index_cold && !cached_keys_.contains(key)) return ErrorCode::kWouldBlock;
+    return index_->get(key);
+  }
+  [[nodiscard]] std::uint64_t get_miss_count() const override { return cached_keys_.size(); }
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     return index_->scan(begin, end, visitor);
   }
@@ -88,6 +98,7 @@ class SimulatedDisk::OpenIndex final : public Index {
  private:
   SimulatedDisk& disk_;
   std::shared_ptr<Index> index_;
+  std::set<std::string, std::less<>> cached_keys_;
 };
 
 void SimulatedDisk::submit(DiskQueue queue, Callback work, Callback on_complete) {

@@ -21,6 +21,10 @@ struct DiskConditions {
   std::uint64_t foreign_percent = 0;           // Of the capacity, used by other programs.
   // The next File::sync fails with kIo and damages the unsynced writes as a power loss does.
   bool fail_next_sync = false;
+  // A process's first read of each index key needs the disk. Those outside a job are counted, and take no
+  // time.
+  bool is_index_cold = false;
+  std::uint64_t blocking_index_read_count = 0;
 };
 
 class SimulatedDisk final : public Disk, public IndexFactory {
