@@ -1,0 +1,73 @@
+# Lease proxies
+
+## Problem
+
+Every client renewed every record at its owner. With 1,000 mounts on 400 servers, a task that reads one input and publishes one
+file cost 10 to 30 requests, and the busiest set got 23 to 143 times the requests of the median set.
+
+## Candidates
+
+Arithmetic for 12,000 clients on 400 or 1,000 servers. Only C was built.
+
+| | Between servers | Load on the root's set | Decision |
+|---|---|---|---|
+| Direct leases | None | 12,000 clients / 1.6 s = 7,500 requests/s | Replaced for shared records |
+| A. Any server is a proxy | A dead proxy must expire within 3 s, so each server renews at each set that often: 400 × 133 / 3 s = 53,000/s, or 333,000/s | 133 or 333 requests/s | Rejected: at 0.05 tasks/s, that is 89 or 555 requests a task |
+| B. Popular directories are copied to every set, and requests carry a version | No renewals. A change is a transaction on all sets | None | Rejected: a cached `stat` has no request that could carry the version, and a set that is down blocks such changes without bound |
+| C. A set's leader is the proxy | Its successor answers for it, so terms can be long: at most 133² / 56 s = 316/s, or 1,980/s | 2.4 or 6 requests/s | Chosen. A whole set's outage delays changes by up to 72 s |
+
+## Results
+
+`lease_model` with 12,000 clients and 300 projects. A client changes its project after 10 tasks on average. Path resolution is
+simulated. The publish is not: it counts as 5 requests, spread evenly. Each row is one seed.
+
+Proxies were measured over each client's tasks 21 to 30, so their caches are still filling. Direct leases were measured over tasks 3 and 4,
+and over tasks 21 to 30 at 20 tasks/s. At 1 and 20 tasks/s their terms had not grown yet, which overstates their cost.
+
+| Servers | Depth | Tasks/s of a client | Direct: requests a task | Busiest / median | Proxies (`c8355c9`): requests a task | Busiest / median |
+|--:|--:|--:|--:|--:|--:|--:|
+| 12 | 6 | 0.05 | 23.5 | 2.2 | 6.1 | 1.0 |
+| 400 | 3 | 1 | 11.0 | 28 | 5.9 | 1.6 |
+| 400 | 6 | 0.05 | 26.8 | 27 | 7.1 | 1.4 |
+| 400 | 6 | 20 | 8.6 | 7.4 | 5.7 | 1.6 |
+| 400 | 20 | 0.05 | 73.8 | 8.2 | 8.2 | 1.3 |
+| 400 | 20 | 20 | | | 7.0 | 1.4 |
+| 1,000 | 3 | 0.05 | | | 7.5 | 2.6 |
+| 1,000 | 6 | 1 | 15.4 | 57 | 6.5 | 3.0 |
+| 1,000 | 20 | 0.05 | | | 11.8 | 1.9 |
+
+The floor after a pause is 6: the publish and one renewal. In the last row, 2.9 requests are renewals between sets, which do not
+depend on the load, and 2.9 are first reads of projects. The ratios over 2 probably come from the narrow directory of all
+projects: its owner serves 300 entries once to each of 333 proxies. We did not count by set and operation to confirm that.
+
+Renaming the directory that all clients use took 4 to 5 ms of simulated time. That excludes CPU time, kernel timeouts and the
+announcement of the move.
+
+## Choices
+
+| Question | Choice | Rejected on paper |
+|---|---|---|
+| An owner stops answering its proxy | The proxy recalls that owner's keys before a renewal would outlast its own lease. A client has one expiry time, and both levels run the same classes | Each renewal lists the owners that are valid, and the client keeps a time for each |
+| Which proxies a new owner recalls from | The mark has the greatest set id that may hold it | One log entry for each key and proxy: 665,000 for 5,000 files |
+| Handoff and handover | Shared marks stay. The source stops renewing them, and the successor recalls on demand | Draining them, which lets one set that is down stall every move |
+| The term of a proxy | 1 s for each set, from 10 to 60 s | Always 60 s, which makes a small volume pay 72 s for an outage |
+| Choice of the proxy | The owner of a slot | Rendezvous hashing, which needs its own rule for sets that have no slots |
+| Recalls to idle clients | Carried by the next renewal, and acknowledged by the request after it | Pushes, which 12,000 idle clients would answer |
+| Sharing by one client | After it has used a directory for 2 s, unless it created it | From the second read, which makes `find` and `rm -r` log a mark for every directory |
+
+## Prefetch
+
+| Change | Gain |
+|---|---|
+| The proxy sends its leases below a directory with that directory's | A new client walks 20 components in at most 4 requests instead of about 40 |
+| The owner sends a narrow directory's shared entries with its permissions | A path of 20 components that the proxy does not know costs at most 24 requests of the client instead of 41 |
+| The owner sends a file's attributes and up to 16 KiB of content with its entry | One request to the owner for each proxy and file, instead of three |
+
+## What failed
+
+- Relayed announcements of moves were acknowledged at the directory's home instead of the proxy. Every answer was right, so the
+  scenario passed, but each rename of a shared directory took 1 s. A mount test timed out. The scenario now bounds the duration.
+- A handoff still drained shared marks. Only the rule test showed it: without `RecallMovedLeases` nothing failed.
+- A lookup returns the attributes if they are on the same set, so a third of a path's permission keys had no history when their
+  entries became shared. A known path cost 7 requests. An inode now counts as shared once its entry is.
+- The proxy first sent directories' times ahead too. Each create in such a directory then recalls them from clients that never asked.
