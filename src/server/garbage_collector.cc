@@ -13,6 +13,16 @@ namespace {
 // One batch occupies the event loop of each replica for about a millisecond.
 constexpr std::size_t kBatchKeyCount = 256;
 
+// A round of collecting decisions costs up to one request for each set. So in a volume of more than a few
+// sets, it waits until those requests carry several decisions each.
+bool is_decision_round_due(const LeaderContext& context, MonotonicTime last_round_time) {
+  constexpr std::ptrdiff_t kSmallVolumeSetCount = 4;
+  constexpr std::ptrdiff_t kDecisionsPerRequest = 16;
+  const std::ptrdiff_t set_count = std::ssize(context.layout.get_sets()) - kSmallVolumeSetCount;
+  return std::ssize(context.state.transactions.get_decisions()) >= kDecisionsPerRequest * set_count ||
+         context.loop.now() - last_round_time >= std::min<Duration>(set_count * 2s, 5min);
+}
+
 }  // namespace
 
 GarbageCollector::GarbageCollector(LeaderContext& context) : context_(context) {
@@ -97,6 +107,8 @@ Task<Status> GarbageCollector::collect_range(std::string begin, std::string end,
 }
 
 Task<Status> GarbageCollector::collect_decisions() {
+  if (!is_decision_round_due(context_, last_decision_round_time_)) co_return {};
+  last_decision_round_time_ = context_.loop.now();
   DecisionCollector collector(context_,
                               [this](std::vector<std::string> keys) { return remove_keys(std::move(keys)); });
   co_return co_await collector.collect_decisions();

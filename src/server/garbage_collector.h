@@ -44,6 +44,7 @@ class GarbageCollector {
   // No orphan record below this key remains, unless slots were acquired after it was set.
   std::string orphan_cursor_;
   Timestamp orphan_cursor_set_at_ = 0;
+  MonotonicTime last_decision_round_time_ = context_.loop.now();
   TaskScope tasks_;
 };
 
