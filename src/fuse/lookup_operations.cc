@@ -95,6 +95,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
       !resolved->is_complete && last && last->inode_id == inode_id &&
       PermissionBits::extract(*last) == PermissionBits::extract(attributes)) {
     attributes = *last;
+    attributes.is_wide |= resolved->attributes.is_wide;
   }
   NodeId node_id = inode_id | kAliasBit;
   if (!is_alias && S_ISDIR(attributes.mode)) {
