@@ -6,33 +6,10 @@
 #include <filesystem>
 #include <set>
 
-#include "runtime/future.h"
-#include "runtime/worker_pool.h"
+#include "tree/host_threads.h"
 #include "tree/tree_copy.h"
 
 namespace shoal::tree {
-
-class HostThreads {
- public:
-  explicit HostThreads(AsioEventLoop& loop) : loop_(loop), pool_(loop, "shoal-copy", kThreadCount) {}
-
-  // Returns the result of `function`. The task must not be cancelled.
-  template <typename Function>
-  Task<std::invoke_result_t<Function>> run_function(Function function) {
-    std::optional<std::invoke_result_t<Function>> result;
-    const Promise<bool> finished(loop_);
-    pool_.submit([&] { result.emplace(function()); }, [finished] { finished.set_value(true); });
-    co_await finished.get_future();
-    co_return *std::move(result);
-  }
-
- private:
-  // Enough to hide the round trips of a network file system, and to share the syncs of a local one.
-  static constexpr std::size_t kThreadCount = 32;
-
-  AsioEventLoop& loop_;
-  WorkerPool pool_;
-};
 
 // A name in a directory of the host. The name is "." for the directory itself.
 struct HostLocation {

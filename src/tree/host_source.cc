@@ -75,11 +75,12 @@ class HostSource final : public SourceDirectory {
   }
 
   Task<Result<FileStatus>> get_status(const DirectoryEntry& entry) override {
-    return threads_.run_function([&] { return get_host_status(directory_, entry.name); });
+    return threads_.run_function([&] { return get_host_status(directory_, entry.name); }, CallLength::kShort);
   }
 
   Task<Result<SourceFile>> open_file(const DirectoryEntry& entry, const FileStatus& status) override {
-    return threads_.run_function([&] { return read_file(entry.name, status.attributes); });
+    return threads_.run_function([&] { return read_file(entry.name, status.attributes); },
+                                 CallLength::kShort);
   }
 
   Task<Result<std::unique_ptr<SourceDirectory>>> open_directory(const DirectoryEntry& entry,

@@ -1,6 +1,7 @@
 #include "tree/tree_removal.h"
 
 #include "posix/permissions.h"
+#include "tree/interleaved_pages.h"
 #include "tree/tree_walk.h"
 
 namespace shoal::tree {
@@ -57,7 +58,7 @@ class RemovalVisitor final : public DirectoryVisitor {
  private:
   // A chmod during the removal applies from the next page on.
   Task<Result<std::vector<DirectoryEntry>>> read_authorized_page() {
-    SHOAL_CO_ASSIGN(std::vector<DirectoryEntry> page, co_await stream_->read_page());
+    SHOAL_CO_ASSIGN(std::vector<DirectoryEntry> page, co_await read_interleaved_pages(*stream_));
     if (!page.empty() && std::exchange(has_read_page_, true)) {
       SHOAL_CO_ASSIGN(directory_, co_await root_.client.get_permissions(directory_.inode_id));
     }

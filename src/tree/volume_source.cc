@@ -2,6 +2,7 @@
 #include "posix/acl.h"
 #include "posix/extended_attributes.h"
 #include "posix/permissions.h"
+#include "tree/interleaved_pages.h"
 #include "tree/volume_endpoints.h"
 
 namespace shoal::tree {
@@ -58,7 +59,7 @@ class VolumeSource final : public SourceDirectory {
   VolumeSource(Client& client, const Caller& caller, InodeId directory_id)
       : client_(client), caller_(caller), stream_(client.open_directory(directory_id)) {}
 
-  Task<Result<std::vector<DirectoryEntry>>> read_page() override { return stream_->read_page(); }
+  Task<Result<std::vector<DirectoryEntry>>> read_page() override { return read_interleaved_pages(*stream_); }
 
   Task<Result<FileStatus>> get_status(const DirectoryEntry& entry) override {
     SHOAL_CO_ASSIGN(Attributes attributes, co_await client_.get_attributes(entry.inode_id));
