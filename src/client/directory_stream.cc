@@ -7,9 +7,10 @@
 //
 // Otherwise every set pins the directory and returns its clock. The greatest is the timestamp at which the
 // entries are read, a bounded number ahead of the caller.
+#include "client/directory_stream.h"
+
 #include <algorithm>
 
-#include "client/client.h"
 #include "client/directory_scan.h"
 #include "client/leased_entries.h"
 #include "client/session.h"
@@ -27,7 +28,8 @@ using Page = std::vector<DirectoryEntry>;
 
 class Listing final : public DirectoryStream {
  public:
-  Listing(Session& session, InodeId directory_id) : session_(session) {
+  Listing(Session& session, InodeId directory_id, bool is_internal)
+      : session_(session), is_internal_(is_internal) {
     id_.set_directory_id(directory_id);
     id_.set_listing_id(session.get_loop().generate_random());
   }
@@ -35,11 +37,12 @@ class Listing final : public DirectoryStream {
 
   Task<Result<Page>> read_page() override {
     if (!is_started_) SHOAL_CO_TRY(co_await start_listing());
-    is_started_ = true;
+    const bool is_first_page = !std::exchange(is_started_, true);
     if (pinned_scan_) {
       SHOAL_CO_TRY(co_await fill_page(*pinned_scan_, kMinPageSize));
       if (pinned_scan_->is_finished()) release_pins();
     }
+    if (!is_internal_) session_.walks.record_page(id_.directory_id(), page_, is_first_page);
     co_return std::exchange(page_, {});
   }
 
@@ -163,6 +166,7 @@ class Listing final : public DirectoryStream {
   }
 
   Session& session_;
+  bool is_internal_;
   pb::ListingId id_;
   std::vector<pb::DirectoryShare> shares_;
   Page page_;  // Read, and not yet returned.
@@ -176,7 +180,11 @@ class Listing final : public DirectoryStream {
 }  // namespace
 
 std::unique_ptr<DirectoryStream> Client::open_directory(InodeId directory_id) {
-  return std::make_unique<Listing>(*session_, directory_id);
+  return std::make_unique<Listing>(*session_, directory_id, /*is_internal=*/false);
+}
+
+std::unique_ptr<DirectoryStream> open_internal_listing(Session& session, InodeId directory_id) {
+  return std::make_unique<Listing>(session, directory_id, /*is_internal=*/true);
 }
 
 }  // namespace shoal

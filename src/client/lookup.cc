@@ -75,6 +75,8 @@ Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_t
                                        LeaseRef* missing_name_lease) {
   // Under a stream of renames onto the name, each file is replaced before its attributes can be read.
   constexpr int kMaxAttemptCount = 4;
+  if (const std::optional<MonotonicTime> request_time = session_->walks.prepare_lookup(location))
+    co_await session_->walks.batches.wait_for_batch(*request_time);
   InodeId missing_inode_id = 0;
   for (int attempt_count = 1;; ++attempt_count) {
     LeaseRef entry_lease;
@@ -83,6 +85,7 @@ Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_t
     if (!found && missing_name_lease != nullptr) *missing_name_lease = entry_lease;
     SHOAL_CO_TRY(found);
     const pb::Outcome& outcome = *found;
+    session_->walks.record_lookup(location, outcome.entry().inode_id());
     if (outcome.has_attributes())
       co_return Resolved{session_->import_attributes(outcome.attributes()), true, entry_lease};
     const InodeId inode_id = outcome.entry().inode_id();

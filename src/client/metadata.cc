@@ -7,6 +7,13 @@ namespace shoal {
 namespace {
 
 Task<Result<pb::Inode>> fetch_inode(Session& session, InodeId inode_id) {
+  if (const auto prefetched = session.walks.batches.find_inode(inode_id)) {
+    pb::Inode inode;
+    *inode.mutable_attributes() = prefetched->attributes;
+    inode.set_symlink_target(prefetched->details.symlink_target());
+    *inode.mutable_extended_attributes() = prefetched->details.extended_attributes();
+    co_return std::move(inode);
+  }
   const LeasedRead read{.inode_id = inode_id, .operation = pb::SetRequest::kGetInode};
   const pb::Attributes* shared = session.leases.find_shared_attributes(inode_id);
   Task<SetReply> call = shared != nullptr && !shared->has_directory()

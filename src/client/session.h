@@ -18,6 +18,7 @@
 #include "client/recall_dispatcher.h"
 #include "client/short_lease_cache.h"
 #include "client/types.h"
+#include "client/walk/walk_prefetcher.h"
 #include "client/write_pacer.h"
 #include "common/generation_cache.h"
 #include "routing/replica_reader.h"
@@ -123,6 +124,9 @@ class Session {
   RecallSubscription recalls_;
   TaskScope renewal_tasks_;
   TaskScope cleanup_tasks_;
+
+ public:
+  WalkPrefetcher walks{*this};  // Last, because its listing can start a cleanup when it is destroyed.
 };
 
 }  // namespace shoal

@@ -107,6 +107,21 @@ void ShortLeaseCache::add_directory(const pb::Attributes& attributes, const pb::
                                     .expiry_time = start.time + grant.term_ms() * 1ms};
 }
 
+void ShortLeaseCache::record_batched_directory(const pb::Attributes& attributes, const pb::Outcome& outcome,
+                                               RequestStart start) {
+  add_directory(attributes, get_grant(outcome), start);
+}
+
+void ShortLeaseCache::record_batched_entry(const pb::BatchEntry& entry, const pb::Attributes* file,
+                                           RequestStart start, Duration term) {
+  Location location{entry.name().directory_id(), entry.name().name()};
+  const InodeId inode_id = entry.entry().inode_id();
+  const ShortLeaseKey name_key = make_short_lease_key(location.directory_id, location.name);
+  if (!is_unchanged(name_key, start, {}) || !is_unchanged(inode_id, start, {})) return;
+  names_[name_key] = {std::move(location), {inode_id, entry.entry().file_type()}, start.time + term};
+  if (file != nullptr) inodes_[inode_id] = {*file, start.time + term, name_key};
+}
+
 void ShortLeaseCache::drop_lease(ShortLeaseKey key) {
   record_event(key);
   inodes_.erase(key);

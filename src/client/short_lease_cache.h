@@ -53,11 +53,17 @@ class ShortLeaseCache {
 
   // Call it before the session's first mutation.
   void enable_leases() { is_enabled_ = true; }
+  [[nodiscard]] bool is_enabled() const { return is_enabled_; }
 
   // For a lookup or get_attributes. Makes `request` ask for a lease.
   RequestStart start_read(pb::SetRequest& request) const;
   void record_lookup(const Location& location, const pb::Outcome& outcome, RequestStart start);
   void record_attributes(const pb::Outcome& outcome, RequestStart start);
+  // For the reply to a read_batch. `file` is null for the entry of a directory.
+  void record_batched_directory(const pb::Attributes& attributes, const pb::Outcome& outcome,
+                                RequestStart start);
+  void record_batched_entry(const pb::BatchEntry& entry, const pb::Attributes* file, RequestStart start,
+                            Duration term);
   void drop_lease(ShortLeaseKey key);
 
   // These return null without a lease. The pointers are valid until the next call.
@@ -67,7 +73,7 @@ class ShortLeaseCache {
   const DirectoryContents::Target* find_target(const Location& location);
 
  private:
-  static constexpr std::size_t kCapacity = 512;
+  static constexpr std::size_t kCapacity = 4096;  // A walk has up to two batches ahead of it.
 
   struct LeasedInode {
     pb::Attributes attributes;

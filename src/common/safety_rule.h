@@ -60,6 +60,8 @@ enum class SafetyRule : std::uint8_t {
   kMoveEvictions,
   kWaitOutEvictedCaches,
   kFenceOverdueWrite,
+  kRefuseBatchedHardLinks,
+  kOrderBatchedEntryAndInode,
   kRecallShortLeases,
   kWaitOutShortLeases,
   kDrainShortLeases,

@@ -82,10 +82,22 @@ void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId
                              !watches_.contains(std::pair(inode_id, request.session_id()));
   response.set_is_watch_refused(needs_listing);
   if (!needs_listing) add_watch(inode_id, request, connection_id);
-  // Another watcher's write may have passed prepare_mutation already.
-  if (inode && !extensions_.has_file(inode_id) &&
-      !find_granted_watches(inode_id, request.session_id(), 1).empty())
-    extensions_.add_file(inode_id, inode->attributes().size());
+  if (inode) track_extensions(inode->attributes(), request.session_id());
+}
+
+bool FileWatchManager::try_grant_watch(const pb::Attributes& attributes, const pb::SetRequest& request,
+                                       ConnectionId connection_id) {
+  if (is_new_file(context_.state, attributes)) return false;
+  add_watch(attributes.inode_id(), request, connection_id);
+  track_extensions(attributes, request.session_id());
+  return true;
+}
+
+// Another watcher's write may have passed prepare_mutation already.
+void FileWatchManager::track_extensions(const pb::Attributes& attributes, std::uint64_t watcher_id) {
+  const InodeId inode_id = attributes.inode_id();
+  if (!extensions_.has_file(inode_id) && !find_granted_watches(inode_id, watcher_id, 1).empty())
+    extensions_.add_file(inode_id, attributes.size());
 }
 
 bool FileWatchManager::may_have_inherited_short_watches() const {

@@ -27,6 +27,9 @@ class FileWatchManager {
   // For a read with a watch_interest. The caller must not suspend between this call and reading the
   // attributes.
   void grant_watches(const pb::SetRequest& request, ConnectionId connection_id, pb::SetResponse& response);
+  // For read_batch: starts a short watch, unless the file is so new that its watchers must be listed.
+  bool try_grant_watch(const pb::Attributes& attributes, const pb::SetRequest& request,
+                       ConnectionId connection_id);
   // Buffered writes notify nobody, so this removes the request for a write lease on a watched file.
   void prepare_mutation(pb::SetRequest& request);
   // Returns true if the reply must wait for notify_watchers.
@@ -70,6 +73,7 @@ class FileWatchManager {
   using BatchKey = std::pair<InodeId, bool /*has_writable_pages*/>;
 
   [[nodiscard]] bool may_have_inherited_short_watches() const;
+  void track_extensions(const pb::Attributes& attributes, std::uint64_t watcher_id);
   void add_watch(InodeId inode_id, const pb::SetRequest& request, ConnectionId connection_id);
   // Returns the valid watches that this leader has granted to other sessions.
   ExpiryTimes find_granted_watches(InodeId inode_id, std::optional<std::uint64_t> session_id,

@@ -38,6 +38,7 @@ std::span<const Operation* const> list_operations() {
       &kPrepareOperation,
       &kProxyReadOperation,
       &kPullEntriesOperation,
+      &kReadBatchOperation,
       &kReadBlobsOperation,
       &kReadChunkOperation,
       &kRecallReadLeaseOperation,

@@ -37,6 +37,7 @@ extern const Operation kPollDirectoryTimeOperation;
 extern const Operation kPrepareOperation;
 extern const Operation kProxyReadOperation;
 extern const Operation kPullEntriesOperation;
+extern const Operation kReadBatchOperation;
 extern const Operation kReadBlobsOperation;
 extern const Operation kReadChunkOperation;
 extern const Operation kRecallReadLeaseOperation;

@@ -7,13 +7,16 @@
 
 namespace shoal {
 
+bool is_settled_inode(const SetState& state, InodeId inode_id) {
+  const std::string key = make_inode_key(inode_id);
+  if (!state.owns(get_slot(inode_id)) || state.transactions.find_conflict({key, true}) != nullptr)
+    return false;
+  const pb::LeaseMark* mark = state.leases.find(key);
+  return mark == nullptr || !is_write_mark(*mark);
+}
+
 Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id) {
-  if (!state.owns(get_slot(inode_id)) ||
-      state.transactions.find_conflict({make_inode_key(inode_id), true}) != nullptr) {
-    return std::nullopt;
-  }
-  const pb::LeaseMark* mark = state.leases.find(make_inode_key(inode_id));
-  if (mark != nullptr && is_write_mark(*mark)) return std::nullopt;
+  if (!is_settled_inode(state, inode_id)) return std::nullopt;
   SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
   if (!inode) return std::nullopt;
   return std::optional(std::move(*inode->mutable_attributes()));

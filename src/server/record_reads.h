@@ -7,7 +7,9 @@
 
 namespace shoal {
 
-// Returns the attributes unless reading them would have to wait or go to another set.
+// False if reading the inode would have to wait or go to another set.
+bool is_settled_inode(const SetState& state, InodeId inode_id);
+// Returns no value unless is_settled_inode.
 Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id);
 Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome);
 

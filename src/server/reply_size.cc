@@ -31,7 +31,7 @@ Result<std::size_t> count_read_bytes(SetState& state, const pb::ReadChunk& read)
 
 bool may_have_large_reply(const pb::SetRequest& request) {
   if (!request.has_read_chunk())
-    return request.has_read_blobs() || request.has_list_narrow_directory() ||
+    return request.has_read_blobs() || request.has_read_batch() || request.has_list_narrow_directory() ||
            request.has_list_wide_directory();
   const pb::ReadChunk& read = request.read_chunk();
   return read.length() > kBaseWindowSize &&
@@ -40,6 +40,12 @@ bool may_have_large_reply(const pb::SetRequest& request) {
 
 Result<std::size_t> estimate_reply_size(SetState& state, const pb::SetRequest& request) {
   if (request.has_read_chunk()) return count_read_bytes(state, request.read_chunk());
+  if (const pb::ReadBatch& batch = request.read_batch(); request.has_read_batch()) {
+    const std::size_t record_count =
+        batch.names_size() + batch.inode_ids_size() +
+        (batch.listed_directory_ids().empty() ? 0 : 2 * batch.max_listed_entry_count());
+    return record_count * kTypicalEntrySize + batch.max_content_size();
+  }
   if (request.has_list_wide_directory())
     return std::min(request.list_wide_directory().limit(), kMaxListingPageSize) * kTypicalEntrySize;
   if (request.has_list_narrow_directory()) {

@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kRecallBackoff = 1s;
 // A directory that has been unchanged for longer can have a read lease, which is renewed.
 constexpr Duration kMaxDirectoryAge = 1s;
+// A walk takes no lease on a directory that is being filled, since the recall would end its writer's leases.
+constexpr Duration kMinWalkedDirectoryAge = 250ms;
 constexpr Duration kRemovalPeriod = 250ms;
 
 bool is_widening_name(const SetState& state, const pb::EntryName& name) {
@@ -29,6 +31,12 @@ InodeId find_named_directory(const pb::Step& step, const pb::Outcome& outcome) {
   const pb::Entry& entry = step.insert_entry().entry();
   if (S_ISDIR(entry.file_type())) return entry.inode_id();
   return step.has_insert_entry() ? outcome.renamed_directory_id() : 0;
+}
+
+// True if the leader's own work may yet change the file.
+bool has_unfinished_writes(const pb::StripeState& stripes) {
+  return stripes.has_open_writes() || stripes.append_pending() || stripes.fence_epoch() != 0 ||
+         !stripes.truncations().empty();
 }
 
 }  // namespace
@@ -118,6 +126,37 @@ void ShortLeaseManager::grant_for_read(const pb::SetRequest& request, Connection
   if (!is_granted) return;
   complete_grant(request.session_id(), *outcome.mutable_short_lease());
   outcome.mutable_short_lease()->set_covers_outcome(true);
+}
+
+bool ShortLeaseManager::try_grant_entry(const pb::EntryName& name, std::uint64_t session_id,
+                                        ConnectionId connection_id) {
+  return !is_widening_name(context_.state, name) &&
+         context_.state.transactions.find_conflict({make_entry_key(name), false}) == nullptr &&
+         try_grant_key(make_short_lease_key(name.directory_id(), name.name()),
+                       {.session_id = session_id,
+                        .connection_id = connection_id,
+                        .slot = get_entry_slot(name),
+                        .directory_id = name.directory_id()});
+}
+
+bool ShortLeaseManager::try_grant_inode(const pb::Attributes& attributes, std::uint64_t session_id,
+                                        ConnectionId connection_id) {
+  const InodeId inode_id = attributes.inode_id();
+  const Holder holder{.session_id = session_id, .connection_id = connection_id, .slot = get_slot(inode_id)};
+  if (attributes.has_directory()) {
+    return !pending_changes_.contains(inode_id) &&
+           context_.estimate_age(attributes.directory().modified_at()) >= kMinWalkedDirectoryAge &&
+           try_grant_directory(attributes, holder);
+  }
+  return (attributes.link_count() == 1 || !is_enforced(SafetyRule::kRefuseBatchedHardLinks)) &&
+         !attributes.has_writable_pages() && !has_unfinished_writes(attributes.stripes()) &&
+         is_settled_inode(context_.state, inode_id) && try_grant_key(inode_id, holder);
+}
+
+bool ShortLeaseManager::try_grant_key(ShortLeaseKey key, const Holder& holder) {
+  if (pending_changes_.contains(key) || !may_grant(key, holder)) return false;
+  add_lease(key, holder);
+  return true;
 }
 
 bool ShortLeaseManager::may_grant(ShortLeaseKey key, const Holder& holder) {

@@ -52,6 +52,13 @@ class ShortLeaseManager {
 
   // For a successful lookup or get_attributes. The caller has not suspended since reading.
   void grant_for_read(const pb::SetRequest& request, ConnectionId connection_id, pb::Outcome& outcome);
+  // For read_batch. The caller has not suspended since reading. The holder may use a lease on a file's inode
+  // only together with one on its entry, which another set may have granted.
+  bool try_grant_entry(const pb::EntryName& name, std::uint64_t session_id, ConnectionId connection_id);
+  bool try_grant_inode(const pb::Attributes& attributes, std::uint64_t session_id,
+                       ConnectionId connection_id);
+  // Sets the session id and the term, for the leases that were just added.
+  void complete_grant(std::uint64_t session_id, pb::ShortLeaseGrant& grant);
   // Returns once no session but `session_id` has a lease on `keys` that was granted before this call.
   Task<> recall_leases(ShortLeaseKeys keys, std::uint64_t session_id = 0);
   void acknowledge_recall(const pb::RecallAcknowledgement& acknowledgement);
@@ -86,9 +93,8 @@ class ShortLeaseManager {
   Lease* find_conflict(ShortLeaseKey key, std::uint64_t session_id);
   [[nodiscard]] ShortLeaseKeys list_leased_keys(absl::FunctionRef<bool(const Holder&)> predicate) const;
   bool may_grant(ShortLeaseKey key, const Holder& holder);
+  bool try_grant_key(ShortLeaseKey key, const Holder& holder);
   void add_lease(ShortLeaseKey key, const Holder& holder);
-  // Sets the session id and the term, for the leases that were just added.
-  void complete_grant(std::uint64_t session_id, pb::ShortLeaseGrant& grant);
   // These take the session and the connection from `holder`. The caller checks for pending changes of the
   // name or the directory.
   bool try_grant_file(const pb::EntryName& name, const pb::Attributes& attributes, Holder holder);

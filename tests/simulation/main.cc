@@ -47,6 +47,8 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"StopServingAtHandoff", kStopServingAtHandoff},
           {"RefuseDuplicateImport", kRefuseDuplicateImport},
           {"KnowEveryOpener", kKnowEveryOpener},
+          {"RefuseBatchedHardLinks", kRefuseBatchedHardLinks},
+          {"OrderBatchedEntryAndInode", kOrderBatchedEntryAndInode},
           {"FenceOverdueWrite", kFenceOverdueWrite},
           {"RecallShortLeases", kRecallShortLeases},
           {"WaitOutShortLeases", kWaitOutShortLeases},

@@ -1,0 +1,15 @@
+// The limits of a read_batch request, which keep a leader's work on one to a few milliseconds.
+#pragma once
+
+#include <cstdint>
+
+#include "common/units.h"
+
+namespace shoal {
+
+// Applies separately to the names, the inodes and the entries of listed directories.
+constexpr std::uint32_t kMaxReadBatchEntryCount = 1024;
+constexpr std::uint32_t kMaxReadBatchContentSize = kMiB;
+constexpr std::uint32_t kMaxBatchedFileSize = 64 * kKiB;
+
+}  // namespace shoal
