@@ -1,5 +1,4 @@
 // The part of Leader that decides to hand over, and does so.
-#include "layout/member_status.h"
 #include "raft/leader.h"
 #include "raft/node.h"
 
@@ -74,7 +73,7 @@ void Leader::check_speed() {
   if (successor == nullptr) return;
   const pb::RaftMember& member = successor->replicator.get_member();
   node_.loop.get_logger().warn("raft: this leader is slow, and {} is not: cause={}", member.name(),
-                               get_slow_cause_name(cause));
+                               pb::SlowCause_Name(cause));
   handover_cause_ = cause;
   // Clients that cannot reach the leader would answer no recall.
   if (is_serving_ && cause != pb::SLOW_CAUSE_UNREACHABLE) {

@@ -26,7 +26,7 @@ void evict_files(const std::filesystem::path& directory) {
 
 TEST(PageCacheCheckTest, CachedReadFailsOnlyForAnEvictedPage) {
   const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path();
+  const std::filesystem::path& path = directory.get_path();
   struct statfs file_system{};
   ASSERT_EQ(::statfs(path.c_str(), &file_system), 0);
   if (file_system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "tmpfs evicts no page";
