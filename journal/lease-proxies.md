@@ -12,7 +12,7 @@ Arithmetic for 12,000 clients on 400 or 1,000 servers. Only C was built.
 | | Between servers | Load on the root's set | Decision |
 |---|---|---|---|
 | Direct leases | None | 12,000 clients / 1.6 s = 7,500 requests/s | Replaced for shared records |
-| A. Any server is a proxy | A dead proxy must expire within 3 s, so each server renews at each set that often: 400 × 133 / 3 s = 53,000/s, or 333,000/s | 133 or 333 requests/s | Rejected: at 0.05 tasks/s, that is 89 or 555 requests a task |
+| A. Any server is a proxy | A dead proxy must expire within 3 s, so each server renews at each set once a second: 400 × 133 = 53,000/s, or 333,000/s | 400 or 1,000 requests/s | Rejected: at 0.05 tasks/s, that is 89 or 555 requests a task |
 | B. Popular directories are copied to every set, and requests carry a version | No renewals. A change is a transaction on all sets | None | Rejected: a cached `stat` has no request that could carry the version, and a set that is down blocks such changes without bound |
 | C. A set's leader is the proxy | Its successor answers for it, so terms can be long: at most 133² / 56 s = 316/s, or 1,980/s | 2.4 or 6 requests/s | Chosen. A whole set's outage delays changes by up to 72 s |
 

@@ -210,6 +210,7 @@ void run_recall_queue_overflow(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
   std::vector<InodeId> inode_ids;
+  inode_ids.reserve(LeaseGrantor::kMaxQueuedRecallCount + 2);
   for (std::size_t index = 0; index < LeaseGrantor::kMaxQueuedRecallCount + 2; ++index)
     inode_ids.push_back(test_bed.create_file({kRootInodeId, fmt::format("many{}", index)}, S_IFDIR));
   for (int round = 0; round < 3; ++round) {
@@ -326,7 +327,36 @@ void run_proxied_opener(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"full-proxy-cache", run_full_proxy_cache},
+// A link is prepared while the owner marks the file in order to send it with its entry.
+void run_link_during_prefetch(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  const InodeId other_id = test_bed.create_directory(kOtherId);
+  const Operation lookup{.type = OperationType::kLookup, .location = {test_bed.directory_id, "file"}};
+  test_bed.create_file(lookup.location);
+  for (int round = 0; round < 8; ++round) {
+    test_bed.wait_for_return(test_bed.start_operation(reader, lookup));
+    test_bed.expect_success(lookup);
+    simulation.run_for(3s);
+  }
+  for (int round = 0; round < 40; ++round) {
+    test_bed.expect_success({.type = OperationType::kUnlink, .location = lookup.location});
+    const InodeId inode_id = test_bed.create_file(lookup.location);
+    simulation.run_for(2s);
+    const Operation& first_lookup = test_bed.start_operation(reader, lookup);
+    simulation.run_for(simulation.get_random().generate_duration(0ms, 3ms));
+    test_bed.expect_success(
+        {.type = OperationType::kLink, .location = {other_id, std::to_string(round)}, .inode_id = inode_id});
+    test_bed.wait_for_return(first_lookup);
+    const Operation& last_lookup = test_bed.wait_for_return(test_bed.start_operation(reader, lookup));
+    expect_true(last_lookup.attributes.link_count == 2, "a reader saw an outdated link count: {}",
+                last_lookup.describe());
+  }
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"link-during-prefetch", run_link_during_prefetch},
+                                   {"full-proxy-cache", run_full_proxy_cache},
                                    {"dead-proxy-client", run_dead_proxy_client},
                                    {"proxy-failover", run_proxy_failover},
                                    {"proxy-handover", run_proxy_handover},

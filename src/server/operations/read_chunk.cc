@@ -24,10 +24,14 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
   }
 }
 
-// Only what decides on a lease.
+// Only what decides on a lease. This read does not wait for an intent, whose resolution changes the
+// attributes without a recall.
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   if (request.read_chunk().chunk_index() != 0) return {};
-  return read_attributes(context.state, request.read_chunk().inode_id(), *context.response.mutable_outcome());
+  SHOAL_ASSIGN(std::optional<pb::Attributes> attributes,
+               find_settled_attributes(context.state, request.read_chunk().inode_id()));
+  if (attributes) *context.response.mutable_outcome()->mutable_attributes() = *std::move(attributes);
+  return {};
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
