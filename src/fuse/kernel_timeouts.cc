@@ -78,14 +78,21 @@ Duration KernelTimeouts::grant_entry_timeout(const NodeLocation& location, const
   if (has_revoked_entries(location.parent)) return 0s;
   const MonotonicTime now = loop_.now();
   MonotonicTime& quiet_since = histories_[location.parent].quiet_since;
-  if (quiet_since == MonotonicTime()) quiet_since = now;
+  const NodeKey key = make_key(location.parent);
+  // O_EXCL looks a cached name up again, under the directory's lock. Its callers poll a lock file.
+  const auto is_repeated = [&](const std::shared_ptr<EntryReply>& reply) {
+    return reply->thread_id == thread_id && now < reply->sent_at + reply->timeout / 2;
+  };
+  const Entry* previous = (leased.node_id & kDirectoryBit) == 0 ? find_entry(key, location.name) : nullptr;
+  if (quiet_since == MonotonicTime() ||
+      (previous != nullptr && std::ranges::any_of(previous->replies, is_repeated)))
+    quiet_since = now;
   timeout = limit_timeout(leased.get_expiry_time(),
                           std::clamp((now - quiet_since) / 2, kMinEntryTimeout, kMaxEntryTimeout));
   if (timeout == 0s) return 0s;
   // The caller then discards the reply's attributes. It sleeps neither to allocate an inode nor to remove
   // pages.
   if (leased.node_id != 0 && !kernel_.try_invalidate_attributes(leased.node_id)) return 0s;
-  const NodeKey key = make_key(location.parent);
   Entry& entry = cached_nodes_[key].entries[location.name];
   entries_by_inode_.erase({entry.inode_id, key, location.name});
   entry.leased = leased;
