@@ -25,6 +25,7 @@ A name that nobody uses again costs nothing more. This mount's own changes take 
 
 If the delayed caller holds the directory's lock, the notification cannot run and the timeout ends the wait. Such callers appear when
 this mount starts to change a directory. So a name's timeout is half of the time since its last such change, between 20 ms and 0.4 s.
+Four processes that polled a lock file with `O_EXCL` still waited 390 ms after its removal. Such lookups now count as a change, and the longest call took 42 ms.
 
 A thread could start a timeout after the notification. The mount first waits for that thread's next LOOKUP or GETATTR, or sees it asleep, or
 sees it use 10 ms of CPU time. A LOOKUP gives no attribute timeout, so a GETATTR nearly always follows at once.
@@ -49,6 +50,9 @@ The load average was 30 to 60 on 32 cores, so only the counts are exact.
 | The same, seconds | 5.9, 5.1, 5.1 | 2.0, 1.0, 0.7 | |
 | Remote `rm -rf` of 220 names that the mount has just read nine times, seconds, one run | 1.5 | 1.0 | |
 | Remote `chmod -R` of the same | 0.7 | 0.9 | |
+
+With short leases and leases on missing names, a missing name takes 1.2 requests and a publish 19.2. The imports then took 24,000 to 30,000, in six runs.
+The probable cause is that a file's short lease answers before a read lease is requested, and gives no timeout. Its recall names only a hash. That was not pursued.
 
 A publish needs three LOOKUPs, MKNOD, the new file's GETATTR, OPEN, WRITE, FSYNC, FLUSH, RELEASE and RENAME. The kernel invalidates the directory's
 attributes after each of its two changes, which adds two GETATTRs and two GETXATTRs.
