@@ -37,6 +37,12 @@ the lease proxies and the kernel's timeouts, which remove requests for the path,
 The roofline is one request for each change: 3, 6, 1, 4, 5, 2 and 1. Going below it needs changes that return before they are durable.
 On loopback at that load, the times did not fall.
 
+A task (`mkdir`, three publishes, rename, `rm -rf`) went from 57 to 45 requests, and to 37 with a short lease on its directory's new name.
+
+A wrong guess: answering every subdirectory's name from short leases. The kernel caches a name only under a read lease, so the LOOKUPs
+of a `git clone` rose from 5,258 to 14,451. After 16 such answers, the client now asks for a read lease. In a run with that rule at load 110,
+`git checkout` needed 3.05 server requests a file and `rm -rf` 3.08. The other rows changed by 0.12 at most.
+
 A missing name gets no short lease on its own: a poller would make each publisher wait for a recall.
 
 ## Missing names
