@@ -40,6 +40,12 @@ The floor after a pause is 6: the publish and one renewal. In the last row, 2.9 
 depend on the load, and 2.9 are first reads of projects. The ratios over 2 probably come from the narrow directory of all
 projects: its owner serves 300 entries once to each of 333 proxies. We did not count by set and operation to confirm that.
 
+With the owners' prefetch (`30273a3`), 400 servers at depth 20 and 0.05 tasks/s gave 7.3 and 1.4. 1,000 servers at depth 6 and
+1 task/s gave 6.1 and 3.1, although lookups at owners fell from 0.22 to 0.04 a task.
+
+When 1,000 clients on 400 servers read the same 200 small files at once, in directories of 10, a file cost 2.4 requests and the
+ratio was 3.0. With 60 files, it was 3.3. A set has only 7.5 clients on average, so chance alone makes a proxy twice as busy.
+
 Renaming the directory that all clients use took 4 to 5 ms of simulated time. That excludes CPU time, kernel timeouts and the
 announcement of the move.
 
@@ -67,6 +73,8 @@ announcement of the move.
 
 - Relayed announcements of moves were acknowledged at the directory's home instead of the proxy. Every answer was right, so the
   scenario passed, but each rename of a shared directory took 1 s. A mount test timed out. The scenario now bounds the duration.
+- The owner leased a file's attributes with its content, but a read of content does not wait for intents. A prepared link then
+  left an outdated link count in the proxy. One of 300 random seeds found it; `link-during-prefetch` now does on every seed tried.
 - A handoff still drained shared marks. Only the rule test showed it: without `RecallMovedLeases` nothing failed.
 - A lookup returns the attributes if they are on the same set, so a third of a path's permission keys had no history when their
   entries became shared. A known path cost 7 requests. An inode now counts as shared once its entry is.
