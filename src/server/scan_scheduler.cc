@@ -32,6 +32,10 @@ bool is_scan(SetState& state, const pb::SetRequest& request) {
     const Result<std::size_t> size = estimate_reply_size(state, request);
     return size && *size > kBaseWindowSize;
   }
+  if (const pb::ReadBatch& batch = request.read_batch(); request.has_read_batch()) {
+    const int listed_count = batch.listed_directory_ids().empty() ? 0 : batch.max_listed_entry_count();
+    return std::max(batch.names_size(), batch.inode_ids_size()) + listed_count > kMaxSmallRequestInodeCount;
+  }
   return request.has_scan_records() ||
          request.get_many_attributes().inode_ids_size() > kMaxSmallRequestInodeCount;
 }

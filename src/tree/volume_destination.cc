@@ -21,7 +21,7 @@ class VolumeDestination final : public DestinationDirectory {
     SHOAL_CO_TRY(check_access(caller_, directory_, R_OK));
     const std::unique_ptr<DirectoryStream> stream = client_.open_directory(directory_.inode_id);
     SHOAL_CO_ASSIGN(const std::vector<DirectoryEntry> page, co_await stream->read_page());
-    co_return page.empty();
+    co_return Result<bool>(page.empty());
   }
 
   [[nodiscard]] LinkTarget make_link_target(const std::string& /*name*/, InodeId inode_id) const override {

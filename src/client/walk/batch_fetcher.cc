@@ -1,5 +1,6 @@
 #include "client/walk/batch_fetcher.h"
 
+#include <ranges>
 #include <set>
 
 #include "client/session.h"
@@ -139,10 +140,10 @@ std::optional<BatchFetcher::PrefetchedInode> BatchFetcher::find_inode(InodeId in
   const pb::Attributes* attributes =
       batches_.empty() ? nullptr : session_.short_leases.find_attributes(inode_id);
   if (attributes == nullptr) return std::nullopt;
-  for (auto batch = batches_.rbegin(); batch != batches_.rend(); ++batch) {
-    const auto inode = batch->inodes.find(inode_id);
-    if (inode != batch->inodes.end() && inode->second.version == get_inode_version(*attributes))
-      return PrefetchedInode{*attributes, inode->second.details, inode->second.content, batch->request_time};
+  for (const Batch& batch : std::views::reverse(batches_)) {
+    const auto inode = batch.inodes.find(inode_id);
+    if (inode != batch.inodes.end() && inode->second.version == get_inode_version(*attributes))
+      return PrefetchedInode{*attributes, inode->second.details, inode->second.content, batch.request_time};
   }
   return std::nullopt;
 }
