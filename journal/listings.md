@@ -62,7 +62,7 @@ session with the second version.
   benchmark's check of each name, waking its 64 threads, and the first use of cold memory. They were not separated.
 - **`ls -l`** takes 0.34 ms a file, none of it in the listing. Each `stat` must be current, so it costs a kernel request for each
   path component, and two server requests in sequence (mount.md). Only a lease on all of a directory's inodes would avoid them,
-  and every write would have to recall it. It was not built.
+  and every write would have to recall it. Batches under short leases later did without one (directory-walks.md).
 
 ## 2 million files in one directory
 
