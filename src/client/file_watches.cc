@@ -1,5 +1,7 @@
 #include "client/file_watches.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/file_cache.h"
 #include "client/page_lease.h"
 #include "client/session.h"
@@ -67,8 +69,14 @@ Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache>
     if (grant && now < grant->send_time + kShortWatchTerm - 2 * kRenewalCheckPeriod)
       apply_grant(watch, grant->attributes, grant->send_time, /*is_long=*/false);
   }
-  if (now >= watch->get_expiry_time() && !try_apply_lease(*watch) &&
-      session_.leases.find_shared_attributes(inode_id) != nullptr)
+  if (const std::shared_ptr<Notifier> other_start = watch->start_finished.lock();
+      other_start && now >= watch->get_expiry_time())
+    co_await other_start->wait_for(kShortWatchTerm);
+  if (session_.get_loop().now() < watch->get_expiry_time()) co_return {};
+  const auto finished = std::make_shared<Notifier>(session_.get_loop());
+  watch->start_finished = finished;
+  const absl::Cleanup notify_waiters = [&] { finished->notify_all(); };
+  if (!try_apply_lease(*watch) && session_.leases.find_shared_attributes(inode_id) != nullptr)
     co_await request_lease(watch);
   for (int index = 0; session_.get_loop().now() >= watch->get_expiry_time(); ++index) {
     if (session_.get_loop().now() - now >= session_.router.get_request_timeout())

@@ -41,7 +41,8 @@ class FileWatches {
   // adopts it.
   void record_grant(const pb::Attributes& attributes, MonotonicTime send_time);
 
-  // Sends no request if the file has a valid watch. Call stop_watch even if it fails.
+  // Sends no request if the file has a valid watch, or gets one from a concurrent call.
+  // Call stop_watch even if it fails.
   Task<Status> start_watch(InodeId inode_id, std::weak_ptr<FileCache> cache, WatchOptions options);
   void stop_watch(InodeId inode_id);
   // For caches that stay in use but can apply no change. Their watches expire, and other sessions wait for
@@ -71,6 +72,7 @@ class FileWatches {
     bool is_listed = false;  // Or may be.
     bool is_long = false;
     bool is_renewing = false;
+    std::weak_ptr<Notifier> start_finished;  // Of a start_watch call that is waiting for its grant.
   };
 
   struct Grant {

@@ -399,7 +399,31 @@ void run_deferred_watcher(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"cut-off-watcher", run_cut_off_watcher},
+// Processes that open a file at the same time share one request, and none returns before the grant.
+void run_concurrent_opens(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = create_sparse_file(test_bed);
+  ModelCache& cache = ModelCache::create(test_bed.connect_client("reader"), inode_id);
+  const auto open_file = [&]() -> Task<bool> {
+    expect_value(co_await cache.start_watch(), "watch");
+    co_return cache.find_cached_size() == 3 * kChunkSize;
+  };
+  constexpr std::size_t kOpenCount = 16;
+  std::vector<Task<bool>> opens;
+  while (opens.size() < kOpenCount) opens.push_back(open_file());
+  std::size_t request_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    if (packet.is_request(pb::SetRequest::kReadChunk)) ++request_count;
+    return std::optional<Duration>(0s);
+  });
+  for (const bool has_size : simulation.run_task(await_all(cache.get_loop(), std::move(opens))))
+    expect_true(has_size, "start_watch returned without a valid watch");
+  // The client may ask each replica before it finds the leader.
+  expect_true(request_count <= 3, "{} concurrent opens sent {} requests", kOpenCount, request_count);
+}
+
+const DirectedScenarios kScenarios{{"concurrent-opens", run_concurrent_opens},
+                                   {"cut-off-watcher", run_cut_off_watcher},
                                    {"leased-watchers", run_leased_watchers},
                                    {"deferred-watcher", run_deferred_watcher},
                                    {"handover-during-publish", run_handover_during_publish},
