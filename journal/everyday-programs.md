@@ -36,6 +36,6 @@ not built. `shoal_publish` makes one call instead of four.
 |---|---|---|
 | `import` | Processes that opened a file together each requested its watch and content | They now share one request. `read_chunk` fell from 6,892 to 4,610, in one run each at a load average over 100 |
 | `import` | 31,000 of 123,000 kernel requests are GETXATTR, mostly of [the root's ACL](kernel-timeouts.md) | Open |
-| `du`, `find`, `status` | Each entry costs a LOOKUP and a GETATTR. MooseFS's mount spent 0.12 s of CPU on the 4,600 entries of `du` | Open |
-| `cp` | Each of two `listxattr` calls for an entry costs a server request | Open: attributes do not say that an inode has no extended attribute |
+| `du`, `find`, `status` | Each entry costs a LOOKUP and a GETATTR. MooseFS's mount spent 0.12 s of CPU on the 5,000 entries of `du` | Open |
+| `cp` | Each of two `listxattr` calls for an entry cost a server request | The prefetch for walks lowered `get_inode` from 3,744 to 195 |
 | `sqlite` | A transaction and a query make 13 lock changes, each a commit | Open |
