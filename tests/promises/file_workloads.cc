@@ -288,6 +288,27 @@ class CachedObject final : public Base {
   }
 };
 
+// With `holds_descriptor`, most changes find the file open. Otherwise they find it closed, with cached pages.
+template <typename Base>
+class QuietObject final : public Base {
+ public:
+  template <typename... Arguments>
+  explicit QuietObject(bool holds_descriptor, Arguments... arguments)
+      : Base(std::move(arguments)...), holds_descriptor_(holds_descriptor) {}
+
+  void observe(const RecordingClient& client) override {
+    if (!client.is_mount() || generate_random(10) == 0) return Base::observe(client);
+    const typename Base::Probe probe{.path = this->get_path(), .kind = CallKind::kNonAtomicObservation};
+    if (!holds_descriptor_ || this->get_recent_version() == 0)
+      return this->observe_content(client, probe, this->get_max_size(), this->get_content_decoder());
+    this->observe_open_file(client, probe, this->get_max_size(), this->get_content_decoder(),
+                            {.read_count = 1 + generate_random(100)});
+  }
+
+ private:
+  bool holds_descriptor_;
+};
+
 // Records the modification time that each update gives the file.
 class FileTimeObject final : public TruncateObject {
  public:
@@ -513,6 +534,15 @@ ObjectPointer make_cached_append_object(std::string directory) {
 
 ObjectPointer make_cached_truncate_object(std::string directory) {
   return std::make_unique<CachedObject<TruncateObject>>(std::move(directory), 5);
+}
+
+ObjectPointer make_quiet_file_object(std::string directory, ContentChange change, bool holds_descriptor) {
+  if (change == ContentChange::kOverwrite)
+    return std::make_unique<QuietObject<OverwriteObject>>(holds_descriptor, std::move(directory), 50'000U,
+                                                          1U);
+  if (change == ContentChange::kAppend)
+    return std::make_unique<QuietObject<AppendObject>>(holds_descriptor, std::move(directory), 1U);
+  return std::make_unique<QuietObject<TruncateObject>>(holds_descriptor, std::move(directory), 5U);
 }
 
 ObjectPointer make_file_time_object(std::string directory) {

@@ -124,12 +124,14 @@ class MountFile final : public File {
 class MountFileSystem final : public FileSystem {
  public:
   explicit MountFileSystem(std::filesystem::path mount_point, std::shared_ptr<MountFile> root = nullptr)
-      : mount_point_(std::move(mount_point)), root_(std::move(root)) {}
+      : mount_point_(std::move(mount_point)), is_local_(root != nullptr), root_(std::move(root)) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, int flags,
                                           std::uint32_t permissions) override {
     // Such a mount has the option page_cache, with which only direct reads and writes are atomic.
     if (!mount_test::can_map_direct_io() && (flags & O_DIRECTORY) == 0) flags |= O_DIRECT;
+    // A local file system would require aligned buffers and lengths.
+    if (is_local_) flags &= ~O_DIRECT;
     SHOAL_ASSIGN(const int descriptor, open_descriptor(path, flags, permissions));
     return std::unique_ptr<File>(std::make_unique<MountFile>(descriptor));
   }
@@ -275,6 +277,7 @@ class MountFileSystem final : public FileSystem {
   }
 
   std::filesystem::path mount_point_;
+  bool is_local_;
   std::mutex mutex_;
   std::shared_ptr<MountFile> root_;
 };

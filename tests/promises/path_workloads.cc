@@ -10,6 +10,8 @@
 namespace shoal::promises {
 namespace {
 
+constexpr const char* kSubdirectories = "/1/2/3";
+
 // The mode is the same for all `user_permissions`, so only the ACL decides.
 std::string encode_acl(std::uint16_t user_permissions) {
   constexpr auto kNoId = static_cast<std::uint32_t>(ACL_UNDEFINED_ID);
@@ -34,17 +36,17 @@ class AccessObject final : public TestObject {
   Status update(const RecordingClient& client, Version version) override {
     if (version > 1) return set_access(client, CallKind::kUpdate, parent_, version);
     const std::string temporary_path = parent_ + ".tmp";
-    SHOAL_TRY(create_directories(client, temporary_path));
-    SHOAL_TRY(client.record_change(describe_call(CallKind::kStep, "publish", temporary_path + "/file"),
-                                   [&](FileSystem& file_system) {
-                                     return file_system.publish_file(temporary_path + "/file", "content");
-                                   }));
+    const std::filesystem::path file_path = get_file_path(temporary_path);
+    SHOAL_TRY(create_directories(client, file_path.parent_path()));
+    SHOAL_TRY(client.record_change(
+        describe_call(CallKind::kStep, "publish", file_path),
+        [&](FileSystem& file_system) { return file_system.publish_file(file_path, "content"); }));
     SHOAL_TRY(set_access(client, CallKind::kStep, temporary_path, version));
     return rename_file(client, temporary_path, parent_, version);
   }
 
   void observe(const RecordingClient& client) override {
-    const std::string path = parent_ + "/file";
+    const std::string path = get_file_path(parent_);
     observe_text(
         client, "unprivileged-open", {path},
         [&](FileSystem& file_system) -> Result<std::string> {
@@ -59,9 +61,13 @@ class AccessObject final : public TestObject {
   }
 
  private:
+  [[nodiscard]] std::string get_file_path(const std::string& parent) const {
+    return parent + (options_.is_deep ? kSubdirectories : "") + "/file";
+  }
+
   Status set_access(const RecordingClient& client, CallKind kind, const std::string& parent,
                     Version version) const {
-    const std::string path = options_.changes_directory ? parent : parent + "/file";
+    const std::string path = options_.changes_directory ? parent : get_file_path(parent);
     const bool is_allowed = version % 2 == 0;
     return client.record_change(describe_call(kind, options_.uses_acl ? "setxattr" : "chmod", path, version),
                                 [&](FileSystem& file_system) {
@@ -76,6 +82,14 @@ class AccessObject final : public TestObject {
   std::string parent_ = get_directory() + "/parent";
   AccessOptions options_;
 };
+
+// Returns version 0 and all versions that differ from `version` modulo `period`.
+VersionSet list_other_versions(Version version, Version period) {
+  VersionSet versions = {{0}};
+  for (Version distance = 1; distance < period; ++distance)
+    versions.push_back({(version + distance) % period, kMaxVersion, period});
+  return versions;
+}
 
 // In version N, the directory is in parent N modulo kParentCount. A symbolic link in each parent holds its
 // index.
@@ -142,16 +156,50 @@ class MovedDirectoryObject final : public TestObject {
   }
 
   void observe_name(const RecordingClient& client, Version version) {
-    VersionSet missing_versions = {{0}};
-    for (Version distance = 1; distance < kParentCount; ++distance)
-      missing_versions.push_back({(version + distance) % kParentCount, kMaxVersion, kParentCount});
-    observe_status(client, {get_path(version), missing_versions}, [&](const FileStatus&) {
-      return VersionSet{{version % kParentCount, kMaxVersion, kParentCount}};
-    });
+    observe_status(
+        client, {get_path(version), list_other_versions(version, kParentCount)},
+        [&](const FileStatus&) { return VersionSet{{version % kParentCount, kMaxVersion, kParentCount}}; });
+  }
+};
+
+// In version N, the ancestor has name N modulo 3. Two of the names are in the same directory.
+class RenamedAncestorObject final : public TestObject {
+ public:
+  explicit RenamedAncestorObject(std::string directory) : TestObject(std::move(directory), 1000) {}
+
+  Status update(const RecordingClient& client, Version version) override {
+    if (version > 1) return rename_file(client, get_path(version - 1), get_path(version), version);
+    const std::string temporary_path = get_directory() + "/right/new";
+    SHOAL_TRY(create_directories(client, get_directory() + "/left"));
+    SHOAL_TRY(create_directories(client, temporary_path + kSubdirectories));
+    SHOAL_TRY(create_file(client, CallKind::kStep, temporary_path + kSubdirectories + "/file", version, ""));
+    return rename_file(client, temporary_path, get_path(version), version);
+  }
+
+  void observe(const RecordingClient& client) override {
+    const Version first_index = generate_random(kNames.size());
+    for (Version index = first_index; index < first_index + kNames.size(); ++index) {
+      const Probe probe{get_path(index) + kSubdirectories + "/file",
+                        list_other_versions(index, kNames.size())};
+      observe_status(client, probe, [&](const FileStatus&) {
+        return VersionSet{{index % kNames.size(), kMaxVersion, kNames.size()}};
+      });
+    }
+  }
+
+ private:
+  static constexpr std::array kNames = {"/right/third", "/left/first", "/left/second"};
+
+  [[nodiscard]] std::string get_path(Version version) const {
+    return get_directory() + kNames.at(version % kNames.size());
   }
 };
 
 }  // namespace
+
+ObjectPointer make_renamed_ancestor_object(std::string directory) {
+  return std::make_unique<RenamedAncestorObject>(std::move(directory));
+}
 
 ObjectPointer make_access_object(std::string directory, AccessOptions options) {
   return std::make_unique<AccessObject>(std::move(directory), options);

@@ -15,6 +15,10 @@ namespace {
 constexpr std::size_t kWideningRunnerCount = 6;
 constexpr std::size_t kStripedSize = 3 * kMiB + 12345;
 constexpr Duration kPendingCallReportAge = 30s;
+constexpr Duration kQuietPeriod = 3500ms;  // A mount caches the pages of a file that is 3 s old.
+
+// A wide directory that only one runner changes.
+std::string get_quiet_directory(const std::string& recorder_name) { return recorder_name + "/quiet-large"; }
 
 // Lists the runners of one recorder.
 class RunnerPlan {
@@ -33,6 +37,9 @@ class RunnerPlan {
     if (!load.has_single_caller) add_lock_workloads();
     add_contended_workloads(clients);
     add_descriptor_workloads();
+    add_quiet_path_workloads();
+    add_quiet_file_workloads();
+    add_walk_workloads();
     if (geteuid() == 0) add_access_workloads();
   }
 
@@ -70,6 +77,64 @@ class RunnerPlan {
     for (const Duration observation_interval : {1s, 3s, 3s, 6s}) {
       RunnerOptions& runner = add_runner(workload, make_object);
       runner.updater_index = next_updater_index_++;
+      runner.observation_interval = observation_interval;
+    }
+  }
+
+  // Each update finds the object in the kernels' caches, and every client observes it directly afterwards.
+  RunnerOptions& add_quiet_runner(std::string_view workload, const Factory& make_object) {
+    RunnerOptions& runner = add_runner(workload, make_object);
+    runner.quiet_period = kQuietPeriod;
+    runner.update_interval = 750ms;
+    return runner;
+  }
+
+  void add_quiet_runner_pair(std::string_view workload, const Factory& make_object) {
+    add_quiet_runner(workload, make_object);
+    add_quiet_runner(workload, make_object).updater_index = 0;
+  }
+
+  void add_quiet_path_workloads() {
+    add_quiet_runner_pair("quiet-ancestor", make_renamed_ancestor_object);
+    add_quiet_runner_pair("quiet-name", [](auto directory) {
+      return make_hot_name_object(directory, HotNameType::kAlternating);
+    });
+    add_quiet_runner("quiet-rename-large", [parent = get_quiet_directory(recorder_name_)](auto directory) {
+      return make_rename_object(directory, {parent}, false, 1000);
+    });
+    if (geteuid() != 0) return;
+    for (const bool uses_acl : {false, true}) {
+      add_quiet_runner_pair("quiet-access", [=](auto directory) {
+        return make_access_object(directory,
+                                  {.changes_directory = true, .uses_acl = uses_acl, .is_deep = true});
+      });
+    }
+  }
+
+  void add_quiet_file_workloads() {
+    add_quiet_runner_pair("quiet-replace",
+                          [](auto directory) { return make_replace_object(directory, 50'000); });
+    for (const ContentChange change :
+         {ContentChange::kOverwrite, ContentChange::kAppend, ContentChange::kTruncate}) {
+      add_quiet_runner_pair("quiet-open", [=](auto directory) {
+        return make_quiet_file_object(directory, change, /*holds_descriptor=*/true);
+      });
+      const Factory make_closed_object = [=](auto directory) {
+        return make_quiet_file_object(directory, change, /*holds_descriptor=*/false);
+      };
+      add_quiet_runner_pair("quiet-closed", make_closed_object);
+      // The file can be quiet again before a mount with its old pages next opens it.
+      RunnerOptions& runner = add_runner("quiet-closed", make_closed_object);
+      runner.update_interval = 6s;
+      runner.observation_interval = 3s;
+    }
+  }
+
+  // An entry that another mount has just used is not prefetched, so walks are rare.
+  void add_walk_workloads() {
+    for (const Duration observation_interval : {1s, 2s}) {
+      RunnerOptions& runner = add_runner("walk", make_walk_object);
+      runner.updater_index = next_updater_index_ += 2;
       runner.observation_interval = observation_interval;
     }
   }
@@ -303,14 +368,15 @@ Result<ClientList> connect_clients(const RecorderOptions& options, RecordWriter&
 }
 
 // Fills the directory to twice the threshold. The checker reports any failed call.
-void fill_large_directory(const RecorderOptions& options, const RecordingClient& client) {
+void fill_large_directory(const std::string& directory, const RecorderOptions& options,
+                          const RecordingClient& client) {
   std::atomic<std::size_t> next_index = 0;
   std::vector<std::jthread> threads(32);
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (std::size_t index = next_index++; index < 2 * options.load.widening_threshold;
            index = next_index++) {
-        const std::string path = fmt::format("{}/filler-{}", get_large_directory(options.name), index);
+        const std::string path = fmt::format("{}/filler-{}", directory, index);
         static_cast<void>(
             client.record_change({.operation = "create", .path = path}, [&](FileSystem& file_system) {
               return to_status(file_system.open_file(path, kExclusiveCreateFlags, 0644));
@@ -322,8 +388,11 @@ void fill_large_directory(const RecorderOptions& options, const RecordingClient&
 
 Status run_workloads(const RecorderOptions& options, RecordWriter& record, const sigset_t& stop_signals) {
   SHOAL_ASSIGN(const ClientList clients, connect_clients(options, record));
-  SHOAL_TRY(create_directories(clients[0], get_large_directory(options.name)));
-  if (!options.load.uses_mappings) fill_large_directory(options, clients[0]);
+  for (const std::string& directory :
+       {get_large_directory(options.name), get_quiet_directory(options.name)}) {
+    SHOAL_TRY(create_directories(clients[0], directory));
+    if (!options.load.uses_mappings) fill_large_directory(directory, options, clients[0]);
+  }
 
   std::stop_source stop_source;
   std::deque<WorkloadRunner> runners;

@@ -1,14 +1,15 @@
 #include "promises/workload_runner.h"
 
-#include <condition_variable>
-
 namespace shoal::promises {
 namespace {
 
-void sleep_randomly(Duration mean_duration, const std::stop_token& stop_token) {
+Duration generate_duration(Duration mean_duration) {
+  return Duration(generate_random(2 * mean_duration.count() + 1));
+}
+
+void sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
-  const Duration duration(generate_random(2 * mean_duration.count() + 1));
   std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
 }
 
@@ -52,10 +53,20 @@ void WorkloadRunner::update_object(std::size_t generation) {
        ++version) {
     if (!object.update(choose_updater(), version)) return;
     object.raise_recent_version(version);
-    sleep_randomly(options_.has_idle_periods && generate_random(40) == 0 ? 700ms : options_.update_interval,
-                   stop_token_);
+    if (options_.quiet_period > 0s) wait_for_quiet_period();
+    const bool is_idle = options_.has_idle_periods && generate_random(40) == 0;
+    sleep_unless_stopped(generate_duration(is_idle ? 700ms : options_.update_interval), stop_token_);
   }
   static_cast<void>(object.finish_updates());
+}
+
+void WorkloadRunner::wait_for_quiet_period() {
+  {
+    const std::scoped_lock lock(mutex_);
+    ++quiet_period_count_;
+  }
+  quiet_period_started_.notify_all();
+  sleep_unless_stopped(options_.quiet_period, stop_token_);
 }
 
 void WorkloadRunner::follow_remote_updater() {
@@ -71,9 +82,13 @@ void WorkloadRunner::follow_remote_updater() {
 }
 
 void WorkloadRunner::run_observer(const RecordingClient& client) {
+  std::size_t previous_count = 0;
   while (!stop_token_.stop_requested()) {
     if (TestObject* object = choose_object()) object->observe(client);
-    sleep_randomly(options_.observation_interval, stop_token_);
+    std::unique_lock lock(mutex_);
+    quiet_period_started_.wait_for(lock, stop_token_, generate_duration(options_.observation_interval),
+                                   [&] { return quiet_period_count_ != previous_count; });
+    previous_count = quiet_period_count_;
   }
 }
 

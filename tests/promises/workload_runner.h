@@ -2,6 +2,7 @@
 // its object with the next generation after the final version, and after an error, whose outcome is unknown.
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -27,6 +28,8 @@ struct RunnerOptions {
   std::optional<std::size_t> updater_index;
   Duration update_interval{};  // Means of random pauses.
   Duration observation_interval{};
+  // Added to each pause between updates. If it is positive, every update also ends the observers' pauses.
+  Duration quiet_period{};
   bool has_idle_periods = true;  // They let clients obtain leases.
   bool is_remote = false;        // Another recorder makes the updates.
 };
@@ -45,6 +48,7 @@ class WorkloadRunner {
   void update_object(std::size_t generation);
   void follow_remote_updater();
   void run_observer(const RecordingClient& client);
+  void wait_for_quiet_period();
   TestObject& add_object(std::size_t generation);
   TestObject* choose_object();
   [[nodiscard]] const RecordingClient& choose_updater() const;
@@ -54,6 +58,8 @@ class WorkloadRunner {
   const ClientList& clients_;
   std::stop_token stop_token_;
   std::mutex mutex_;
+  std::condition_variable_any quiet_period_started_;
+  std::size_t quiet_period_count_ = 0;
   std::vector<ObjectPointer> objects_;
   std::vector<std::jthread> threads_;
 };

@@ -137,6 +137,24 @@ TEST_F(WorkloadCheckTest, ReportsADescriptorOfAFileThatWasAlreadyReplaced) {
                            &TestObject::verify);
 }
 
+TEST_F(WorkloadCheckTest, ReportsAPathThroughARenamedAncestor) {
+  expect_stale_observation(make_renamed_ancestor_object, 3, "stat");
+}
+
+TEST_F(WorkloadCheckTest, ReportsOldPagesOfAQuietFile) {
+  expect_stale_observation(
+      [](auto directory) { return make_quiet_file_object(directory, ContentChange::kOverwrite, false); }, 2,
+      "open-read");
+}
+
+TEST_F(WorkloadCheckTest, ReportsOldAttributesInAWalk) {
+  expect_stale_observation(make_walk_object, 2, "stat");
+}
+
+TEST_F(WorkloadCheckTest, ReportsOldContentInAWalk) {
+  expect_stale_observation(make_walk_object, 103, "open-read");
+}
+
 TEST_F(WorkloadCheckTest, RecordsTheFileTimeOfEachUpdate) {
   apply_updates(*make_file_time_object("object"), client_, 4);
   EXPECT_EQ(count_calls("change-stat"), 4);

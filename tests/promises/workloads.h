@@ -38,6 +38,9 @@ ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit)
 ObjectPointer make_cached_overwrite_object(std::string directory);
 ObjectPointer make_cached_append_object(std::string directory);
 ObjectPointer make_cached_truncate_object(std::string directory);
+// Mounts read these without O_DIRECT, and so through the page cache if the updates are over 3 s apart.
+enum class ContentChange : std::uint8_t { kOverwrite, kAppend, kTruncate };
+ObjectPointer make_quiet_file_object(std::string directory, ContentChange change, bool holds_descriptor);
 ObjectPointer make_file_time_object(std::string directory);
 // Unlinks and replaces a file that observers have open.
 ObjectPointer make_unlinked_object(std::string directory, std::size_t size);
@@ -54,13 +57,20 @@ ObjectPointer make_region_object(std::string directory, std::string path, std::u
 // Path resolution: path_workloads.cc.
 
 struct AccessOptions {
-  bool changes_directory = false;  // The file's parent, instead of the file.
+  bool changes_directory = false;  // An ancestor of the file, instead of the file.
   bool uses_acl = false;           // Instead of the mode.
+  bool is_deep = false;            // Three more directories are between that ancestor and the file.
 };
 // Grants and revokes an unprivileged user's access to a file. Needs root.
 ObjectPointer make_access_object(std::string directory, AccessOptions options);
 // Moves a directory between parents, while observers resolve ".." from a descriptor of it.
 ObjectPointer make_moved_directory_object(std::string directory);
+// Renames and moves a directory, while observers stat a file three directories below it.
+ObjectPointer make_renamed_ancestor_object(std::string directory);
+
+// Changes the files of a directory in turn, while observers list it and use each entry: walk_workload.cc.
+
+ObjectPointer make_walk_object(std::string directory);
 
 // Shared mappings: mapping_workloads.cc.
 
