@@ -20,7 +20,7 @@ inline Future<Status> run_disk_job(EventLoop& loop, Disk& disk, DiskQueue queue,
   return finished.get_future();
 }
 
-// Returns once the work that was submitted to `queue` earlier has finished; on a concurrent queue, started.
+// Returns once the work that was submitted earlier to the serial `queue` has finished.
 inline Task<> wait_for_disk_queue(EventLoop& loop, Disk& disk, DiskQueue queue) {
   static_cast<void>(co_await run_disk_job(loop, disk, queue, [] { return Status(); }));
 }

@@ -89,6 +89,13 @@ class Disk {
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;
   virtual Result<DiskSpace> get_space() = 0;
+
+  // A job keeps the result in its `on_complete`, so that others can wait for it after its submitter is gone.
+  [[nodiscard]] std::shared_ptr<void> register_job() const { return registration_; }
+  [[nodiscard]] bool has_registered_jobs() const { return registration_.use_count() > 1; }
+
+ private:
+  std::shared_ptr<void> registration_ = std::make_shared<int>();
 };
 
 }  // namespace shoal

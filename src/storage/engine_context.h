@@ -59,7 +59,7 @@ struct EngineContext {
     auto value = std::make_shared<std::optional<Value>>();
     disk.submit(
         queue, [value, work = std::move(work)]() mutable { value->emplace(Work(std::move(work))()); },
-        [value, promise] { promise.set_value(std::move(**value)); });
+        [value, promise, registration = disk.register_job()] { promise.set_value(std::move(**value)); });
     return promise.get_future();
   }
 };
