@@ -14,6 +14,10 @@ namespace {
 // Shorter than the pause after which the client stops counting a record as in use.
 constexpr Duration kMaxAttributeTimeout = 1s;
 constexpr Duration kMinEntryTimeout = 20ms;
+// An entry's timeout is this fraction of its directory's quiet time. The second applies after an own change,
+// because the caller of the next one can wait out that timeout under the directory's lock.
+constexpr int kQuietTimeDivisor = 2;
+constexpr int kChangedQuietTimeDivisor = 32;
 // The time from a grant to the write of its reply.
 constexpr Duration kWriteMargin = 5ms;
 // The time from that write until the caller starts the timeout.
@@ -77,7 +81,8 @@ Duration KernelTimeouts::grant_entry_timeout(const NodeLocation& location, const
   run_due_checks();
   if (has_revoked_entries(location.parent)) return 0s;
   const MonotonicTime now = loop_.now();
-  MonotonicTime& quiet_since = histories_[location.parent].quiet_since;
+  NodeHistory& history = histories_[location.parent];
+  MonotonicTime& quiet_since = history.quiet_since;
   const NodeKey key = make_key(location.parent);
   // O_EXCL looks a cached name up again, under the directory's lock. Its callers poll a lock file.
   const auto is_repeated = [&](const std::shared_ptr<EntryReply>& reply) {
@@ -87,8 +92,9 @@ Duration KernelTimeouts::grant_entry_timeout(const NodeLocation& location, const
   if (quiet_since == MonotonicTime() ||
       (previous != nullptr && std::ranges::any_of(previous->replies, is_repeated)))
     quiet_since = now;
+  const int divisor = history.has_own_change ? kChangedQuietTimeDivisor : kQuietTimeDivisor;
   timeout = limit_timeout(leased.get_expiry_time(),
-                          std::clamp((now - quiet_since) / 2, kMinEntryTimeout, kMaxEntryTimeout));
+                          std::clamp((now - quiet_since) / divisor, kMinEntryTimeout, kMaxEntryTimeout));
   if (timeout == 0s) return 0s;
   // The caller then discards the reply's attributes. It sleeps neither to allocate an inode nor to remove
   // pages.
@@ -153,6 +159,7 @@ void KernelTimeouts::suspend_attribute_timeouts(NodeId node_id, Duration duratio
 
 void KernelTimeouts::record_own_change(NodeId node_id) {
   histories_[node_id].quiet_since = loop_.now();
+  histories_[node_id].has_own_change = true;
   suspend_attribute_timeouts(node_id, 0s);
 }
 
@@ -161,7 +168,11 @@ void KernelTimeouts::record_rename(const NodeLocation& source, const NodeLocatio
   const Entry* moved = find_entry(make_key(source.parent), source.name);
   if (moved == nullptr) return;
   std::vector<std::shared_ptr<EntryReply>> replies = moved->replies;
-  replies.push_back(replies_.add_rename_reply(thread_id, kMaxEntryTimeout));
+  replies_.remove_expired(replies);
+  if (replies.empty()) return;
+  const MonotonicTime expiry_time = std::ranges::max(replies, {}, &EntryReply::expiry_time)->expiry_time;
+  replies.push_back(
+      replies_.add_rename_reply(thread_id, std::min<Duration>(expiry_time - loop_.now(), kMaxEntryTimeout)));
   const NodeKey key = make_key(destination.parent);
   Entry& entry = cached_nodes_[key].entries[destination.name];
   std::ranges::move(replies, std::back_inserter(entry.replies));

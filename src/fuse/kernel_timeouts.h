@@ -99,6 +99,7 @@ class KernelTimeouts {
 
   struct NodeHistory {
     MonotonicTime quiet_since;  // The first grant of an entry, or a later own change.
+    bool has_own_change = false;
     MonotonicTime suspended_until;
     std::optional<std::size_t> acl_hash;
     bool has_mixed_acls = false;  // The kernel may have another ACL than that of `acl_hash`.
