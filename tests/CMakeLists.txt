@@ -19,6 +19,15 @@ foreach(directory ${unit_directories})
   gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS unit)
 endforeach()
 
+# A sanitizer's runtime must be the first library that is loaded.
+if(NOT SHOAL_SANITIZER)
+  add_test(NAME WakeupTimerFiresUnderLibfaketime
+           COMMAND env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+1y
+                   FAKETIME_DONT_FAKE_MONOTONIC=1 $<TARGET_FILE:runtime_test> --gtest_filter=WakeupTimerTest.*)
+  set_tests_properties(WakeupTimerFiresUnderLibfaketime PROPERTIES LABELS unit
+                       FAIL_REGULAR_EXPRESSION "cannot be preloaded;Running 0 tests")
+endif()
+
 # Every other suite has its own CMakeLists.txt.
 file(GLOB suite_files CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite_file ${suite_files})

@@ -3,6 +3,7 @@
 #include "runtime/asio_event_loop.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/timerfd.h>
 
 #include <array>
 #include <atomic>
@@ -11,12 +12,12 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <csignal>
 #include <random>
 #include <system_error>
 #include <vector>
 
+#include "common/check.h"
 #include "runtime/machine_load.h"
 #include "runtime/monotonic_clock.h"
 #include "runtime/timer_queue.h"
@@ -133,6 +134,12 @@ std::mt19937_64 create_random_engine() {
 
 class AsioEventLoop::Implementation {
  public:
+  Implementation() {
+    const int descriptor = ::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC);
+    if (descriptor < 0) throw boost::system::system_error(errno, boost::system::generic_category());
+    wakeup_timer_.assign(descriptor);
+  }
+
   void run_iteration() {
     wait_for_events();
     // Read before any callback, so that a timer which this iteration starts runs after its output.
@@ -205,12 +212,18 @@ class AsioEventLoop::Implementation {
   }
 
   // The kernel timer is only ever moved to an earlier time, so a cancelled timer costs at most one wakeup.
+  // Asio's timers ignore a failure of timerfd_settime, and then never fire (journal/lost-timer.md).
   void arm_wakeup_timer() {
+    const bool is_wait_pending = wakeup_time_ != MonotonicTime::max();
     wakeup_time_ = timers.get_earliest_deadline();
-    wakeup_timer_.expires_after(wakeup_time_ - read_monotonic_clock());
-    wakeup_timer_.async_wait([this](error_code error) {
-      if (!error) wakeup_time_ = MonotonicTime::max();
-    });
+    // A delay of 0 would disarm the timer.
+    const Duration delay = std::max(wakeup_time_ - read_monotonic_clock(), Duration(1));
+    const itimerspec setting{.it_value = {delay / 1s, (delay % 1s).count()}};
+    // This also clears an earlier expiration, so the descriptor is never read.
+    SHOAL_CHECK(::timerfd_settime(wakeup_timer_.native_handle(), 0, &setting, nullptr) == 0);
+    if (is_wait_pending) return;
+    wakeup_timer_.async_wait(Descriptor::wait_read,
+                             [this](error_code) { wakeup_time_ = MonotonicTime::max(); });
   }
 
   void run_expired_timers(MonotonicTime current_time) {
@@ -233,7 +246,7 @@ class AsioEventLoop::Implementation {
 
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{context.get_executor()};
   MachineLoad machine_load_;
-  asio::steady_timer wakeup_timer_{context};
+  Descriptor wakeup_timer_{context};
   MonotonicTime wakeup_time_ = MonotonicTime::max();
   std::optional<asio::signal_set> signals_;
   Callback on_termination_;

@@ -6,9 +6,11 @@
 #include <array>
 #include <csignal>
 #include <functional>
+#include <future>
 #include <thread>
 
 #include "common/check.h"
+#include "runtime/event_loop_thread.h"
 #include "runtime/file_descriptor.h"
 #include "support/wait_until.h"
 
@@ -84,6 +86,20 @@ TEST_F(AsioEventLoopTest, TimersFireInOrderAndNeverEarly) {
   loop_.cancel_timer(timer_id);
   EXPECT_TRUE(wait_until_events("123")) << events_;
   EXPECT_GE(loop_.now() - start_time, 10ms);
+}
+
+// Some deadlines pass between the loop's check for expired timers and its arming of the kernel timer.
+// tests/CMakeLists.txt also runs this test under libfaketime.
+TEST(WakeupTimerTest, FiresForDeadlineThatPassesBeforeTheLoopBlocks) {
+  std::promise<void> finished;
+  std::function<void(Duration)> start_next_timer;
+  EventLoopThread thread("timer-test", nullptr);
+  start_next_timer = [&](Duration delay) {
+    if (delay > 20us) return finished.set_value();
+    thread.get_loop().start_timer(delay, [&, delay] { start_next_timer(delay + 20ns); });
+  };
+  thread.get_loop().post_from_other_thread([&] { start_next_timer(0ns); });
+  EXPECT_EQ(finished.get_future().wait_for(20s), std::future_status::ready);
 }
 
 TEST_F(AsioEventLoopTest, TimerCanCancelAnotherExpiredTimer) {
