@@ -53,14 +53,25 @@ TEST_F(EvictionTest, UnusedMountIsListed) {
 
 TEST_F(EvictionTest, TopCountsRequestsTowardsTheCallingUser) {
   if (::geteuid() != 0) GTEST_SKIP() << "acting as another user requires root";
-  const FileDescriptor root = open_file(first_, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const auto look_up_missing_name = [&] {
-    struct stat status = {};
-    for (int index = 0; index < 200; ++index) ::fstatat(root.get(), "missing", &status, 0);
-    return ::fstatat(root.get(), "missing", &status, 0);
+  ASSERT_EQ(::chmod(first_.c_str(), 0777), 0);
+  const FileDescriptor first_root = open_file(first_, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const FileDescriptor second_root = open_file(second_, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  // No cache can answer a change, or another mount's first lookup of its result.
+  const auto create_directories = [&] {
+    for (int index = 0; index < 50; ++index) ::mkdirat(first_root.get(), std::to_string(index).c_str(), 0755);
+    return ::mkdirat(first_root.get(), "last", 0755);
   };
-  ASSERT_EQ(call_as_user({.uid = 4321, .gid = 4321}, look_up_missing_name), ENOENT);
-  EXPECT_EQ(cluster_.query_admin({"top"}).at("users").at(0).at("uid"), 4321);
+  const auto look_up_directory = [&] {
+    struct stat status = {};
+    return ::fstatat(second_root.get(), "last", &status, 0);
+  };
+  ASSERT_EQ(call_as_user({.uid = 4321, .gid = 4321}, create_directories), 0);
+  ASSERT_EQ(call_as_user({.uid = 4322, .gid = 4322}, look_up_directory), 0);
+  const nlohmann::json users = cluster_.query_admin({"top"}).at("users");
+  std::vector<uid_t> uids;
+  for (const nlohmann::json& user : users) uids.push_back(user.at("uid"));
+  EXPECT_EQ(uids.at(0), 4321U) << users;
+  EXPECT_THAT(uids, testing::Contains(4322U)) << users;
 }
 
 }  // namespace
