@@ -2,6 +2,9 @@
 # ShoalFS with default settings, and the groups of workloads that only it has. SHOAL runs the servers, the mounts
 # and the loads through libshoal and internal sessions.
 
+# shellcheck source=scripts/compare/deep-paths.sh
+source "$REPOSITORY_ROOT/scripts/compare/deep-paths.sh"
+
 readonly SESSION_COUNT=1000 ADDED_SERVER_COUNT=3
 readonly FIRST_METRICS_PORT=9100 # Of mount-0, in the network namespace.
 # Fixed offered loads in operations a second, so that versions can be compared.

@@ -123,3 +123,6 @@ measure_wide() {
 measure_patterns() { :; }
 measure_library() { :; }
 measure_growth() { :; }
+measure_job() { :; }
+measure_deep() { :; }
+measure_trees() { :; }
