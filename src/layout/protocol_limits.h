@@ -9,12 +9,19 @@ namespace shoal {
 
 // A retry record is kept at least this long, so a request may be repeated for half of it.
 constexpr Duration kRetryRetention = 20min;
-// An unlinked inode is kept this long after its last link or renewal. Open handles renew it.
-constexpr Duration kOrphanGracePeriod = 20s;
-constexpr Duration kHandleRenewalPeriod = kOrphanGracePeriod / 5;
+// An open file outlives its unlink if its session is never out of contact for this long.
+constexpr Duration kMaxHolderOutage = 20s;
+constexpr Duration kHandleRenewalPeriod = 4s;
+// After an outage, a session reconnects and repeats its pending renewal within this time.
+constexpr Duration kMaxRenewalRetryDelay = 4s;
+// An unlinked inode is kept this long after its last link, renewal or watch request. An outage can begin
+// just before the next renewal is due.
+constexpr Duration kOrphanGracePeriod = 34s;
+static_assert(kOrphanGracePeriod >= (kHandleRenewalPeriod + kMaxHolderOutage + kMaxRenewalRetryDelay) *
+                                        (100 + 2 * kMaxClockRateErrorPercent) / 100);
 // A leader remembers this long that a session may have opened a file. Beyond the grace period, it covers the
-// delay of the first renewal and the longest read lease on a file.
-constexpr Duration kUseRetention = kOrphanGracePeriod + kHandleRenewalPeriod + 11s;
+// longest read lease that an owner grants to a client on a file.
+constexpr Duration kUseRetention = kOrphanGracePeriod + 11s;
 // A session answers a HandlePoll after this long, so that an open whose lookup preceded the poll has
 // happened.
 constexpr Duration kHandlePollDelay = 2s;

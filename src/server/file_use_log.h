@@ -2,7 +2,7 @@
 // only a file whose attributes it has just received from this set, and then renews the handle.
 //
 // Invariant: if is_complete(inode_id), every session that has the file open and has not been out of contact
-// for kOrphanGracePeriod has a use in the log. Memory is bounded: an overflow makes the log incomplete.
+// for kMaxHolderOutage has a use in the log. Memory is bounded: an overflow makes the log incomplete.
 // A planned handover and a move pass the log on. After any other change of leader it is incomplete.
 #pragma once
 

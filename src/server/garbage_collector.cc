@@ -12,6 +12,7 @@ namespace {
 
 // One batch occupies the event loop of each replica for about a millisecond.
 constexpr std::size_t kBatchKeyCount = 256;
+constexpr Duration kMaxPause = 5s;
 
 // A round of collecting decisions costs up to one request for each set. So in a volume of more than a few
 // sets, it waits until those requests carry several decisions each.
@@ -42,9 +43,7 @@ Task<> GarbageCollector::repeat(Collection collect, Duration period) {
   }
 }
 
-void GarbageCollector::renew_handles(const pb::InodeList& inodes) {
-  for (const InodeId inode_id : inodes.inode_ids()) handle_renewals_[inode_id] = context_.loop.now();
-}
+void GarbageCollector::renew_handle(InodeId inode_id) { handle_renewals_[inode_id] = context_.loop.now(); }
 
 void GarbageCollector::renew_pin(const pb::ListingId& listing) {
   pin_renewals_[ListingPins::get_pin_id(listing)] = context_.loop.now();
@@ -53,8 +52,7 @@ void GarbageCollector::renew_pin(const pb::ListingId& listing) {
 Task<Status> GarbageCollector::sample_clock() {
   const MonotonicTime now = context_.loop.now();
   // After a pause, renewals have not been received, so ages start again.
-  if (!clock_samples_.empty() && now - clock_samples_.back().first > kOrphanGracePeriod / 4)
-    clock_samples_.clear();
+  if (!clock_samples_.empty() && now - clock_samples_.back().first > kMaxPause) clock_samples_.clear();
   clock_samples_.emplace_back(now, context_.state.get_clock());
   while (clock_samples_.size() > 1 && now - clock_samples_[1].first >= kRetryRetention)
     clock_samples_.pop_front();

@@ -15,7 +15,7 @@ class GarbageCollector {
  public:
   explicit GarbageCollector(LeaderContext& context);
 
-  void renew_handles(const pb::InodeList& inodes);
+  void renew_handle(InodeId inode_id);
   void renew_pin(const pb::ListingId& listing);
   // Logs the removal of records that the caller has found to be garbage, in batches.
   Task<Status> remove_keys(std::vector<std::string> keys, Timestamp retry_floor = 0);

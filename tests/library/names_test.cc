@@ -56,7 +56,7 @@ TEST_F(LibraryTest, InvalidPathsFailAsOnLinux) {
   EXPECT_EQ(try_open(client_, "other/", O_WRONLY | O_CREAT), -EISDIR);
 }
 
-// A replaced directory is freed at once, as any other inode is 20 s after its replacement.
+// A replaced directory is freed at once, as any other inode is 34 s after its replacement.
 TEST_F(LibraryTest, PathIsResolvedAgainIfItsInodeIsFreedDuringTheCall) {
   ASSERT_EQ(shoal_mkdir(client_, "/name", 0777), 0);
   std::atomic<bool> is_finished = false;

@@ -29,7 +29,7 @@ void check_removal_after(Simulation& simulation,
   std::unique_ptr<OpenFile> open_file = holder.open_file(create_used_file("open", holder));
   if (simulation.get_random().generate_bool()) simulation.get_network().isolate("holder");
   Timer reconnection(client.get_router().get_loop());
-  reconnection.start(kOrphanGracePeriod - 2s, [&] { simulation.get_network().heal(); });
+  reconnection.start(kMaxHolderOutage - 2s, [&] { simulation.get_network().heal(); });
 
   change_cluster(test_bed, closed_id);
   for (const char* name : {"closed", "open"})

@@ -19,20 +19,6 @@ constexpr Duration kMaxOutageDelay = ProxyTestBed::kProxyExpiryTime + kMaxFailur
 // By the seed, one server is the owner and the proxy.
 SetId choose_proxy(Simulation& simulation) { return simulation.get_seed() % 2 == 0 ? kOwnerId : kProxyId; }
 
-// Two clients take turns to read the file's attributes, until `reader` has a lease from its proxy.
-void share_file(TestBed& test_bed, Client& reader, InodeId inode_id) {
-  Simulation& simulation = test_bed.get_simulation();
-  for (int round = 0; round < 100; ++round) {
-    expect_value(simulation.run_task(test_bed.get_client().get_attributes(inode_id)), "get_attributes");
-    const std::shared_ptr<ReadLease> lease =
-        expect_value(simulation.run_task(reader.get_attributes(inode_id)), "get_attributes")
-            .lease.lease.lock();
-    if (lease && lease->session->grantor.is_proxy) return;
-    simulation.run_for(50ms);
-  }
-  fail_scenario("a popular file got no lease from a proxy");
-}
-
 void run_dead_proxy_client(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
@@ -318,7 +304,7 @@ void run_proxied_opener(Simulation& simulation) {
   std::unique_ptr<OpenFile> file = reader.client.open_file(inode_id);
   simulation.get_network().isolate(reader.machine.get_address());
   test_bed.expect_success({.type = OperationType::kUnlink, .location = location});
-  simulation.run_for(kOrphanGracePeriod * 3 / 4);
+  simulation.run_for(kMaxHolderOutage * 3 / 4);
   simulation.get_network().heal();
   const Bytes content =
       expect_value(simulation.run_task(file->read(kChunkSize, 4)), "reading an unlinked file");

@@ -113,4 +113,17 @@ void ProxyTestBed::block_links(const NodeList& nodes, const NodeList& other_node
   }
 }
 
+void share_file(TestBed& test_bed, Client& reader, InodeId inode_id) {
+  Simulation& simulation = test_bed.get_simulation();
+  for (int round = 0; round < 100; ++round) {
+    expect_value(simulation.run_task(test_bed.get_client().get_attributes(inode_id)), "get_attributes");
+    const std::shared_ptr<ReadLease> lease =
+        expect_value(simulation.run_task(reader.get_attributes(inode_id)), "get_attributes")
+            .lease.lease.lock();
+    if (lease && lease->session->grantor.is_proxy) return;
+    simulation.run_for(50ms);
+  }
+  fail_scenario("a popular file got no lease from a proxy");
+}
+
 }  // namespace shoal::simulation

@@ -45,4 +45,7 @@ class ProxyTestBed : public TestBed {
   std::map<InodeId, std::uint32_t> permissions_;
 };
 
+// Two clients take turns to read the file's attributes, until `reader` has a lease from its proxy.
+void share_file(TestBed& test_bed, Client& reader, InodeId inode_id);
+
 }  // namespace shoal::simulation

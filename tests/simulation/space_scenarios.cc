@@ -192,7 +192,7 @@ void run_cut_off_holder_on_full_volume(Simulation& simulation) {
   std::unique_ptr<OpenFile> file = holder.open_file(
       expect_value(simulation.run_task(holder.lookup(volume.get_location(0))), "lookup").inode_id);
   if (simulation.get_random().generate_bool()) simulation.get_network().isolate("holder");
-  const Duration return_time = simulation.now() + kOrphanGracePeriod - 1s;
+  const Duration return_time = simulation.now() + kMaxHolderOutage - 1s;
   if (simulation.get_random().generate_bool()) volume.restart_leader();
   for (std::size_t index = 0; index < file_count; ++index) volume.remove_file(index);
   simulation.run_for(return_time - simulation.now());

@@ -34,6 +34,13 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   return {};
 }
 
+// The request for a watch can be the only one of an open, also after the file's unlink.
+void record_open_file(SetLeader& leader, const LeaderCall& call) {
+  leader.file_uses.record_reply(call.connection_id, call.request, call.reply.response);
+  const pb::Attributes& attributes = call.reply.response.outcome().attributes();
+  if (attributes.link_count() == 0) leader.garbage_collector.renew_handle(attributes.inode_id());
+}
+
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const pb::ReadChunk& read = call.request.read_chunk();
   if (read.fence_epoch() != 0) SHOAL_CO_TRY(co_await leader.chunk_collector.apply_fence(read));
@@ -42,6 +49,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
       co_await (call.request.has_lease_request() ? serve_read(leader, call) : begin_read(leader, call)));
   const Status status = co_await read_chunk(leader.context.state, read, call.reply);
   if (!status) call.reply.response.clear_lease();
+  if (status && call.request.has_watch_interest()) record_open_file(leader, call);
   co_return status;
 }
 

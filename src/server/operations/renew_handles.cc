@@ -12,7 +12,8 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await begin_read(leader, call));
-  leader.garbage_collector.renew_handles(call.request.renew_handles());
+  for (const InodeId inode_id : call.request.renew_handles().inode_ids())
+    leader.garbage_collector.renew_handle(inode_id);
   leader.closed_files.renew_handles(call.request.renew_handles());
   leader.file_uses.record_reply(call.connection_id, call.request, call.reply.response);
   co_return {};
