@@ -191,7 +191,7 @@ enum class QueueEvent : std::uint8_t { kNone, kPausedLeader, kSlotMove };
 // unlinked.
 template <QueueEvent kEvent>
 void run_queued_handle_renewal(Simulation& simulation) {
-  constexpr std::size_t kClientCount = 30;
+  constexpr std::size_t kClientCount = 40;
   constexpr int kUnlinkedFileCount = 8;
   constexpr Duration kWriteDelay = 1500ms;
   ClusterOptions options = generate_options(simulation);
