@@ -36,7 +36,7 @@ class RemovalVisitor final : public DirectoryVisitor {
 
   Task<Result<std::unique_ptr<DirectoryVisitor>>> enter_directory(const DirectoryEntry& entry) override {
     posix::Name name{.directory = directory_, .name = entry.name};
-    Result<Attributes> directory = co_await authorize_listing(root_.client, root_.caller, entry.inode_id);
+    Result<Attributes> directory = co_await authorize_subdirectory(entry);
     std::unique_ptr<DirectoryVisitor> visitor;
     if (directory) {
       visitor = std::make_unique<RemovalVisitor>(root_, progress_, *std::move(directory), std::move(name));
@@ -56,6 +56,14 @@ class RemovalVisitor final : public DirectoryVisitor {
   }
 
  private:
+  // A listing can be minutes old. Fails with kNotFound if the directory no longer has the listed name.
+  Task<Result<Attributes>> authorize_subdirectory(const DirectoryEntry& entry) {
+    SHOAL_CO_ASSIGN(Resolved resolved, co_await root_.client.resolve({directory_.inode_id, entry.name}));
+    if (resolved.attributes.inode_id != entry.inode_id) co_return ErrorCode::kNotFound;
+    SHOAL_CO_TRY(check_access(root_.caller, resolved.attributes, R_OK | X_OK));
+    co_return std::move(resolved.attributes);
+  }
+
   // A chmod during the removal applies from the next page on.
   Task<Result<std::vector<DirectoryEntry>>> read_authorized_page() {
     SHOAL_CO_ASSIGN(std::vector<DirectoryEntry> page, co_await read_interleaved_pages(*stream_));

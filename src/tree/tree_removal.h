@@ -8,7 +8,8 @@
 namespace shoal::tree {
 
 // Fails if `location` is missing or must not be removed. Errors below it go to `progress`, under `path`.
-// An entry that another client removes meanwhile is no error.
+// An entry that another client removes meanwhile is no error. A directory that leaves the tree before the
+// removal has entered it keeps its content.
 Task<Status> remove_tree(EventLoop& loop, VolumeLocation location, std::string path, bool is_recursive,
                          Progress& progress);
 

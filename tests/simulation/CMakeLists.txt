@@ -6,7 +6,7 @@ target_link_libraries(shoal_simulation PUBLIC shoal_simulator shoal_admin shoal_
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS *_scenarios.cc)
 add_executable(shoal_simulate main.cc ${scenario_sources})
-target_link_libraries(shoal_simulate PRIVATE shoal_simulation shoal_warnings CLI11::CLI11)
+target_link_libraries(shoal_simulate PRIVATE shoal_simulation shoal_tree shoal_warnings CLI11::CLI11)
 if(NOT SHOAL_SANITIZER)
   target_link_libraries(shoal_simulate PRIVATE ${TCMALLOC_LIBRARY})
 endif()
