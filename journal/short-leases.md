@@ -68,6 +68,13 @@ requests a second.
 A deferred change can be 2 minutes old, so each set stores the time of its last one. The first version still lost it when the set
 was drained and removed, which `deferred-directory-times` showed. A set's last move now waits for its reports.
 
+A review found two more ways to miss the limit of 1 s. Each scenario failed on 6 of 6 seeds.
+
+- `failover-of-deferring-set`: the home waited only 200 ms for a poll, so a read during a failover lacked a change that was 30 s old. It now
+  waits 1.5 s. All directories share that deadline while a set is unreachable. A read of the times so waits for the failover of any deferring set.
+- `home-failover-during-deferral`: a directory that was quiet for 1 s got a lease without a lifetime, which the home recalled after 400 ms if a set
+  still deferred. A failover lost that recall, and a proxy served the old times until its next renewal. Such a lease now has the lifetime of a busy directory's.
+
 A run of 1,000 mounts on 400 servers had the polls, but permission checks still read the times. At 23,000 tasks a second, that cost
 16,000 reads, 20,000 polls and 13,000 reports. With checks told apart, 16 slow mounts on 24 servers needed 0.04 of all three for each task.
 

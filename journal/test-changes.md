@@ -184,3 +184,16 @@ A reader who wrote none of these commits checked every change to an existing tes
 | Renames, and reads that return a `Result` | The same values and assertions. No assertion now tests success where it tested a value |
 
 The new `DirectReadsAreKeptWhileTheirBufferIsReplacedContinuously` would have passed if every read had failed with `EBUSY`. It now requires a successful one.
+
+### Unit and simulator tests from `869f2c2` to `d98e6e2`
+
+A reader who wrote none of these commits checked every change to an existing unit or simulator test.
+
+| Change | Verdict |
+|---|---|
+| `LeaderWithHungDiskHandsOver` | Confirmed as above. It adds a read and a limit of 20 ms |
+| `SpinPolicyTest` names its 800 µs, and tests the default in place of an explicit 0 | Intended: the default is now 0. The assertions are unchanged |
+| `ThreadStatusTest` passes a string, not a stream | The same input and assertions |
+| `reply_writer_test.cc` is deleted | Justified: so is the class |
+| Every simulated client enables short leases, as a mount does | No assertion is changed. **Narrower:** no scenario now has the library's setting, in which those reads go to the servers |
+| A slow disk also has a cold index. `RequestSequence` also fills 32-bit signed fields | Stricter. No fault or limit is removed |

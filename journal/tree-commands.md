@@ -37,6 +37,12 @@ The first two trees had 100,000 and 30,000 files, but 10,000 in the runs with gr
 - **Interleaved pages.** A page of a wide directory comes from one set, so the first `rm` kept one set of four busy. It now takes entries from
   8 pages in turn. In consecutive runs with 200,000 files, that gave 34,600 removals a second against 16,900.
 
+## Directories that move during a removal
+
+The first `rm` entered a subdirectory by the inode id in its parent's listing. It so emptied a directory that another client had since moved out of
+the tree (`rename-out-of-removed-tree`). It now looks the name up first, as `rm -r` does. That costs one more read for a directory on another set than
+its name. The rates above were measured without it.
+
 ## Roofline
 
 The command's one event loop needs 15 to 18 µs for a removal, so it is limited to about 60,000 a second on any cluster. The servers log one entry

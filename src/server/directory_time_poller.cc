@@ -11,7 +11,8 @@ namespace {
 
 // With the lifetime of a busy directory's lease, this keeps its times within 1 s.
 constexpr Duration kPollPeriod = 400ms;
-constexpr Duration kMaxPollWait = 200ms;
+// Exceeds a failover, since a deferred change can be minutes old.
+constexpr Duration kMaxPollWait = 1500ms;
 // The margin covers the delivery of the next report.
 constexpr Duration kDeferralTimeout = add_clock_error(DirectoryTimeReporter::kDeferralPeriod) + 30s;
 
@@ -56,13 +57,16 @@ DirectoryTimePoller::Directory* DirectoryTimePoller::find_directory_record(Inode
   return directory == directories_.end() || directory->second.sets.empty() ? nullptr : &directory->second;
 }
 
+bool DirectoryTimePoller::has_deferring_sets(const pb::Attributes& attributes) {
+  return attributes.directory().spread() == pb::SPREAD_WIDE &&
+         find_directory_record(attributes.inode_id()) != nullptr;
+}
+
 bool DirectoryTimePoller::are_times_outdated(const pb::Attributes& attributes) {
-  if (attributes.directory().spread() != pb::SPREAD_WIDE) return false;
-  const Directory* directory = find_directory_record(attributes.inode_id());
+  if (!has_deferring_sets(attributes)) return false;
   const MonotonicTime now = context_.loop.now();
-  return directory != nullptr && std::ranges::any_of(directory->sets, [now](const auto& item) {
-           return now >= item.second.next_poll_time;
-         });
+  return std::ranges::any_of(directories_.at(attributes.inode_id()).sets,
+                             [now](const auto& item) { return now >= item.second.next_poll_time; });
 }
 
 Task<> DirectoryTimePoller::update_times(InodeId directory_id) {
@@ -72,7 +76,8 @@ Task<> DirectoryTimePoller::update_times(InodeId directory_id) {
     if (start_time < set.next_poll_time) continue;
     due_set_ids.push_back(set_id);
     if (set.poll_deadline) continue;
-    set.poll_deadline = start_time + (context_.router.is_unreachable(set_id) ? 0s : kMaxPollWait);
+    if (!context_.router.is_unreachable(set_id)) reply_deadlines_.erase(set_id);
+    set.poll_deadline = reply_deadlines_.try_emplace(set_id, start_time + kMaxPollWait).first->second;
     tasks_.spawn(poll_set(directory_id, set_id));
   }
   while (!due_set_ids.empty()) {
@@ -101,6 +106,7 @@ Task<> DirectoryTimePoller::poll_set(InodeId directory_id, SetId set_id) {
   request.set_poll_directory_time(directory_id);
   const SetReply reply = co_await context_.router.call_set(set_id, std::move(request));
   Status status = reply.get_code() == ErrorCode::kNotFound ? Status() : reply.get_status();
+  if (status) reply_deadlines_.erase(set_id);
   if (status && reply.response.has_directory_time())
     status = co_await raise_times(reply.response.directory_time());
   set.poll_deadline.reset();
@@ -125,18 +131,6 @@ Task<Status> DirectoryTimePoller::raise_times(pb::DirectoryTime time) {
   if (proposed_times_[directory_id] <= time.timestamp()) proposed_times_.erase(directory_id);
   leases_.invalidate_directory_times(directory_id);
   co_return status;
-}
-
-void DirectoryTimePoller::limit_leases(InodeId directory_id) {
-  Directory* directory = find_directory_record(directory_id);
-  if (directory != nullptr && !std::exchange(directory->is_limiting_leases, true))
-    tasks_.spawn(invalidate_leases_later(directory_id));
-}
-
-Task<> DirectoryTimePoller::invalidate_leases_later(InodeId directory_id) {
-  co_await sleep_for(context_.loop, kPollPeriod);
-  directories_[directory_id].is_limiting_leases = false;
-  leases_.invalidate_directory_times(directory_id);
 }
 
 Task<> DirectoryTimePoller::remove_expired_records() {

@@ -21,10 +21,11 @@ class DirectoryTimePoller {
 
   // True if `attributes` are those of a wide directory, and a poll is due or in progress.
   bool are_times_outdated(const pb::Attributes& attributes);
-  // Logs the changes that the sets have deferred. It waits only briefly for a set that does not answer.
+  // Logs the changes that the sets have deferred. It waits for a set's failover, but not its outage.
   Task<> update_times(InodeId directory_id);
-  // Call it when the times may have been leased. If no report would end that lease, it ends it soon.
-  void limit_leases(InodeId directory_id);
+  // True if `attributes` are those of a wide directory that can change without a report. A lease on them then
+  // needs a lifetime, since a recall would be lost with this leader.
+  bool has_deferring_sets(const pb::Attributes& attributes);
 
  private:
   struct DeferringSet {
@@ -37,14 +38,12 @@ class DirectoryTimePoller {
   struct Directory {
     std::map<SetId, DeferringSet> sets;
     bool has_inherited_sets = false;  // `sets` has included those that a former leader or owner knew.
-    bool is_limiting_leases = false;
   };
 
   // Returns null if no set defers its reports.
   Directory* find_directory_record(InodeId directory_id);
   Task<> poll_set(InodeId directory_id, SetId set_id);
   Task<Status> raise_times(pb::DirectoryTime time);
-  Task<> invalidate_leases_later(InodeId directory_id);
   Task<> remove_expired_records();
 
   LeaderContext& context_;
@@ -53,6 +52,8 @@ class DirectoryTimePoller {
   MonotonicTime inherited_expiry_time_;  // Of the deferrals that began before the last takeover.
   std::map<InodeId, Directory> directories_;
   std::map<InodeId, Timestamp> proposed_times_;
+  // Of the sets with unanswered polls. An outage so delays the reads once, and not once for each directory.
+  std::map<SetId, MonotonicTime> reply_deadlines_;
   Notifier poll_finished_{context_.loop};
   TaskScope tasks_;
 };

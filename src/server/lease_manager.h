@@ -38,7 +38,7 @@ class LeaseManager {
   // mark the record for the next request. The caller has not suspended since reading. If the result is a key,
   // the caller should call wait_for_mark and read again.
   std::optional<std::string> grant_read_lease(const pb::SetRequest& request, ConnectionId connection_id,
-                                              pb::SetResponse& response);
+                                              pb::SetResponse& response, bool has_deferred_times);
   Task<> wait_for_mark(std::string key);
   // The caller has confirmed the leadership.
   void renew_proxy_session(const pb::SetRequest& request, ConnectionId connection_id,

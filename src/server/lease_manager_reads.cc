@@ -50,12 +50,14 @@ bool is_settled(const pb::Attributes& attributes) {
 
 std::optional<std::string> LeaseManager::grant_read_lease(const pb::SetRequest& request,
                                                           ConnectionId connection_id,
-                                                          pb::SetResponse& response) {
+                                                          pb::SetResponse& response,
+                                                          bool has_deferred_times) {
   const pb::Attributes& attributes = get_attributes(response);
   const bool is_from_proxy = request.lease_request().proxy_set_id() != kNoSet;
   if (is_from_proxy && attributes.inode_id() != 0)
     record_proxy_use(attributes.inode_id(), attributes.has_directory());
-  const std::optional<LeaseTarget> target = find_lease_target(context_, request, response);
+  const std::optional<LeaseTarget> target =
+      find_lease_target(context_, request, response, has_deferred_times);
   if (!target) return std::nullopt;
   const pb::LeaseMark* mark = context_.state.leases.find(target->key);
   if (mark != nullptr && is_write_mark(*mark)) return std::nullopt;

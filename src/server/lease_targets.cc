@@ -21,8 +21,9 @@ bool is_widening(const SetState& state, InodeId directory_id) {
 }
 
 std::optional<LeaseTarget> find_directory_target(const LeaderContext& context,
-                                                 const pb::Attributes& attributes) {
-  const bool is_busy = context.estimate_age(attributes.directory().modified_at()) < kQuietPeriod;
+                                                 const pb::Attributes& attributes, bool has_deferred_times) {
+  const bool is_busy =
+      has_deferred_times || context.estimate_age(attributes.directory().modified_at()) < kQuietPeriod;
   const bool is_narrow = attributes.directory().spread() != pb::SPREAD_WIDE;
   // The resolution of an intent changes the directory without a recall.
   if ((is_narrow && (is_busy || is_widening(context.state, attributes.inode_id()))) ||
@@ -51,7 +52,7 @@ bool is_in_quiet_directory(const LeaderContext& context, const pb::EntryName& na
 }  // namespace
 
 std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
-                                             const pb::SetResponse& response) {
+                                             const pb::SetResponse& response, bool has_deferred_times) {
   const pb::Outcome& outcome = response.outcome();
   if (request.has_lookup() && !outcome.has_entry() && !is_in_quiet_directory(context, request.lookup()))
     return std::nullopt;
@@ -75,7 +76,7 @@ std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const
         .key = make_entry_key(request.lookup()), .max_term = max_term, .is_directory = is_directory};
   }
   if (is_directory && request.has_get_attributes())
-    return find_directory_target(context, outcome.attributes());
+    return find_directory_target(context, outcome.attributes(), has_deferred_times);
   if (!request.has_get_attributes() && !request.has_get_permissions()) return std::nullopt;
   return LeaseTarget{.key = make_inode_key(outcome.attributes().inode_id()),
                      .max_term = max_term,

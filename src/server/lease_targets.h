@@ -22,8 +22,9 @@ struct LeaseTarget {
   std::optional<Duration> max_lifetime;
 };
 
+// `has_deferred_times` is the result of DirectoryTimePoller::has_deferring_sets for the returned attributes.
 std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
-                                             const pb::SetResponse& response);
+                                             const pb::SetResponse& response, bool has_deferred_times);
 
 LeaseKey to_lease_key(const std::string& mark_key);
 

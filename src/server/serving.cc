@@ -36,15 +36,15 @@ Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_f
     co_await poller.update_times(request.get_attributes());
   }
   omit_outdated_attributes(poller, request, response);
-  if (request.has_get_attributes() && response.outcome().attributes().directory().spread() == pb::SPREAD_WIDE)
-    poller.limit_leases(request.get_attributes());
   leader.file_uses.record_reply(call.connection_id, request, response);
   if (request.watches_moves() && response.outcome().attributes().has_directory())
     leader.move_announcer.add_watch(response.outcome().attributes().inode_id(), request.session_id(),
                                     call.connection_id);
   if (request.has_lease_request()) {
+    const bool has_deferred_times =
+        request.has_get_attributes() && poller.has_deferring_sets(response.outcome().attributes());
     std::optional<std::string> unmarked_key =
-        leader.leases.grant_read_lease(request, call.connection_id, response);
+        leader.leases.grant_read_lease(request, call.connection_id, response, has_deferred_times);
     if (unmarked_key && may_wait_for_mark) {
       response.Clear();
       co_await leader.leases.wait_for_mark(*std::move(unmarked_key));

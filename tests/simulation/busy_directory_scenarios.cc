@@ -1,4 +1,5 @@
 // A directory that many clients change does not load its home.
+#include "client/proxy_caller.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -75,6 +76,59 @@ void run_deferred_directory_times(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// Returns the file's version.
+std::uint64_t create_file_on_set(TestBed& test_bed, InodeId directory_id, SetId set_id) {
+  const Location location = test_bed.find_name_on_set(directory_id, set_id);
+  return test_bed.expect_success({.type = OperationType::kCreate, .location = location, .file_type = S_IFREG})
+      .attributes.version;
+}
+
+// A proxy leases the times of a directory that is quiet, but whose last change is still deferred. The home's
+// leader then fails, and the next change is deferred too.
+void run_home_failover_during_deferral(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 3), kNoWorkers);
+  Client& reader = test_bed.connect_client("reader").client;
+  const SetId proxy_id = test_bed.find_owner(ProxyCaller::get_candidate_slot(reader.get_id(), 0));
+  const SetId home_id = proxy_id % 3 + 1;
+  const InodeId directory_id = test_bed.create_directory_on_set(home_id).second;
+  const auto create_file = [&] { return create_file_on_set(test_bed, directory_id, proxy_id); };
+  const auto expect_version = [&](std::uint64_t version, Duration delay) {
+    simulation.run_for(delay);
+    const Attributes directory =
+        expect_value(simulation.run_task(reader.get_attributes(directory_id)), "stat");
+    expect_true(directory.version == version, "a wide directory's times are outdated after {} ms",
+                delay / 1ms);
+  };
+  const std::uint64_t first_version = create_file();
+  for (int index = 0; index < 4; ++index) expect_version(first_version, 2500ms);
+  create_file();
+  simulation.run_for(1s);
+  expect_version(create_file(), 3s);
+  test_bed.get_cluster().find_leader(home_id)->machine.crash();
+  expect_version(create_file(), 1s);
+  test_bed.get_cluster().start_all_nodes();
+  test_bed.verify_convergence();
+}
+
+// The times are read during the failover of a set that has long deferred a change.
+void run_failover_of_deferring_set(Simulation& simulation) {
+  constexpr SetId kDeferringSetId = 2;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
+  const InodeId directory_id = test_bed.create_directory_on_set(1).second;
+  Client& reader = test_bed.connect_client("reader").client;
+  std::uint64_t version = 0;
+  for (int index = 0; index < 2; ++index) {
+    version = create_file_on_set(test_bed, directory_id, kDeferringSetId);
+    simulation.run_for(30s);
+  }
+  test_bed.get_cluster().find_leader(kDeferringSetId)->machine.lose_power();
+  expect_true(
+      expect_value(simulation.run_task(reader.get_attributes(directory_id)), "stat").version == version,
+      "a wide directory's times lack a change that is 30 s old");
+  test_bed.get_cluster().start_all_nodes();
+  test_bed.verify_convergence();
+}
+
 // Writers that never overlap widen a directory only if there are many.
 void run_directory_with_slow_writers(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 2, kNeverWideningThreshold), kNoWorkers);
@@ -98,6 +152,8 @@ void run_directory_with_slow_writers(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{{"deferred-directory-times", run_deferred_directory_times},
+                                   {"home-failover-during-deferral", run_home_failover_during_deferral},
+                                   {"failover-of-deferring-set", run_failover_of_deferring_set},
                                    {"directory-with-slow-writers", run_directory_with_slow_writers}};
 
 }  // namespace
