@@ -63,6 +63,34 @@ A scan's system calls cost 32 µs of CPU for each process, whatever its threads.
 
 Also not built: a `rename` by the own thread, which would queue for the mutex. It needs write permission and a writable mount, so the lookup would have to stay beside it.
 
+## A caller that moves the dentry late
+
+Once in 2.3 million calls on saturated cores, the promise checker saw `..` lead to the old parent, 10 to 30 ms after another client had seen the rename.
+Kernel timeouts, proxies and short leases were new, and were suspected first. Reading found no gap in them:
+
+| Suspect | Why not |
+|---|---|
+| A lease that the parent's change does not recall | That step recalls the path, directory and short leases, and reads wait for its intent |
+| An attribute timeout that starts after the recall | The invalidation raises the inode's version, so the kernel discards the reply |
+| The last attributes, as the reply to a permission check | The parent is compared with that of current permissions |
+| A wait that times out | The call fails with `ESTALE` |
+
+The defect that reproduced the symptom needs no cache. For the mount's own rename, the node table took the new parent at the reply. But the kernel calls `d_move`
+only when the renaming thread resumes. A GETATTR in between confirmed the new parent, and `..` then followed the old one.
+
+A LOOKUP that returns a node under another parent also moves it on resumption, and so could undo a later move by the own thread. That was found by reading, and has no test.
+
+`PendingMoves` now records both kinds of reply. Until one is applied, no parent is confirmed and the directory gets no attribute timeout.
+
+| Evidence that the reply is applied | Use |
+|---|---|
+| The thread's next GETATTR | The usual case. It costs nothing |
+| `/proc` shows the thread asleep, ended, or 10 ms of CPU time later, as for [timeouts](kernel-timeouts.md) | Other callers and the own thread wait while it is runnable. A replacing rename that sleeps in the kernel before `d_move` would count too early |
+| The own thread finds the dentry at the new path | For a hidden thread. Rejected on paper as the only method, because each rename would cost a scan |
+| 5 s have passed | For a hidden thread, if nothing has verified the move by then |
+
+The test gives the renaming thread `SCHED_IDLE` on a busy CPU after the commit. At a load average of about 100 on 32 cores, `..` was wrong in 7 of 12 rounds before, and in 0 of 36 after.
+
 ## A lookup of the old name
 
 Such a LOOKUP holds the directory's dentry, wherever it has moved meanwhile. `fuse_dentry_revalidate` leaves three choices:

@@ -31,6 +31,7 @@ DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& ke
       nodes_(nodes),
       timeouts_(timeouts),
       scanner_(loop, kernel, nodes),
+      pending_moves_(loop),
       plan_finished_(loop),
       listener_(client.watch_directory_moves(std::bind_front(&DirectoryMover::handle_announcement, this))) {
   tasks_.spawn(check_used_directories());
@@ -107,6 +108,11 @@ Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const A
   // The reply makes the kernel try the move. An own thread finds out whether it succeeded.
   nodes_.count_lookup(node_id);
   record_departure(node_id, location);
+  pending_moves_.record_reply(node_id, location.parent, thread_id);
+  // The kernel can apply this reply after that of the own thread.
+  has_conflicting_lookup_ |= std::ranges::any_of(running_plan_, [&](const Plan::value_type& step) {
+    return step.second == node_id && step.first.parent != location.parent;
+  });
   tasks_.spawn(move_directory(node_id, kMoveTimeout));
   pause_until_moved(thread_id, node_id);
   co_return node_id;
@@ -152,9 +158,21 @@ NodeId DirectoryMover::answer_own_lookup(const NodeLocation& location) {
   return step->second;
 }
 
+bool DirectoryMover::has_parent(NodeId node_id, InodeId parent_id) {
+  return nodes_.get_parent_inode_id(node_id) == parent_id && !pending_moves_.has_pending_move(node_id);
+}
+
+void DirectoryMover::record_rename(NodeId node_id, const NodeLocation& destination, pid_t thread_id) {
+  if (!nodes_.find_attributes(node_id)) return;
+  if (nodes_.get_location(node_id).parent != destination.parent)
+    pending_moves_.record_reply(node_id, destination.parent, thread_id);
+  nodes_.set_location(node_id, destination);
+  nodes_.find_state(node_id)->parent_confirmation_time = loop_.now();
+}
+
 bool DirectoryMover::confirm_parent(NodeId node_id, InodeId parent_id) {
   NodeState* node = nodes_.find_state(node_id);
-  if (node == nullptr || nodes_.get_parent_inode_id(node_id) != parent_id) return false;
+  if (node == nullptr || !has_parent(node_id, parent_id)) return false;
   node->parent_confirmation_time = loop_.now();
   return true;
 }
@@ -216,12 +234,17 @@ Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
 }
 
 Task<bool> DirectoryMover::follow_directory(NodeId node_id, InodeId parent_id, Duration timeout) {
+  co_await pending_moves_.wait_for_runnable_threads(node_id);
+  if (confirm_parent(node_id, parent_id)) co_return true;
   // A running move may have fetched its path before the caller fetched `parent_id`.
-  if (moves_.contains(node_id)) {
-    const bool is_moved = co_await move_directory(node_id, timeout);
-    if (!is_moved || confirm_parent(node_id, parent_id)) co_return is_moved;
-  }
-  co_return co_await move_directory(node_id, timeout);
+  const bool was_moving = moves_.contains(node_id);
+  bool is_moved = co_await move_directory(node_id, timeout);
+  if (is_moved && was_moving && !confirm_parent(node_id, parent_id))
+    is_moved = co_await move_directory(node_id, timeout);
+  if (is_moved || nodes_.get_parent_inode_id(node_id) != parent_id) co_return is_moved;
+  // The own thread cannot verify the rename of a thread that /proc does not show.
+  co_await pending_moves_.wait_for_all_threads(node_id, timeout);
+  co_return confirm_parent(node_id, parent_id);
 }
 
 Task<bool> DirectoryMover::wait_for_move(std::shared_ptr<Move> move, Duration timeout) {
@@ -320,15 +343,17 @@ Task<Status> DirectoryMover::vacate_location(NodeId node_id, Plan plan, Monotoni
 }
 
 Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
+  running_plan_ = plan;
+  plan_fetch_time_ = fetch_time;
+  is_plan_superseded_ = false;
+  has_conflicting_lookup_ = false;
+  for (const auto& [location, node_id] : plan) co_await pending_moves_.wait_for_runnable_threads(node_id);
   std::vector<std::string> names;
   for (const auto& [location, node_id] : plan) {
     names.push_back(location.name);
     timeouts_.revoke_entry(location);
   }
-  running_plan_ = plan;
-  plan_fetch_time_ = fetch_time;
   has_reached_plan_end_ = false;
-  is_plan_superseded_ = false;
   const std::function<int()> look_up_path = [mount_point = kernel_.get_mount_point(), names] {
     return open_names(mount_point, names) || errno == EXDEV ? 0 : errno;
   };
@@ -342,7 +367,8 @@ Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
   }
   is_plan_contended_ = error_number == ESTALE;
   running_plan_.clear();
-  if (is_plan_superseded_) co_return Error{ErrorCode::kStaleHandle, "the directory has moved again"};
+  if (is_plan_superseded_ || has_conflicting_lookup_)
+    co_return Error{ErrorCode::kStaleHandle, "the directory has moved again"};
   if (error_number != 0) {
     const Error error = make_system_error(error_number, "looking up the new path");
     if (error_number == EACCES) co_return error;
@@ -352,11 +378,12 @@ Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
   for (const auto& [location, node_id] : plan) {
     // A rename on this mount can have followed the lookup.
     if (is_superseded(node_id, location, fetch_time)) continue;
+    pending_moves_.record_own_lookup(node_id, location.parent, fetch_time);
     const bool has_moved = nodes_.get_location(node_id) != location;
     nodes_.set_location(node_id, location);
     if (!has_moved) continue;
     move_times_[node_id] = loop_.now();
-    confirm_parent(node_id, nodes_.get_inode_id(location.parent));
+    if (NodeState* node = nodes_.find_state(node_id)) node->parent_confirmation_time = loop_.now();
   }
   co_return {};
 }

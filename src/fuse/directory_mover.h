@@ -7,6 +7,7 @@
 // - A GETATTR of a directory that can precede ".." succeeds only if its dentry has a parent that the servers
 //   reported after the request arrived. That holds even if this mount was stopped or cut off.
 // - A dentry never moves to a parent that was fetched before its present one was confirmed.
+// - No parent is confirmed while a caller has yet to apply a reply that moves the dentry.
 // - Contention and further renames delay a move, but do not fail it before the request timeout.
 //
 // getcwd sends no request. It relies on the announcement of the rename, or else on the next periodic check.
@@ -19,6 +20,7 @@
 #include "fuse/directory_uses.h"
 #include "fuse/kernel_timeouts.h"
 #include "fuse/own_request_clock.h"
+#include "fuse/pending_moves.h"
 #include "posix/directory_path.h"
 
 namespace shoal {
@@ -34,8 +36,14 @@ class DirectoryMover {
   // Meanwhile no reply may give a timeout, because a move depends on the kernel's requests.
   [[nodiscard]] bool is_moving_dentry() const { return is_applying_plan_ || is_plan_contended_; }
 
-  // Returns true, and records the time, if the directory's dentry is in the directory inode `parent_id`.
+  PendingMoves& get_pending_moves() { return pending_moves_; }
+
+  // True if the directory's dentry is known to be in the directory inode `parent_id`.
+  bool has_parent(NodeId node_id, InodeId parent_id);
+  // As has_parent, and records the time if the result is true.
   bool confirm_parent(NodeId node_id, InodeId parent_id);
+  // Call it just before the reply to a successful RENAME of any node.
+  void record_rename(NodeId node_id, const NodeLocation& destination, pid_t thread_id);
   // Gives the dentry the parent `parent_id`, which the caller has just fetched, or a later one. That takes at
   // most two moves, however often the directory is renamed. For `timeout` and the result, see move_directory.
   Task<bool> follow_directory(NodeId node_id, InodeId parent_id, Duration timeout);
@@ -103,11 +111,13 @@ class DirectoryMover {
   NodeTable& nodes_;
   KernelTimeouts& timeouts_;
   DirectoryUseScanner scanner_;
+  PendingMoves pending_moves_;
   absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;
   Plan running_plan_;
   MonotonicTime plan_fetch_time_;
   bool has_reached_plan_end_ = false;
   bool is_plan_superseded_ = false;
+  bool has_conflicting_lookup_ = false;  // A reply has returned a node of the plan under another parent.
   absl::flat_hash_set<NodeId> former_parents_;         // Of the directories in `moves_`.
   absl::flat_hash_map<pid_t, NodeId> paused_threads_;  // With the awaited node, or 0 after a rename.
   bool is_plan_contended_ = false;

@@ -119,7 +119,7 @@ Task<> FileSystem::close_after_truncation(std::uint64_t handle_id) {
 bool FileSystem::is_cacheable(NodeId node_id, const Attributes& fetched, const Attributes& sent) {
   const NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr || !node->has_installed_permissions || sent.link_count == 0) return false;
-  if (S_ISDIR(sent.mode)) return nodes_.get_parent_inode_id(node_id) == sent.parent_id;
+  if (S_ISDIR(sent.mode)) return mover_.has_parent(node_id, sent.parent_id);
   return sent.version == fetched.version && sent.size == fetched.size && !sent.has_open_writes &&
          !sent.has_writable_pages && !files_.may_have_expired_locks(sent.inode_id);
 }
@@ -133,6 +133,7 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool i
   }
   const MonotonicTime arrival_time = loop_.now();
   timeouts_.record_request(request.get_thread_id());
+  mover_.get_pending_moves().record_request(request.get_thread_id());
   if (!is_setattr && timeouts_.has_revoked_entries(node_id))
     co_await timeouts_.wait_for_revoked_entries(node_id);
   const bool is_own = is_own_request(request);

@@ -104,8 +104,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   lookup_history_.record_rename(source, destination);
   creations_.cancel_retraction(destination);
   nodes_.retire_directory(replaced_id);
-  nodes_.set_location(moved_id, destination);
-  mover_.confirm_parent(moved_id, new_name.directory.inode_id);
+  mover_.record_rename(moved_id, destination, thread.thread_id);
   co_return {};
 }
 

@@ -1,10 +1,12 @@
 // The first mount uses directories that the second renames.
 #include <dirent.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "mount/mount_test.h"
@@ -14,6 +16,21 @@ namespace {
 
 using std::filesystem::create_directories;
 using std::filesystem::current_path;
+
+void pin_current_thread(int cpu_index) {
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  CPU_SET(cpu_index, &cpus);
+  EXPECT_EQ(get_errno(::sched_setaffinity(0, sizeof(cpus), &cpus)), 0);
+}
+
+bool is_sleeping(pid_t thread_id) {
+  std::ifstream status("/proc/self/task/" + std::to_string(thread_id) + "/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("State:\tS") || line.starts_with("State:\tD")) return true;
+  }
+  return false;
+}
 
 class DirectoryMoveTest : public MountTest {
  protected:
@@ -291,6 +308,41 @@ TEST_F(DirectoryMoveTest, RenameAfterARefusedRenameUsesTheNewParent) {
   rename_remotely("queued/job", "running/job");
   ASSERT_EQ(get_errno(::renameat(job.get(), "result", job.get(), "../result")), 0);
   EXPECT_EQ(read_file(second_ / "running/result"), "result");
+}
+
+// The renaming thread moves the dentry when it resumes. While the announcement waits for the stopped second
+// mount, that thread gets the lowest priority on a busy CPU.
+TEST_F(DirectoryMoveTest, ParentIsNewBeforeTheRenamingThreadHasResumed) {
+  const path observer = add_mount();
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  const int cpu_index = ::sched_getcpu();
+  path source = "queued";
+  path destination = "running";
+  for (int round = 0; round < 4; ++round, std::swap(source, destination)) {
+    ASSERT_EQ(read_at(job, "../settings"), source);
+    get_status(second_ / source / "job");
+    const nlink_t old_link_count = get_status(observer / source).st_nlink;
+    ::kill(get_mount_process(second_), SIGSTOP);
+    std::atomic<pid_t> renamer_id = 0;
+    const std::jthread renamer([&] {
+      pin_current_thread(cpu_index);
+      renamer_id = ::gettid();
+      EXPECT_EQ(
+          get_errno(::rename((first_ / source / "job").c_str(), (first_ / destination / "job").c_str())), 0);
+    });
+    while (get_status(observer / source).st_nlink == old_link_count && !HasFailure())
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    const std::jthread spinner([&](const std::stop_token& stop) {
+      pin_current_thread(cpu_index);
+      while (!stop.stop_requested()) {
+      }
+    });
+    const sched_param parameters = {};
+    std::ignore = ::sched_setscheduler(renamer_id, SCHED_IDLE, &parameters);  // The thread may have ended.
+    ::kill(get_mount_process(second_), SIGCONT);
+    while (is_sleeping(renamer_id)) std::this_thread::sleep_for(std::chrono::microseconds(50));
+    EXPECT_EQ(read_at(job, "../settings"), destination) << round;
+  }
 }
 
 TEST_F(DirectoryMoveTest, BothMountsMoveOneDirectoryBackAndForth) {
