@@ -88,3 +88,12 @@ the 24 modes, and the processes were released. Later `fstat` calls returned the 
 | ACLs | One that was read before a change could outlive it under a later timeout. A differing value invalidates the attributes |
 | Root squash | No timeouts |
 | Detecting `inotify_add_watch` | Impossible for a cached directory |
+
+## Aliases for untraceable callers
+
+The first version gave such a caller an alias for each inode that had ever been cached under another name. The kernel repeats a call only once after
+`ESTALE`, so `open` of a path with several renamed components failed. An `O_PATH` descriptor failed however long after the rename it was opened.
+
+The mount now records when an inode's last cached name was revoked, and when it expired. A thread gets no alias if it was refused one after
+the revocation, since its repeated call cannot have used that name. No thread gets one from 1 s after the expiry.
+Threads outside the pid namespace share one id, so only the second rule applies to them. A name of another link is not revoked, so neither rule covers it.

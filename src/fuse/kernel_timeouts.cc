@@ -61,11 +61,36 @@ KernelTimeouts::Entry* KernelTimeouts::find_entry(NodeKey key, const std::string
   return entry == node->entries.end() ? nullptr : &entry->second;
 }
 
+bool KernelTimeouts::may_have_used_name(InodeId inode_id, MonotonicTime min_start_time,
+                                        MonotonicTime min_use_time) {
+  bool has_entry = false;
+  for (auto item = entries_by_inode_.lower_bound({inode_id, {}, {}});
+       item != entries_by_inode_.end() && std::get<InodeId>(*item) == inode_id; ++item) {
+    if (find_entry(std::get<NodeKey>(*item), std::get<std::string>(*item))->is_usable) return true;
+    has_entry = true;
+  }
+  const NameEndTimes* times = name_end_times_.find(inode_id);
+  return times == nullptr ||
+         (times->unusable_at >= min_start_time && (has_entry || times->expired_at >= min_use_time));
+}
+
+void KernelTimeouts::record_unusable_entry(Entry& entry) {
+  if (std::exchange(entry.is_usable, false) && entry.inode_id != 0)
+    name_end_times_[entry.inode_id].unusable_at = loop_.now();
+}
+
+void KernelTimeouts::detach_from_inode(NodeKey key, const std::string& name, Entry& entry) {
+  if (entries_by_inode_.erase({entry.inode_id, key, name}) == 0) return;
+  record_unusable_entry(entry);
+  // A rename on this mount may have moved the dentry with its timeout.
+  name_end_times_[entry.inode_id].expired_at = loop_.now() + kMaxEntryTimeout;
+}
+
 void KernelTimeouts::remove_entry(NodeKey key, const std::string& name) {
   CachedNode& node = cached_nodes_.at(key);
   const auto entry = node.entries.extract(name);
   if (entry.mapped().is_revoked) --node.revoked_count;
-  entries_by_inode_.erase({entry.mapped().inode_id, key, name});
+  detach_from_inode(key, name, entry.mapped());
 }
 
 Duration KernelTimeouts::limit_timeout(MonotonicTime expiry_time, Duration max_timeout) {
@@ -100,7 +125,8 @@ Duration KernelTimeouts::grant_entry_timeout(const NodeLocation& location, const
   // pages.
   if (leased.node_id != 0 && !kernel_.try_invalidate_attributes(leased.node_id)) return 0s;
   Entry& entry = cached_nodes_[key].entries[location.name];
-  entries_by_inode_.erase({entry.inode_id, key, location.name});
+  detach_from_inode(key, location.name, entry);
+  entry.is_usable = true;
   entry.leased = leased;
   entry.inode_id = nodes_.get_inode_id(leased.node_id);
   if (entry.inode_id != 0) entries_by_inode_.emplace(entry.inode_id, key, location.name);
@@ -167,6 +193,7 @@ void KernelTimeouts::record_rename(const NodeLocation& source, const NodeLocatio
                                    pid_t thread_id) {
   const Entry* moved = find_entry(make_key(source.parent), source.name);
   if (moved == nullptr) return;
+  name_end_times_[moved->inode_id].unusable_at = loop_.now();
   std::vector<std::shared_ptr<EntryReply>> replies = moved->replies;
   replies_.remove_expired(replies);
   if (replies.empty()) return;
@@ -214,6 +241,7 @@ void KernelTimeouts::revoke_entry(const NodeLocation& location) {
 }
 
 void KernelTimeouts::revoke_entry(NodeKey key, Entry& entry) {
+  record_unusable_entry(entry);
   replies_.remove_expired(entry.replies);
   if (entry.replies.empty() || std::exchange(entry.is_revoked, true)) return;
   ++cached_nodes_.at(key).revoked_count;

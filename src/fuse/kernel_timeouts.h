@@ -64,6 +64,10 @@ class KernelTimeouts {
   bool has_revoked_entries(NodeId node_id);
   Task<> wait_for_revoked_entries(NodeId node_id);
 
+  // True if a path resolution that began after `min_start_time` may have used a cached name of the inode
+  // after `min_use_time`.
+  bool may_have_used_name(InodeId inode_id, MonotonicTime min_start_time, MonotonicTime min_use_time);
+
   // A system call that begins afterwards sends a LOOKUP for `location`.
   void revoke_entry(const NodeLocation& location);
   // Each permission check of the next `duration` sends a GETATTR.
@@ -86,6 +90,7 @@ class KernelTimeouts {
     MonotonicTime check_time = MonotonicTime::max();
     std::vector<std::shared_ptr<EntryReply>> replies;  // Those whose timeout may not have ended.
     bool is_revoked = false;
+    bool is_usable = false;  // By a path resolution that begins now.
   };
 
   struct CachedNode {
@@ -95,6 +100,12 @@ class KernelTimeouts {
     absl::flat_hash_map<std::string, Entry> entries;
     std::size_t revoked_count = 0;
     bool is_expiring_entries = false;
+  };
+
+  // When the last cached name of an inode ended.
+  struct NameEndTimes {
+    MonotonicTime unusable_at;  // For later path resolutions.
+    MonotonicTime expired_at;   // For those in progress too.
   };
 
   struct NodeHistory {
@@ -108,6 +119,8 @@ class KernelTimeouts {
   [[nodiscard]] NodeKey make_key(NodeId node_id) const { return {nodes_.get_inode_id(node_id), node_id}; }
   CachedNode* find_node(NodeKey key);
   Entry* find_entry(NodeKey key, const std::string& name);
+  void record_unusable_entry(Entry& entry);
+  void detach_from_inode(NodeKey key, const std::string& name, Entry& entry);
   void remove_entry(NodeKey key, const std::string& name);
   // Returns 0 if a lease with `expiry_time` ends too soon.
   Duration limit_timeout(MonotonicTime expiry_time, Duration max_timeout);
@@ -137,6 +150,7 @@ class KernelTimeouts {
   std::map<NodeKey, CachedNode> cached_nodes_;
   std::set<std::tuple<InodeId, NodeKey, std::string>> entries_by_inode_;
   GenerationCache<NodeId, NodeHistory> histories_{16384};
+  GenerationCache<InodeId, NameEndTimes> name_end_times_{16384};
   std::multimap<MonotonicTime, std::pair<NodeKey, std::string>> checks_;
   Timer check_timer_;
   Notifier entries_expired_;

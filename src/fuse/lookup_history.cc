@@ -16,6 +16,7 @@ std::size_t LookupHistory::hash_lookup(CallingThread thread, const NodeLocation&
 
 void LookupHistory::record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id,
                                   MonotonicTime now) {
+  last_lookup_time_ = now;
   const std::size_t hash = hash_lookup(thread, location);
   const FoundNode* previous = found_nodes_.find(hash);
   const bool is_ambiguous = thread.thread_id == 0 && previous != nullptr && previous->node_id != node_id;
@@ -70,8 +71,14 @@ bool LookupHistory::may_have_other_cached_name(InodeId inode_id, const NodeLocat
 }
 
 void LookupHistory::record_refused_alias(CallingThread thread, InodeId inode_id) {
+  if (thread.thread_id != 0) restart_times_[thread.thread_id] = last_lookup_time_;
   if (const CachedInode* inode = cached_inodes_.find(inode_id))
     refused_aliases_[{thread.get_key(), inode_id}] = inode->sequence_number;
+}
+
+MonotonicTime LookupHistory::get_restart_time(CallingThread thread) {
+  const MonotonicTime* time = restart_times_.find(thread.thread_id);
+  return time == nullptr ? MonotonicTime() : *time;
 }
 
 bool LookupHistory::has_refused_alias(CallingThread thread, InodeId inode_id) {

@@ -47,6 +47,8 @@ class LookupHistory {
                                   MonotonicTime now);
   // For the GETATTR of an alias, which no rename sends. The kernel then repeats the system call.
   void record_refused_alias(CallingThread thread, InodeId inode_id);
+  // Returns a time before the thread's last such refusal, and so before its present path resolution began.
+  MonotonicTime get_restart_time(CallingThread thread);
   // True if that has happened since the inode's other name was last cached.
   bool has_refused_alias(CallingThread thread, InodeId inode_id);
 
@@ -113,6 +115,8 @@ class LookupHistory {
   GenerationCache<InodeId, CachedInode> cached_inodes_{kCapacity};
   // By thread and inode: the inode's sequence number at the refusal.
   GenerationCache<std::pair<std::uint64_t, InodeId>, std::uint64_t> refused_aliases_{kCapacity};
+  GenerationCache<pid_t, MonotonicTime> restart_times_{kCapacity};
+  MonotonicTime last_lookup_time_;
 };
 
 }  // namespace shoal

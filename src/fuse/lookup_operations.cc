@@ -75,8 +75,12 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
   const bool has_other_cached_name =
       lookup_history_.may_have_other_cached_name(inode_id, location, fetch_time, loop_.now());
+  const bool may_have_used_other_name =
+      has_other_cached_name &&
+      timeouts_.may_have_used_name(inode_id, lookup_history_.get_restart_time(thread),
+                                   fetch_time - LookupHistory::kAmbiguityPeriod);
   bool is_alias = false;
-  if (resolved) is_alias = co_await needs_alias(thread, location, inode_id, has_other_cached_name);
+  if (resolved) is_alias = co_await needs_alias(thread, location, inode_id, may_have_used_other_name);
   if (revalidated_id != 0 && (is_alias || nodes_.get_inode_id(revalidated_id) != inode_id)) {
     // The kernel keeps the dentry only after EINTR or ENOMEM.
     const bool may_invalidate = co_await mover_.may_invalidate_entry(revalidated_id);
