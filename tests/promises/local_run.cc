@@ -49,6 +49,7 @@ std::vector<std::string> get_recorder_arguments(const RecorderOptions& options) 
                                         fmt::format("--interval-scale={}", load.interval_scale)};
   if (load.has_single_caller) arguments.emplace_back("--single-caller");
   if (load.uses_mappings) arguments.emplace_back("--mappings");
+  for (const std::string& prefix : load.workload_prefixes) arguments.push_back("--workloads=" + prefix);
   for (const std::string& name : options.remote_names) arguments.push_back("--remote-name=" + name);
   for (const fs::path& mount_point : options.mount_points)
     arguments.push_back("--mount=" + mount_point.string());
@@ -61,7 +62,8 @@ std::vector<RecorderOptions> plan_recorders(const LoadOptions& load, const fs::p
   RecorderOptions general{
       .config_path = cluster.get_client_config(), .record_path = directory / "calls.tsv", .load = load};
   for (const std::string& name : cluster.get_mount_names()) general.mount_points.push_back(directory / name);
-  if (general.mount_points.empty() || load.has_single_caller) return {general};
+  if (general.mount_points.empty() || load.has_single_caller || !load.workload_prefixes.empty())
+    return {general};
   RecorderOptions mounts = general;
   mounts.name = "mappings";
   mounts.record_path = directory / "mappings.tsv";

@@ -14,6 +14,10 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
       ->check(CLI::Range(1, 16384));
   command.add_option("--interval-scale", options.interval_scale, "Multiplies the pauses between calls")
       ->check(CLI::Range(1, 1000));
+  command
+      .add_option("--workloads", options.workload_prefixes, "Run only those whose names have these prefixes")
+      ->delimiter(',')
+      ->default_str("all");
   command.add_flag("--single-caller", options.has_single_caller,
                    "Make all calls on a mount from one thread, and omit the locks");
 }

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <deque>
 #include <future>
@@ -43,7 +44,20 @@ class RunnerPlan {
     if (geteuid() == 0) add_access_workloads();
   }
 
-  std::vector<RunnerOptions> take_runners() { return std::move(runners_); }
+  Result<std::vector<RunnerOptions>> take_runners() {
+    if (load_.workload_prefixes.empty()) return std::move(runners_);
+    std::vector<RunnerOptions> selected_runners;
+    for (const std::string& prefix : load_.workload_prefixes) {
+      const auto has_prefix = [&](const RunnerOptions& runner) {
+        return runner.directory.starts_with(fmt::format("{}/{}", recorder_name_, prefix));
+      };
+      std::ranges::copy_if(runners_, std::back_inserter(selected_runners), has_prefix);
+      if (std::erase_if(runners_, has_prefix) == 0)
+        return make_error(ErrorCode::kInvalidArgument, "--workloads selects no further workload: prefix={}",
+                          prefix);
+    }
+    return selected_runners;
+  }
 
  private:
   using Factory = std::function<ObjectPointer(const std::string& directory)>;
@@ -399,7 +413,8 @@ Status run_workloads(const RecorderOptions& options, RecordWriter& record, const
   std::vector<std::string> recorder_names = options.remote_names;
   recorder_names.push_back(options.name);
   for (const std::string& name : recorder_names) {
-    for (RunnerOptions& runner : RunnerPlan(name, options.load, clients).take_runners()) {
+    SHOAL_ASSIGN(auto planned_runners, RunnerPlan(name, options.load, clients).take_runners());
+    for (RunnerOptions& runner : planned_runners) {
       runner.is_remote = name != options.name;
       runners.emplace_back(std::move(runner), clients, stop_source.get_token());
     }

@@ -17,6 +17,7 @@ struct LoadOptions {
   // Runs the mapping workloads instead of the others. They need their own process, because a page fault or
   // mmap that waits for a mount can block all threads, those of the library too.
   bool uses_mappings = false;
+  std::vector<std::string> workload_prefixes;  // If not empty, only workloads with such a name run.
 };
 
 struct RecorderOptions {

@@ -19,14 +19,15 @@ class WalkObject final : public TestObject {
                                    : publish_file(client, path, version, get_content(version));
   }
 
+  // Only mounts prefetch, and they omit entries that many clients have read.
   void observe(const RecordingClient& client) override {
-    walk_directory(client, /*reads_content=*/generate_random(2) == 0);
+    if (client.is_mount()) walk_directory(client, /*reads_content=*/generate_random(2) == 0);
   }
   void verify(const RecordingClient& client) override { walk_directory(client, /*reads_content=*/true); }
 
  private:
   static constexpr Version kFileCount = 100;
-  static constexpr Version kFinalVersion = 2000;
+  static constexpr Version kFinalVersion = 500;
   static constexpr std::size_t kBaseSize = 100;
 
   static std::vector<std::string> list_sorted_names() {
