@@ -195,5 +195,5 @@ A reader who wrote none of these commits checked every change to an existing uni
 | `SpinPolicyTest` names its 800 µs, and tests the default in place of an explicit 0 | Intended: the default is now 0. The assertions are unchanged |
 | `ThreadStatusTest` passes a string, not a stream | The same input and assertions |
 | `reply_writer_test.cc` is deleted | Justified: so is the class |
-| Every simulated client enables short leases, as a mount does | No assertion is changed. **Narrower:** no scenario now has the library's setting, in which those reads go to the servers |
+| Every simulated client enables short leases, as a mount does | No assertion is changed. But no scenario had the library's setting, in which those reads go to the servers. **Mended:** `random-without-short-leases` has it |
 | A slow disk also has a cold index. `RequestSequence` also fills 32-bit signed fields | Stricter. No fault or limit is removed |

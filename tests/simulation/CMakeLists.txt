@@ -19,6 +19,8 @@ foreach(first_seed RANGE 1 301 100)
   math(EXPR last_seed "${first_seed} + 99")
   add_test(NAME Simulation.random.${first_seed} COMMAND shoal_simulate --seeds ${first_seed}..${last_seed})
 endforeach()
+add_test(NAME Simulation.random-without-short-leases
+         COMMAND shoal_simulate --scenario random-without-short-leases --seeds 1..100)
 add_test(NAME Simulation.determinism COMMAND shoal_simulate --seeds 1001..1030 --check-determinism)
 add_test(NAME Simulation.corrupt-requests COMMAND shoal_simulate --scenario corrupt-requests --seeds 1..30)
 add_test(NAME Simulation.directed COMMAND shoal_simulate --scenario directed --seeds 1..5)

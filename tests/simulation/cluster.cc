@@ -235,7 +235,7 @@ Client& Cluster::start_client(Machine& machine, Duration request_timeout) {
   for (const Node* node : list_storage_nodes()) options.seed_addresses.push_back(node->get_address());
   simulator::Process& process = machine.start_process();
   auto& client = process.emplace<Client>(process.get_transport(), std::move(options));
-  client.enable_short_leases();
+  if (options_.has_short_leases) client.enable_short_leases();
   return client;
 }
 

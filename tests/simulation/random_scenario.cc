@@ -2,10 +2,12 @@
 #include "simulation/scenario.h"
 
 namespace shoal::simulation {
+namespace {
 
-void run_random_faults(Simulation& simulation) {
+void run_faults(Simulation& simulation, bool has_short_leases) {
   simulator::Random& random = simulation.get_random();
-  const ClusterOptions cluster_options = ClusterOptions::generate(random);
+  ClusterOptions cluster_options = ClusterOptions::generate(random);
+  cluster_options.has_short_leases = has_short_leases;
   FaultPlan plan = FaultPlan::generate(random);
   WorkloadOptions workload_options{.namespace_client_count = random.generate_between(2, 5),
                                    .publish_client_count = random.generate_between(0, 3),
@@ -27,5 +29,15 @@ void run_random_faults(Simulation& simulation) {
   injector.end_all_faults();
   test_bed.verify_convergence();
 }
+
+void run_random_without_short_leases(Simulation& simulation) {
+  run_faults(simulation, /*has_short_leases=*/false);
+}
+
+const DirectedScenarios kScenarios{{"random-without-short-leases", run_random_without_short_leases}};
+
+}  // namespace
+
+void run_random_faults(Simulation& simulation) { run_faults(simulation, /*has_short_leases=*/true); }
 
 }  // namespace shoal::simulation
