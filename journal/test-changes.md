@@ -197,3 +197,21 @@ A reader who wrote none of these commits checked every change to an existing uni
 | `reply_writer_test.cc` is deleted | Justified: so is the class |
 | Every simulated client enables short leases, as a mount does | No assertion is changed. But no scenario had the library's setting, in which those reads go to the servers. **Mended:** `random-without-short-leases` has it |
 | A slow disk also has a cold index. `RequestSequence` also fills 32-bit signed fields | Stricter. No fault or limit is removed |
+
+### Mount tests and the checker from `d5c21fe` to `d98e6e2`
+
+A reader who wrote none of these commits checked every change to an existing mount test and to the promise checker.
+
+| Change | Verdict |
+|---|---|
+| The checker's atomic reads beside a change in place use `O_DIRECT` | Intended: a cached read is not atomic. **Weaker:** the slow runners then never read through the page cache, and the `cached-*` files are never quiet. **Mended** by the `quiet-*` workloads. That a plain read of a changing file is atomic now follows only from `DirectDescriptorsAndChangedFilesBypassThePageCache` |
+| The same, in the workloads' own tests | Two failed with `EINVAL` on a local disk. **Mended:** a local directory is opened without `O_DIRECT`. The assertions are unchanged |
+| A third of the `cached-*` observers use `sendfile`, not half | The new third uses plain `read`. The rules are unchanged |
+| `CreationTest` first creates files concurrently | It keeps the commit in OPEN under test. **Narrower:** most cases missed the commit in MKNOD, which a lone creator now gets. **Mended:** each case runs in both ways |
+| `FailedCreationRemovesNoFileOfACoveringMount` does the same | Justified: only a commit in OPEN has a retraction |
+| `WatcherIsNotLeftWithAFileWhoseCreationFailed` does so in half of its iterations | Both ways are covered, with the same assertions |
+| `NewMappingAfterALazyUnmountNeedsAnOpenDirectory` opens its writable descriptor after the unmount | Justified: an earlier one now keeps a path to the mount, which `SavesStoresAfterALazyUnmount` tests. Both expected results are unchanged |
+
+The checker also missed the prefetch for walks: a run of 183,908 calls sent 3 `read_batch` requests. With `--workloads quiet,walk`, a run of
+254,123 calls sent 1,089, and 18,277 `proxy_read`. One mount got 17,373 LOOKUPs for about 200,000 path components, and 26,115 READs for
+37,682 calls of `pread`. The load average was about 100 on 32 cores. With all workloads and a load of 200, the new walks prefetched almost nothing.

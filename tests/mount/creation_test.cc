@@ -21,8 +21,9 @@ namespace {
 constexpr int kIterationCount = 100;
 
 // Every test starts after the mounts' first create, which switches them from CREATE to MKNOD and OPEN.
-// In the root directory, the first two mounts commit in OPEN. Elsewhere, a mount commits in MKNOD.
-class CreationTest : public MountTest {
+// With the parameter true, the first two mounts commit in OPEN in the root directory. Otherwise a mount
+// commits in MKNOD.
+class CreationTest : public MountTest, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     MountTest::SetUp();
@@ -33,9 +34,12 @@ class CreationTest : public MountTest {
         std::filesystem::remove(mount_point / "first");
       }
     }
+    if (!GetParam()) return;
     for (const path& mount_point : {first_, second_}) create_files_concurrently(mount_point);
   }
 };
+
+INSTANTIATE_TEST_SUITE_P(Concurrent, CreationTest, testing::Bool());
 
 // The mount does not identify this system call.
 int call_openat2(const path& file_path, int flags, mode_t mode) {
@@ -69,7 +73,7 @@ int open_with_io_uring(const path& file_path, int flags, mode_t mode) {
   return descriptor < 0 ? -descriptor : ::close(descriptor);
 }
 
-TEST_F(CreationTest, RegularFileOfMknodExistsWhenTheCallReturns) {
+TEST_P(CreationTest, RegularFileOfMknodExistsWhenTheCallReturns) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const std::string name = std::to_string(iteration);
     ASSERT_EQ(get_errno(::mknod((first_ / name).c_str(), S_IFREG | 0640, 0)), 0);
@@ -78,7 +82,7 @@ TEST_F(CreationTest, RegularFileOfMknodExistsWhenTheCallReturns) {
   }
 }
 
-TEST_F(CreationTest, DescriptorKeepsItsInodeNumberAndPathThroughLookupsAndRenames) {
+TEST_P(CreationTest, DescriptorKeepsItsInodeNumberAndPathThroughLookupsAndRenames) {
   const FileDescriptor file = open_file(first_ / "temporary", O_CREAT | O_EXCL | O_RDWR);
   EXPECT_EQ(get_status(file).st_ino, get_status(second_ / "temporary").st_ino);
   std::filesystem::create_hard_link(first_ / "temporary", first_ / "link");
@@ -89,7 +93,7 @@ TEST_F(CreationTest, DescriptorKeepsItsInodeNumberAndPathThroughLookupsAndRename
   EXPECT_EQ(read_file(first_ / "link"), "content");
 }
 
-TEST_F(CreationTest, DescriptorKeepsItsPathBesideAThreadThatPollsForTheName) {
+TEST_P(CreationTest, DescriptorKeepsItsPathBesideAThreadThatPollsForTheName) {
   std::filesystem::create_directory(first_ / "serial");
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const path file_path = first_ / "serial" / std::to_string(iteration);
@@ -101,13 +105,13 @@ TEST_F(CreationTest, DescriptorKeepsItsPathBesideAThreadThatPollsForTheName) {
   }
 }
 
-TEST_F(CreationTest, FirstFstatOfTheCreatorShowsAnotherMountsChange) {
+TEST_P(CreationTest, FirstFstatOfTheCreatorShowsAnotherMountsChange) {
   const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_RDONLY);
   ASSERT_EQ(get_errno(::chmod((second_ / "file").c_str(), 0604)), 0);
   EXPECT_EQ(get_status(file).st_mode, S_IFREG | 0604);
 }
 
-TEST_F(CreationTest, WatcherFindsTheFileThatInotifyReports) {
+TEST_P(CreationTest, WatcherFindsTheFileThatInotifyReports) {
   const FileDescriptor watcher(::inotify_init());
   ASSERT_GE(::inotify_add_watch(watcher.get(), first_.c_str(), IN_CREATE), 0);
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
@@ -120,7 +124,7 @@ TEST_F(CreationTest, WatcherFindsTheFileThatInotifyReports) {
   }
 }
 
-TEST_F(CreationTest, WatcherIsNotLeftWithAFileWhoseCreationFailed) {
+TEST_P(CreationTest, WatcherIsNotLeftWithAFileWhoseCreationFailed) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const std::string name = std::to_string(iteration);
     std::filesystem::create_directory(first_ / name);
@@ -140,7 +144,7 @@ TEST_F(CreationTest, WatcherIsNotLeftWithAFileWhoseCreationFailed) {
   }
 }
 
-TEST_F(CreationTest, InotifyReportsOnlyACreateThatSucceeds) {
+TEST_P(CreationTest, InotifyReportsOnlyACreateThatSucceeds) {
   std::filesystem::create_directory(first_ / "watched");
   const FileDescriptor watcher(::inotify_init1(IN_NONBLOCK));
   ASSERT_GE(::inotify_add_watch(watcher.get(), (first_ / "watched").c_str(), IN_CREATE), 0);
@@ -153,7 +157,7 @@ TEST_F(CreationTest, InotifyReportsOnlyACreateThatSucceeds) {
   }
 }
 
-TEST_F(CreationTest, ExactlyOneExclusiveCreateOnOneMountSucceeds) {
+TEST_P(CreationTest, ExactlyOneExclusiveCreateOnOneMountSucceeds) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const path file_path = first_ / std::to_string(iteration);
     auto competitor = std::async(std::launch::async, try_open, file_path, O_CREAT | O_EXCL);
@@ -162,7 +166,7 @@ TEST_F(CreationTest, ExactlyOneExclusiveCreateOnOneMountSucceeds) {
   }
 }
 
-TEST_F(CreationTest, UnidentifiedCallsRaceLikeOthers) {
+TEST_P(CreationTest, UnidentifiedCallsRaceLikeOthers) {
   if (call_openat2(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "openat2 is not available";
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const std::string name = std::to_string(iteration);
@@ -197,7 +201,7 @@ std::set<int> collect_race_errors(const std::vector<path>& mount_points, int (*c
   return errors;
 }
 
-TEST_F(CreationTest, CreatSucceedsWhileOtherMountsCreateAndRemoveTheName) {
+TEST_P(CreationTest, CreatSucceedsWhileOtherMountsCreateAndRemoveTheName) {
   const auto call_creat = [](const path& file_path) {
     const int descriptor = ::creat(file_path.c_str(), 0644);
     return descriptor < 0 ? errno : ::close(descriptor);
@@ -207,7 +211,7 @@ TEST_F(CreationTest, CreatSucceedsWhileOtherMountsCreateAndRemoveTheName) {
   EXPECT_EQ(collect_race_errors({first_, second_, third}, call_creat), std::set<int>());
 }
 
-TEST_F(CreationTest, Openat2SucceedsWhileOtherMountsCreateAndRemoveTheName) {
+TEST_P(CreationTest, Openat2SucceedsWhileOtherMountsCreateAndRemoveTheName) {
   if (call_openat2(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "openat2 is not available";
   const auto create_file = [](const path& file_path) {
     return call_openat2(file_path, O_CREAT | O_WRONLY | O_TRUNC, 0644);
@@ -217,7 +221,7 @@ TEST_F(CreationTest, Openat2SucceedsWhileOtherMountsCreateAndRemoveTheName) {
   EXPECT_EQ(collect_race_errors({first_, second_, third}, create_file), std::set<int>());
 }
 
-TEST_F(CreationTest, IoUringOpenSucceedsWhileOtherMountsCreateAndRemoveTheName) {
+TEST_P(CreationTest, IoUringOpenSucceedsWhileOtherMountsCreateAndRemoveTheName) {
   if (open_with_io_uring(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "io_uring is not available";
   const auto create_file = [](const path& file_path) {
     return open_with_io_uring(file_path, O_CREAT | O_WRONLY, 0644);
@@ -227,7 +231,7 @@ TEST_F(CreationTest, IoUringOpenSucceedsWhileOtherMountsCreateAndRemoveTheName) 
   EXPECT_EQ(collect_race_errors({first_, second_, third}, create_file), std::set<int>());
 }
 
-TEST_F(CreationTest, OpenSucceedsWhileOtherMountsCreateAndRemoveASymbolicLinkOfThatName) {
+TEST_P(CreationTest, OpenSucceedsWhileOtherMountsCreateAndRemoveASymbolicLinkOfThatName) {
   const auto create_file_or_link = [](const path& file_path) {
     thread_local int call_count = 0;
     if (++call_count % 2 == 0) return try_open(file_path, O_CREAT | O_WRONLY);
@@ -239,7 +243,7 @@ TEST_F(CreationTest, OpenSucceedsWhileOtherMountsCreateAndRemoveASymbolicLinkOfT
 
 #ifdef SYS_mknod
 // musl makes this system call, and glibc makes mknodat.
-TEST_F(CreationTest, MknodFailsOnlyWithEexistWhileOtherMountsCreateAndRemoveTheName) {
+TEST_P(CreationTest, MknodFailsOnlyWithEexistWhileOtherMountsCreateAndRemoveTheName) {
   const auto call_mknod = [](const path& file_path) {
     return get_errno(::syscall(SYS_mknod, file_path.c_str(), S_IFREG | 0644, 0));
   };
@@ -249,7 +253,7 @@ TEST_F(CreationTest, MknodFailsOnlyWithEexistWhileOtherMountsCreateAndRemoveTheN
 }
 #endif
 
-TEST_F(CreationTest, MknodFailsOnlyWithEexistOnMountsThatMayNotTraceTheCaller) {
+TEST_P(CreationTest, MknodFailsOnlyWithEexistOnMountsThatMayNotTraceTheCaller) {
   if (::geteuid() != 0) GTEST_SKIP() << "dropping a capability needs root";
   std::vector<path> mount_points;
   // The bounding set belongs to this thread, and limits the processes that it starts.
@@ -263,7 +267,7 @@ TEST_F(CreationTest, MknodFailsOnlyWithEexistOnMountsThatMayNotTraceTheCaller) {
   EXPECT_EQ(collect_race_errors(mount_points, call_mknod), std::set({EEXIST}));
 }
 
-TEST_F(CreationTest, OnlyTheCreatingCallMayWriteToAReadOnlyFile) {
+TEST_P(CreationTest, OnlyTheCreatingCallMayWriteToAReadOnlyFile) {
   if (::geteuid() != 0) GTEST_SKIP() << "changing users needs root";
   if (call_openat2(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "openat2 is not available";
   const path mount_point = add_mount({"--allow-other"});
