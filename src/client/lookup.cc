@@ -46,8 +46,12 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
 Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot,
                                               LeaseRef* lease) {
   co_await session.flush_writes(inode_id);
-  if (const pb::Attributes* leased = is_hot ? nullptr : session.short_leases.find_attributes(inode_id, lease))
-    co_return *leased;
+  const auto find_leased_attributes = [&] {
+    // A buffered write changes the attributes without ending a short lease.
+    return session.short_leases.find_attributes(inode_id,
+                                                session.get_write_lease_id(inode_id) == 0 ? lease : nullptr);
+  };
+  if (const pb::Attributes* leased = is_hot ? nullptr : find_leased_attributes()) co_return *leased;
   pb::SetRequest request;
   request.set_get_attributes(inode_id);
   request.set_watches_moves(session.move_listener != nullptr);
@@ -58,8 +62,7 @@ Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id
   if (!answer.is_cached) session.short_leases.record_attributes(answer.outcome, start);
   if (lease != nullptr) *lease = std::move(answer.lease);
   if (answer.outcome.has_short_lease()) {
-    if (const pb::Attributes* leased = session.short_leases.find_attributes(inode_id, lease))
-      co_return *leased;
+    if (const pb::Attributes* leased = find_leased_attributes()) co_return *leased;
   }
   co_return std::move(*answer.outcome.mutable_attributes());
 }

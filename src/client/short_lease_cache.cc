@@ -18,7 +18,7 @@ ShortLeaseCache::Change::Change(ShortLeaseCache& cache, pb::SetRequest& request)
   returns_new_attributes_ = request.has_write_inode() || request.has_set_attributes();
   for (const ShortLeaseKey key : keys_) {
     if (!returns_new_attributes_) cache_.drop_lease(key);
-    if (request.has_set_attributes()) cache_.end_references(key);
+    if (returns_new_attributes_) cache_.end_references(key);
     ++cache_.record_event(key).pending_change_count;
   }
   start_ = {cache_.router_.get_loop().now(), cache_.sequence_};
@@ -97,7 +97,10 @@ void ShortLeaseCache::add_file(Location location, const pb::Outcome& outcome, Re
   if (!is_unchanged(name_key, start, own_keys) || !is_unchanged(inode_id, start, own_keys)) return;
   const MonotonicTime expiry_time = start.time + outcome.short_lease().term_ms() * 1ms;
   names_[name_key] = {std::move(location), {inode_id, attributes.mode() & S_IFMT}, expiry_time};
-  inodes_[inode_id] = {attributes, expiry_time, name_key};
+  inodes_[inode_id] = {.attributes = attributes,
+                       .expiry_time = expiry_time,
+                       .name_key = name_key,
+                       .is_from_lookup = own_keys.empty()};
 }
 
 void ShortLeaseCache::add_directory(const pb::Attributes& attributes, const pb::ShortLeaseGrant& grant,
@@ -127,6 +130,20 @@ void ShortLeaseCache::drop_lease(ShortLeaseKey key) {
   inodes_.erase(key);
   names_.erase(key);
   end_references(key);
+  // Removing or renaming a name changes the attributes of its file.
+  if (const auto name = referenced_names_.extract(key)) {
+    for (const InodeId inode_id : name.mapped().inode_ids) end_references(inode_id);
+  }
+}
+
+void ShortLeaseCache::add_referenced_name(const LeasedInode& file) {
+  if (const MonotonicTime now = router_.get_loop().now(); now >= next_name_pruning_time_) {
+    absl::erase_if(referenced_names_, [now](const auto& item) { return item.second.expiry_time <= now; });
+    next_name_pruning_time_ = now + kMaxShortLeaseTerm;
+  }
+  ReferencedName& name = referenced_names_[file.name_key];
+  name.inode_ids.insert(file.attributes.inode_id());
+  name.expiry_time = std::max(name.expiry_time, file.expiry_time);
 }
 
 // No directory has the id of a name's key, so the hooks ignore that.
@@ -164,14 +181,18 @@ bool ShortLeaseCache::is_usable(ShortLeaseKey key, MonotonicTime expiry_time) co
 const pb::Attributes* ShortLeaseCache::find_attributes(InodeId inode_id, LeaseRef* lease) {
   LeasedInode* leased = inodes_.find(inode_id);
   if (leased == nullptr || !is_usable(inode_id, leased->expiry_time)) return nullptr;
-  if (leased->name_key == 0) {
-    if (!leased->shared_expiry_time)
-      leased->shared_expiry_time = std::make_shared<MonotonicTime>(leased->expiry_time);
-    if (lease != nullptr) lease->short_lease_expiry = leased->shared_expiry_time;
-    return &leased->attributes;
+  const bool is_file = leased->name_key != 0;
+  if (is_file) {
+    const LeasedName* name = names_.find(leased->name_key);
+    if (name == nullptr || name->target.inode_id != inode_id) return nullptr;
   }
-  const LeasedName* name = names_.find(leased->name_key);
-  return name != nullptr && name->target.inode_id == inode_id ? &leased->attributes : nullptr;
+  if (lease == nullptr || (is_file && !leased->is_from_lookup)) return &leased->attributes;
+  if (!leased->shared_expiry_time) {
+    leased->shared_expiry_time = std::make_shared<MonotonicTime>(leased->expiry_time);
+    if (is_file) add_referenced_name(*leased);
+  }
+  lease->short_lease_expiry = leased->shared_expiry_time;
+  return &leased->attributes;
 }
 
 const DirectoryContents::Target* ShortLeaseCache::find_target(const Location& location) {

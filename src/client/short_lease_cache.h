@@ -8,6 +8,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 
@@ -67,7 +68,8 @@ class ShortLeaseCache {
   void drop_lease(ShortLeaseKey key);
 
   // These return null without a lease. The pointers are valid until the next call.
-  // Only a directory sets `lease`. That also ends, and the hooks run, when an own mutation names it.
+  // Only a directory, or a file that a lookup has leased, sets `lease`. That also ends, and the hooks run,
+  // when an own mutation names the inode or the file's entry.
   const pb::Attributes* find_attributes(InodeId inode_id, LeaseRef* lease = nullptr);
   // The inode id is 0 for a missing name.
   const DirectoryContents::Target* find_target(const Location& location);
@@ -78,13 +80,20 @@ class ShortLeaseCache {
   struct LeasedInode {
     pb::Attributes attributes;
     MonotonicTime expiry_time;
-    ShortLeaseKey name_key = 0;  // Of a file. Its lease ends with that of the name.
+    ShortLeaseKey name_key = 0;   // Of a file. Its lease ends with that of the name.
+    bool is_from_lookup = false;  // The attributes of a created or batched file are rarely read again.
     std::shared_ptr<const MonotonicTime> shared_expiry_time = {};  // For LeaseRef.
   };
 
   struct LeasedName {
     Location location;
     DirectoryContents::Target target;
+    MonotonicTime expiry_time;
+  };
+
+  // The files that have had a LeaseRef under one name. It must outlast their eviction from the caches.
+  struct ReferencedName {
+    absl::flat_hash_set<InodeId> inode_ids;
     MonotonicTime expiry_time;
   };
 
@@ -102,6 +111,7 @@ class ShortLeaseCache {
                 const ShortLeaseKeys& own_keys = {});
   void add_directory(const pb::Attributes& attributes, const pb::ShortLeaseGrant& grant, RequestStart start,
                      const ShortLeaseKeys& own_keys = {});
+  void add_referenced_name(const LeasedInode& file);
   void end_references(ShortLeaseKey key);
   KeyHistory& record_event(ShortLeaseKey key);
 
@@ -116,6 +126,8 @@ class ShortLeaseCache {
   absl::flat_hash_map<ShortLeaseKey, KeyHistory> history_;
   GenerationCache<InodeId, LeasedInode> inodes_{kCapacity};
   GenerationCache<ShortLeaseKey, LeasedName> names_{kCapacity};
+  absl::flat_hash_map<ShortLeaseKey, ReferencedName> referenced_names_;
+  MonotonicTime next_name_pruning_time_;
 };
 
 }  // namespace shoal

@@ -283,6 +283,37 @@ TEST_F(KernelTimeoutTest, HardLinksOfACachedFileAreUsable) {
   }
 }
 
+// Each file is used too few times for a read lease.
+TEST_F(KernelTimeoutTest, ShortLeaseCachesFileAttributesUntilAChange) {
+  const std::vector<std::function<void(const path&)>> changes{
+      [](const path& file_path) { std::filesystem::remove(file_path); },
+      [](const path& file_path) { std::filesystem::rename(file_path, file_path.string() + "-renamed"); },
+      [](const path& file_path) {
+        std::filesystem::create_hard_link(file_path, file_path.string() + "-link");
+      },
+      [](const path& file_path) { EXPECT_EQ(::chmod(file_path.c_str(), 0600), 0); },
+      [](const path& file_path) { write_at(open_file(file_path, O_WRONLY), 0, "changed"); }};
+  const auto deadline = Clock::now() + 60s;
+  for (std::size_t file_index = 0, case_index = 0; case_index < 2 * changes.size(); ++file_index) {
+    ASSERT_LT(Clock::now(), deadline) << "no fstat was cached";
+    const std::string name = std::to_string(file_index);
+    write_file(first_ / name, "content");
+    std::this_thread::sleep_for(200ms);  // The creator's short lease ends.
+    const FileDescriptor file = open_file(second_ / name, O_PATH);
+    const auto get_change_time = [&] {
+      const timespec time = get_status(file).st_ctim;
+      return std::pair(time.tv_sec, time.tv_nsec);
+    };
+    get_change_time();
+    const double request_count = count_kernel_requests();
+    const auto old_change_time = get_change_time();
+    if (count_kernel_requests() != request_count) continue;
+    changes[case_index / 2]((case_index % 2 == 0 ? first_ : second_) / name);
+    EXPECT_NE(get_change_time(), old_change_time) << "case " << case_index;
+    ++case_index;
+  }
+}
+
 TEST_F(KernelTimeoutTest, RequestCountsDoNotDependOnTheDepth) {
   create_group_directories("1/2/3/4/5/6/7/8");
   const path directory = second_ / "1/2/3/4/5/6/7/8";
