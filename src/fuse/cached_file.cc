@@ -129,7 +129,12 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
   }
   // A writer may have raised the kernel's size after the last pass.
   const bool may_follow_late_raise = write_reply_.end > size_ && !KernelCaller::is_own_thread(thread_id);
-  if (may_follow_late_raise || is_raise_pending() || kernel_file_.has_size_expired() ||
+  // A new modification time would make the kernel remove every page, although the page lease keeps them
+  // current.
+  const bool keeps_leased_pages = attributes.has_writable_pages && allows_writable_mapping() &&
+                                  !has_lowering_failed_ && !is_lowering &&
+                                  !KernelCaller::is_own_thread(thread_id);
+  if (may_follow_late_raise || keeps_leased_pages || is_raise_pending() || kernel_file_.has_size_expired() ||
       (is_lowering ? is_extending_file() || is_truncating_file() : is_kernel_size_greater_)) {
     // The kernel then discards the reply, as it would if the pending change of its size came first.
     for (const NodeId node_id : kernel_file_.list_node_ids()) kernel_.caller.invalidate_attributes(node_id);

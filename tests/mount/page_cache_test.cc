@@ -177,6 +177,22 @@ TEST_F(MountTest, WithPageCacheAReadLeavesItsPagesForOtherDescriptors) {
   EXPECT_EQ(is_resident, 1);
 }
 
+TEST_P(PageCacheTest, StatAfterAnOwnWriteKeepsTheOtherMappedPages) {
+  const path file_path = first_ / "database";
+  write_file(file_path, std::string(2 * kPageSize, 'a'));
+  const FileDescriptor file = open_file(file_path, O_RDWR);
+  const Mapping mapping(file, 2 * kPageSize, PROT_READ);
+  ASSERT_EQ(mapping.get_data()[0], 'a');
+  const timespec old_time = get_status(file).st_mtim;
+  write_at(file, kPageSize, "b");
+  for (const timespec time : {get_status(file).st_mtim, get_status(file_path).st_mtim})
+    EXPECT_GT(std::pair(time.tv_sec, time.tv_nsec), std::pair(old_time.tv_sec, old_time.tv_nsec));
+  unsigned char is_resident = 0;
+  ASSERT_EQ(::mincore(mapping.get_data(), kPageSize, &is_resident), 0);
+  EXPECT_EQ(is_resident, 1);
+  EXPECT_EQ(mapping.get_data()[kPageSize], 'b');
+}
+
 TEST_P(PageCacheTest, ThePositionAfterAnAppendIsItsEnd) {
   std::vector<FileDescriptor> files;
   off_t size = 0;
