@@ -52,7 +52,7 @@ The load average was 30 to 60 on 32 cores, so only the counts are exact.
 | Remote `chmod -R` of the same | 0.7 | 0.9 | |
 
 With short leases and leases on missing names, a missing name takes 1.2 requests and a publish 19.2. The imports then took 24,000 to 30,000, in six runs.
-The probable cause is that a file's short lease answers before a read lease is requested, and gives no timeout. Its recall names only a hash. That was not pursued.
+The probable cause is that a file's short lease answers before a read lease is requested, and gives no timeout. Its recall names only a hash. [cache-stalls.md](cache-stalls.md) has the remedy.
 
 A publish needs three LOOKUPs, MKNOD, the new file's GETATTR, OPEN, WRITE, FSYNC, FLUSH, RELEASE and RENAME. The kernel invalidates the directory's
 attributes after each of its two changes, which adds two GETATTRs and two GETXATTRs.

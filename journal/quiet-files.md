@@ -27,8 +27,8 @@ An invalidation for each closed file would need one, and was rejected on paper.
 | Keep `FUSE_EXPLICIT_INVAL_DATA`, and let the watchdog remove the pages | Rejected on paper. A plain `read` would be stale if a freezer stopped both processes |
 | `FUSE_AUTO_INVAL_DATA` and attribute timeouts (chosen) | A read asks the mount once the timeout has ended |
 
-That flag has two costs. The kernel removes all pages when a reply has a new modification time, also after this mount's own write. That is not
-measured. And a lowering of the size waits for the writeback of every page, which a growing truncation holds back. The truncation
+That flag has two costs. The kernel removes all pages when a reply has a new modification time, also after this mount's own write. [cache-stalls.md](cache-stalls.md)
+measures that. And a lowering of the size waits for the writeback of every page, which a growing truncation holds back. The truncation
 now goes on if no page from the lowered size on is cached, because the lowering can then zero nothing. Fills there wait for it.
 
 | Option for atomic cached reads | Why not, on paper |
