@@ -39,6 +39,11 @@ lowering has returned, unless a request may be blocking that. A call that follow
 A truncation holds back writeback, for which a lowering can wait. So a growing one fails with `EBUSY` after 3 s, and a writer gives up on a deferring
 watcher after 15 s. `FUSE_EXPLICIT_INVAL_DATA` limited the lowering to the pages beyond the size, until [cached reads](quiet-files.md) excluded that flag.
 
+A growing truncation does not wait if no page from the lowered size on is cached. Under AddressSanitizer and load, the test of that case got `EBUSY` once,
+probably because a fault on the first page had read ahead. A variant that loads from the last page failed in its first run without a sanitizer.
+So after 20 ms the truncation removes those pages itself. Only a modified one still makes it fail.
+In that variant, about half of the rounds take 2 s in both calls. The cause is not known.
+
 ## Cached writes
 
 From Linux 6.6 on, every writable descriptor uses direct I/O. Before that, `fuse_fill_write_pages` unlocks a valid page before it sends the WRITE,

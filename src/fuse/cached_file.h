@@ -294,6 +294,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Timer raise_timer_;
   TaskScope background_tasks_;
   TaskScope clipped_page_removals_;
+  TaskScope tail_removal_;  // It outlives its truncation, because a cancelled removal forgets its pages.
   TaskScope synchronizer_;
 };
 

@@ -106,12 +106,16 @@ Task<Status> CachedFile::wait_until_growth_is_safe(Duration timeout) {
 }
 
 // A lowering goes on to remove every page. It can zero nothing while no page from its size on is cached.
+// It may be blocked at an earlier page, so those pages are removed here. Only a modified one blocks that.
 Task<Status> CachedFile::prepare_growing_truncation() {
   const MonotonicTime deadline = kernel_.loop.now() + kGrowingTruncationTimeout;
-  while (true) {
-    const Status status = co_await wait_until_growth_is_safe(kAcknowledgementTimeout);
+  for (Duration timeout = kAcknowledgementTimeout;; timeout = kPollInterval) {
+    const Status status = co_await wait_until_growth_is_safe(timeout);
     if (status || kernel_.loop.now() >= deadline) co_return status;
-    if (!is_truncation_unconfirmed_ && !kernel_file_.may_have_pages(get_kernel_pages(size_))) break;
+    if (is_truncation_unconfirmed_) continue;
+    const PageRange tail = get_kernel_pages(size_);
+    if (!kernel_file_.may_have_pages(tail)) break;
+    if (tail_removal_.empty()) tail_removal_.spawn(kernel_file_.remove_pages(PageRanges(tail)));
   }
   for (const pid_t thread_id : lowerer_.list_applying_threads())
     lowering_replies_.add_reply(thread_id, size_);

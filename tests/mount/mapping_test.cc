@@ -253,27 +253,42 @@ TEST_P(PageCacheTest, AWriteBesideATruncationReachesAMountThatFaultsOnTheLastPag
   }
 }
 
-// The growing truncation waits for the lowering, which therefore must not wait for the first page's
-// writeback.
-TEST_F(MountTest, AGrowingTruncationSucceedsBesideAnotherMountsShrinkingOne) {
-  if (!can_map_direct_io()) GTEST_SKIP() << "with the option page_cache, the call may fail with EBUSY";
-  write_file(first_ / "file", std::string(3 * kPageSize, '\0'));
-  const FileDescriptor file = open_file(first_ / "file", O_RDWR);
-  const FileDescriptor other = open_file(second_ / "file", O_RDWR);
-  const Mapping mapping(file, kPageSize);
+// Extends the file through `path`, whose first page is modified, while it shrinks through `other_path`.
+void race_growing_and_shrinking_truncations(const std::filesystem::path& path,
+                                            const std::filesystem::path& other_path, bool reads_last_page,
+                                            int round_count) {
+  write_file(path, std::string(3 * kPageSize, '\0'));
+  const FileDescriptor file = open_file(path, O_RDWR);
+  const FileDescriptor other = open_file(other_path, O_RDWR);
+  const Mapping mapping(file, reads_last_page ? 2 * kPageSize : kPageSize);
   const std::jthread storing_thread([&](const std::stop_token& stop) {
     for (std::uint64_t expected = 0; !stop.stop_requested(); ++expected) {
       ASSERT_EQ(get_counter(mapping, 0)++, expected);
+      if (reads_last_page) ASSERT_EQ(mapping.load_bytes(kPageSize, 1), std::string(1, '\0'));
       std::this_thread::sleep_for(100us);
     }
   });
-  for (int round = 0; round < 200; ++round) {
+  for (int round = 0; round < round_count; ++round) {
     ASSERT_EQ(get_errno(::ftruncate(file.get(), 3 * kPageSize)), 0);
     const std::jthread truncating_thread(
         [&] { EXPECT_EQ(get_errno(::ftruncate(other.get(), kPageSize + 100)), 0); });
     std::this_thread::sleep_for(round % 40 * 250us);
     ASSERT_EQ(get_errno(::ftruncate(file.get(), 4 * kPageSize)), 0) << "round " << round;
   }
+}
+
+// The growing truncation waits for the lowering, which therefore must not wait for the first page's
+// writeback.
+TEST_F(MountTest, AGrowingTruncationSucceedsBesideAnotherMountsShrinkingOne) {
+  if (!can_map_direct_io()) GTEST_SKIP() << "with the option page_cache, the call may fail with EBUSY";
+  race_growing_and_shrinking_truncations(first_ / "file", second_ / "file", /*reads_last_page=*/false,
+                                         /*round_count=*/200);
+}
+
+TEST_F(MountTest, AGrowingTruncationSucceedsWithACachedLastPage) {
+  if (!can_map_direct_io()) GTEST_SKIP() << "with the option page_cache, the call may fail with EBUSY";
+  race_growing_and_shrinking_truncations(first_ / "file", second_ / "file", /*reads_last_page=*/true,
+                                         /*round_count=*/20);
 }
 
 TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {
