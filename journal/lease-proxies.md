@@ -79,3 +79,21 @@ announcement of the move.
 - A lookup returns the attributes if they are on the same set, so a third of a path's permission keys had no history when their
   entries became shared. A known path cost 7 requests. An inode now counts as shared once its entry is.
 - The proxy first sent directories' times ahead too. Each create in such a directory then recalls them from clients that never asked.
+
+## A read that never ended after a lock's expiry
+
+Random seed 1,054,716 failed on commit `eb6a55c`: without any fault, a lock holder's read of 8 bytes sent about 450,000 requests in 4 minutes.
+
+The expiry of an exclusive lock fences the holder's chunk writes, which raises the file's data epoch. It recalled no lease,
+since content and `stat` do not change. A reader with the leased epoch 9 found a chunk of epoch 10, learned of the truncation
+from the owner, and started again from the same lease. A direct lease has a lifetime of 16 terms, which ended that loop.
+A proxy's lease has none, so the loop lasted until the file's next change.
+
+| Option | Result |
+|---|---|
+| The leader starts a recall when it applies the expiry | Chosen. It covers evictions too, and the log is unchanged. A successor does not renew the former leader's leases |
+| Revoke before the expiry | Not built. A proxy that is down would delay the next lock holder by 12 to 72 s |
+| The reader bypasses its lease on a retry | Not built. Every later read would still take an extra attempt |
+
+`lock-expiry-on-shared-file` fails on 10 of 10 seeds without the recall. A client whose proxy is cut off from the owner
+still retries, without a backoff, until that proxy's term ends. The same bound applies if the leader fails before its recall arrives.

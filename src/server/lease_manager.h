@@ -50,6 +50,9 @@ class LeaseManager {
   bool may_have_proxied_watchers(InodeId directory_id);
   // Makes the holders read a wide directory's times again. Nothing waits for them: those times may lag.
   void invalidate_directory_times(InodeId directory_id);
+  // An applied `expiry` may have raised the data epochs of its files, and a read with an older epoch retries
+  // until its lease ends. Nothing waits for the holders: the content is unchanged.
+  void invalidate_fenced_files(const pb::ExpireFileLocks& expiry);
   void count_read_leases(absl::flat_hash_map<std::uint64_t, std::uint32_t>& counts) const {
     grantor_.count_valid_leases(counts);
   }

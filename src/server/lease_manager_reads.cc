@@ -179,6 +179,16 @@ void LeaseManager::invalidate_directory_times(InodeId directory_id) {
   if (std::exchange(get_holders(key).has_quiet_grants, false)) grantor_.start_recall(to_lease_key(key));
 }
 
+void LeaseManager::invalidate_fenced_files(const pb::ExpireFileLocks& expiry) {
+  for (const std::string& locks_key : expiry.keys()) {
+    const std::string key = make_inode_key(read_big_endian<InodeId>(locks_key, 1));
+    const pb::LeaseMark* mark = context_.state.leases.find(key);
+    if (mark == nullptr || is_write_mark(*mark)) continue;
+    recall_inherited_leases(key, *mark);
+    grantor_.start_recall(to_lease_key(key));
+  }
+}
+
 MonotonicTime LeaseManager::get_inherited_expiry(const pb::LeaseMark& mark) const {
   if (mark.marked_at() > takeover_clock_ || !is_enforced(SafetyRule::kWaitOutPreviousLeases)) return {};
   return takeover_time_ + add_clock_error(mark.term_ms() * 1ms);

@@ -62,6 +62,8 @@ class ReplicaSetService final : public SetService {
     std::any result;
     if (leader_) {
       apply_to_machine(*prepared_command_.value(), payload_sizes, result.emplace<pb::SetResponse>());
+      if (const pb::SetCommand& command = *prepared_command_.value(); command.has_expire_file_locks())
+        leader_->leases.invalidate_fenced_files(command.expire_file_locks());
       leader_->handle_applied_command();
     } else {
       ArenaMessage<pb::SetResponse> unused_response;

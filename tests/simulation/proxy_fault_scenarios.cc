@@ -1,4 +1,6 @@
 // Races and failures of the leases that clients hold through proxies.
+#include "client/file_locks.h"
+#include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
 #include "server/lease_proxy.h"
 #include "simulation/failure.h"
@@ -313,6 +315,30 @@ void run_proxied_opener(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// The expiry of an exclusive lock raises the data epoch of a file whose attributes a proxy holds.
+void run_lock_expiry_on_shared_file(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const InodeId inode_id = test_bed.create_file({kRootInodeId, "file"});
+  test_bed.expect_success(
+      {.type = OperationType::kWrite, .inode_id = inode_id, .offset = kChunkSize, .content = "data"});
+  const ClientConnection holder = test_bed.connect_client("holder");
+  pb::FileLock lock;
+  lock.set_is_exclusive(true);
+  lock.set_end(UINT64_MAX);
+  std::unique_ptr<FileLocks> locks = holder.client.open_locks(inode_id);
+  expect_value(simulation.run_task(locks->try_lock(lock)), "try_lock");
+  const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
+  share_file(test_bed, reader.client, inode_id);
+  locks = nullptr;  // Stops the renewals without an unlock.
+  simulation.run_for(2 * kFileLockTimeout);
+  std::unique_ptr<OpenFile> file = reader.client.open_file(inode_id);
+  const Bytes content = expect_value(simulation.run_task(file->read(kChunkSize, 4), kMaxUndelayedDuration),
+                                     "reading after the lock's expiry");
+  expect_true(content.view() == "data", "expected \"data\", but read {:?}", content.view());
+  file = nullptr;
+  test_bed.verify_convergence();
+}
+
 // A link is prepared while the owner marks the file in order to send it with its entry.
 void run_link_during_prefetch(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
@@ -342,6 +368,7 @@ void run_link_during_prefetch(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{{"link-during-prefetch", run_link_during_prefetch},
+                                   {"lock-expiry-on-shared-file", run_lock_expiry_on_shared_file},
                                    {"full-proxy-cache", run_full_proxy_cache},
                                    {"dead-proxy-client", run_dead_proxy_client},
                                    {"proxy-failover", run_proxy_failover},
