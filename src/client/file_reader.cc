@@ -40,8 +40,8 @@ FileReader::Strategy FileReader::choose_strategy(std::uint64_t offset, std::uint
 Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length, bool is_pinned) {
   if (length == 0 || offset >= kMaxFileSize) co_return Bytes();
   const std::uint64_t end = offset + std::min(length, kMaxFileSize);
-  for (Strategy strategy = choose_strategy(offset, end);; strategy = Strategy::kDirect) {
-    Result<Bytes> content = co_await try_read(offset, end, strategy, is_pinned);
+  for (bool is_retry = false;; is_retry = true) {
+    Result<Bytes> content = co_await try_read(offset, end, is_retry, is_pinned);
     if (content.code() == ErrorCode::kNotFound) co_return ErrorCode::kStaleHandle;
     // A short read is usually followed by one at the end of the file, which is no sign of a stream.
     if (content && content->size() < end - offset) next_offset_ = sequential_length_ = 0;
@@ -49,8 +49,18 @@ Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length,
   }
 }
 
-Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy,
+// A fence raises the data epoch without recalling read leases, so a retry asks the server.
+Task<Result<pb::Attributes>> FileReader::read_attributes(bool is_retry, bool is_hot) {
+  if (!is_retry) co_return co_await fetch_attributes(session_, inode_id_, is_hot);
+  co_await session_.flush_writes(inode_id_);
+  pb::Attributes attributes;
+  SHOAL_CO_TRY(co_await read_first_chunk(session_, inode_id_, {}, attributes));
+  co_return attributes;
+}
+
+Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end, bool is_retry,
                                          bool is_pinned) {
+  Strategy strategy = is_retry ? Strategy::kDirect : choose_strategy(offset, end);
   const std::uint64_t requested_end = end;
   std::vector<Bytes> pieces;
   pb::Attributes attributes;
@@ -61,7 +71,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
     offset = kChunkSize;
   } else {
     const bool is_hot = strategy == Strategy::kSequential && sequential_length_ > 2 * (end - offset);
-    SHOAL_CO_ASSIGN(attributes, co_await fetch_attributes(session_, inode_id_, is_hot));
+    SHOAL_CO_ASSIGN(attributes, co_await read_attributes(is_retry, is_hot));
   }
   if (attributes.has_writable_pages() && !is_pinned) co_return ErrorCode::kWouldBlock;
   if (std::exchange(version_, get_inode_version(attributes)) != get_inode_version(attributes)) {
@@ -85,7 +95,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
   }
   if (end < requested_end && end > kChunkSize) {
     // The size was read before the last chunk, whose data may be newer than an extension of the file.
-    SHOAL_CO_ASSIGN(const pb::Attributes current, co_await fetch_attributes(session_, inode_id_, false));
+    SHOAL_CO_ASSIGN(const pb::Attributes current, co_await read_attributes(is_retry, /*is_hot=*/false));
     if (current.size() != attributes.size() ||
         current.stripes().last_truncation_epoch() != attributes.stripes().last_truncation_epoch()) {
       co_return ErrorCode::kStaleDataEpoch;

@@ -19,7 +19,8 @@ class FileReader {
   enum class Strategy : std::uint8_t { kDirect, kRepeated, kSequential };
 
   Strategy choose_strategy(std::uint64_t offset, std::uint64_t end);
-  Task<Result<Bytes>> try_read(std::uint64_t offset, std::uint64_t end, Strategy strategy, bool is_pinned);
+  Task<Result<Bytes>> try_read(std::uint64_t offset, std::uint64_t end, bool is_retry, bool is_pinned);
+  Task<Result<pb::Attributes>> read_attributes(bool is_retry, bool is_hot);
   Task<Result<Bytes>> read_piece(const pb::Attributes& attributes, ChunkRange range, Strategy strategy);
   // Returns the range to cache for a read of `range`, if any.
   [[nodiscard]] std::optional<ChunkRange> choose_cached_range(std::uint64_t file_size, ChunkRange range,

@@ -2,6 +2,7 @@
 
 #include "client/handle_locks.h"
 #include "simulation/failure.h"
+#include "simulation/proxy_test_bed.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
@@ -83,6 +84,27 @@ void run_read_after_expired_lock(Simulation& simulation) {
               "the late write");
   const Bytes result = expect_value(simulation.run_task(contender.file->read(0, content.size())), "read");
   expect_true(result.view() == content, "the late write changed the file under the next holder's lock");
+}
+
+// The fence of an expired lock raises the inode's data epoch, and recalls no read lease.
+void run_leased_read_after_expired_lock(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()));
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const LockUser holder(test_bed, "holder", inode_id);
+  const LockUser reader(test_bed, "reader", inode_id);
+  const std::string content(2 * kChunkSize, 'x');
+  expect_value(simulation.run_task(holder.locks->try_lock(make_exclusive_lock())), "the lock");
+  expect_value(simulation.run_task(write_and_sync(*holder.file, 0, content)), "the write");
+  share_file(test_bed, reader.connection.client, inode_id);
+
+  simulation.get_network().isolate("holder");
+  for (Duration elapsed{}; elapsed < 2 * kFileLockTimeout; elapsed += 500ms) {
+    for (const std::uint64_t offset : {kChunkSize, 2 * kChunkSize - 5}) {
+      const Bytes result = expect_value(simulation.run_task(reader.file->read(offset, 10)), "read");
+      expect_true(result.view() == content.substr(offset, 10), "a read beside the fence gave other bytes");
+    }
+    simulation.run_for(500ms);
+  }
 }
 
 // Each step lasts longer than the lock timeout.
@@ -218,6 +240,7 @@ const DirectedScenarios kScenarios{
     {"lock-queue", run_lock_queue},
     {"write-under-expired-lock", run_write_under_expired_lock},
     {"read-after-expired-lock", run_read_after_expired_lock},
+    {"leased-read-after-expired-lock", run_leased_read_after_expired_lock},
     {"lock-through-failover-and-drain", run_lock_through_failover_and_drain},
     {"lock-waiter-among-competitors", run_lock_waiter_among_competitors},
     {"shared-lock-behind-blocked-waiter", run_shared_lock_behind_blocked_waiter}};
