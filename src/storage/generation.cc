@@ -1,6 +1,7 @@
 #include "storage/generation.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "storage/space_monitor.h"
 
@@ -14,6 +15,7 @@ constexpr std::uint64_t kDiskBytesPerRetainedByte = 8;
 constexpr std::uint64_t kUnsyncedMemoryDivisor = 8;  // Of StorageOptions::memory_bytes.
 constexpr std::uint64_t kMaxUnsyncedBytes = 16 * kMiB;
 constexpr std::uint64_t kUnsyncedEntryOverheadBytes = 512;
+constexpr std::uint64_t kWritableBytesPerUnsyncedByte = 8;
 
 }  // namespace
 
@@ -37,6 +39,12 @@ bool Generation::can_apply_before_sync() {
   const std::uint64_t byte_count =
       log_.get_unsynced_bytes() +
       (index - log_.get_directory().get_last_index()) * kUnsyncedEntryOverheadBytes;
+  // Unsynced payloads are not charged to any segment yet. And freeing space needs an index flush, which waits
+  // for the sync of every applied entry, so that sync must not depend on freeing space.
+  const StorageSpace space = compute_space(context_, state_.get_catalog().get_totals());
+  if (is_short_of_space(context_) || std::cmp_greater(byte_count * kWritableBytesPerUnsyncedByte,
+                                                      std::min(space.usable_bytes, space.writable_bytes)))
+    return false;
   return byte_count <= std::min(context_.options.memory_bytes / kUnsyncedMemoryDivisor, kMaxUnsyncedBytes) &&
          !state_.get_index().is_backlogged() &&
          std::ranges::none_of(log_.find_cached_entry(index)->payloads,

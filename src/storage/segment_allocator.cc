@@ -67,6 +67,11 @@ bool SegmentAllocator::is_busy() const {
   return previous_interval_bytes_ > 0 && tick_count_ % kLightLoadReclaimPeriod != 0;
 }
 
+bool SegmentAllocator::should_wait_for_space(std::uint64_t frame_size) const {
+  return frame_size > get_preallocated_bytes() &&
+         should_free_garbage_first(context_, catalog_.get_totals(), frame_size - get_preallocated_bytes());
+}
+
 SegmentPosition SegmentAllocator::begin_frame() {
   if (spare_ && (is_replacing_ || offset_ >= std::max(active_.size, context_.options.min_segment_bytes))) {
     active_ = *std::exchange(spare_, std::nullopt);

@@ -47,6 +47,8 @@ class SegmentAllocator {
   [[nodiscard]] bool is_idle() const { return previous_interval_bytes_ + current_interval_bytes_ == 0; }
   // True if the next frame, even an empty one, would leave a segment that should be freed.
   [[nodiscard]] bool has_pending_replacement() const { return is_replacing_ && spare_.has_value(); }
+  // True if garbage should be freed before a frame of `frame_size` bytes is written.
+  [[nodiscard]] bool should_wait_for_space(std::uint64_t frame_size) const;
 
  private:
   // The size of segments at a low write rate. It grows with the stored bytes, to bound the file count.

@@ -16,6 +16,8 @@ constexpr std::uint64_t kUnappliedCacheDivisor = 2;
 // Bounds the time for which one call of evict_entries blocks the event loop, to about 1 ms.
 constexpr std::size_t kMaxAppliedCachedEntryCount = 4096;
 constexpr Duration kBacklogPollInterval = 1ms;
+// In units of reclaim_interval. The wait is bounded, because the garbage may be in the log itself.
+constexpr int kMaxSpaceWaitIntervalCount = 2;
 
 std::uint64_t get_cache_charge(const LogEntry& entry) {
   return entry.get_byte_count() + kCachedEntryOverheadBytes;
@@ -152,6 +154,12 @@ Task<> SegmentedLog::write_frames() {
   while (has_pending_frame()) {
     co_await wait_for_iteration_end(context_.loop);
     while (index_.is_backlogged() && !index_.needs_log_sync())
+      co_await sleep_for(context_.loop, kBacklogPollInterval);
+    // A leader admits writes by a follower's last report, so it may send more than is free here.
+    const MonotonicTime deadline =
+        context_.loop.now() + kMaxSpaceWaitIntervalCount * context_.options.reclaim_interval;
+    while (allocator_.should_wait_for_space(std::min(unsynced_bytes_, kTargetFrameBytes)) &&
+           context_.loop.now() < deadline)
       co_await sleep_for(context_.loop, kBacklogPollInterval);
     if (!has_pending_frame()) break;
     Result<Frame> frame = co_await write_frame(collect_frame());

@@ -35,6 +35,21 @@ std::uint64_t get_min_available_bytes(const EngineContext& context) {
                   get_min_free_bytes(context) + kOpenSegmentCount * context.options.min_segment_bytes);
 }
 
+std::uint64_t compute_ballast_size(const StorageOptions& options, std::uint64_t used_bytes) {
+  return std::clamp(std::bit_floor(used_bytes / kUsedBytesPerBallastByte), options.min_segment_bytes,
+                    options.max_segment_bytes);
+}
+
+// Returns how much the ballast grows until segments take `segment_bytes`, or 0 while it is deleted.
+Result<std::uint64_t> measure_ballast_growth(Disk& disk, const StorageOptions& options,
+                                             std::uint64_t segment_bytes) {
+  const Result<std::shared_ptr<File>> file = disk.open_file(kBallastPath, {});
+  if (file.code() == ErrorCode::kNotFound) return std::uint64_t{0};
+  SHOAL_TRY(file);
+  SHOAL_ASSIGN(const std::uint64_t size, (*file)->get_size());
+  return std::max(size, compute_ballast_size(options, segment_bytes)) - size;
+}
+
 Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace& space,
                       std::uint64_t used_bytes) {
   const std::uint64_t reserve_bytes = get_reserve_bytes(options, space.total_bytes);
@@ -42,8 +57,7 @@ Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace
     const Status status = disk.remove_file(kBallastPath);
     return status.code() == ErrorCode::kNotFound ? Status() : status;
   }
-  const std::uint64_t size = std::clamp(std::bit_floor(used_bytes / kUsedBytesPerBallastByte),
-                                        options.min_segment_bytes, options.max_segment_bytes);
+  const std::uint64_t size = compute_ballast_size(options, used_bytes);
   if (space.available_bytes < reserve_bytes + size) return {};
   SHOAL_ASSIGN(const std::shared_ptr<File> file, disk.open_file(kBallastPath, {.create = true}));
   SHOAL_ASSIGN(const std::uint64_t current_size, file->get_size());
@@ -55,6 +69,10 @@ Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace
 Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
                                       std::uint64_t allocated_bytes) {
   SHOAL_ASSIGN(const DiskSpace disk_space, disk.get_space());
+  std::uint64_t segment_bytes = disk_space.available_bytes + allocated_bytes;
+  // Otherwise data would be admitted into space that the ballast takes later.
+  SHOAL_ASSIGN(const std::uint64_t growth_bytes, measure_ballast_growth(disk, options, segment_bytes));
+  segment_bytes -= std::min(segment_bytes, growth_bytes);
   if (const Status status = adjust_ballast(disk, options, disk_space, allocated_bytes);
       status.code() != ErrorCode::kNoSpace) {
     SHOAL_TRY(status);
@@ -62,7 +80,7 @@ Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
   const std::uint64_t total_bytes = options.capacity_bytes == 0
                                         ? disk_space.total_bytes
                                         : std::min(disk_space.total_bytes, options.capacity_bytes);
-  return DiskCapacity{total_bytes, std::min(total_bytes, disk_space.available_bytes + allocated_bytes)};
+  return DiskCapacity{total_bytes, std::min(total_bytes, segment_bytes)};
 }
 
 StorageSpace compute_space(const EngineContext& context, const UsageTotals& usage) {
@@ -87,6 +105,13 @@ bool is_short_of_space(const EngineContext& context) {
 
 bool can_retain_log(const EngineContext& context) {
   return context.space.free_bytes >= get_min_free_bytes(context) / 2;
+}
+
+bool should_free_garbage_first(const EngineContext& context, const UsageTotals& usage,
+                               std::uint64_t byte_count) {
+  const StorageSpace space = compute_space(context, usage);
+  return space.free_bytes < byte_count + get_reserve_bytes(context) / 4 &&
+         std::cmp_greater_equal(space.usable_bytes, byte_count);
 }
 
 std::uint64_t get_max_segment_bytes(const EngineContext& context) {

@@ -20,6 +20,10 @@ StorageSpace compute_space(const EngineContext& context, const UsageTotals& usag
 // True if garbage must be freed whatever that costs the foreground load.
 bool is_short_of_space(const EngineContext& context);
 bool can_retain_log(const EngineContext& context);
+// True if `byte_count` fits once garbage is freed, but now would take the space for the index flush that
+// freeing needs.
+bool should_free_garbage_first(const EngineContext& context, const UsageTotals& usage,
+                               std::uint64_t byte_count);
 // The limit for new log segments and packs.
 std::uint64_t get_max_segment_bytes(const EngineContext& context);
 

@@ -102,7 +102,9 @@ Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
 }
 
 void SpaceReclaimer::update_space() {
-  context_.space = compute_space(context_, state_.get_catalog().get_totals());
+  UsageTotals usage = state_.get_catalog().get_totals();
+  usage.allocated_bytes += log_.get_unsynced_bytes();
+  context_.space = compute_space(context_, usage);
 }
 
 // An unreadable segment is left alone until it changes, as it does when the scrub repairs its blobs.

@@ -24,6 +24,10 @@ add_test(NAME Simulation.random-without-short-leases
 add_test(NAME Simulation.determinism COMMAND shoal_simulate --seeds 1001..1030 --check-determinism)
 add_test(NAME Simulation.corrupt-requests COMMAND shoal_simulate --scenario corrupt-requests --seeds 1..30)
 add_test(NAME Simulation.directed COMMAND shoal_simulate --scenario directed --seeds 1..5)
+# These seeds include the overfilled members of journal/overfilled-members.md.
+foreach(scenario interleaved-removals removal-of-remote-chunks)
+  add_test(NAME Simulation.${scenario} COMMAND shoal_simulate --scenario ${scenario} --seeds 4100..4107)
+endforeach()
 
 # Without `rule`, `scenario` must fail with output that matches the regular expression `expected_failure`.
 function(add_rule_test rule scenario expected_failure)
