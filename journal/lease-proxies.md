@@ -93,7 +93,27 @@ A proxy's lease has none, so the loop lasted until the file's next change.
 |---|---|
 | The leader starts a recall when it applies the expiry | Chosen. It covers evictions too, and the log is unchanged. A successor does not renew the former leader's leases |
 | Revoke before the expiry | Not built. A proxy that is down would delay the next lock holder by 12 to 72 s |
-| The reader bypasses its lease on a retry | Not built. Every later read would still take an extra attempt |
+| The reader bypasses its lease on a retry | Also built. Alone, it would cost every later read an extra attempt |
 
-`lock-expiry-on-shared-file` fails on 10 of 10 seeds without the recall. A client whose proxy is cut off from the owner
-still retries, without a backoff, until that proxy's term ends. The same bound applies if the leader fails before its recall arrives.
+`lock-expiry-on-shared-file` fails on 10 of 10 seeds without the recall. The bypass covers a recall that is late or lost, and the other fences.
+`leased-read-after-expired-lock` timed out on each seed tried with neither change, and passed 40 seeds with only the bypass.
+The same loop blocked 4 of 12 runs of the promise checker on `eb6a55c`. `shoal clients` showed the lock's holder at up to 9,000 requests a second.
+
+## 1,000 mounts on 400 servers
+
+[Scale](../docs/scale.md#1000-mounts-on-shared-paths) has the figures of `7300ed6`. An earlier run of `f0e3563`, on other machines and with warm caches
+at the highest rate, had the proxies but not the cheaper permission checks of wide directories:
+
+| Tasks a second for each mount | Requests a task | Busiest set over the median |
+|---|---|---|
+| 0.31 | 15.8 | 3.8 |
+| 3 | 12.7 | 2.7 |
+
+It served 22,100 of 24,000 offered tasks a second, with 20,000 `poll_directory_time` and 16,000 `get_attributes` a second.
+
+On `7300ed6` at 3 tasks a second, a task sends 1.7 `execute`, 1.4 `lookup`, 1.2 `proxy_read`, 1 `write_inode`, 0.7 each of `prepare` and `resolve`,
+and 0.4 `touch_directories`. The last three come from random temporary names and time reports. At 0.31, each task also bears 0.5 more time reports,
+and about 2 renewals, pings, recalls and releases between sets. Those runs lasted 16 s, so they may include the previous load's cleanup.
+
+A client machine spends about 8 ms of CPU time on a task, including the load generator and the network tunnel. The mount's profile is flat,
+and led by wakeups. That, and no set, limits the rate. The stall of 1.9 s was not traced.
