@@ -39,3 +39,9 @@ not built. `shoal_publish` makes one call instead of four.
 | `du`, `find`, `status` | Each entry costs a LOOKUP and a GETATTR. MooseFS's mount spent 0.12 s of CPU on the 5,000 entries of `du` | Open |
 | `cp` | Each of two `listxattr` calls for an entry cost a server request | The prefetch for walks lowered `get_inode` from 3,744 to 195 |
 | `sqlite` | A transaction and a query make 13 lock changes, each a commit | Open |
+
+## On an idle machine
+
+[Performance](../docs/performance.md) has the figures. A first run of the group `trees`, with 400,000 files, reached its timeout 73 s after the import.
+The second used 200,000, and `du` on a mount took 52 s. On another machine, `du` of 400,000 files of 64 bytes took 55 s with 0.016 server requests an entry,
+and slowed from about 10,000 entries a second to 4,700 after 250,000. The cause is not known, nor is that of the main job's longer stall.

@@ -21,7 +21,7 @@ twelve (26,600/s in all). Waking a thread on another core costs about 50 µs.
 The mount was bound by serial wakeups and syncs under the kernel's lock, not by our CPU time. MooseFS pays one unreplicated
 sync for a rename or unlink, where we paid one or two replicated commits. Since then, creates commit outside the lock, a
 mount's rename across sets commits on both in parallel, and a commit has fewer wakeups. The
-[current rooflines](../docs/performance.md#rooflines) reflect that.
+[rooflines of 0.2.1](release-0.2.1-figures.md#rooflines) reflect that.
 
 ## Spinning and batching for the minority
 
