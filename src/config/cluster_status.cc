@@ -22,11 +22,14 @@ pb::ServerStatus build_server_status(const ServerMonitor& monitor, const pb::Ser
     *status.mutable_diagnostics() = heartbeat.replica().diagnostics();
     status.set_set_id(heartbeat.replica().group_id());
   }
+  // An erased server cannot be assigned until the store has recorded its new member id.
+  const bool has_unrecorded_disk =
+      server.is_added() && status.is_alive() && monitor.find_heartbeat(make_member(server)) == nullptr;
   if (const pb::SetRecord* set = monitor.get_configuration().find_set_of_member(server.member_id())) {
     status.set_set_id(set->id());
     status.set_state(has_member(*set, server.member_id()) ? pb::ServerStatus::MEMBER
                                                           : pb::ServerStatus::DEPARTING);
-  } else if (status.set_id() != kNoSet && monitor.get_configuration().has_volume()) {
+  } else if ((status.set_id() != kNoSet || has_unrecorded_disk) && monitor.get_configuration().has_volume()) {
     status.set_state(pb::ServerStatus::DEPARTING);
   } else if (server.is_added()) {
     status.set_state(pb::ServerStatus::SPARE);
