@@ -215,3 +215,14 @@ A reader who wrote none of these commits checked every change to an existing mou
 The checker also missed the prefetch for walks: a run of 183,908 calls sent 3 `read_batch` requests. With `--workloads quiet,walk`, a run of
 254,123 calls sent 1,089, and 18,277 `proxy_read`. One mount got 17,373 LOOKUPs for about 200,000 path components, and 26,115 READs for
 37,682 calls of `pread`. The load average was about 100 on 32 cores. With all workloads and a load of 200, the new walks prefetched almost nothing.
+
+## The random workload's use of proxies
+
+`Simulation.without.WaitOutPreviousProxy.random` showed that the random workload uses proxies. After `672a11e` changed the traces, none of its 400 seeds
+failed. `RecallEndedProxyLeases` replaces that rule there, with the same seeds and pattern: seeds 54, 85 and 177 of the first 200 fail without it.
+An independent reader found it as strict for that purpose. Only `proxy-failover` now shows a stale read after a proxy's failover.
+
+The same reader found the test changes of `08981a2`, `30e01c7` and `226c6f5` as strict as before, those of `2c76762` and `eb55ba9` stricter,
+and those of `e9b0f03` and `5d7e319` justified.
+
+`AnAppendFlagOverwritesNothingAfterALazyUnmount` also passes without the fix that it came with, so it does not provoke that race.
