@@ -268,3 +268,22 @@ Open after `d2e60f2`:
   may hang intermittently. The two tests of random operations
   take 13 minutes there, and last passed before the deadlock fixes.
 - xfstests generic/069 had not finished either. It took 121 s on `20e4089` and 486 s on `1d9c8d1`, on different machines.
+
+## After the lease proxies and the kernel's caches
+
+| Commit | Result |
+|---|---|
+| `09accbc` | Each of three runs failed: [an open unlinked file](open-unlinked-files.md), [`..` during a rename](directory-moves.md), and [a lost timer](lost-timer.md). The record of the second was not kept, so its fix matches only the symptom |
+| `eb6a55c` | 4 of 12 runs hung in [a repeated read](lease-proxies.md#a-read-that-never-ended-after-a-locks-expiry) |
+| `8438faf`, `36b2ff0` | The full plan found no violation, in 9.7 and 9.0 million calls |
+
+On `eb6a55c`, pjdfstest passed. Of xfstests' quick group, 171 passed and the five documented ones failed. generic/129 exceeded a limit of 400 s, which also skipped the rest of its batch.
+
+Open after `36b2ff0`:
+
+- Random seed 2,086,477: a `link` times out after 5.8 s, 23 s after the last fault. It is not diagnosed.
+- Random seed 1,066,158 on `eb6a55c`: a configuration server's disk is wiped. While its new disk is the fourth voter, that is restored from a copy.
+  Two of four voters remain, and the store elects no leader.
+- `leader-with-packet-loss` with seed 5009: p99 is 304 ms, against 2 ms before the fault.
+- On an emulated Linux 6.1, `RequestCountsDoNotDependOnTheDepth` and `RemoteChangesAreVisibleAtOnce` fail on their request counts. The emulator may be
+  too slow for the leases. `OwnChangesAreVisibleAtOnce` and `StoppedMountGivesNoStaleAnswer` did not finish, and most older mount tests were not repeated.
