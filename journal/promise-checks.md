@@ -284,6 +284,8 @@ Open after `36b2ff0`:
 - Random seed 2,086,477: a `link` times out after 5.8 s, 23 s after the last fault. It is not diagnosed.
 - Random seed 1,066,158 on `eb6a55c`: a configuration server's disk is wiped. While its new disk is the fourth voter, that is restored from a copy.
   Two of four voters remain, and the store elects no leader.
+  From reading only: an added server was down, so `select_voter_to_remove` saw four desired members and kept the wiped disk as a voter.
+  An untested remedy is to remove a voter once its successor at the same address votes, whatever the desired count.
 - `leader-with-packet-loss` with seed 5009: p99 is 304 ms, against 2 ms before the fault.
 - On an emulated Linux 6.1, `RequestCountsDoNotDependOnTheDepth` and `RemoteChangesAreVisibleAtOnce` fail on their request counts. The emulator may be
   too slow for the leases. `OwnChangesAreVisibleAtOnce` and `StoppedMountGivesNoStaleAnswer` did not finish, and most older mount tests were not repeated.
