@@ -39,7 +39,6 @@ Task<Result<FileCreation>> FileSystem::prepare_creation(Request& request, NodeLo
 
 Task<Result<Attributes>> FileSystem::commit_creation(const FileCreation& creation) {
   const Result<Attributes> created = co_await client_.create(to_location(creation.location), creation.file);
-  timeouts_.record_own_change(creation.location.parent);
   if (created) create_conflicts_.record_success(creation.thread_id);
   co_return created;
 }
@@ -63,7 +62,6 @@ Task<> FileSystem::retract_creation(NodeLocation location, bool may_exist) {
   }
   const std::optional<std::vector<std::string>> names = nodes_.find_path(location.parent);
   if (!names || is_closing_) co_return;
-  timeouts_.revoke_entry(location);
   const std::function<int()> remove = [mount_point = kernel_.get_mount_point(), names = *names,
                                        name = location.name] {
     return ::unlinkat(open_names(mount_point, names).get(), name.c_str(), 0);

@@ -23,13 +23,12 @@ constexpr int kMaxWalkFailureCount = 100;
 }  // namespace
 
 DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
-                               NodeTable& nodes, KernelTimeouts& timeouts)
+                               NodeTable& nodes)
     : loop_(loop),
       client_(client),
       kernel_(kernel),
       clock_(clock),
       nodes_(nodes),
-      timeouts_(timeouts),
       scanner_(loop, kernel, nodes),
       pending_moves_(loop),
       plan_finished_(loop),
@@ -349,10 +348,7 @@ Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
   has_conflicting_lookup_ = false;
   for (const auto& [location, node_id] : plan) co_await pending_moves_.wait_for_runnable_threads(node_id);
   std::vector<std::string> names;
-  for (const auto& [location, node_id] : plan) {
-    names.push_back(location.name);
-    timeouts_.revoke_entry(location);
-  }
+  for (const auto& [location, node_id] : plan) names.push_back(location.name);
   has_reached_plan_end_ = false;
   const std::function<int()> look_up_path = [mount_point = kernel_.get_mount_point(), names] {
     return open_names(mount_point, names) || errno == EXDEV ? 0 : errno;

@@ -18,7 +18,6 @@
 #include "client/client.h"
 #include "common/generation_cache.h"
 #include "fuse/directory_uses.h"
-#include "fuse/kernel_timeouts.h"
 #include "fuse/own_request_clock.h"
 #include "fuse/pending_moves.h"
 #include "posix/directory_path.h"
@@ -31,10 +30,7 @@ class DirectoryMover {
   static constexpr Duration kCheckPeriod = 15s;
 
   DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
-                 NodeTable& nodes, KernelTimeouts& timeouts);
-
-  // Meanwhile no reply may give a timeout, because a move depends on the kernel's requests.
-  [[nodiscard]] bool is_moving_dentry() const { return is_applying_plan_ || is_plan_contended_; }
+                 NodeTable& nodes);
 
   PendingMoves& get_pending_moves() { return pending_moves_; }
 
@@ -109,7 +105,6 @@ class DirectoryMover {
   KernelCaller& kernel_;
   OwnRequestClock& clock_;
   NodeTable& nodes_;
-  KernelTimeouts& timeouts_;
   DirectoryUseScanner scanner_;
   PendingMoves pending_moves_;
   absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;

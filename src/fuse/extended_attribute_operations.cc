@@ -26,10 +26,11 @@ Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id
   SHOAL_CO_TRY(posix::check_attribute_name(name));
   request.enable_abandonment();
   const InodeId inode_id = nodes_.get_inode_id(node_id);
-  const bool is_access_acl = name == XATTR_NAME_POSIX_ACL_ACCESS;
+  const bool is_acl = name == XATTR_NAME_POSIX_ACL_ACCESS || name == XATTR_NAME_POSIX_ACL_DEFAULT;
   const Result<std::string> fetched =
       co_await posix::get_extended_attribute(client_, request.get_caller(), inode_id, std::move(name));
-  if (is_access_acl) timeouts_.record_acl_reply(node_id, fetched ? std::string_view(*fetched) : "");
+  // The kernel would cache the reply without a time limit, unless an invalidation overtakes it.
+  if (is_acl) kernel_.invalidate_attributes(node_id);
   // A permission check reads the ACL of a removed directory, and that of a file which is still being created.
   if (fetched.code() == ErrorCode::kNotFound && (nodes_.find_attributes(node_id) || creations_.find(node_id)))
     co_return ErrorCode::kNoAttribute;

@@ -39,8 +39,7 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
       options_(options),
       own_request_clock_(loop),
       permissions_(loop, kernel, own_request_clock_, nodes_),
-      timeouts_(loop, client, kernel, watchdog, nodes_),
-      mover_(loop, client, kernel, own_request_clock_, nodes_, timeouts_),
+      mover_(loop, client, kernel, own_request_clock_, nodes_),
       files_({loop, kernel, watchdog}, client),
       read_buffers_(loop, kernel),
       creations_(loop),
@@ -69,18 +68,13 @@ Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
   const fuse_ctx& context = *fuse_req_ctx(handle);
   // A request without a thread, such as RELEASE, names no user.
   if (context.pid != 0 || context.uid != 0) client_.set_caller_uid(context.uid);
-  if (!flags.is_lookup) lookup_history_.record_other_request({context.pid, context.uid});
+  if (!flags.is_lookup && !flags.may_be_asynchronous)
+    lookup_history_.record_other_request({context.pid, context.uid});
   return {loop_, handle, make_caller(context, flags, options_.squashes_root)};
 }
 
 bool FileSystem::is_own_request(const Request& request) const {
   return kernel_.has_running_calls() && KernelCaller::is_own_thread(request.get_thread_id());
-}
-
-// The kernel's caches serve every user, and only its requests let the mount check a squashed root.
-bool FileSystem::may_grant_timeout(const Request& request) const {
-  return !options_.squashes_root && !request.is_answered() && !mover_.is_moving_dentry() &&
-         !is_own_request(request);
 }
 
 void FileSystem::finish_request(Request& request, const Status& status) {
@@ -125,10 +119,8 @@ fuse_entry_param FileSystem::make_entry(NodeId node_id, const Attributes& attrib
           .entry_timeout = 0};
 }
 
-void FileSystem::reply_entry(Request& request, NodeId node_id, const Attributes& attributes,
-                             Duration entry_timeout) {
-  fuse_entry_param entry = make_entry(node_id, attributes);
-  entry.entry_timeout = std::chrono::duration<double>(entry_timeout).count();
+void FileSystem::reply_entry(Request& request, NodeId node_id, const Attributes& attributes) {
+  const fuse_entry_param entry = make_entry(node_id, attributes);
   if (!request.send_reply(fuse_reply_entry, &entry)) forget_node(node_id, 1);
 }
 

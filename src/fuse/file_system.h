@@ -1,7 +1,7 @@
 // The operations of a mount, one coroutine for each kind of kernel request, on one event loop.
 //
-// kernel_timeouts.h keeps the kernel's names and attributes coherent, and cached_file.h its page cache.
-// The kernel checks permissions.
+// Entry and attribute timeouts are 0, so the kernel resolves no name without a request. cached_file.h keeps
+// its page cache coherent. The kernel checks permissions.
 // An operation that has sent no reply of its own is answered with the errno of its Status, or with success.
 // The definitions are in the *_operations.cc files.
 #pragma once
@@ -17,7 +17,6 @@
 #include "fuse/directory_mover.h"
 #include "fuse/file_creations.h"
 #include "fuse/file_table.h"
-#include "fuse/kernel_timeouts.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_table.h"
 #include "fuse/permission_installer.h"
@@ -48,7 +47,6 @@ class FileSystem {
 
   void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
   [[nodiscard]] bool reads_through_page_cache() const { return options_.uses_page_cache; }
-  TimeoutReplyGuard& get_timeout_reply_guard() { return timeouts_.get_reply_guard(); }
   SyncBarrier& get_sync_barrier() { return sync_barrier_; }
   [[nodiscard]] bool has_mapped_files() const { return read_buffers_.has_mapped_files(); }
 
@@ -74,7 +72,7 @@ class FileSystem {
 
   // Inodes.
   Task<Status> check_and_get_attributes(Request& request, NodeId node_id);
-  Task<Status> get_attributes(Request& request, NodeId node_id, bool is_setattr = false);
+  Task<Status> get_attributes(Request& request, NodeId node_id);
   Task<Status> set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                               std::optional<std::uint64_t> handle_id);
   Task<Status> read_symlink(Request& request, NodeId node_id);
@@ -126,6 +124,7 @@ class FileSystem {
                        Task<Status> (FileSystem::*operation)(Request&, Parameters...),
                        Parameters... arguments) {
     Request request = make_request(handle, flags);
+    if ((flags.node_id & kAliasBit) != 0) co_return finish_request(request, refuse_alias(flags.node_id));
     if (permissions_.is_installing(flags.written_node_id))
       co_await permissions_.delay_write(flags.written_node_id);
     const bool is_own = is_own_request(request);
@@ -136,6 +135,8 @@ class FileSystem {
   }
   Request make_request(fuse_req_t handle, const RequestFlags& flags);
   void finish_request(Request& request, const Status& status);
+  // For every request on an alias. The kernel then resolves the caller's path again.
+  Status refuse_alias(NodeId node_id);
 
   // As map_missing_inode, but a missing directory has the attributes that were seen last.
   Result<Attributes> map_missing_node(NodeId node_id, Result<Attributes> fetched) const;
@@ -143,7 +144,6 @@ class FileSystem {
   [[nodiscard]] Location to_location(const NodeLocation& location) const;
   // True for a request of a KernelCaller. It must wait for nothing that waits for that caller.
   [[nodiscard]] bool is_own_request(const Request& request) const;
-  [[nodiscard]] bool may_grant_timeout(const Request& request) const;
   // Returns the current mode, uid, gid and ACLs.
   Task<Result<Attributes>> get_permissions(NodeId node_id);
   // Sends no request unless the credential squashes root.
@@ -154,24 +154,13 @@ class FileSystem {
   // For a removal or replacement. `found_node` is what the caller's lookup returned, if that is known.
   Task<Result<posix::Name>> make_checked_name(const Request& request, NodeLocation location,
                                               std::optional<NodeId> found_node);
-  // For the result of a change whose names may have been cached.
-  [[nodiscard]] Status map_own_denial(bool has_found_nodes, Status status) const;
   posix::ChangedInode make_changed_inode(const Request& request, NodeId node_id, bool is_open_for_writing);
   Task<Status> apply_attribute_changes(Request& request, NodeId node_id, AttributeChanges changes,
                                        bool is_open_for_writing);
   Task<Result<Attributes>> change_attributes(const Caller& caller, posix::ChangedInode inode,
                                              AttributeChanges changes);
 
-  Task<Result<Resolved>> resolve_name(const Caller& caller, const NodeLocation& location,
-                                      LeaseRef& missing_name_lease);
-  Status reply_missing_name(Request& request, const NodeLocation& location, const LeaseRef& lease);
-  Duration grant_entry_timeout(const Request& request, const NodeLocation& location,
-                               const LeasedEntry& entry);
-  // True if the LOOKUP may be for the destination of a rename whose source is the same inode.
-  Task<bool> needs_alias(CallingThread thread, const NodeLocation& location, InodeId inode_id,
-                         bool has_other_cached_name);
-  // True if the kernel may cache `sent`, which the mount has derived from `fetched`.
-  bool is_cacheable(NodeId node_id, const Attributes& fetched, const Attributes& sent);
+  Task<Result<Resolved>> resolve_name(const Caller& caller, const NodeLocation& location);
   Task<Status> look_up_for_own_thread(Request& request, NodeLocation location);
   // Returns a busy directory's last attributes if the request is a permission check, and they are good for
   // one.
@@ -183,8 +172,7 @@ class FileSystem {
   Task<> close_after_truncation(std::uint64_t handle_id);
   // Counts a lookup of an inode that the caller has just created, and returns its node.
   NodeId add_new_node(const NodeLocation& location, const Attributes& attributes);
-  void reply_entry(Request& request, NodeId node_id, const Attributes& attributes,
-                   Duration entry_timeout = 0s);
+  void reply_entry(Request& request, NodeId node_id, const Attributes& attributes);
   static fuse_entry_param make_entry(NodeId node_id, const Attributes& attributes);
 
   Task<Result<FileCreation>> prepare_creation(Request& request, NodeLocation location, std::uint32_t mode);
@@ -222,7 +210,6 @@ class FileSystem {
   LookupHistory lookup_history_;
   OwnRequestClock own_request_clock_;
   PermissionInstaller permissions_;
-  KernelTimeouts timeouts_;
   DirectoryMover mover_;
   DirectoryChecks directory_checks_;
   FileTable files_;

@@ -2,110 +2,17 @@
 
 #include "client/file_status.h"
 #include "fuse/file_system.h"
-#include "fuse/rename_call.h"
 #include "fuse/system_call.h"
 
 namespace shoal {
 namespace {
 
-// For a caller to go to sleep. Without its system call, a wide directory's home may have to poll every set.
-constexpr Duration kWideCheckTimeout = 5ms;
-constexpr Duration kNarrowCheckTimeout = 200us;
-// A walk takes at most this long from the permission check of a directory to that of its "..".
-constexpr Duration kParentCheckTimeout = 2s;
-
-bool reply_attributes(Request& request, const Attributes& attributes, Duration timeout = 0s) {
+bool reply_attributes(Request& request, const Attributes& attributes) {
   const struct stat status = to_stat(attributes);
-  return request.send_reply(fuse_reply_attr, &status, std::chrono::duration<double>(timeout).count());
+  return request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
 }
 
 }  // namespace
-
-// Servers keep no removed directory, but it can still be open, be a working directory, or be the result of
-// the current system call's lookup. As on a local disk, it then has no links.
-Result<Attributes> FileSystem::map_missing_node(NodeId node_id, Result<Attributes> fetched) const {
-  if (fetched.code() != ErrorCode::kNotFound) return fetched;
-  std::optional<Attributes> attributes = nodes_.find_attributes(node_id);
-  if (!attributes) return ErrorCode::kStaleHandle;
-  attributes->link_count = 0;
-  return *attributes;
-}
-
-Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Request& request,
-                                                                      NodeId node_id) {
-  std::optional<Attributes> last = nodes_.find_attributes(node_id);
-  if (!last || !directory_checks_.count_request(node_id, last->is_wide, loop_.now()) ||
-      (!last->is_wide && client_.has_leased_attributes(last->inode_id))) {
-    co_return std::nullopt;
-  }
-  const Duration timeout = last->is_wide ? kWideCheckTimeout : kNarrowCheckTimeout;
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), timeout);
-  if (!call || !call->only_checks_permissions()) co_return std::nullopt;
-  const Result<Attributes> current = co_await get_permissions(node_id);
-  last = nodes_.find_attributes(node_id);
-  if (!current || !last || PermissionBits::extract(*current) != PermissionBits::extract(*last) ||
-      !mover_.confirm_parent(node_id, current->parent_id)) {
-    co_return std::nullopt;
-  }
-  last->lease = {};  // It need not cover the times.
-  co_return last;
-}
-
-// That directory may have moved before its removal, and no server knows its last parent. If the request only
-// begins the caller's next path, the kernel's second attempt succeeds.
-Task<Status> FileSystem::check_walk_to_parent(const Request& request, NodeId node_id) {
-  if (!lookup_history_.has_left_removed_directory(request.get_thread(), node_id)) co_return {};
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 1s);
-  co_return call && call->is_fstat() ? Status() : ErrorCode::kStaleHandle;
-}
-
-Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId node_id) {
-  SHOAL_CO_TRY(co_await check_walk_to_parent(request, node_id));
-  const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
-  if (sufficient) co_return *sufficient;
-  const auto fetch_current = [&]() -> Task<Result<Attributes>> {
-    SHOAL_CO_ASSIGN(const Attributes attributes,
-                    map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id))));
-    const std::optional<Attributes> last = nodes_.find_attributes(node_id);
-    if (last && !attributes.is_wide && last->change_time != attributes.change_time)
-      directory_checks_.record_change(node_id, loop_.now());
-    if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired) {
-      const NodeId parent = nodes_.get_location(node_id).parent;
-      lookup_history_.record_removed_directory(request.get_thread(), parent);
-      timeouts_.suspend_attribute_timeouts(parent, kParentCheckTimeout);
-    }
-    co_return attributes;
-  };
-  SHOAL_CO_ASSIGN(const Attributes attributes, co_await fetch_current());
-  if (!S_ISDIR(attributes.mode) || is_own_request(request) || attributes.link_count == 0 ||
-      mover_.confirm_parent(node_id, attributes.parent_id)) {
-    co_return attributes;
-  }
-  const CallingThread thread = request.get_thread();
-  Duration timeout = client_.get_router().get_request_timeout();
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
-  const bool is_renaming = call ? may_be_rename(*call) && lookup_history_.may_be_renaming(thread)
-                                : lookup_history_.is_renaming(thread);
-  // With cached dentries, a removal or rename takes its locks after fewer lookups.
-  if (!call || is_renaming || may_be_removal(*call) || lookup_history_.may_hold_lock(thread, node_id)) {
-    if (!call || !call->is_fstat()) timeout = DirectoryMover::kMoveTimeout;
-    if (is_renaming) {
-      // No move can succeed under the rename mutex, and only ".." needs one.
-      const std::function<int()> check_paths = [call, thread] {
-        return call && is_rename_without_parent_component(thread.thread_id, *call) ? 0 : ESTALE;
-      };
-      const int error_number = co_await kernel_.call(check_paths);
-      if (error_number == 0) co_return co_await fetch_current();
-      timeout = kLockedWaitTimeout;
-    }
-  }
-  const bool is_moved = co_await mover_.follow_directory(node_id, attributes.parent_id, timeout);
-  if (is_moved) co_return co_await fetch_current();
-  // The kernel releases its locks and resolves the paths again.
-  lookup_history_.finish_rename(request.get_thread());
-  mover_.pause_until_moved(request.get_thread_id(), node_id);
-  co_return ErrorCode::kStaleHandle;
-}
 
 // For a handle that only lets a CachedFile control the kernel's size. It has no watch, so it costs no
 // request.
@@ -116,26 +23,11 @@ Task<> FileSystem::close_after_truncation(std::uint64_t handle_id) {
   operation_finished_.notify_all();
 }
 
-bool FileSystem::is_cacheable(NodeId node_id, const Attributes& fetched, const Attributes& sent) {
-  const NodeState* node = nodes_.find_state(node_id);
-  if (node == nullptr || !node->has_installed_permissions || sent.link_count == 0) return false;
-  if (S_ISDIR(sent.mode)) return mover_.has_parent(node_id, sent.parent_id);
-  return sent.version == fetched.version && sent.size == fetched.size && !sent.has_open_writes &&
-         !sent.has_writable_pages && !files_.may_have_expired_locks(sent.inode_id);
-}
-
 // Sent for stat and before a permission check, and the request does not tell which.
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
-Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool is_setattr) {
-  if ((node_id & kAliasBit) != 0) {
-    lookup_history_.record_refused_alias(request.get_thread(), nodes_.get_inode_id(node_id));
-    co_return ErrorCode::kStaleHandle;
-  }
+Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   const MonotonicTime arrival_time = loop_.now();
-  timeouts_.record_request(request.get_thread_id());
   mover_.get_pending_moves().record_request(request.get_thread_id());
-  if (!is_setattr && timeouts_.has_revoked_entries(node_id))
-    co_await timeouts_.wait_for_revoked_entries(node_id);
   const bool is_own = is_own_request(request);
   std::optional<Attributes> known =
       is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
@@ -185,10 +77,7 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool i
       if (!file->is_raise_pending()) sent = newest;
     }
   } while (!is_own && files_.record_closed_size(sent));  // The file was closed meanwhile.
-  const bool may_cache =
-      !is_setattr && may_grant_timeout(request) && is_cacheable(node_id, *attributes, sent);
-  reply_attributes(request, sent,
-                   may_cache ? timeouts_.grant_attribute_timeout(node_id, *attributes, arrival_time) : 0s);
+  reply_attributes(request, sent);
   co_return {};
 }
 

@@ -39,14 +39,13 @@ void close_other_descriptors(int device) {
     ::close_range(STDERR_FILENO + 1, device - 1, 0);
 }
 
-// The body is followed by `tail_size` bytes. `tail` can be null, which a sanitizer's writev would refuse.
+// The body is followed by `unreadable_size` bytes at a null address, which a sanitizer's writev would refuse.
 template <typename Body>
-int write_notification(int device, fuse_notify_code code, Body body, std::uint32_t tail_size = 0,
-                       const char* tail = nullptr) {
+int write_notification(int device, fuse_notify_code code, Body body, std::uint32_t unreadable_size = 0) {
   fuse_out_header header = {.error = code};
-  header.len = sizeof(header) + sizeof(body) + tail_size;
+  header.len = sizeof(header) + sizeof(body) + unreadable_size;
   const std::array<iovec, 3> parts{
-      {{&header, sizeof(header)}, {&body, sizeof(body)}, {const_cast<char*>(tail), tail_size}}};
+      {{&header, sizeof(header)}, {&body, sizeof(body)}, {nullptr, unreadable_size}}};
   return ::syscall(SYS_writev, device, parts.data(), parts.size()) < 0 ? errno : 0;
 }
 
@@ -140,27 +139,7 @@ Task<std::optional<int>> KernelCaller::call_until_blocked(std::function<int()> f
 }
 
 void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
-  std::ignore = try_invalidate_attributes(node_id);
-}
-
-bool KernelCaller::try_invalidate_attributes(std::uint64_t node_id) const {
-  const fuse_notify_inval_inode_out body{node_id, -1, 0};
-  return write_notification(device_.get(), FUSE_NOTIFY_INVAL_INODE, body) == 0;
-}
-
-Task<bool> KernelCaller::expire_entries(std::uint64_t directory_node_id, std::vector<std::string> names) {
-  const std::function<int()> notify = [device = device_.get(), directory_node_id, names = std::move(names)] {
-    for (const std::string& name : names) {
-      const auto name_size = static_cast<std::uint32_t>(name.size());
-      const fuse_notify_inval_entry_out body{directory_node_id, name_size, FUSE_EXPIRE_ONLY};
-      const int error_number =
-          write_notification(device, FUSE_NOTIFY_INVAL_ENTRY, body, name_size + 1, name.c_str());
-      if (error_number != 0 && error_number != ENOENT) return error_number;
-    }
-    return 0;
-  };
-  const int error_number = co_await call(notify);
-  co_return error_number == 0;
+  write_notification(device_.get(), FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
 }
 
 Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges) {

@@ -37,7 +37,6 @@ class KernelCaller {
   void set_protocol_minor(unsigned minor) { protocol_minor_ = minor; }
   // Older kernels write back a copy of a page, and its invalidation does not wait for that.
   [[nodiscard]] bool waits_for_writeback() const { return protocol_minor_ >= 45; }
-  [[nodiscard]] bool can_expire_entries() const { return protocol_minor_ >= 38; }
   [[nodiscard]] int get_device() const { return device_.get(); }
   [[nodiscard]] const MountPoint& get_mount_point() const { return mount_point_; }
   [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }
@@ -56,10 +55,6 @@ class KernelCaller {
 
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
   void invalidate_attributes(std::uint64_t node_id) const;
-  // The same. Returns false if the kernel has no such inode.
-  [[nodiscard]] bool try_invalidate_attributes(std::uint64_t node_id) const;
-  // Ends the timeouts of dentries, which stay in the tree. Waits for the directory's lock.
-  Task<bool> expire_entries(std::uint64_t directory_node_id, std::vector<std::string> names);
   // As invalidate_attributes, but also unmaps, writes back and removes the pages in `ranges`.
   Task<> invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges);
   // Returns false if the invalidation waits, as for a locked page. It then continues.

@@ -158,11 +158,6 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
   if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
   request_reader_->record_reply(header->unique);
-  if (const auto size =
-          file_system_->get_timeout_reply_guard().try_write_reply(fuse_session_fd(session_), parts)) {
-    size_reply_guard_->forget_request(header->unique);
-    return *size;
-  }
   if (const std::optional<ssize_t> size = size_reply_guard_->try_write_reply(parts)) return *size;
   if (direct_read_ids_.erase(header->unique) != 0 && file_system_->has_mapped_files())
     return write_blocking_reply(kernel_, fuse_session_fd(session_), parts);

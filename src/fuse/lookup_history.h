@@ -35,25 +35,8 @@ class LookupHistory {
   // Call it when the kernel has checked a rename, or has been told to resolve its paths again.
   void finish_rename(CallingThread thread) { threads_.erase(thread.get_key()); }
 
-  // For a dentry that any thread can use without a LOOKUP until `expiry_time`. The ids are 0 for a missing
-  // name.
-  void record_cached_entry(const NodeLocation& location, NodeId node_id, InodeId inode_id,
-                           MonotonicTime expiry_time);
-  // For a rename on this mount, which moves the dentry.
-  void record_rename(const NodeLocation& source, const NodeLocation& destination);
-  // For a LOOKUP that has found `inode_id`. True if its caller may have just used a cached dentry of that
-  // inode with another name. The reply must then give no timeout.
-  bool may_have_other_cached_name(InodeId inode_id, const NodeLocation& location, MonotonicTime arrival_time,
-                                  MonotonicTime now);
-  // For the GETATTR of an alias, which no rename sends. The kernel then repeats the system call.
-  void record_refused_alias(CallingThread thread, InodeId inode_id);
-  // Returns a time before the thread's last such refusal, and so before its present path resolution began.
-  MonotonicTime get_restart_time(CallingThread thread);
-  // True if that has happened since the inode's other name was last cached.
-  bool has_refused_alias(CallingThread thread, InodeId inode_id);
-
   // Removes and returns the node that the thread last found at `location`, which is the one that the kernel
-  // has locked and checked for a removal or rename. There is none if it may have used another cached node.
+  // has locked and checked for a removal or rename.
   std::optional<NodeId> take_found_node(CallingThread thread, const NodeLocation& location,
                                         MonotonicTime now);
   // A GETATTR follows most lookups, but a rename looks up two names in a row. If the thread's lookup of
@@ -61,8 +44,6 @@ class LookupHistory {
   NodeId find_rename_source(CallingThread thread, const NodeLocation& location);
   // True if the thread is probably between the lookups and the request of a rename, and so holds its locks.
   bool is_renaming(CallingThread thread);
-  // Also true after a single lookup, because the source of a rename can be cached.
-  bool may_be_renaming(CallingThread thread);
   // True if is_renaming is, or if the thread's previous request was a lookup in `directory`, as it is when
   // the kernel has locked that directory to create or remove an entry.
   bool may_hold_lock(CallingThread thread, NodeId directory);
@@ -77,20 +58,6 @@ class LookupHistory {
  private:
   struct FoundNode {
     NodeId node_id = 0;
-    MonotonicTime ambiguous_until;
-    std::uint64_t cached_entry_count = 0;  // At the time of the lookup.
-  };
-
-  struct CachedEntry {
-    NodeId node_id = 0;
-    InodeId inode_id = 0;
-    std::uint64_t sequence_number = 0;
-  };
-
-  struct CachedInode {
-    std::size_t location_hash = 0;  // 0 once the inode has been found under another name.
-    std::uint64_t sequence_number = 0;
-    MonotonicTime expiry_time;
     MonotonicTime ambiguous_until;
   };
 
@@ -110,13 +77,6 @@ class LookupHistory {
 
   GenerationCache<std::size_t, FoundNode> found_nodes_{kCapacity};
   GenerationCache<std::uint64_t, ThreadState> threads_{kCapacity};
-  std::uint64_t cached_entry_count_ = 0;
-  GenerationCache<std::size_t, CachedEntry> cached_entries_{kCapacity};  // By location hash.
-  GenerationCache<InodeId, CachedInode> cached_inodes_{kCapacity};
-  // By thread and inode: the inode's sequence number at the refusal.
-  GenerationCache<std::pair<std::uint64_t, InodeId>, std::uint64_t> refused_aliases_{kCapacity};
-  GenerationCache<pid_t, MonotonicTime> restart_times_{kCapacity};
-  MonotonicTime last_lookup_time_;
 };
 
 }  // namespace shoal

@@ -1,86 +1,30 @@
 #include "fuse/file_system.h"
 #include "fuse/node_paths.h"
-#include "fuse/rename_call.h"
 
 namespace shoal {
-namespace {
 
-// From this many lookups of a directory on, caching its name is worth a logged lease on its permissions.
-constexpr std::uint64_t kFrequentLookupCount = 32;
-
-}  // namespace
-
-Task<Result<Resolved>> FileSystem::resolve_name(const Caller& caller, const NodeLocation& location,
-                                                LeaseRef& missing_name_lease) {
+Task<Result<Resolved>> FileSystem::resolve_name(const Caller& caller, const NodeLocation& location) {
   SHOAL_CO_TRY(co_await check_node_access(caller, location.parent, X_OK));
   SHOAL_CO_TRY(validate_name(location.name));
   co_await creations_.wait_for_results(location.parent, location.name);
-  SHOAL_CO_ASSIGN(
-      Resolved resolved,
-      co_await client_.look_up(to_location(location), /*needs_directory_times=*/false, &missing_name_lease));
-  const NodeState* node = nodes_.find_state(nodes_.find_node(resolved.attributes.inode_id));
-  // A short lease has answered, and it ends with each change of the directory's entries.
-  if (!resolved.is_complete && node != nullptr && node->lookup_count >= kFrequentLookupCount &&
-      resolved.entry_lease.get_expiry_time() > loop_.now() &&
-      resolved.attributes.lease.get_expiry_time() <= loop_.now() &&
-      client_.has_leased_attributes(resolved.attributes.inode_id)) {
-    const Result<Attributes> permissions = co_await client_.fetch_permissions(resolved.attributes.inode_id);
-    if (permissions) resolved.attributes = *permissions;
-  }
-  co_return resolved;
+  co_return co_await client_.resolve(to_location(location));
 }
 
-Duration FileSystem::grant_entry_timeout(const Request& request, const NodeLocation& location,
-                                         const LeasedEntry& entry) {
-  if (!may_grant_timeout(request) || creations_.find_retraction(location) != nullptr) return 0s;
-  const Duration timeout = timeouts_.grant_entry_timeout(location, entry, request.get_thread_id());
-  if (timeout != 0s)
-    lookup_history_.record_cached_entry(location, entry.node_id, nodes_.get_inode_id(entry.node_id),
-                                        loop_.now() + timeout);
-  return timeout;
-}
-
-Status FileSystem::reply_missing_name(Request& request, const NodeLocation& location, const LeaseRef& lease) {
-  const Duration timeout = grant_entry_timeout(request, location, {.name_lease = lease});
-  if (timeout == 0s) return ErrorCode::kNotFound;
-  reply_entry(request, 0, {}, timeout);
-  return {};
-}
+Status FileSystem::refuse_alias(NodeId /*node_id*/) { return ErrorCode::kStaleHandle; }
 
 // The kernel looks up both names of a rename and reports success, without sending the rename, if they have
 // one node. That is wrong when another mount made the same rename between the two lookups. So the destination
 // then gets an alias, and the servers decide.
-Task<bool> FileSystem::needs_alias(CallingThread thread, const NodeLocation& location, InodeId inode_id,
-                                   bool has_other_cached_name) {
-  // A directory has one dentry.
-  const bool may_have_cached_source =
-      has_other_cached_name && !lookup_history_.has_refused_alias(thread, inode_id) &&
-      nodes_.get_inode_id(nodes_.find_directory(location).value_or(0)) != inode_id;
-  if (!may_have_cached_source &&
-      nodes_.get_inode_id(lookup_history_.find_rename_source(thread, location)) != inode_id)
-    co_return false;
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
-  co_return !call || may_be_rename(*call);
-}
-
 Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (is_own_request(request)) co_return co_await look_up_for_own_thread(request, std::move(location));
   request.enable_abandonment();
   const CallingThread thread = request.get_thread();
-  timeouts_.record_request(thread.thread_id);
+  const InodeId source_id = nodes_.get_inode_id(lookup_history_.find_rename_source(thread, location));
   const MonotonicTime fetch_time = loop_.now();
   const NodeId revalidated_id = mover_.find_revalidated_node(location);
-  LeaseRef missing_name_lease;
-  const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location, missing_name_lease);
+  const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
   const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
-  const bool has_other_cached_name =
-      lookup_history_.may_have_other_cached_name(inode_id, location, fetch_time, loop_.now());
-  const bool may_have_used_other_name =
-      has_other_cached_name &&
-      timeouts_.may_have_used_name(inode_id, lookup_history_.get_restart_time(thread),
-                                   fetch_time - LookupHistory::kAmbiguityPeriod);
-  bool is_alias = false;
-  if (resolved) is_alias = co_await needs_alias(thread, location, inode_id, may_have_used_other_name);
+  const bool is_alias = resolved && source_id == inode_id;
   if (revalidated_id != 0 && (is_alias || nodes_.get_inode_id(revalidated_id) != inode_id)) {
     // The kernel keeps the dentry only after EINTR or ENOMEM.
     const bool may_invalidate = co_await mover_.may_invalidate_entry(revalidated_id);
@@ -89,8 +33,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   }
   if (!resolved) {
     lookup_history_.record_lookup(thread, location, 0, loop_.now());
-    if (resolved.code() != ErrorCode::kNotFound) co_return resolved.error();
-    co_return reply_missing_name(request, location, missing_name_lease);
+    co_return resolved.error();
   }
 
   Attributes attributes = resolved->attributes;
@@ -123,10 +66,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   const Result<Attributes> sent = co_await files_.prepare_reply(thread.thread_id, attributes);
   if (!sent) forget_node(node_id, 1);
   SHOAL_CO_TRY(sent);
-  const NodeState* node = nodes_.find_state(node_id);
-  const bool may_cache = node != nullptr && node->has_installed_permissions && !has_other_cached_name;
-  const LeasedEntry entry{node_id, resolved->entry_lease, resolved->attributes.lease};
-  reply_entry(request, node_id, *sent, may_cache ? grant_entry_timeout(request, location, entry) : 0s);
+  reply_entry(request, node_id, *sent);
   co_return {};
 }
 

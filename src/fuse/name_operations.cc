@@ -21,25 +21,16 @@ Task<Result<posix::Name>> FileSystem::make_checked_name(const Request& request, 
   co_return name;
 }
 
-// Without the node that the kernel has checked, the mount repeats the check, but does not know the caller's
-// capabilities. After ESTALE the kernel looks the names up.
-Status FileSystem::map_own_denial(bool has_found_nodes, Status status) const {
-  const bool is_denied =
-      status.code() == ErrorCode::kNotPermitted || status.code() == ErrorCode::kAccessDenied;
-  if (is_denied && !has_found_nodes && !options_.squashes_root) return ErrorCode::kStaleHandle;
-  return status;
-}
-
 Task<Status> FileSystem::create_node(Request& request, NodeLocation location, NewFile file) {
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
   SHOAL_CO_ASSIGN(const Attributes attributes,
                   co_await posix::create_inode(client_, request.get_caller(), name, std::move(file)));
-  timeouts_.record_own_change(location.parent);
   reply_entry(request, add_new_node(location, attributes), attributes);
   co_return {};
 }
 
 Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocation location) {
+  if ((node_id & kAliasBit) != 0) co_return refuse_alias(node_id);
   Attributes source{.inode_id = nodes_.get_inode_id(node_id)};
   if (options_.squashes_root) {
     SHOAL_CO_ASSIGN(source, co_await get_permissions(node_id));
@@ -47,7 +38,6 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
   SHOAL_CO_ASSIGN(const Attributes attributes,
                   co_await posix::create_link(client_, request.get_caller(), source, name));
-  timeouts_.record_own_change(location.parent);
   files_.confirm_truncation(source.inode_id);
   SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), attributes));
   files_.record_unconditional_reply(source.inode_id, request.get_thread_id());
@@ -64,9 +54,7 @@ Task<Status> FileSystem::remove_file(Request& request, NodeLocation location) {
   const std::optional<NodeId> node_id =
       lookup_history_.take_found_node(request.get_thread(), location, loop_.now());
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_checked_name(request, location, node_id));
-  const Status status = co_await posix::remove_file(client_, request.get_caller(), name);
-  timeouts_.record_own_change(location.parent);
-  co_return map_own_denial(node_id.has_value(), status);
+  co_return co_await posix::remove_file(client_, request.get_caller(), name);
 }
 
 Task<Status> FileSystem::remove_directory(Request& request, NodeLocation location) {
@@ -74,9 +62,7 @@ Task<Status> FileSystem::remove_directory(Request& request, NodeLocation locatio
       lookup_history_.take_found_node(request.get_thread(), location, loop_.now());
   const NodeId removed_id = node_id.value_or(nodes_.find_directory(location).value_or(0));
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_checked_name(request, location, node_id));
-  const Status status = co_await posix::remove_directory(client_, request.get_caller(), name);
-  timeouts_.record_own_change(location.parent);
-  SHOAL_CO_TRY(map_own_denial(node_id.has_value(), status));
+  SHOAL_CO_TRY(co_await posix::remove_directory(client_, request.get_caller(), name));
   nodes_.retire_directory(removed_id);
   co_return {};
 }
@@ -97,11 +83,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   const Status status = co_await posix::rename_entry(client_, request.get_caller(), old_name, new_name, mode);
   mover_.pause_after_rename(thread.thread_id);
-  timeouts_.record_own_change(source.parent);
-  timeouts_.record_own_change(destination.parent);
-  SHOAL_CO_TRY(map_own_denial(source_id && destination_id, status));
-  timeouts_.record_rename(source, destination, thread.thread_id);
-  lookup_history_.record_rename(source, destination);
+  SHOAL_CO_TRY(status);
   creations_.cancel_retraction(destination);
   nodes_.retire_directory(replaced_id);
   mover_.record_rename(moved_id, destination, thread.thread_id);

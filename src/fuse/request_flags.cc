@@ -30,7 +30,11 @@ void convert_syncfs_to_fsync(fuse_buf& request) {
 RequestFlags extract_request_flags(fuse_buf& request) {
   const auto* header = static_cast<const fuse_in_header*>(request.mem);
   const void* body = header + 1;
-  RequestFlags flags{.is_lookup = header->opcode == FUSE_LOOKUP};
+  RequestFlags flags{.node_id = header->nodeid,
+                     .is_lookup = header->opcode == FUSE_LOOKUP,
+                     .may_be_asynchronous = header->opcode == FUSE_READ || header->opcode == FUSE_WRITE ||
+                                            header->opcode == FUSE_RELEASE ||
+                                            header->opcode == FUSE_RELEASEDIR};
   if (header->opcode == FUSE_WRITE) {
     const auto* write = static_cast<const fuse_write_in*>(body);
     flags.keeps_privilege_bits = (write->write_flags & FUSE_WRITE_KILL_SUIDGID) == 0;

@@ -12,7 +12,10 @@ namespace shoal {
 constexpr std::uint64_t kAllHandlesId = 0;
 
 struct RequestFlags {
+  std::uint64_t node_id = 0;
   bool is_lookup = false;
+  // The request's thread may already be in a later system call.
+  bool may_be_asynchronous = false;
   // The node of a WRITE from a system call, or 0.
   std::uint64_t written_node_id = 0;
   // Present in the requests that can clear setuid or setgid. See Caller.

@@ -32,8 +32,6 @@ class SizeReplyGuard {
 
   // Call it before the request is handled. Its body follows `header`.
   void record_request(const fuse_in_header* header);
-  // For a reply that was written before an earlier deadline.
-  void forget_request(std::uint64_t request_id) { requests_.erase(request_id); }
   // Returns no value, and writes nothing, if the reply has no deadline. Otherwise it returns as writev does,
   // with ENOENT for a late reply.
   std::optional<ssize_t> try_write_reply(std::span<const iovec> parts);

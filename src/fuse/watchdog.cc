@@ -28,7 +28,6 @@ struct Watchdog::SharedMemory {
   std::atomic<std::size_t> entry_count;
   std::array<WatchdogEntry, std::size_t{1} << 22> entries;
   SharedRequests requests;
-  SharedTimeouts timeouts;
 };
 
 namespace {
@@ -157,14 +156,12 @@ bool fail_requests(int device, std::vector<char>& buffer) {
 
 Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory,
                    int mount_device) {
-  const InvalidateFunction invalidate = std::bind_front(&KernelCaller::invalidate_attributes, &kernel);
   {
     // Closing it ends the requests that the mount has read.
     const FileDescriptor device(mount_device);
     Notifier entry_added(loop);
     TaskScope checks;
     checks.spawn(check_entries(loop, kernel, memory, mount_device, entry_added));
-    checks.spawn(watch_check_times(loop, memory.timeouts, entry_added, invalidate));
     const Promise<bool> ended(loop);
     const auto socket_watch = loop.watch_descriptor(kSocketDescriptor, [&] {
       char byte = 0;
@@ -173,7 +170,6 @@ Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMe
     });
     co_await ended.get_future();
   }
-  invalidate_listed_nodes(memory.timeouts, invalidate);
   TaskScope removals;
   removals.spawn(expire_all_entries(kernel, memory));
   std::vector<char> buffer(kRequestBufferSize);
@@ -213,7 +209,6 @@ Status Watchdog::start_process(int device, dev_t file_system_device) {
   socket_ = FileDescriptor(socket_ends[1]);
   memory_ = map_memory(memory_file.get());
   if (memory_ == nullptr) return make_system_error(errno, "mapping the watchdog's memory");
-  timeout_publisher_.emplace(memory_->timeouts, [this] { wake_process(); });
   memory_->mount_process_id = ::getpid();
   memory_->file_system_device = file_system_device;
 

@@ -5,18 +5,16 @@
 // the size to kUnknownFileSize. Those calls then send a request, and wait for the mount. When the mount's
 // process ends, the watchdog fails the remaining requests, for which threads of a KernelCaller may be
 // waiting. Otherwise that process could never exit, and every call on the mount would hang.
-// shared_timeouts.h has its part in expiring names and attributes.
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <memory>
-#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "common/result.h"
-#include "fuse/shared_timeouts.h"
+#include "common/units.h"
 #include "layout/placement.h"
 #include "runtime/file_descriptor.h"
 
@@ -70,7 +68,6 @@ class Watchdog {
   // `device` is the descriptor from which the mount reads requests.
   Status start_process(int device, dev_t file_system_device);
   [[nodiscard]] SharedRequests& get_shared_requests() const;
-  TimeoutPublisher& get_timeout_publisher() { return *timeout_publisher_; }
   // If millions of files are open, the watchdog does not see the entry.
   std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);
   // Returns MonotonicTime::max() if the node has no entry.
@@ -86,7 +83,6 @@ class Watchdog {
   void wake_process() const;
 
   SharedMemory* memory_ = nullptr;
-  std::optional<TimeoutPublisher> timeout_publisher_;
   std::vector<WatchdogEntry*> free_entries_;
   std::map<std::uint64_t, WatchdogEntry*> newest_entries_;  // By node id.
   bool keeps_entries_ = false;

@@ -1,4 +1,4 @@
-// Names and attributes that the kernel of the second mount caches, and changes to them.
+// Names and attributes that the second mount has used repeatedly, and changes to them.
 #include <sys/fsuid.h>
 #include <sys/xattr.h>
 
@@ -6,7 +6,6 @@
 #include <barrier>
 #include <thread>
 
-#include "cluster/metrics_client.h"
 #include "common/units.h"
 #include "mount/permissions_test.h"
 #include "posix/acl.h"
@@ -17,7 +16,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using std::filesystem::create_directories;
 
-// Longer than every lease that the kernel's timeouts depend on.
+// Longer than every lease on a name or on attributes.
 constexpr Duration kLeaseExpiryDelay = 3s;
 
 int try_stat(const path& file_path) {
@@ -78,15 +77,12 @@ void set_member_ids() {
   ::setfsuid(kMember.uid);
 }
 
-class KernelTimeoutTest : public PermissionsTest {
+class NameCoherenceTest : public PermissionsTest {
  protected:
   void SetUp() override {
     PermissionsTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
-    second_ = add_mount({"--metrics-address", get_metrics_address(cluster_, 0)});
     ASSERT_EQ(::chmod(mount_directory_.get_path().c_str(), 0755), 0);
-    // Linux 7.3 reads the ACL of a root with group permissions in every walk.
-    ASSERT_EQ(::chmod(first_.c_str(), 0705), 0);
   }
 
   void create_group_directories(const path& relative_path) {
@@ -105,25 +101,12 @@ class KernelTimeoutTest : public PermissionsTest {
     std::filesystem::create_symlink("a/b", first_ / top / "link");
   }
 
-  double count_kernel_requests() {
-    double request_count = 0;
-    for (const auto& [name, value] : scrape_metrics(get_metrics_address(cluster_, 0))) {
-      if (name.starts_with("shoal_mount_request_duration_seconds_count")) request_count += value;
-    }
-    return request_count;
-  }
-
-  // Repeats `function` as kMember until one run sends at most `max_request_count` requests.
-  bool wait_until_cached(const std::function<void()>& function, int max_request_count = 0) {
-    for (const auto deadline = Clock::now() + 60s; Clock::now() < deadline;) {
-      const double request_count = count_kernel_requests();
-      std::jthread([&] {
-        set_member_ids();
-        function();
-      }).join();
-      if (count_kernel_requests() - request_count <= max_request_count) return true;
-    }
-    return false;
+  // Repeats `function` as kMember, often enough for the mount to request leases.
+  static void warm_caches(const std::function<void()>& function) {
+    std::jthread([&] {
+      set_member_ids();
+      for (int call_count = 0; call_count < 100; ++call_count) function();
+    }).join();
   }
 
   // Runs every case while its probe is repeated. `run_changes` gets the function that makes all changes.
@@ -136,7 +119,7 @@ class KernelTimeoutTest : public PermissionsTest {
     for (std::size_t index = 0; index < cases.size(); ++index) {
       const auto probe = [&, index] { return cases[index].probe(second_ / cases[index].name); };
       std::int64_t old_result = 0;
-      EXPECT_TRUE(wait_until_cached([&] { old_result = probe(); })) << cases[index].name;
+      warm_caches([&] { old_result = probe(); });
       probes.emplace_back([&, index, probe, old_result] {
         set_member_ids();
         for (int check_count = 0; check_count < 100; std::this_thread::sleep_for(500us)) {
@@ -169,15 +152,15 @@ class KernelTimeoutTest : public PermissionsTest {
   }
 };
 
-TEST_F(KernelTimeoutTest, RemoteChangesAreVisibleAtOnce) {
+TEST_F(NameCoherenceTest, RemoteChangesAreVisibleAtOnce) {
   expect_no_stale_answer(first_, [](const auto& make_changes) { make_changes(); });
 }
 
-TEST_F(KernelTimeoutTest, OwnChangesAreVisibleAtOnce) {
+TEST_F(NameCoherenceTest, OwnChangesAreVisibleAtOnce) {
   expect_no_stale_answer(second_, [](const auto& make_changes) { make_changes(); });
 }
 
-TEST_F(KernelTimeoutTest, StoppedMountGivesNoStaleAnswer) {
+TEST_F(NameCoherenceTest, StoppedMountGivesNoStaleAnswer) {
   expect_no_stale_answer(first_, [this](const auto& make_changes) {
     EXPECT_EQ(::kill(get_mount_process(second_), SIGSTOP), 0);
     make_changes();
@@ -186,7 +169,7 @@ TEST_F(KernelTimeoutTest, StoppedMountGivesNoStaleAnswer) {
   });
 }
 
-TEST_F(KernelTimeoutTest, CutOffMountAnswersNothingAfterItsLeases) {
+TEST_F(NameCoherenceTest, CutOffMountAnswersNothingAfterItsLeases) {
   create_case_directory("top");
   const FileDescriptor directory = open_file(second_ / "top/a", O_PATH);
   const auto get_relative_status = [&](const char* name) {
@@ -194,7 +177,7 @@ TEST_F(KernelTimeoutTest, CutOffMountAnswersNothingAfterItsLeases) {
     return get_errno(::fstatat(directory.get(), name, &status, AT_EMPTY_PATH));
   };
   const std::array names{"", "..", "b/file", "missing"};
-  ASSERT_TRUE(wait_until_cached([&] { std::ranges::for_each(names, get_relative_status); }));
+  warm_caches([&] { std::ranges::for_each(names, get_relative_status); });
   cluster_.signal_nodes(cluster_.list_nodes(), SIGSTOP);
   std::this_thread::sleep_for(kLeaseExpiryDelay);
   std::atomic<bool> is_cut_off = true;
@@ -211,20 +194,19 @@ TEST_F(KernelTimeoutTest, CutOffMountAnswersNothingAfterItsLeases) {
   cluster_.signal_nodes(cluster_.list_nodes(), SIGCONT);
 }
 
-// The kernel moves the dentry with its timeout, but no lease covers the new name.
-TEST_F(KernelTimeoutTest, RenamedDentryLosesItsTimeout) {
+TEST_F(NameCoherenceTest, RenamedDentryIsRevalidated) {
   for (int round = 0; round < 5; ++round) {
     const path top = std::to_string(round);
     create_case_directory(top);
     const auto probe = [&] { EXPECT_EQ(try_open(second_ / top / "link", O_PATH | O_NOFOLLOW), 0); };
-    ASSERT_TRUE(wait_until_cached(probe));
+    warm_caches(probe);
     std::filesystem::rename(second_ / top / "link", second_ / top / "second");
     std::filesystem::rename(first_ / top / "second", first_ / top / "third");
     EXPECT_EQ(try_open(second_ / top / "second", O_PATH | O_NOFOLLOW), ENOENT);
   }
 }
 
-TEST_F(KernelTimeoutTest, OnlyOneMountRenamesACachedName) {
+TEST_F(NameCoherenceTest, OnlyOneMountRenamesACachedName) {
   constexpr int kRoundCount = 60;
   for (int round = 0; round < kRoundCount; ++round) {
     create_directories(first_ / std::to_string(round));
@@ -251,7 +233,7 @@ TEST_F(KernelTimeoutTest, OnlyOneMountRenamesACachedName) {
 }
 
 // The kernel checks the owner for chmod without refreshing the attributes.
-TEST_F(KernelTimeoutTest, NewOwnerMayChangeTheModeThroughACachedName) {
+TEST_F(NameCoherenceTest, NewOwnerMayChangeTheModeThroughACachedName) {
   create_case_directory("top");
   for (const char* name : {"top/a/b/file", "top/empty"}) {
     const auto change_mode = [&] { return get_errno(::chmod((second_ / name).c_str(), 0700)); };
@@ -259,10 +241,7 @@ TEST_F(KernelTimeoutTest, NewOwnerMayChangeTheModeThroughACachedName) {
       const std::array<timespec, 2> times{};
       return get_errno(::utimensat(AT_FDCWD, (second_ / name).c_str(), times.data(), 0));
     };
-    for (int round = 0; round < 2; ++round) {
-      std::this_thread::sleep_for(1s);  // The second round's timeout is the longest.
-      ASSERT_TRUE(wait_until_cached([&] { EXPECT_EQ(set_times(), EPERM); }));
-    }
+    warm_caches([&] { EXPECT_EQ(set_times(), EPERM); });
     ASSERT_EQ(::chown((first_ / name).c_str(), kMember.uid, kSharedGroupId), 0);
     std::jthread([&] {
       set_member_ids();
@@ -272,10 +251,10 @@ TEST_F(KernelTimeoutTest, NewOwnerMayChangeTheModeThroughACachedName) {
   }
 }
 
-TEST_F(KernelTimeoutTest, HardLinksOfACachedFileAreUsable) {
+TEST_F(NameCoherenceTest, HardLinksOfACachedFileAreUsable) {
   create_case_directory("top");
   std::filesystem::create_hard_link(first_ / "top/a/b/file", first_ / "top/a/b/other");
-  ASSERT_TRUE(wait_until_cached([&] { get_status(second_ / "top/a/b/file"); }));
+  warm_caches([&] { get_status(second_ / "top/a/b/file"); });
   for (int round = 0; round < 100; ++round) {
     const FileDescriptor file = open_file(second_ / "top/a/b/file", O_PATH);
     const FileDescriptor other = open_file(second_ / "top/a/b/other", O_PATH);
@@ -284,7 +263,7 @@ TEST_F(KernelTimeoutTest, HardLinksOfACachedFileAreUsable) {
 }
 
 // Each file is used too few times for a read lease.
-TEST_F(KernelTimeoutTest, ShortLeaseCachesFileAttributesUntilAChange) {
+TEST_F(NameCoherenceTest, PathDescriptorSeesChangesUnderAShortLease) {
   const std::vector<std::function<void(const path&)>> changes{
       [](const path& file_path) { std::filesystem::remove(file_path); },
       [](const path& file_path) { std::filesystem::rename(file_path, file_path.string() + "-renamed"); },
@@ -293,10 +272,8 @@ TEST_F(KernelTimeoutTest, ShortLeaseCachesFileAttributesUntilAChange) {
       },
       [](const path& file_path) { EXPECT_EQ(::chmod(file_path.c_str(), 0600), 0); },
       [](const path& file_path) { write_at(open_file(file_path, O_WRONLY), 0, "changed"); }};
-  const auto deadline = Clock::now() + 60s;
-  for (std::size_t file_index = 0, case_index = 0; case_index < 2 * changes.size(); ++file_index) {
-    ASSERT_LT(Clock::now(), deadline) << "no fstat was cached";
-    const std::string name = std::to_string(file_index);
+  for (std::size_t case_index = 0; case_index < 2 * changes.size(); ++case_index) {
+    const std::string name = std::to_string(case_index);
     write_file(first_ / name, "content");
     std::this_thread::sleep_for(200ms);  // The creator's short lease ends.
     const FileDescriptor file = open_file(second_ / name, O_PATH);
@@ -305,30 +282,10 @@ TEST_F(KernelTimeoutTest, ShortLeaseCachesFileAttributesUntilAChange) {
       return std::pair(time.tv_sec, time.tv_nsec);
     };
     get_change_time();
-    const double request_count = count_kernel_requests();
     const auto old_change_time = get_change_time();
-    if (count_kernel_requests() != request_count) continue;
     changes[case_index / 2]((case_index % 2 == 0 ? first_ : second_) / name);
     EXPECT_NE(get_change_time(), old_change_time) << "case " << case_index;
-    ++case_index;
   }
-}
-
-TEST_F(KernelTimeoutTest, RequestCountsDoNotDependOnTheDepth) {
-  create_group_directories("1/2/3/4/5/6/7/8");
-  const path directory = second_ / "1/2/3/4/5/6/7/8";
-  int file_count = 0;
-  const auto publish_file = [&] {
-    const path temporary_path = directory / fmt::format("{}.tmp", ++file_count);
-    {
-      const FileDescriptor file = open_file(temporary_path, O_CREAT | O_EXCL | O_WRONLY);
-      write_at(file, 0, "content");
-      EXPECT_EQ(::fsync(file.get()), 0);
-    }
-    std::filesystem::rename(temporary_path, directory / std::to_string(file_count));
-  };
-  EXPECT_TRUE(wait_until_cached(publish_file, 15));
-  EXPECT_TRUE(wait_until_cached([&] { get_status(directory / "1"); }));
 }
 
 }  // namespace

@@ -1,0 +1,89 @@
+// Fetches the attributes for a GETATTR, and verifies the location of a directory's dentry.
+#include "fuse/file_system.h"
+#include "fuse/rename_call.h"
+#include "fuse/system_call.h"
+
+namespace shoal {
+namespace {
+
+// For a caller to go to sleep. Without its system call, a wide directory's home may have to poll every set.
+constexpr Duration kWideCheckTimeout = 5ms;
+constexpr Duration kNarrowCheckTimeout = 200us;
+
+}  // namespace
+
+// Servers keep no removed directory, but it can still be open, be a working directory, or be the result of
+// the current system call's lookup. As on a local disk, it then has no links.
+Result<Attributes> FileSystem::map_missing_node(NodeId node_id, Result<Attributes> fetched) const {
+  if (fetched.code() != ErrorCode::kNotFound) return fetched;
+  std::optional<Attributes> attributes = nodes_.find_attributes(node_id);
+  if (!attributes) return ErrorCode::kStaleHandle;
+  attributes->link_count = 0;
+  return *attributes;
+}
+
+Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Request& request,
+                                                                      NodeId node_id) {
+  std::optional<Attributes> last = nodes_.find_attributes(node_id);
+  if (!last || !directory_checks_.count_request(node_id, last->is_wide, loop_.now()) ||
+      (!last->is_wide && client_.has_leased_attributes(last->inode_id))) {
+    co_return std::nullopt;
+  }
+  const Duration timeout = last->is_wide ? kWideCheckTimeout : kNarrowCheckTimeout;
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), timeout);
+  if (!call || !call->only_checks_permissions()) co_return std::nullopt;
+  const Result<Attributes> current = co_await get_permissions(node_id);
+  last = nodes_.find_attributes(node_id);
+  if (!current || !last || PermissionBits::extract(*current) != PermissionBits::extract(*last) ||
+      !mover_.confirm_parent(node_id, current->parent_id)) {
+    co_return std::nullopt;
+  }
+  co_return last;
+}
+
+// That directory may have moved before its removal, and no server knows its last parent. If the request only
+// begins the caller's next path, the kernel's second attempt succeeds.
+Task<Status> FileSystem::check_walk_to_parent(const Request& request, NodeId node_id) {
+  if (!lookup_history_.has_left_removed_directory(request.get_thread(), node_id)) co_return {};
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 1s);
+  co_return call && call->is_fstat() ? Status() : ErrorCode::kStaleHandle;
+}
+
+Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId node_id) {
+  SHOAL_CO_TRY(co_await check_walk_to_parent(request, node_id));
+  const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
+  if (sufficient) co_return *sufficient;
+  const auto fetch_current = [&]() -> Task<Result<Attributes>> {
+    SHOAL_CO_ASSIGN(const Attributes attributes,
+                    map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id))));
+    const std::optional<Attributes> last = nodes_.find_attributes(node_id);
+    if (last && !attributes.is_wide && last->change_time != attributes.change_time)
+      directory_checks_.record_change(node_id, loop_.now());
+    if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired) {
+      const NodeId parent = nodes_.get_location(node_id).parent;
+      lookup_history_.record_removed_directory(request.get_thread(), parent);
+    }
+    co_return attributes;
+  };
+  SHOAL_CO_ASSIGN(const Attributes attributes, co_await fetch_current());
+  if (!S_ISDIR(attributes.mode) || is_own_request(request) || attributes.link_count == 0 ||
+      mover_.confirm_parent(node_id, attributes.parent_id)) {
+    co_return attributes;
+  }
+  const CallingThread thread = request.get_thread();
+  Duration timeout = client_.get_router().get_request_timeout();
+  if (lookup_history_.may_hold_lock(thread, node_id)) {
+    const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+    if (!call || !call->is_fstat()) timeout = DirectoryMover::kMoveTimeout;
+    // No move can succeed under the rename mutex.
+    if (lookup_history_.is_renaming(thread) && (!call || may_be_rename(*call))) timeout = kLockedWaitTimeout;
+  }
+  const bool is_moved = co_await mover_.follow_directory(node_id, attributes.parent_id, timeout);
+  if (is_moved) co_return co_await fetch_current();
+  // The kernel releases its locks and resolves the paths again.
+  lookup_history_.finish_rename(request.get_thread());
+  mover_.pause_until_moved(request.get_thread_id(), node_id);
+  co_return ErrorCode::kStaleHandle;
+}
+
+}  // namespace shoal
