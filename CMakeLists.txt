@@ -4,7 +4,7 @@ cmake_minimum_required(VERSION 3.25)
 set(CMAKE_CXX_COMPILER clang++-19 CACHE STRING "C++ compiler")
 set(CMAKE_C_COMPILER clang-19 CACHE STRING "C compiler")
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
-project(shoalfs VERSION 0.2.1 LANGUAGES C CXX)
+project(shoalfs VERSION 0.3.0 LANGUAGES C CXX)
 
 option(SHOAL_BUILD_TESTS "Build the tests and the simulator" ON)
 option(SHOAL_BUILD_FUZZERS "Build the libFuzzer targets, and instrument all code for them" OFF)
