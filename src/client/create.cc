@@ -101,7 +101,6 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
 Task<Result<Attributes>> Client::link(InodeId inode_id, Location location) {
   SHOAL_CO_TRY(validate_name(location.name));
   pb::Attributes attributes;
-  bool is_link_count_known = false;
   const auto plan = [&](Transaction& transaction) -> Task<Status> {
     pb::EntryName name = session_->make_entry_name(location);
     transaction.set_decision_slot(get_entry_slot(name));
@@ -111,18 +110,14 @@ Task<Result<Attributes>> Client::link(InodeId inode_id, Location location) {
     attributes = transaction.get_outcome().attributes();
     SHOAL_CO_TRY(co_await transaction.commit(
         {make_insert_entry(std::move(name), inode_id, attributes.mode() & S_IFMT)}));
-    is_link_count_known = attributes.link_count() != 0;
     attributes.set_link_count(attributes.link_count() + 1);
-    const pb::Decision& decision = transaction.get_outcome().decision();
-    set_change_time(attributes, decision.timestamp(), get_file_time(decision));
     co_return {};
   };
   SHOAL_CO_TRY(co_await Transaction::run(*session_, plan));
-  if (!is_link_count_known) {
-    // The link exists even if this fails.
-    Result<Attributes> current = co_await get_attributes(inode_id);
-    if (current) co_return current;
-  }
+  // A write can precede the commit, so `attributes` must not get its version. The link exists even if this
+  // fails.
+  Result<Attributes> current = co_await get_attributes(inode_id);
+  if (current) co_return current;
   co_return session_->import_attributes(attributes);
 }
 

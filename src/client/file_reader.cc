@@ -40,13 +40,21 @@ FileReader::Strategy FileReader::choose_strategy(std::uint64_t offset, std::uint
 Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length, bool is_pinned) {
   if (length == 0 || offset >= kMaxFileSize) co_return Bytes();
   const std::uint64_t end = offset + std::min(length, kMaxFileSize);
-  for (bool is_retry = false;; is_retry = true) {
-    Result<Bytes> content = co_await try_read(offset, end, is_retry, is_pinned);
+  for (std::optional<MonotonicTime> deadline;;) {
+    Result<Bytes> content = co_await try_read(offset, end, deadline, is_pinned);
     if (content.code() == ErrorCode::kNotFound) co_return ErrorCode::kStaleHandle;
     // A short read is usually followed by one at the end of the file, which is no sign of a stream.
     if (content && content->size() < end - offset) next_offset_ = sequential_length_ = 0;
     if (content.code() != ErrorCode::kStaleDataEpoch) co_return content;
+    SHOAL_CO_TRY(check_retry_deadline(deadline));
   }
+}
+
+Status FileReader::check_retry_deadline(std::optional<MonotonicTime>& deadline) const {
+  const MonotonicTime now = session_.get_loop().now();
+  if (!deadline) deadline = now + session_.router.get_request_timeout();
+  if (now < *deadline) return {};
+  return make_error(ErrorCode::kTimeout, "inode {} changed during every attempt to read it", inode_id_);
 }
 
 // A fence raises the data epoch without recalling read leases, so a retry asks the server.
@@ -58,8 +66,9 @@ Task<Result<pb::Attributes>> FileReader::read_attributes(bool is_retry, bool is_
   co_return attributes;
 }
 
-Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end, bool is_retry,
-                                         bool is_pinned) {
+Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end,
+                                         std::optional<MonotonicTime>& retry_deadline, bool is_pinned) {
+  const bool is_retry = retry_deadline.has_value();
   Strategy strategy = is_retry ? Strategy::kDirect : choose_strategy(offset, end);
   const std::uint64_t requested_end = end;
   std::vector<Bytes> pieces;
@@ -82,6 +91,29 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
   end = std::min(end, attributes.size());
   if (offset >= end) co_return concatenate(pieces);
 
+  SHOAL_CO_TRY(co_await read_pieces(attributes, offset, end, strategy, pieces));
+  while (end < requested_end && end > kChunkSize) {
+    // The size was read before the last chunk, whose data may be newer than an extension of the file.
+    SHOAL_CO_ASSIGN(pb::Attributes current, co_await read_attributes(is_retry, /*is_hot=*/false));
+    if (current.size() < attributes.size() ||
+        current.stripes().last_truncation_epoch() != attributes.stripes().last_truncation_epoch()) {
+      co_return ErrorCode::kStaleDataEpoch;
+    }
+    // A write is atomic only within a chunk, so growth outdates no chunk that was read to its end.
+    if (current.size() == attributes.size() || end % kChunkSize == 0) break;
+    if (current.has_writable_pages() && !is_pinned) co_return ErrorCode::kWouldBlock;
+    SHOAL_CO_TRY(check_retry_deadline(retry_deadline));
+    attributes = std::move(current);
+    offset = end - pieces.back().size();
+    end = std::min(requested_end, attributes.size());
+    pieces.pop_back();
+    SHOAL_CO_TRY(co_await read_pieces(attributes, offset, end, Strategy::kDirect, pieces));
+  }
+  co_return concatenate(pieces);
+}
+
+Task<Status> FileReader::read_pieces(const pb::Attributes& attributes, std::uint64_t offset,
+                                     std::uint64_t end, Strategy strategy, std::vector<Bytes>& pieces) {
   std::vector<Task<Result<Bytes>>> reads;
   const Interval indexes = get_chunk_indexes(offset, end);
   for (ChunkIndex index = indexes.begin; index < indexes.end; ++index) {
@@ -93,15 +125,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
     SHOAL_CO_TRY(piece);
     pieces.push_back(*std::move(piece));
   }
-  if (end < requested_end && end > kChunkSize) {
-    // The size was read before the last chunk, whose data may be newer than an extension of the file.
-    SHOAL_CO_ASSIGN(const pb::Attributes current, co_await read_attributes(is_retry, /*is_hot=*/false));
-    if (current.size() != attributes.size() ||
-        current.stripes().last_truncation_epoch() != attributes.stripes().last_truncation_epoch()) {
-      co_return ErrorCode::kStaleDataEpoch;
-    }
-  }
-  co_return concatenate(pieces);
+  co_return {};
 }
 
 Task<Result<Bytes>> FileReader::read_piece(const pb::Attributes& attributes, ChunkRange range,

@@ -19,7 +19,13 @@ class FileReader {
   enum class Strategy : std::uint8_t { kDirect, kRepeated, kSequential };
 
   Strategy choose_strategy(std::uint64_t offset, std::uint64_t end);
-  Task<Result<Bytes>> try_read(std::uint64_t offset, std::uint64_t end, bool is_retry, bool is_pinned);
+  // The first retry of a read sets `deadline`. Fails with kTimeout once that has passed.
+  Status check_retry_deadline(std::optional<MonotonicTime>& deadline) const;
+  Task<Result<Bytes>> try_read(std::uint64_t offset, std::uint64_t end,
+                               std::optional<MonotonicTime>& retry_deadline, bool is_pinned);
+  // Appends one piece for each chunk to `pieces`.
+  Task<Status> read_pieces(const pb::Attributes& attributes, std::uint64_t offset, std::uint64_t end,
+                           Strategy strategy, std::vector<Bytes>& pieces);
   Task<Result<pb::Attributes>> read_attributes(bool is_retry, bool is_hot);
   Task<Result<Bytes>> read_piece(const pb::Attributes& attributes, ChunkRange range, Strategy strategy);
   // Returns the range to cache for a read of `range`, if any.

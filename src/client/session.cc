@@ -88,20 +88,21 @@ void Session::record_wide_directory(InodeId directory_id, const pb::Decision& ch
 }
 
 Attributes Session::import_attributes(const pb::Attributes& attributes) {
-  Attributes result{.inode_id = attributes.inode_id(),
-                    .mode = attributes.mode(),
-                    .uid = attributes.uid(),
-                    .gid = attributes.gid(),
-                    .link_count = attributes.link_count(),
-                    .size = attributes.size(),
-                    .hole_size = attributes.size() - get_stored_size(attributes),
-                    .access_time = attributes.access_time(),
-                    .modification_time = attributes.modification_time(),
-                    .change_time = attributes.change_time(),
-                    .device = attributes.device(),
-                    .parent_id = attributes.directory().parent_id(),
-                    .access_acl = attributes.access_acl(),
-                    .default_acl = attributes.default_acl()};
+  Attributes result{
+      .inode_id = attributes.inode_id(),
+      .mode = attributes.mode(),
+      .uid = attributes.uid(),
+      .gid = attributes.gid(),
+      .link_count = attributes.link_count(),
+      .size = attributes.size(),
+      .hole_size = attributes.has_writable_pages() ? 0 : attributes.size() - get_stored_size(attributes),
+      .access_time = attributes.access_time(),
+      .modification_time = attributes.modification_time(),
+      .change_time = attributes.change_time(),
+      .device = attributes.device(),
+      .parent_id = attributes.directory().parent_id(),
+      .access_acl = attributes.access_acl(),
+      .default_acl = attributes.default_acl()};
   result.version = get_inode_version(attributes);
   result.has_open_writes = attributes.stripes().has_open_writes();
   result.has_writable_pages = attributes.has_writable_pages();
