@@ -3,15 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
-#include "fuse/thread_status.h"
-
 namespace shoal {
 namespace {
 
 constexpr Duration kRaiseRepeatDelay = 50ms;
 constexpr Duration kBlockedRemovalTimeout = 1s;
-// A write's offset is computed at most this long before its request arrives.
-constexpr Duration kMaxOffsetAge = 5s;
 
 bool is_read_write(int flags) { return (flags & O_ACCMODE) == O_RDWR; }
 bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
@@ -26,11 +22,16 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       inode_id_(inode_id),
       lease_(client.get_page_lease(inode_id)),
       kernel_file_(kernel),
-      lowerer_(kernel.loop, kernel.caller),
-      former_sizes_(kernel.loop, kernel.caller, inode_id),
-      lowered_sizes_(kernel.loop, kernel.caller, inode_id),
-      truncated_sizes_(kernel.loop, kernel.caller, inode_id),
-      probe_(kernel.caller),
+      opener_(kernel.loop, kernel.caller, inode_id),
+      lowerer_(kernel.loop, opener_, [this] { request_lowering(); }),
+      unapplied_sizes_(kernel.loop, kernel.caller, opener_,
+                       [this](std::uint64_t size, bool /*has_acquired_lock*/) { add_greater_size(size); }),
+      greater_sizes_(history.other_sizes.begin(), history.other_sizes.end()),
+      former_sizes_(kernel.loop, kernel.caller, opener_,
+                    std::bind_front(&CachedFile::handle_former_size_expiry, this)),
+      lowered_sizes_(kernel.loop, kernel.caller, opener_),
+      truncated_sizes_(kernel.loop, kernel.caller, opener_),
+      probe_(opener_),
       size_(history.size),
       last_change_time_(history.change_time),
       is_kernel_size_smaller_(history.may_be_smaller),
@@ -67,28 +68,9 @@ Task<Status> CachedFile::renew_watch(bool reads_content) {
   return client_.get_watches().start_watch(inode_id_, weak_from_this(), {.reads_content = reads_content});
 }
 
-bool CachedFile::may_be_end_of_file(std::uint64_t offset) const {
-  return offset == size_ || kernel_.loop.now() < size_correction_time_ + kMaxOffsetAge;
-}
-
-bool CachedFile::record_write_request(std::uint64_t offset, std::uint64_t length) {
-  const bool may_append = is_kernel_size(offset) || offset == continuation_offset_;
-  continuation_offset_ = may_append ? std::optional(offset + length) : std::nullopt;
-  return may_append;
-}
-
-void CachedFile::replace_size(std::uint64_t size) {
-  const std::uint64_t former_size = std::exchange(size_, size);
-  update_size_use();
-  raised_size_ = std::min(raised_size_, size);
-  const std::optional<std::uint64_t> continuation_offset = std::exchange(continuation_offset_, std::nullopt);
-  if (positional_write_handle_count_ == 0) return;
-  former_sizes_.add_size(former_size);
-  if (continuation_offset) former_sizes_.add_size(*continuation_offset);
-}
-
 void CachedFile::record_attributes(const Attributes& attributes) {
-  if (attributes.version > attributes_.version || attributes.has_open_writes ||
+  // An open write can change content until it expires, and its expiry keeps the version.
+  if (attributes.version > attributes_.version || attributes.has_open_writes || attributes_.has_open_writes ||
       attributes.has_writable_pages) {
     has_outdated_pages_ = true;
     may_have_changed_ |=
@@ -128,7 +110,7 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
     while (is_kernel_size_greater_) co_await finish_deferred_lowering();
   }
   // A writer may have raised the kernel's size after the last pass.
-  const bool may_follow_late_raise = write_reply_.end > size_ && !KernelCaller::is_own_thread(thread_id);
+  const bool may_follow_late_raise = may_raise_late() && !KernelCaller::is_own_thread(thread_id);
   // A new modification time would make the kernel remove every page, although the page lease keeps them
   // current.
   const bool keeps_leased_pages = attributes.has_writable_pages && allows_writable_mapping() &&
@@ -141,7 +123,7 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
   } else if (is_lowering) {
     lowerer_.record_reply(thread_id);
     if (allows_cached_writes_) lowered_sizes_.add_size(size_);
-  } else if (has_lowering_failed_ || write_reply_.end > size_) {
+  } else if (has_lowering_failed_ || may_raise_late()) {
     lowering_replies_.add_reply(thread_id, size_);
   }
   if (attributes.version < attributes_.version) attributes = attributes_;
@@ -151,6 +133,7 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
 
 void CachedFile::record_unconditional_reply(pid_t thread_id) {
   unconditional_reply_time_ = kernel_.loop.now();
+  reply_size_ = size_;
   is_truncation_unconfirmed_ = true;
   truncating_thread_id_ = thread_id;
   truncation_barrier_deadline_.reset();
@@ -158,13 +141,16 @@ void CachedFile::record_unconditional_reply(pid_t thread_id) {
 
 ReplyHistory CachedFile::get_reply_history() const {
   const bool is_unknown = !synchronizer_.empty() || kernel_file_.has_size_expired();
-  ReplyHistory history{.size = size_,
-                       .version = attributes_.version,
-                       .change_time = std::max(last_change_time_, attributes_.change_time),
-                       .may_be_smaller = is_unknown || is_raise_pending(),
-                       .may_be_greater = is_unknown || is_kernel_size_greater_ || has_lowering_failed_ ||
-                                         write_reply_.end > size_,
-                       .lowering_replies = lowering_replies_};
+  ReplyHistory history{
+      .size = size_,
+      .version = attributes_.version,
+      .change_time = std::max(last_change_time_, attributes_.change_time),
+      .may_be_smaller = is_unknown || is_raise_pending(),
+      .may_be_greater = is_unknown || is_kernel_size_greater_ || has_lowering_failed_ || may_raise_late(),
+      .other_sizes = {greater_sizes_.begin(), greater_sizes_.end()},
+      .lowering_replies = lowering_replies_};
+  if (history.may_be_smaller || history.may_be_greater) history.other_sizes.push_back(size_);
+  std::ranges::copy(unapplied_sizes_.get_sizes(), std::back_inserter(history.other_sizes));
   if (is_truncation_unconfirmed_ || is_truncation_barrier_overdue_)
     history.truncating_thread_id = truncating_thread_id_;
   for (const pid_t thread_id : lowerer_.list_applying_threads())
@@ -216,10 +202,7 @@ Task<> CachedFile::fetch_size() {
   const Result<Attributes> attributes = co_await client_.get_attributes(inode_id_);
   if (!attributes) co_return;
   const std::uint64_t size = std::max(attributes->size, written_end_);
-  if (size < size_ && truncation_count == truncation_count_) {
-    replace_size(size);
-    is_kernel_size_greater_ = true;
-  }
+  if (size < size_ && truncation_count == truncation_count_) replace_size(size);
   record_attributes(*attributes);
 }
 
@@ -231,30 +214,17 @@ bool CachedFile::is_truncating_file() const {
   return has_activity(Activity::Type::kTruncation, PageRanges(get_pages(0)));
 }
 
-void CachedFile::record_write_reply(WriteReply reply) {
-  const std::uint64_t previous_end = std::exchange(write_reply_, reply).end;
-  if (std::max(previous_end, reply.end) <= size_) return;
-  is_kernel_size_greater_ = true;
-  request_synchronization();
-}
-
 Task<> CachedFile::lower_kernel_size() {
   if (kernel_file_.has_size_expired()) co_await restore_expired_size();
   if (std::exchange(may_have_shrunk_, false)) co_await fetch_size();
-  // Every pass checks the kernel's size until the writer has applied its reply.
-  bool needs_check = write_reply_.end > size_;
-  if (needs_check) {
-    co_await kernel_.caller.wait_for_queued_requests(
-        kernel_file_.list_node_ids());  // The reply has then woken the writer.
-    if (write_reply_.end > size_ && !is_runnable(write_reply_.thread_id)) {
-      write_reply_ = {};
-      is_kernel_size_greater_ = true;
-    }
-  }
+  if (unapplied_sizes_.start_expiry(kernel_file_.list_node_ids()))
+    co_await unapplied_sizes_.wait_for_expiry();
+  // Every pass checks the kernel's size until the caller has applied its reply.
+  bool needs_check = may_raise_late();
   // The lowering could wait for a READ that waits for the change, and then zero the new bytes.
   while ((std::exchange(needs_check, false) || is_kernel_size_greater_) && !is_extending_file()) {
-    size_correction_time_ = kernel_.loop.now();
     const std::uint64_t size = size_;
+    const std::uint64_t request_count = lowering_request_count_;
     co_await raise_kernel_size();
     const auto is_outdated = [&] { return size != size_ || is_extending_file() || is_raise_pending(); };
     const std::function<bool()> is_cancelled = [&] {
@@ -264,17 +234,17 @@ Task<> CachedFile::lower_kernel_size() {
       const bool is_confirmed =
           co_await lowerer_.lower_size(kernel_file_.list_node_ids(), size, is_cancelled);
       if (is_confirmed || !is_cancelled()) has_lowering_failed_ = !is_confirmed;
+      if (is_confirmed && request_count == lowering_request_count_) retire_greater_sizes(UINT64_MAX);
     }
     has_skipped_lowering_ |= is_truncating_file();
-    is_kernel_size_greater_ = is_outdated();
+    is_kernel_size_greater_ = is_outdated() || request_count != lowering_request_count_;
     changed_.notify_all();
   }
 }
 
 Task<> CachedFile::raise_kernel_size() {
   if (!std::exchange(is_kernel_size_smaller_, false) || size_ == 0) co_return;
-  size_correction_time_ = kernel_.loop.now();
-  if (size_correction_time_ < unconditional_reply_time_ + kRaiseRepeatDelay) repeat_raise_later();
+  if (kernel_.loop.now() < unconditional_reply_time_ + kRaiseRepeatDelay) repeat_raise_later();
   is_raising_size_ = true;
   const std::uint64_t size = size_;
   co_await kernel_file_.raise_size(size);
@@ -310,7 +280,10 @@ Task<bool> CachedFile::synchronize_once() {
     may_have_shrunk_ |= attributes_.size < size;
   }
   co_await raise_kernel_size();
-  if (!is_kernel_size_greater_ && former_sizes_.start_expiry(kernel_file_.list_node_ids()))
+  retire_greater_sizes(size_);
+  // The caller of an overdue SETATTR can still restore a former size.
+  if (!is_raise_pending() && !is_truncation_barrier_overdue_ &&
+      former_sizes_.start_expiry(kernel_file_.list_node_ids()))
     co_await former_sizes_.wait_for_expiry();
   co_return !defers_growth;
 }
@@ -321,19 +294,17 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   // After a failure, no reply sets the kernel's size.
   const absl::Cleanup resume_lowering = [&] {
     blocked_writeback.reset();
-    if (!std::exchange(has_skipped_lowering_, false)) return;
-    is_kernel_size_greater_ = true;
-    request_synchronization();
+    if (std::exchange(has_skipped_lowering_, false)) request_lowering();
   };
   if (size > size_) SHOAL_CO_TRY(co_await prepare_growing_truncation());
   const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
-  continuation_offset_.reset();
+  unconfirmed_sizes_.clear();
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
   ++truncation_count_;
-  size_ = attributes.size;
+  size_before_truncation_ = std::exchange(size_, attributes.size);
   update_size_use();
   raised_size_ = std::min(raised_size_, size_);
-  write_reply_ = {};
+  reply_size_ = 0;
   record_attributes(attributes);
   add_attributes(attributes_);
   Status status = co_await lease_->wait_for_deferred_watchers();

@@ -13,11 +13,12 @@
 // - No pass of a synchronization waits for a READ that is waiting. A READ, and a change that delays READs,
 // wait only for a pass, never for wait_until_applied (journal/page-cache-deadlocks.md). The definitions are
 // in cached_file.cc (attributes and size), cached_file_expiry.cc, cached_file_growth.cc, cached_file_io.cc
-// (content) and cached_file_open.cc.
+// (content), cached_file_open.cc and cached_file_sizes.cc.
 #pragma once
 
 #include <list>
 #include <memory>
+#include <set>
 
 #include "client/client.h"
 #include "client/page_lease.h"
@@ -37,11 +38,24 @@ struct ReplyHistory {
   std::int64_t change_time = 0;
   bool may_be_smaller = false;
   bool may_be_greater = false;
+  std::vector<std::uint64_t> other_sizes;     // The kernel may have one of these instead of `size`.
   std::optional<pid_t> truncating_thread_id;  // It may still be applying an unconditional reply.
   LoweringReplies lowering_replies;
 };
 
+// What the mount knew of the kernel's size when a WRITE arrived.
+struct WriteArrival {
+  std::uint64_t sequence = 0;
+  std::uint64_t end = 0;
+  // The offset is a size that the kernel may have had, or continues such a write. Otherwise it is no append.
+  bool may_append = false;
+  // The caller holds the inode's lock until the reply, and after a success raises the kernel's size to `end`.
+  bool extends_kernel_size = false;
+  bool precedes_expiry = false;  // It was queued before the watchdog expired the size.
+};
+
 struct KernelWrite {
+  WriteArrival arrival;
   NodeId node_id = 0;
   pid_t thread_id = 0;
   std::uint64_t offset = 0;  // For an append, the size that the kernel had.
@@ -75,14 +89,12 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   void adopt_pages(NodeId node_id, std::uint64_t page_version);
   // False until an open has removed or adopted the pages that the kernel kept while the file was closed.
   [[nodiscard]] bool has_validated_pages() const { return has_filled_ && kernel_file_.get_node_count() == 1; }
-  // False if the kernel cannot have taken `offset` for the end of the file.
-  [[nodiscard]] bool may_be_end_of_file(std::uint64_t offset) const;
-  // Call it as each WRITE without O_APPEND arrives. Returns true if `offset` is a size that the kernel had
-  // when the call began, or if it continues such a write. Then only the caller's flags can exclude an append.
-  bool record_write_request(std::uint64_t offset, std::uint64_t length);
-  [[nodiscard]] bool is_kernel_size(std::uint64_t size) const {
-    return size == size_ || former_sizes_.contains(size);
-  }
+  // Call it as each WRITE of a system call arrives, and finish_write before its reply.
+  WriteArrival record_write_request(std::uint64_t offset, std::uint64_t length);
+  Task<> finish_write(WriteArrival arrival, bool has_succeeded);
+  // False if the caller of a request that has just arrived cannot have read `size` under the inode's lock.
+  [[nodiscard]] bool is_kernel_size(std::uint64_t size) const;
+  [[nodiscard]] std::uint64_t get_size() const { return size_; }
   Task<> wait_for_own_threads();
   // True for an offset that the kernel has derived from kUnknownFileSize.
   [[nodiscard]] bool is_unknown_offset(std::uint64_t offset) const {
@@ -116,11 +128,15 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // Call it for a request whose caller holds the inode's lock, which proves that earlier truncations have
   // returned.
   void confirm_truncation();
+  // Call it after a successful reply to a SETATTR, without suspending.
+  void record_sent_size();
   // For a truncation that has taken effect, but whose request fails.
   void record_unsent_size();
   // Call it before the last remove_handle.
   [[nodiscard]] ReplyHistory get_reply_history() const;
 
+  // Fails every later fill that a mapping could modify.
+  void stop_writable_fills() { are_writable_fills_stopped_ = true; }
   // For a direct READ.
   Task<Result<Bytes>> read_content(OpenFile& file, std::uint64_t offset, std::size_t length);
   // Answers a READ into the page cache.
@@ -150,12 +166,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   struct Reply {
     pid_t thread_id = 0;
     MonotonicTime time;
-  };
-
-  // The caller of a WRITE raises the kernel's size to `end` after the reply.
-  struct WriteReply {
-    pid_t thread_id = 0;
-    std::uint64_t end = 0;
   };
 
   struct PendingFill {
@@ -205,7 +215,19 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool is_extending_file() const;
   [[nodiscard]] bool is_truncating_file() const;
   [[nodiscard]] bool needs_raise(std::uint64_t end) const { return is_raise_pending() && end > raised_size_; }
-  void record_write_reply(WriteReply reply);
+  [[nodiscard]] bool has_writable_handles() const {
+    return positional_write_handle_count_ + append_handle_count_ != 0;
+  }
+  // These add `size` to the sets in cached_file_sizes.cc.
+  void add_former_size(std::uint64_t size);
+  void add_greater_size(std::uint64_t size);
+  void handle_former_size_expiry(std::uint64_t size, bool has_acquired_lock);
+  void remove_former_sizes();
+  // For the greater sizes up to `max_size`, which the kernel no longer has.
+  void retire_greater_sizes(std::uint64_t max_size);
+  // True while the caller of an answered request may still set the kernel's size above size_.
+  [[nodiscard]] bool may_raise_late() const;
+  void request_lowering();
   // Waits for the changes that defer the lowering, if there are any, and then for a pass.
   Task<> finish_deferred_lowering();
   void record_attributes(const Attributes& attributes);
@@ -232,8 +254,14 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   InodeId inode_id_;
   std::shared_ptr<PageLease> lease_;
   KernelFile kernel_file_;
+  NodeOpener opener_;
   SizeLowerer lowerer_;
-  FormerSizes former_sizes_;     // An append may still send them as its offset.
+  // The sizes other than size_ that a call may use; see cached_file_sizes.cc.
+  FormerSizes unapplied_sizes_;
+  std::set<std::uint64_t> greater_sizes_;
+  FormerSizes former_sizes_;
+  std::set<std::uint64_t> unconfirmed_sizes_;
+
   FormerSizes lowered_sizes_;    // A cached write may have been zeroed beyond them.
   FormerSizes truncated_sizes_;  // Their truncations may not have returned.
   WritebackProbe probe_;
@@ -249,15 +277,22 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::int64_t last_change_time_;  // Of the last reply before the file was opened.
   std::uint64_t raised_size_ = 0;  // The kernel's size is at least this, also while a raise is pending.
   std::uint64_t written_end_ = 0;  // Of this mount's writes since fetch_size sent its request.
-  std::optional<std::uint64_t> continuation_offset_;  // The end of the last WRITE, if that may be an append.
+  std::optional<std::uint64_t>
+      continuation_offset_;  // The end of the last WRITE, while that runs and may append.
+  std::optional<std::uint64_t> size_before_truncation_;  // Until the truncation's reply.
+  std::uint64_t reply_size_ =
+      0;  // The caller of the last WRITE, FALLOCATE or SETATTR sets it after the reply.
+  std::uint64_t write_request_count_ = 0;
+  std::uint64_t lowering_request_count_ = 0;
   std::uint64_t truncation_count_ = 0;
-  MonotonicTime size_correction_time_;
   MonotonicTime unconditional_reply_time_;
   bool has_filled_ = false;
+  bool are_writable_fills_stopped_ = false;
+  bool has_write_failed_ = false;  // Since the last SETATTR. The kernel then ignores the call's other WRITEs.
   bool may_have_changed_ = false;  // Since the file was opened.
   bool was_size_unknown_ = false;
   bool has_appended_ = false;  // Neither fcntl nor RWF_APPEND shows in the flags of open.
-  // The size at the last expiry, if it has changed during that and no append has followed.
+  // The size at the last expiry, if it has changed during that and an append may still use it.
   std::optional<std::uint64_t> outdated_size_;
 
   // The work of the next synchronization.
@@ -281,7 +316,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   bool has_lowering_failed_ = false;
   std::optional<MonotonicTime> truncation_barrier_deadline_;
   bool allows_cached_writes_ = false;
-  WriteReply write_reply_;  // The last.
 
   std::list<PendingFill> pending_fills_;
   std::list<Activity> activities_;

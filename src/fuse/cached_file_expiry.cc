@@ -17,11 +17,6 @@ void CachedFile::update_size_use() {
                             size_, writable_pages_);
 }
 
-void CachedFile::record_unsent_size() {
-  is_kernel_size_smaller_ = is_kernel_size_greater_ = true;
-  request_synchronization();
-}
-
 Task<> CachedFile::restore_expired_size() {
   const std::uint64_t expired_size = size_;
   Status status = co_await renew_watch();
@@ -33,9 +28,11 @@ Task<> CachedFile::restore_expired_size() {
   const bool is_raised = co_await kernel_file_.take_watchdog_raise();
   was_size_unknown_ |= is_raised;
   const std::uint64_t size = std::max(size_, attributes_.size);
-  if (size != expired_size) outdated_size_ = expired_size;
+  if (size != expired_size && has_writable_handles()) outdated_size_ = expired_size;
+  if (!is_raised) co_return;
+  greater_sizes_.insert(kUnknownFileSize);
   // The watchdog has removed the last page, and the calls that wait must not see the former size.
-  if (is_raised) replace_size(size);
+  replace_size(size);
 }
 
 Task<> CachedFile::restore_size_for_appends() {
@@ -53,7 +50,7 @@ Task<Status> CachedFile::check_append_position(const KernelWrite& write) {
   if (!std::exchange(has_appended_, true)) update_size_use();
   const bool is_unknown = is_unknown_offset(write.offset);
   // An append that precedes the marker overlaps every change that this mount has missed.
-  if (!is_unknown && kernel_file_.is_marker_queued()) co_return {};
+  if (!is_unknown && write.arrival.precedes_expiry) co_return {};
   if (!is_unknown && !outdated_size_ && !kernel_file_.has_size_expired()) co_return {};
   SHOAL_CO_TRY(co_await renew_watch());
   // The caller holds the inode's lock, so every later append has the restored size.

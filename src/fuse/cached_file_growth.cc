@@ -159,7 +159,7 @@ Task<bool> CachedFile::try_wait_until_applied() {
 }
 
 Task<> CachedFile::wait_for_own_threads() {
-  for (FormerSizes* sizes : std::array{&former_sizes_, &lowered_sizes_, &truncated_sizes_})
+  for (FormerSizes* sizes : std::array{&unapplied_sizes_, &former_sizes_, &lowered_sizes_, &truncated_sizes_})
     co_await sizes->wait_until_idle();
 }
 

@@ -112,6 +112,9 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
   }
   // Another READ may have locked the pages, and a removal must not wait for that one.
   if (request.is_answered()) co_return {};
+  if (are_writable_fills_stopped_ && allows_writable_mapping())
+    co_return make_error(ErrorCode::kIo, "the mount is terminating, and could not save stores to inode {}",
+                         inode_id_);
   const ActivityGuard fill = start_activity(Activity::Type::kFill, pages);
   node.add_pages(pages);
   writable_pages_ = hull(writable_pages_, pages);
@@ -256,16 +259,10 @@ Task<> CachedFile::remove_written_pages(const KernelWrite& write, bool has_faile
 
 Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
   confirm_truncation();
-  const WriteReply reply{write.thread_id, write.offset + write.content.size()};
   const bool is_in_page_cache = write.is_in_page_cache;
   SHOAL_CO_TRY(co_await apply_write(file, std::move(write)));
   const Status status = co_await lease_->wait_for_deferred_watchers();
-  if (!status) {
-    is_kernel_size_smaller_ = true;
-    request_synchronization();
-  }
   if (!is_in_page_cache) co_await restore_size_for_appends();
-  if (status) record_write_reply(reply);
   co_return status;
 }
 
@@ -315,19 +312,23 @@ Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
   } else {
     SHOAL_CO_TRY(co_await file.write(offset, std::move(write.content)));
   }
+  // The kernel keeps its size after an asynchronous write that it has taken for an overwrite.
+  const bool needs_own_raise =
+      offset + length > size_ && !cached_write && (!write.arrival.extends_kernel_size || has_write_failed_);
+  if (needs_own_raise) add_former_size(size_);
   // A READ or GETATTR can be answered before the caller applies the new size, so its pass raises the size.
-  is_kernel_size_smaller_ |= offset > write.offset || (offset + length > size_ && has_filled_);
+  is_kernel_size_smaller_ |=
+      needs_own_raise || offset > write.offset || (offset + length > size_ && has_filled_);
   record_written_end(offset + length);
   extension.reset();
   // The pass below also makes a lowering that this write has deferred.
-  if (offset == write.offset && !is_kernel_size_greater_) co_return {};
+  if (offset == write.offset && !is_kernel_size_greater_ && !needs_own_raise) co_return {};
   // The kernel has put the content in the wrong page, whose lock it may hold until the reply.
   if (cached_write && offset != write.offset) background_tasks_.spawn(remove_changed_pages(written_pages));
   request_synchronization();
   // The kernel discards the reply to a lowering until an extending cached write has returned.
   if (offset > write.offset || !cached_write)
     co_await wait_for_pass(/*may_block_removal=*/write.is_in_page_cache);
-  size_correction_time_ = kernel_.loop.now();
   co_return {};
 }
 
@@ -339,18 +340,21 @@ Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, st
   ActivityGuard change = start_activity(Activity::Type::kChange, pages);
   ActivityGuard extension =
       mode.keeps_size ? nullptr : start_activity(Activity::Type::kExtension, {offset, offset + length});
-  continuation_offset_.reset();
   if (mode.zeroes_range) co_await remove_changed_pages(pages);
   SHOAL_CO_TRY(co_await file.allocate_range(offset, length, mode));
+  const std::uint64_t former_size = size_;
   is_kernel_size_smaller_ |= !mode.keeps_size && offset + length > size_;
-  if (!mode.keeps_size) record_written_end(offset + length);
+  if (!mode.keeps_size) {
+    record_written_end(offset + length);
+    reply_size_ = offset + length;
+  }
   extension.reset();
   // After the reply, the kernel discards the pages of a zeroed range with their stores.
   if (!mode.zeroes_range) change.reset();
   const Status status = co_await lease_->wait_for_deferred_watchers();
+  if (!status) add_former_size(former_size);
   if (is_kernel_size_greater_ || !status) request_synchronization();
   co_await restore_size_for_appends();
-  if (status && !mode.keeps_size) record_write_reply({.end = offset + length});
   co_return status;
 }
 

@@ -23,6 +23,13 @@ Task<Result<Bytes>> read_content(const OpenDescription& handle, std::uint64_t of
   co_return content;
 }
 
+// The submitter of an asynchronous write may already be in another call, so the call must name the same file.
+Task<std::optional<SystemCall>> find_writing_call(EventLoop& loop, pid_t thread_id, FileId file_id) {
+  const std::optional<SystemCall> call = co_await find_system_call(loop, thread_id, kCallDetectionTimeout);
+  const std::optional<int> descriptor = call ? call->find_written_descriptor() : std::nullopt;
+  co_return descriptor&& get_descriptor_file_id(thread_id, *descriptor) == file_id ? call : std::nullopt;
+}
+
 }  // namespace
 
 Task<Status> FileSystem::validate_cache(Request& request, NodeId node_id, std::uint64_t handle_id) {
@@ -61,6 +68,9 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
   if (request.is_answered()) co_return {};
   const DirectRead read{request.get_thread_id(), handle->inode->permissions.inode_id, offset, content};
+  const DirectTransfer transfer{read.thread_id, read.inode_id, offset, content.size()};
+  SHOAL_CO_TRY(co_await handle->read_guard.check_transfer(loop_, kernel_, transfer));
+  if (request.is_answered()) co_return {};
   SHOAL_CO_TRY(co_await read_buffers_.store_if_mapped(read));
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   co_return {};
@@ -76,17 +86,31 @@ Task<Status> FileSystem::clear_privilege_bits(const Caller& caller, const OpenIn
 Task<Status> FileSystem::identify_and_write(const Caller& caller, OpenDescription& handle,
                                             KernelWrite write) {
   CachedFile& cache = *handle.inode->cache;
-  write.is_append = cache.is_unknown_offset(write.offset);
-  // Under the write lease, the condition of an ambiguous write is cheaper than reading /proc.
-  if (!write.is_append && handle.file->is_only_writer() && !handle.was_last_write_append) {
+  const InodeId inode_id = handle.inode->permissions.inode_id;
+  const bool has_append_flag = write.is_append;
+  write.is_append |= cache.is_unknown_offset(write.offset);
+  write.is_ambiguous = write.arrival.may_append && !write.is_append;
+  if (!write.is_append && !write.is_in_page_cache) {
+    const DirectTransfer transfer{write.thread_id, inode_id, write.offset, write.content.size(),
+                                  /*is_write=*/true};
+    SHOAL_CO_TRY(co_await handle.write_guard.check_transfer(loop_, kernel_, transfer));
+  }
+  if (!write.is_append && !write.is_ambiguous)
+    co_return co_await write_content(caller, handle, std::move(write));
+  // Under the write lease, the call's flags make no difference to a write at the end of the file.
+  if (handle.file->is_only_writer() &&
+      (write.is_append ? write.offset == cache.get_size() : !handle.was_last_write_append)) {
     const Status status = co_await write_content(caller, handle, write);
     if (!write.is_ambiguous || status.code() != ErrorCode::kBusy) co_return status;
   }
-  if (!write.is_append && (write.is_ambiguous || cache.may_be_end_of_file(write.offset))) {
-    const std::optional<SystemCall> call =
-        co_await find_system_call(loop_, write.thread_id, kCallDetectionTimeout);
-    write.is_append = call && call->is_appending_write();
-    write.is_ambiguous &= !call || !call->is_synchronous_write();
+  const FileId file_id(kernel_.get_mount_point().device, inode_id);
+  const std::optional<SystemCall> call = co_await find_writing_call(loop_, write.thread_id, file_id);
+  if (call) {
+    write.is_append = call->is_appending_write(has_append_flag);
+    write.is_ambiguous = false;
+  } else if (!write.arrival.may_append) {
+    co_return Error{ErrorCode::kUnsupported,
+                    "RWF_NOAPPEND needs a synchronous call that the mount may trace"};
   }
   handle.was_last_write_append = write.is_append;
   co_return co_await write_content(caller, handle, std::move(write));
@@ -111,29 +135,28 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
                                     Bytes content) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   const std::size_t length = content.size();
-  KernelWrite write{.node_id = handle->node_id,
+  CachedFile& cache = *handle->inode->cache;
+  const WriteArrival arrival = cache.record_write_request(offset, length);
+  KernelWrite write{.arrival = arrival,
+                    .node_id = handle->node_id,
                     .thread_id = request.get_thread_id(),
                     .offset = offset,
                     .content = std::move(content),
                     .is_append = (info.flags & O_APPEND) != 0,
                     .is_in_page_cache = !is_direct_io(info)};
   if (write.is_in_page_cache) record_cached_pages(*handle->inode);
-  write.is_ambiguous = !write.is_append && handle->inode->cache->record_write_request(offset, length);
-  const bool may_append =
-      write.is_append || write.is_ambiguous || handle->inode->cache->is_unknown_offset(offset);
-  Task<Status> unordered = write.is_append
-                               ? write_content(request.get_caller(), *handle, std::move(write))
-                               : identify_and_write(request.get_caller(), *handle, std::move(write));
+  const bool may_append = write.is_append || arrival.may_append;
+  Task<Status> unordered = identify_and_write(request.get_caller(), *handle, std::move(write));
   Task<Status> ordered =
       may_append ? handle->inode->appends.run_append(std::move(unordered)) : std::move(unordered);
-  const Status status = map_missing_inode(co_await ordered);
-  if (!status) handle->failed_writer_id = request.get_thread_id();
-  SHOAL_CO_TRY(status);
+  Status status = co_await ordered;
   bool needs_sync = (info.flags & O_DSYNC) != 0;
   // Only the holder of the write lease buffers.
-  if (!needs_sync && !sync_barrier_.is_armed() && handle->file->is_only_writer())
+  if (status && !needs_sync && !sync_barrier_.is_armed() && handle->file->is_only_writer())
     needs_sync = !co_await sync_barrier_.try_arm(kLockedWaitTimeout);
-  if (needs_sync) SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
+  if (status && needs_sync) status = co_await handle->file->sync();
+  co_await cache.finish_write(arrival, static_cast<bool>(status));
+  SHOAL_CO_TRY(map_missing_inode(status));
   request.send_reply(fuse_reply_write, length);
   co_return {};
 }

@@ -48,12 +48,21 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
       operation_finished_(loop) {}
 
 void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
+  const InodeId inode_id = nodes_.get_inode_id(node_id);
   nodes_.forget_node(node_id, lookup_count);
   if (nodes_.find_state(node_id) != nullptr) return;
+  if (nodes_.find_node(inode_id) == 0) files_.forget_inode(inode_id);
   if (const std::shared_ptr<FileCreation> creation = creations_.find(node_id);
       creation && !creation->is_started)
     abandon_creation(*creation);
   creations_.remove(node_id);
+}
+
+Task<> FileSystem::revoke_writable_pages() {
+  // A removal writes back one page at a time, and fsync writes many in parallel.
+  for (const auto& [node_id, inode] : files_.list_nodes_with_writable_pages())
+    static_cast<void>(co_await write_back_mappings(inode, node_id));
+  co_await files_.revoke_writable_pages();
 }
 
 Task<> FileSystem::close_all_files() {
@@ -106,6 +115,7 @@ NodeId FileSystem::add_new_node(const NodeLocation& location, const Attributes& 
   const NodeId node_id = S_ISDIR(attributes.mode) ? nodes_.add_directory(location, attributes)
                                                   : nodes_.add_file(attributes.inode_id);
   permissions_.record_permissions(node_id, attributes);
+  files_.record_closed_size(attributes);
   return node_id;
 }
 

@@ -59,6 +59,8 @@ class FileSystem {
         run_operation<Parameters...>(handle, flags, operation, std::forward<Arguments>(arguments)...));
   }
   void forget_node(NodeId node_id, std::uint64_t lookup_count);
+  // Call it before the last request, because the kernel's writeback needs requests.
+  Task<> revoke_writable_pages();
   // Finishes the running operations and closes every file. Call it after the last request.
   Task<> close_all_files();
 
@@ -193,7 +195,7 @@ class FileSystem {
                                                int flags);
   Task<Status> reply_open(Request& request, NodeId node_id, Attributes permissions, int flags);
   void record_cached_pages(OpenInode& inode);
-  // The kernel does not pass RWF_APPEND on, and takes the offset from a size that may be outdated.
+  // The kernel omits RWF_APPEND and RWF_NOAPPEND, and appends at a size that may be outdated.
   Task<Status> identify_and_write(const Caller& caller, OpenDescription& handle, KernelWrite write);
   Task<Status> write_content(const Caller& caller, OpenDescription& handle, KernelWrite write);
   Task<Status> clear_privilege_bits(const Caller& caller, const OpenInode& inode);

@@ -9,14 +9,18 @@
 namespace shoal {
 namespace {
 
-constexpr std::size_t kReplyHistoryCapacity = 4096;
+constexpr std::size_t kMaxConcurrentRemovalCount = 16;
 
 Task<Status> sync_handle(std::shared_ptr<OpenDescription> handle) { co_return co_await handle->file->sync(); }
 
+Task<Status> remove_all_pages(std::shared_ptr<CachedFile> cache) {
+  co_await cache->remove_pages(PageRanges(get_pages(0)));
+  co_return {};
+}
+
 }  // namespace
 
-FileTable::FileTable(const KernelAccess& kernel, Client& client)
-    : kernel_(kernel), client_(client), reply_histories_(kReplyHistoryCapacity) {
+FileTable::FileTable(const KernelAccess& kernel, Client& client) : kernel_(kernel), client_(client) {
   client.get_watches().enable_creation_watches();
 }
 
@@ -25,9 +29,11 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
   std::shared_ptr<OpenInode>& inode = inodes_[inode_id];
   if (!inode) {
     inode = std::make_shared<OpenInode>(kernel_.loop);
-    const ReplyHistory* history = reply_histories_.find(inode_id);
+    const auto history = reply_histories_.find(inode_id);
     inode->cache = std::make_shared<CachedFile>(
-        kernel_, client_, inode_id, history != nullptr ? *history : ReplyHistory{.may_be_greater = true});
+        kernel_, client_, inode_id,
+        history != reply_histories_.end() ? history->second : ReplyHistory{.may_be_greater = true});
+    if (are_writable_fills_stopped_) inode->cache->stop_writable_fills();
   }
   inode->permissions = permissions;
   inode->cache->add_handle(node_id, flags);
@@ -43,8 +49,9 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
 
 void FileTable::remove_handle(std::uint64_t handle_id) {
   const OpenDescription& handle = *get_handle(handle_id);
-  if (handle.inode->handle_count == 1)
-    reply_histories_[handle.inode->permissions.inode_id] = handle.inode->cache->get_reply_history();
+  if (const auto history = reply_histories_.find(handle.inode->permissions.inode_id);
+      history != reply_histories_.end() && handle.inode->handle_count == 1)
+    history->second = handle.inode->cache->get_reply_history();
   handle.inode->cache->remove_handle(handle.node_id, handle.open_flags);
   if (--handle.inode->handle_count == 0) inodes_.erase(handle.inode->permissions.inode_id);
   handles_.erase(handle_id);
@@ -71,17 +78,18 @@ Task<Result<Attributes>> FileTable::prepare_reply(pid_t thread_id, Attributes at
 }
 
 bool FileTable::record_closed_size(const Attributes& attributes) {
-  if (!S_ISREG(attributes.mode) || inodes_.contains(attributes.inode_id)) return false;
-  ReplyHistory* history = reply_histories_.find(attributes.inode_id);
-  if (history == nullptr) {
-    reply_histories_[attributes.inode_id] = {
-        .size = attributes.size, .version = attributes.version, .change_time = attributes.change_time};
-    return false;
-  }
+  if (!S_ISREG(attributes.mode)) return false;
+  // The kernel applies the first reply for a node.
+  ReplyHistory* history =
+      &reply_histories_.try_emplace(attributes.inode_id, ReplyHistory{.size = attributes.size}).first->second;
+  if (inodes_.contains(attributes.inode_id)) return false;
   const std::uint64_t older_size =
       attributes.version < history->version ? attributes.size : std::exchange(history->size, attributes.size);
   history->version = std::max(history->version, attributes.version);
   history->change_time = attributes.change_time;
+  // It discards the replies from now on, until a handle corrects the size.
+  if (older_size != history->size && !history->may_be_smaller && !history->may_be_greater)
+    history->other_sizes.push_back(older_size);
   history->may_be_smaller |= older_size < history->size;
   history->may_be_greater |= older_size > history->size;
   return history->may_be_smaller || history->may_be_greater;
@@ -89,13 +97,15 @@ bool FileTable::record_closed_size(const Attributes& attributes) {
 
 void FileTable::confirm_truncation(InodeId inode_id) {
   if (const std::shared_ptr<CachedFile> cache = find_cache(inode_id)) cache->confirm_truncation();
-  if (ReplyHistory* history = reply_histories_.find(inode_id)) history->truncating_thread_id.reset();
+  if (const auto history = reply_histories_.find(inode_id); history != reply_histories_.end())
+    history->second.truncating_thread_id.reset();
 }
 
 void FileTable::record_unconditional_reply(InodeId inode_id, pid_t thread_id) {
   if (const std::shared_ptr<CachedFile> cache = find_cache(inode_id))
     cache->record_unconditional_reply(thread_id);
-  if (ReplyHistory* history = reply_histories_.find(inode_id)) history->truncating_thread_id = thread_id;
+  if (const auto history = reply_histories_.find(inode_id); history != reply_histories_.end())
+    history->second.truncating_thread_id = thread_id;
 }
 
 Task<Status> FileTable::sync_all_handles() {
@@ -113,9 +123,14 @@ FileLocks& FileTable::get_locks(std::uint64_t handle_id) {
   return *inode.locks;
 }
 
-bool FileTable::may_have_expired_locks(InodeId inode_id) const {
-  const auto inode = inodes_.find(inode_id);
-  return inode != inodes_.end() && inode->second->locks && inode->second->locks->may_have_expired();
+Task<> FileTable::revoke_writable_pages() {
+  are_writable_fills_stopped_ = true;
+  std::vector<Task<Status>> removals;
+  for (const auto& [inode_id, inode] : inodes_) {
+    inode->cache->stop_writable_fills();
+    if (inode->cache->allows_writable_mapping()) removals.push_back(remove_all_pages(inode->cache));
+  }
+  co_await await_all(kernel_.loop, std::move(removals), kMaxConcurrentRemovalCount);
 }
 
 void FileTable::update_permissions(const Attributes& permissions) {

@@ -3,15 +3,16 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <memory>
 #include <vector>
 
 #include "client/client.h"
 #include "client/file_locks.h"
-#include "common/generation_cache.h"
 #include "fuse/append_queue.h"
 #include "fuse/cached_file.h"
+#include "fuse/file_position_guard.h"
 #include "fuse/read_buffer.h"
 
 namespace shoal {
@@ -39,7 +40,8 @@ struct OpenDescription {
   int open_flags = 0;
   bool is_writable = false;
   bool was_last_write_append = false;
-  std::optional<pid_t> failed_writer_id;  // The thread of the last write, if that has failed.
+  FilePositionGuard read_guard;
+  FilePositionGuard write_guard;
   // Who has locked through this handle and not closed it, as (owner id, is flock).
   absl::flat_hash_set<std::pair<std::uint64_t, bool>> lock_owners;
 };
@@ -55,15 +57,17 @@ class FileTable {
   // Saves the buffered writes of every handle, and returns the first error.
   Task<Status> sync_all_handles();
   FileLocks& get_locks(std::uint64_t handle_id);
-  // Each cached read must then send a GETATTR, which can fail it.
-  [[nodiscard]] bool may_have_expired_locks(InodeId inode_id) const;
+  // Makes the kernel write back the stores to every mapping. Later page faults in those files fail.
+  Task<> revoke_writable_pages();
 
   // Returns null unless the inode is open.
   [[nodiscard]] std::shared_ptr<CachedFile> find_cache(InodeId inode_id) const;
   // Every reply with a regular file's attributes sends the result, without suspending again.
   // Fails if the file is open and its watch cannot be renewed.
   Task<Result<Attributes>> prepare_reply(pid_t thread_id, Attributes attributes);
-  void record_creation(InodeId inode_id) { reply_histories_[inode_id] = {}; }
+  void record_creation(InodeId inode_id) { record_closed_size({.inode_id = inode_id, .mode = S_IFREG}); }
+  // Call it once the kernel has no node of the inode.
+  void forget_inode(InodeId inode_id) { reply_histories_.erase(inode_id); }
   // Returns true for a closed regular file whose size in the kernel may differ from that in `attributes`.
   // Adding a handle then makes prepare_reply correct it.
   bool record_closed_size(const Attributes& attributes);
@@ -82,7 +86,8 @@ class FileTable {
  private:
   KernelAccess kernel_;
   Client& client_;
-  GenerationCache<InodeId, ReplyHistory> reply_histories_;
+  absl::node_hash_map<InodeId, ReplyHistory> reply_histories_;  // Of the regular files that have a node.
+  bool are_writable_fills_stopped_ = false;
   std::uint64_t last_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<OpenDescription>> handles_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> inodes_;

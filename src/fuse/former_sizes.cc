@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "fuse/node_paths.h"
 #include "fuse/thread_status.h"
 #include "posix/acl.h"
 
@@ -24,6 +23,11 @@ void acquire_and_release_lock(const FileDescriptor& file) {
 }
 
 }  // namespace
+
+void FormerSizes::remove_sizes() {
+  sizes_.clear();
+  replaced_count_ = expiring_count_ = 0;
+}
 
 bool FormerSizes::contains(std::uint64_t size) const {
   return std::ranges::find(sizes_, size) != sizes_.end();
@@ -49,34 +53,34 @@ Task<> FormerSizes::wait_for_expiry() {
 }
 
 Task<> FormerSizes::wait_until_idle() {
-  if (replaced_count_ != 0) co_await expired_.wait_for(kWaitTimeout);
+  if (!tasks_.empty()) co_await expired_.wait_for(kWaitTimeout);
 }
 
 Task<> FormerSizes::run_expiry() {
   locking_thread_id_ = std::make_shared<std::atomic<pid_t>>();
+  const NodeOpener::NodeFunction lock_node = [thread_id = locking_thread_id_](const FileDescriptor& node) {
+    *thread_id = ::gettid();
+    acquire_and_release_lock(node);
+    *thread_id = 0;
+  };
   while (replaced_count_ != 0) {
-    const std::size_t count = replaced_count_;
-    // A descriptor of the inode identifies the node only if there is one.
-    const auto inode_id = node_ids_.size() == 1 ? std::optional(inode_id_) : std::nullopt;
-    const std::function<int()> lock_nodes = [mount_point = kernel_.get_mount_point(), node_ids = node_ids_,
-                                             inode_id, thread_id = locking_thread_id_] {
-      const FileDescriptor root = open_mount_root(mount_point);
-      int failure_count = 0;
-      for (const NodeId node_id : node_ids) {
-        FileDescriptor file = open_name(root, make_private_name(node_id));
-        if (!file) file = open_private_name(mount_point, node_id, inode_id);
-        *thread_id = ::gettid();
-        if (file) acquire_and_release_lock(file);
-        *thread_id = 0;
-        if (!file) ++failure_count;
-      }
-      return failure_count;
-    };
-    const int failure_count = co_await kernel_.call(lock_nodes);
-    has_acquired_lock_ = failure_count == 0;
+    expiring_count_ = replaced_count_;
+    const std::vector<NodeId> node_ids = node_ids_;
+    const NodeOpener::Options options{.is_only_node = node_ids.size() == 1, .detaches_mount = false};
+    bool has_acquired_lock = true;
+    for (const NodeId node_id : node_ids) {
+      const bool is_called = co_await opener_.call_with_node(node_id, options, lock_node);
+      has_acquired_lock &= is_called;
+    }
+    has_acquired_lock_ = has_acquired_lock;
     co_await kernel_.wait_for_queued_requests(node_ids_);
-    sizes_.erase(sizes_.begin(), sizes_.begin() + static_cast<std::ptrdiff_t>(count));
-    replaced_count_ -= count;
+    while (expiring_count_ != 0) {
+      const std::uint64_t size = sizes_.front();
+      sizes_.pop_front();
+      --expiring_count_;
+      --replaced_count_;
+      if (handle_expiry_) handle_expiry_(size, has_acquired_lock);
+    }
     expired_.notify_all();
   }
 }

@@ -9,19 +9,27 @@
 #include <memory>
 #include <vector>
 
-#include "fuse/kernel_caller.h"
-#include "fuse/node_table.h"
-#include "runtime/async.h"
+#include "fuse/node_opener.h"
 
 namespace shoal {
 
 class FormerSizes {
  public:
-  FormerSizes(EventLoop& loop, KernelCaller& kernel, InodeId inode_id)
-      : loop_(loop), kernel_(kernel), inode_id_(inode_id), expired_(loop) {}
+  // `has_acquired_lock` is false if no path led to the inode.
+  using ExpiryHandler = std::function<void(std::uint64_t size, bool has_acquired_lock)>;
+
+  FormerSizes(EventLoop& loop, KernelCaller& kernel, NodeOpener& opener,
+              ExpiryHandler handle_expiry = nullptr)
+      : loop_(loop),
+        kernel_(kernel),
+        opener_(opener),
+        handle_expiry_(std::move(handle_expiry)),
+        expired_(loop) {}
 
   // Call it before the kernel's size changes.
   void add_size(std::uint64_t size) { sizes_.push_back(size); }
+  // Removes every size without its expiry.
+  void remove_sizes();
   [[nodiscard]] bool contains(std::uint64_t size) const;
   [[nodiscard]] const std::deque<std::uint64_t>& get_sizes() const { return sizes_; }
   // Call it once the nodes have the new size. Returns false if no size has been added since the last call.
@@ -40,9 +48,11 @@ class FormerSizes {
 
   EventLoop& loop_;
   KernelCaller& kernel_;
-  InodeId inode_id_;
+  NodeOpener& opener_;
+  ExpiryHandler handle_expiry_;
   std::deque<std::uint64_t> sizes_;
   std::size_t replaced_count_ = 0;  // Of the first sizes, which the kernel is known not to have any more.
+  std::size_t expiring_count_ = 0;  // Of those, the ones that the running acquisition of the lock covers.
   std::vector<NodeId> node_ids_;
   std::shared_ptr<std::atomic<pid_t>> locking_thread_id_;  // 0 unless it is acquiring the lock.
   bool has_acquired_lock_ = false;

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 #include "client/file_status.h"
 #include "fuse/file_system.h"
@@ -10,6 +11,29 @@ namespace {
 bool reply_attributes(Request& request, const Attributes& attributes) {
   const struct stat status = to_stat(attributes);
   return request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+}
+
+// After a failed asynchronous or O_DIRECT write, the kernel sends the request of an ftruncate to its own
+// size, and ignores the result. Call this as the request arrives.
+Task<bool> may_follow_failed_write(EventLoop& loop, const CachedFile& cache, pid_t thread_id,
+                                   std::uint64_t size) {
+  if (!cache.is_kernel_size(size)) co_return false;
+  const std::optional<SystemCall> call = co_await find_system_call(loop, thread_id, 1s);
+  co_return !call || call->is_io_uring_worker || call->number != SYS_ftruncate || call->arguments[1] != size;
+}
+
+// Has the effect of a truncation only if the file has `size`. Otherwise it fails with kInterrupted.
+Task<Result<Attributes>> truncate_to_same_size(Client& client, const Caller& caller, CachedFile& cache,
+                                               InodeId inode_id, std::uint64_t size) {
+  SHOAL_CO_ASSIGN(Attributes attributes, map_missing_inode(co_await client.get_attributes(inode_id)));
+  if (attributes.size == size) {
+    SHOAL_CO_TRY(map_missing_inode(co_await posix::clear_privilege_bits(client, caller, attributes)));
+    const AttributeChanges changes{.modification_time = kCurrentTime};
+    SHOAL_CO_ASSIGN(attributes, map_missing_inode(co_await client.set_attributes(inode_id, changes)));
+    if (attributes.size == size) co_return attributes;
+  }
+  cache.add_attributes(attributes);
+  co_return ErrorCode::kInterrupted;
 }
 
 }  // namespace
@@ -90,6 +114,7 @@ posix::ChangedInode FileSystem::make_changed_inode(const Request& request, NodeI
 
 Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, posix::ChangedInode inode,
                                                        AttributeChanges changes) {
+  if (is_empty(changes)) co_return map_missing_inode(co_await client_.get_attributes(inode.inode_id));
   SHOAL_CO_ASSIGN(const Attributes attributes, map_missing_inode(co_await posix::change_attributes(
                                                    client_, caller, std::move(inode), std::move(changes))));
   files_.update_permissions(attributes);
@@ -98,16 +123,9 @@ Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, pos
 
 Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                                         std::optional<std::uint64_t> handle_id) {
-  // After a failed asynchronous or O_DIRECT write, the kernel truncates the file to its own size, which would
-  // remove other mounts' appends. It ignores the result.
-  if (handle_id && changes.size &&
-      std::exchange(files_.get_handle(*handle_id)->failed_writer_id, std::nullopt) ==
-          request.get_thread_id()) {
-    const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 1s);
-    CachedFile& cache = *files_.get_handle(*handle_id)->inode->cache;
-    if (call ? call->is_write() : cache.is_kernel_size(*changes.size)) co_return ErrorCode::kInterrupted;
-  }
-  if (is_empty(changes)) co_return co_await get_attributes(request, node_id);
+  // The kernel applies the size in the reply to an empty SETATTR too.
+  if (is_empty(changes) && !S_ISREG(nodes_.find_state(node_id)->sent_permissions.mode))
+    co_return co_await get_attributes(request, node_id);
   if (changes.size) truncations_.record_request(node_id, request.get_thread_id());
   const Status status = co_await apply_attribute_changes(request, node_id, changes, handle_id.has_value());
   if (changes.size) truncations_.record_reply(node_id);
@@ -126,7 +144,13 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
   }
   files_.confirm_truncation(inode_id);
   const std::shared_ptr<CachedFile> cache = files_.find_cache(inode_id);
-  Task<Result<Attributes>> change = change_attributes(request.get_caller(), std::move(inode), changes);
+  bool keeps_size = false;
+  if (is_open_for_writing && changes.size)
+    keeps_size = co_await may_follow_failed_write(loop_, *cache, thread_id, *changes.size);
+  Task<Result<Attributes>> change =
+      keeps_size
+          ? truncate_to_same_size(client_, request.get_caller(), *cache, inode_id, changes.size.value_or(0))
+          : change_attributes(request.get_caller(), std::move(inode), changes);
   Attributes attributes;
   if (cache && changes.size) {
     SHOAL_CO_ASSIGN(attributes, co_await cache->truncate_file(thread_id, std::move(change), *changes.size));
@@ -137,6 +161,7 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
   files_.record_unconditional_reply(inode_id, thread_id);
   if (reply_attributes(request, attributes)) {
     permissions_.record_applied_permissions(node_id, attributes, thread_id);
+    if (cache) cache->record_sent_size();
   } else if (cache) {
     cache->record_unsent_size();
   }

@@ -37,6 +37,8 @@ class KernelCaller {
   void set_protocol_minor(unsigned minor) { protocol_minor_ = minor; }
   // Older kernels write back a copy of a page, and its invalidation does not wait for that.
   [[nodiscard]] bool waits_for_writeback() const { return protocol_minor_ >= 45; }
+  // See file_position_guard.h. Linux 6.12 has protocol 7.41.
+  [[nodiscard]] bool advances_file_position() const { return protocol_minor_ <= 41; }
   [[nodiscard]] int get_device() const { return device_.get(); }
   [[nodiscard]] const MountPoint& get_mount_point() const { return mount_point_; }
   [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }

@@ -21,6 +21,8 @@ namespace shoal {
 namespace {
 
 constexpr Duration kShutdownTimeout = 30s;
+// It leaves time to save the files on the sets that do answer.
+constexpr Duration kWritebackTimeout = 25s;
 constexpr Duration kDisconnectTimeout = 2s;
 
 Status check_mount_point(const std::filesystem::path& path) {
@@ -58,21 +60,54 @@ Result<std::shared_ptr<spdlog::logger>> make_logger(const MountOptions& options)
   return logger;
 }
 
-Task<> close_files_and_notify(FileSystem& file_system, Notifier& closed) {
-  co_await file_system.close_all_files();
-  closed.notify_all();
+Task<> run_and_notify(Task<> task, Notifier& finished) {
+  co_await task;
+  finished.notify_all();
 }
 
-// Servers that do not answer must not keep an unmounted process alive.
-Task<> shut_down(EventLoop& loop, FileSystem& file_system) {
-  Notifier closed(loop);
-  TaskScope scope;
-  scope.spawn(close_files_and_notify(file_system, closed));
-  if (!scope.empty() && !co_await closed.wait_for(kShutdownTimeout)) {
-    loop.get_logger().error("operations were still running {} s after the unmount; their outcome is unknown",
-                            kShutdownTimeout / 1s);
+// Servers that do not answer must not keep the process alive, so each step has a timeout from the start.
+class Shutdown {
+ public:
+  Shutdown(EventLoop& loop, FileSystem& file_system) : loop_(loop), file_system_(file_system) {}
+
+  // Saves the stores to mappings, and then ends the session.
+  void start_termination(KernelSession& session) {
+    if (!start_time_) termination_.spawn(terminate_session(session));
   }
-}
+
+  // Call it once the session has ended.
+  Task<Status> close_files() {
+    termination_.cancel_all();
+    co_await run_step(file_system_.close_all_files(), kShutdownTimeout, "closing the open files");
+    co_return status_;
+  }
+
+ private:
+  Task<> terminate_session(KernelSession& session) {
+    co_await run_step(file_system_.revoke_writable_pages(), kWritebackTimeout,
+                      "saving the stores to mappings");
+    session.stop_reading();
+  }
+
+  Task<> run_step(Task<> step, Duration timeout, std::string_view description) {
+    if (!start_time_) start_time_ = loop_.now();
+    const MonotonicTime deadline = *start_time_ + timeout;
+    Notifier finished(loop_);
+    TaskScope scope;
+    scope.spawn(run_and_notify(std::move(step), finished));
+    if (!scope.empty()) co_await finished.wait_for(std::max<Duration>(deadline - loop_.now(), 0s));
+    if (scope.empty()) co_return;
+    status_ = make_error(ErrorCode::kTimeout, "{} did not finish within {} s; writes may be lost",
+                         description, timeout / 1s);
+    loop_.get_logger().error("{}", status_.error().to_string());
+  }
+
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  std::optional<MonotonicTime> start_time_;
+  Status status_;
+  TaskScope termination_;
+};
 
 Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
                           const MountOptions& options, bool squashes_root,
@@ -95,8 +130,9 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
   if (metrics) session.set_request_timer(timer);
   FileSystem file_system(loop, client, kernel, watchdog,
                          {.squashes_root = squashes_root, .uses_page_cache = options.uses_page_cache});
-  loop.set_termination_handler([&session] { session.stop_reading(); });
-  const Status status =
+  Shutdown shutdown(loop, file_system);
+  loop.set_termination_handler([&] { shutdown.start_termination(session); });
+  Status status =
       co_await session.mount_file_system(file_system, options.mount_point, make_fuse_options(options));
   if (status) {
     loop.get_logger().info("process {} serves {}", ::getpid(), options.mount_point.string());
@@ -104,7 +140,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
     co_await session.wait_until_ended();
     // The next mount may need the port before the remaining operations have finished.
     if (metrics) metrics->start_shutdown();
-    co_await shut_down(loop, file_system);
+    status = co_await shutdown.close_files();
     loop.get_logger().info("unmounted {}", options.mount_point.string());
   }
   loop.set_termination_handler([] {});

@@ -28,5 +28,7 @@ FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::
 // inode. Fails with ENODEV if there is neither.
 FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
                                  std::optional<InodeId> inode_id = std::nullopt);
+// Opens a file through a process's descriptor in /proc, which needs the lock of no directory of this mount.
+FileDescriptor open_process_descriptor(const MountPoint& mount_point, InodeId inode_id);
 
 }  // namespace shoal

@@ -41,11 +41,6 @@ struct Segment {
   std::uint64_t content_offset = 0;
 };
 
-bool is_synchronous_read(const SystemCall& call) {
-  constexpr auto kNumbers = std::to_array<long>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
-  return !call.is_io_uring_worker && std::ranges::find(kNumbers, call.number) != kNumbers.end();
-}
-
 std::vector<Segment> list_call_segments(pid_t thread_id, const SystemCall& call) {
   if (call.number == SYS_read || call.number == SYS_pread64) return {{call.arguments[1], call.arguments[2]}};
   std::vector<iovec> parts(std::min<std::uint64_t>(call.arguments[2], IOV_MAX));
@@ -60,12 +55,9 @@ std::vector<Segment> list_call_segments(pid_t thread_id, const SystemCall& call)
 
 // The kernel advances the file position after the last request of a call.
 std::optional<std::uint64_t> find_call_offset(pid_t thread_id, const SystemCall& call) {
-  std::uint64_t offset = call.arguments[3];
+  const std::uint64_t offset = call.arguments[3];
   if (call.number != SYS_read && call.number != SYS_readv && offset != UINT64_MAX) return offset;
-  std::ifstream info(
-      make_thread_file_path(thread_id, "fdinfo/" + std::to_string(static_cast<int>(call.arguments[0]))));
-  if (std::string label; !(info >> label >> offset)) return std::nullopt;
-  return offset;
+  return find_descriptor_position(thread_id, static_cast<int>(call.arguments[0]));
 }
 
 // The kernel splits a long call into several requests.
@@ -136,9 +128,7 @@ bool store_and_verify(const FileDescriptor& memory, std::uint64_t address, std::
 
 // Blocks, because it needs the lock of the caller's address space, and its page faults send requests.
 StoreResult store_content(const DirectRead& read, const SystemCall& call, dev_t device) {
-  const FileId source = get_file_id(
-      AT_FDCWD,
-      make_thread_file_path(read.thread_id, "fd/" + std::to_string(static_cast<int>(call.arguments[0]))));
+  const FileId source = get_descriptor_file_id(read.thread_id, static_cast<int>(call.arguments[0]));
   if (source.first != device) return StoreResult::kFinished;
   std::vector<Segment> segments = list_request_segments(read, call);
   if (source.second != read.inode_id || segments.empty()) return StoreResult::kOtherRequest;
@@ -179,7 +169,7 @@ Task<Status> ReadBufferWriter::store_if_mapped(DirectRead read) {
     const std::optional<SystemCall> call = co_await find_system_call(
         loop_, thread_id,
         threads_[thread_id].reads_asynchronously ? kSubmitterDetectionTimeout : kCallDetectionTimeout);
-    if (!call || !is_synchronous_read(*call)) {
+    if (!call || !call->is_synchronous_read()) {
       threads_[thread_id].reads_asynchronously = true;
       if (call) threads_[thread_id].writeback_count = writeback_count_;
       co_await wait_for_store(thread_id);

@@ -9,8 +9,6 @@
 #include <cerrno>
 #include <thread>
 
-#include "fuse/node_paths.h"
-
 namespace shoal {
 namespace {
 
@@ -51,20 +49,21 @@ struct SizeLowerer::Lowering {
   std::atomic<bool> has_returned = false;
   std::atomic<bool> is_confirmed = false;
   bool is_answered = false;
+  bool has_timed_out = false;
 };
 
-Task<> SizeLowerer::run_lowering(NodeId node_id, std::uint64_t size, std::shared_ptr<Lowering> lowering) {
-  const std::function<int()> refresh_node = [mount_point = kernel_.get_mount_point(), node_id, size,
-                                             lowering] {
-    // Closing it can sleep, so the result is published first.
-    const FileDescriptor node = open_names(mount_point, {make_private_name(node_id)});
+Task<> SizeLowerer::run_lowering(NodeId node_id, NodeOpener::Options options, std::uint64_t size,
+                                 std::shared_ptr<Lowering> lowering) {
+  const NodeOpener::NodeFunction refresh_node = [size, lowering](const FileDescriptor& node) {
     lowering->refresh_size(node, size);
+    // Closing the node can sleep, so the result is published first.
     lowering->has_returned = true;
     lowering->is_awaited = false;
-    return 0;
   };
-  co_await kernel_.call(refresh_node);
+  const bool is_called = co_await opener_.call_with_node(node_id, options, refresh_node);
+  lowering->is_awaited = false;
   std::erase(lowerings_, lowering);
+  if (is_called && lowering->has_timed_out) handle_late_return_();
 }
 
 Task<bool> SizeLowerer::lower_size(std::vector<NodeId> node_ids, std::uint64_t size,
@@ -73,12 +72,12 @@ Task<bool> SizeLowerer::lower_size(std::vector<NodeId> node_ids, std::uint64_t s
   for (const NodeId node_id : node_ids) {
     const auto lowering = std::make_shared<Lowering>();
     lowerings_.push_back(lowering);
-    tasks_.spawn(run_lowering(node_id, size, lowering));
+    tasks_.spawn(run_lowering(node_id, {.is_only_node = node_ids.size() == 1}, size, lowering));
     const MonotonicTime start_time = loop_.now();
     while (lowering->is_awaited && !is_cancelled() &&
            loop_.now() - start_time < (lowering->thread_id < 0 ? kLookupTimeout : kGetattrTimeout))
       co_await sleep_for(loop_, kPollInterval);
-    lowering->is_awaited = false;
+    lowering->has_timed_out = lowering->is_awaited.exchange(false) && !is_cancelled();
     is_confirmed &= lowering->is_confirmed;
   }
   co_return is_confirmed;

@@ -9,15 +9,15 @@
 #include <memory>
 #include <vector>
 
-#include "fuse/kernel_caller.h"
-#include "fuse/node_table.h"
-#include "runtime/async.h"
+#include "fuse/node_opener.h"
 
 namespace shoal {
 
 class SizeLowerer {
  public:
-  SizeLowerer(EventLoop& loop, KernelCaller& kernel) : loop_(loop), kernel_(kernel) {}
+  // Calls `handle_late_return` when a thread returns after the timeout of lower_size.
+  SizeLowerer(EventLoop& loop, NodeOpener& opener, std::function<void()> handle_late_return)
+      : loop_(loop), opener_(opener), handle_late_return_(std::move(handle_late_return)) {}
 
   // Returns once no node's size exceeds `size`, or `is_cancelled` returns true, or after a timeout. It waits
   // for no page. The GETATTR can still arrive afterwards. Returns true if it has confirmed the size.
@@ -33,10 +33,12 @@ class SizeLowerer {
  private:
   struct Lowering;
 
-  Task<> run_lowering(NodeId node_id, std::uint64_t size, std::shared_ptr<Lowering> lowering);
+  Task<> run_lowering(NodeId node_id, NodeOpener::Options options, std::uint64_t size,
+                      std::shared_ptr<Lowering> lowering);
 
   EventLoop& loop_;
-  KernelCaller& kernel_;
+  NodeOpener& opener_;
+  std::function<void()> handle_late_return_;
   std::vector<std::shared_ptr<Lowering>> lowerings_;
   TaskScope tasks_;
 };

@@ -6,12 +6,17 @@
 
 #include <algorithm>
 #include <charconv>
+#include <fstream>
 
 #include "fuse/thread_file_reader.h"
+#include "fuse/thread_status.h"
 #include "runtime/async.h"
 
 namespace shoal {
 namespace {
+
+// RWF_NOAPPEND of Linux 6.9.
+constexpr std::uint64_t kNoAppendFlag = 0x20;
 
 // Removes `prefix` and the following number from the start of `text`.
 bool consume_number(std::string_view& text, std::string_view prefix, int base, auto& value) {
@@ -23,20 +28,23 @@ bool consume_number(std::string_view& text, std::string_view prefix, int base, a
 
 }  // namespace
 
-bool SystemCall::is_appending_write() const {
-  return !is_io_uring_worker && number == SYS_pwritev2 && (arguments.back() & RWF_APPEND) != 0;
-}
-
-bool SystemCall::is_synchronous_write() const {
-  constexpr auto kNumbers =
-      std::to_array<long>({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_splice,
-                           SYS_sendfile, SYS_copy_file_range});
+bool SystemCall::is_synchronous_read() const {
+  constexpr auto kNumbers = std::to_array<long>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
   return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
 }
 
-bool SystemCall::is_write() const {
-  return is_io_uring_worker || number == SYS_io_submit || number == SYS_io_uring_enter ||
-         is_synchronous_write();
+std::optional<int> SystemCall::find_written_descriptor() const {
+  constexpr auto kNumbers =
+      std::to_array<long>({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendfile});
+  if (is_io_uring_worker) return std::nullopt;
+  if (number == SYS_splice || number == SYS_copy_file_range) return static_cast<int>(arguments[2]);
+  if (std::ranges::find(kNumbers, number) == kNumbers.end()) return std::nullopt;
+  return static_cast<int>(arguments[0]);
+}
+
+bool SystemCall::is_appending_write(bool has_append_flag) const {
+  const std::uint64_t flags = number == SYS_pwritev2 ? arguments.back() : 0;
+  return (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendFlag) == 0);
 }
 
 bool SystemCall::only_checks_permissions() const {
@@ -53,6 +61,18 @@ bool SystemCall::is_fstat() const {
   const bool has_empty_path =
       (number == SYS_statx || number == SYS_newfstatat) && (flags & AT_EMPTY_PATH) != 0;
   return !is_io_uring_worker && (number == SYS_fstat || has_empty_path);
+}
+
+FileId get_descriptor_file_id(pid_t thread_id, int descriptor) {
+  if (!is_visible_in_proc(thread_id)) return {};
+  return get_file_id(AT_FDCWD, make_thread_file_path(thread_id, "fd/" + std::to_string(descriptor)));
+}
+
+std::optional<std::uint64_t> find_descriptor_position(pid_t thread_id, int descriptor) {
+  std::ifstream info(make_thread_file_path(thread_id, "fdinfo/" + std::to_string(descriptor)));
+  std::uint64_t position = 0;
+  if (std::string label; !(info >> label >> position)) return std::nullopt;
+  return position;
 }
 
 std::string_view read_system_call_text(pid_t thread_id) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "fuse/mount_point.h"
 #include "runtime/event_loop.h"
 #include "runtime/task.h"
 
@@ -19,16 +20,19 @@ struct SystemCall {
   bool is_io_uring_worker = false;
 
   bool operator==(const SystemCall&) const = default;
-  // True for pwritev2 with RWF_APPEND.
-  [[nodiscard]] bool is_appending_write() const;
-  // True for the calls that write, and whose arguments show whether they append.
-  [[nodiscard]] bool is_synchronous_write() const;
-  // True for the calls that write, or submit writes.
-  [[nodiscard]] bool is_write() const;
+  [[nodiscard]] bool is_synchronous_read() const;
+  // Returns the destination of the calls that write, and whose arguments show whether they append.
+  [[nodiscard]] std::optional<int> find_written_descriptor() const;
+  // For those calls. `has_append_flag` says that the descriptor has O_APPEND.
+  [[nodiscard]] bool is_appending_write(bool has_append_flag) const;
   // True for the frequent calls that resolve paths and return no attributes.
   [[nodiscard]] bool only_checks_permissions() const;
   [[nodiscard]] bool is_fstat() const;
 };
+
+// These send no request to the file's file system.
+FileId get_descriptor_file_id(pid_t thread_id, int descriptor);
+std::optional<std::uint64_t> find_descriptor_position(pid_t thread_id, int descriptor);
 
 // Returns the content of /proc/ID/syscall, which is valid until this thread's next call.
 std::string_view read_system_call_text(pid_t thread_id);

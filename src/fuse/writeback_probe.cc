@@ -9,7 +9,6 @@
 #include <cerrno>
 
 #include "common/units.h"
-#include "fuse/node_paths.h"
 
 namespace shoal {
 namespace {
@@ -17,8 +16,7 @@ namespace {
 constexpr std::uint64_t kMaxReadLength = 1024 * kMiB;
 
 // Blocks. Returns an error number or 0.
-int read_into_null_buffer(const MountPoint& mount_point, NodeId node_id, const PageRanges& pages) {
-  const FileDescriptor node = open_names(mount_point, {make_private_name(node_id)});
+int read_into_null_buffer(const FileDescriptor& node, const PageRanges& pages) {
   const FileDescriptor file(
       ::open(fmt::format("/proc/thread-self/fd/{}", node.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (!file) return errno;
@@ -37,16 +35,17 @@ Task<bool> WritebackProbe::confirm_no_writeback(std::vector<NodeId> node_ids, Pa
   std::erase_if(thread_ids_, [](const auto& thread_id) { return thread_id.expired(); });
   const auto thread_id = std::make_shared<std::atomic<pid_t>>(-1);
   thread_ids_.push_back(thread_id);
-  const std::function<int()> probe_nodes = [mount_point = kernel_.get_mount_point(), node_ids, pages,
-                                            thread_id] {
+  const auto error_number = std::make_shared<std::atomic<int>>();
+  const NodeOpener::NodeFunction probe_node = [pages, thread_id, error_number](const FileDescriptor& node) {
     *thread_id = ::gettid();
-    for (const NodeId node_id : node_ids) {
-      if (const int error_number = read_into_null_buffer(mount_point, node_id, pages)) return error_number;
-    }
-    return 0;
+    *error_number = read_into_null_buffer(node, pages);
   };
-  const int error_number = co_await kernel_.call(probe_nodes);
-  co_return error_number == 0;
+  const NodeOpener::Options options{.is_only_node = node_ids.size() == 1};
+  for (const NodeId node_id : node_ids) {
+    const bool is_called = co_await opener_.call_with_node(node_id, options, probe_node);
+    if (!is_called || *error_number != 0) co_return false;
+  }
+  co_return true;
 }
 
 bool WritebackProbe::is_probing_thread(pid_t thread_id) const {

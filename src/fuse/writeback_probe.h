@@ -9,8 +9,7 @@
 #include <memory>
 #include <vector>
 
-#include "fuse/kernel_caller.h"
-#include "fuse/node_table.h"
+#include "fuse/node_opener.h"
 #include "layout/page_ranges.h"
 
 namespace shoal {
@@ -20,7 +19,7 @@ class WritebackProbe {
   // The mount answers the probe's OPEN with direct I/O and this handle, which is in no FileTable.
   static constexpr std::uint64_t kHandleId = UINT64_MAX - 1;
 
-  explicit WritebackProbe(KernelCaller& kernel) : kernel_(kernel) {}
+  explicit WritebackProbe(NodeOpener& opener) : opener_(opener) {}
 
   // Returns true if the nodes have no writeback of `pages`, and false if one cannot be opened.
   // If there is writeback, it waits for the inode's lock, so the caller must be able to cancel it.
@@ -29,7 +28,7 @@ class WritebackProbe {
   [[nodiscard]] bool is_probing_thread(pid_t thread_id) const;
 
  private:
-  KernelCaller& kernel_;
+  NodeOpener& opener_;
   std::vector<std::weak_ptr<std::atomic<pid_t>>> thread_ids_;
 };
 

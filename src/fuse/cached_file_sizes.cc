@@ -1,0 +1,124 @@
+// The record of the sizes that a call may have read under the inode's lock
+// (journal/bug-kernel-size-guesses.md).
+//
+// An append's offset is such a size, and so is the truncation that follows a failed asynchronous write.
+// Neither request differs from one with an explicit argument. A size other than size_ passes through these
+// sets:
+//   unapplied_sizes_    the caller of an answered request may still set it, until it releases the lock;
+//   greater_sizes_      the kernel may have it, until a lowering is confirmed or size_ reaches it;
+//   former_sizes_       a call may have read it, until that call releases the lock;
+//   unconfirmed_sizes_  no own thread could acquire the lock, so the next request may still have it.
+#include <algorithm>
+
+#include "fuse/cached_file.h"
+
+namespace shoal {
+
+bool CachedFile::is_kernel_size(std::uint64_t size) const {
+  return size == size_ || unapplied_sizes_.contains(size) || greater_sizes_.contains(size) ||
+         former_sizes_.contains(size) || unconfirmed_sizes_.contains(size);
+}
+
+bool CachedFile::may_raise_late() const {
+  return std::ranges::any_of(unapplied_sizes_.get_sizes(),
+                             [this](std::uint64_t size) { return size > size_; });
+}
+
+void CachedFile::add_former_size(std::uint64_t size) {
+  if (has_writable_handles()) former_sizes_.add_size(size);
+}
+
+void CachedFile::add_greater_size(std::uint64_t size) {
+  greater_sizes_.insert(size);
+  request_lowering();
+}
+
+void CachedFile::request_lowering() {
+  is_kernel_size_greater_ = true;
+  ++lowering_request_count_;
+  request_synchronization();
+}
+
+void CachedFile::retire_greater_sizes(std::uint64_t max_size) {
+  while (!greater_sizes_.empty() && *greater_sizes_.begin() <= max_size)
+    add_former_size(greater_sizes_.extract(greater_sizes_.begin()).value());
+}
+
+void CachedFile::handle_former_size_expiry(std::uint64_t size, bool has_acquired_lock) {
+  if (!has_acquired_lock) unconfirmed_sizes_.insert(size);
+  if (outdated_size_ && !is_kernel_size(*outdated_size_)) outdated_size_.reset();
+}
+
+void CachedFile::remove_former_sizes() {
+  former_sizes_.remove_sizes();
+  unconfirmed_sizes_.clear();
+  if (outdated_size_ != size_) outdated_size_.reset();
+}
+
+void CachedFile::replace_size(std::uint64_t size) {
+  const std::uint64_t former_size = std::exchange(size_, size);
+  update_size_use();
+  raised_size_ = std::min(raised_size_, size);
+  if (reply_size_ > size) unapplied_sizes_.add_size(std::exchange(reply_size_, 0));
+  if (former_size > size) {
+    add_greater_size(former_size);
+  } else {
+    add_former_size(former_size);
+  }
+}
+
+WriteArrival CachedFile::record_write_request(std::uint64_t offset, std::uint64_t length) {
+  WriteArrival arrival{
+      .sequence = ++write_request_count_,
+      .end = offset + length,
+      .may_append = is_kernel_size(offset) || offset == continuation_offset_ || is_unknown_offset(offset),
+      .precedes_expiry = kernel_file_.is_marker_queued()};
+  const auto is_below_end = [&](std::uint64_t size) { return size < arrival.end; };
+  arrival.extends_kernel_size = size_ < arrival.end && kernel_file_.get_node_count() == 1 &&
+                                !kernel_file_.has_size_expired() &&
+                                std::ranges::all_of(unapplied_sizes_.get_sizes(), is_below_end) &&
+                                std::ranges::all_of(greater_sizes_, is_below_end) &&
+                                std::ranges::all_of(former_sizes_.get_sizes(), is_below_end) &&
+                                std::ranges::all_of(unconfirmed_sizes_, is_below_end);
+  continuation_offset_ = arrival.may_append ? std::optional(arrival.end) : std::nullopt;
+  // The caller held the lock after their replacement, so later callers have read a newer size.
+  if (kernel_file_.get_node_count() == 1) unconfirmed_sizes_.clear();
+  return arrival;
+}
+
+Task<> CachedFile::finish_write(WriteArrival arrival, bool has_succeeded) {
+  has_write_failed_ |= !has_succeeded;
+  // The kernel will truncate to its own size, which lacks the earlier WRITEs of this call.
+  if (const std::uint64_t size = size_; !has_succeeded && raised_size_ < size) {
+    co_await kernel_file_.raise_size(size);
+    if (size > size_) add_greater_size(size);
+  }
+  if (arrival.sequence != write_request_count_) co_return;
+  continuation_offset_.reset();
+  if (has_succeeded) reply_size_ = arrival.end;
+  if (arrival.end == size_) {
+    if (has_succeeded && arrival.extends_kernel_size && !has_write_failed_) remove_former_sizes();
+    co_return;
+  }
+  // The call's next WRITE has this offset.
+  if (arrival.may_append) add_former_size(arrival.end);
+  const bool raises_late = reply_size_ > size_;
+  if (raises_late) unapplied_sizes_.add_size(std::exchange(reply_size_, 0));
+  if (arrival.may_append || raises_late) request_synchronization();
+}
+
+void CachedFile::record_sent_size() {
+  if (kernel_file_.get_node_count() != 1) return record_unsent_size();
+  size_before_truncation_.reset();
+  has_write_failed_ = false;
+  unapplied_sizes_.remove_sizes();
+  greater_sizes_.clear();
+  remove_former_sizes();
+}
+
+void CachedFile::record_unsent_size() {
+  is_kernel_size_smaller_ = true;
+  add_greater_size(std::exchange(size_before_truncation_, std::nullopt).value_or(size_));
+}
+
+}  // namespace shoal

@@ -1,0 +1,82 @@
+#include "fuse/node_opener.h"
+
+#include <atomic>
+
+#include "fuse/node_paths.h"
+
+namespace shoal {
+namespace {
+
+// A search of /proc is much slower than a lookup that is not blocked.
+constexpr Duration kSearchDelay = 100ms;
+
+}  // namespace
+
+struct NodeOpener::Call {
+  // Returns true for the first thread that has opened the node.
+  bool try_call(const FileDescriptor& node) {
+    if (!node || has_started.exchange(true)) return false;
+    function(node);
+    return true;
+  }
+
+  NodeFunction function;
+  std::atomic<bool> has_started = false;
+};
+
+struct NodeOpener::Lookup {
+  explicit Lookup(EventLoop& loop) : finished(loop) {}
+
+  bool is_blocked = false;
+  bool is_finished = false;
+  Notifier finished;
+};
+
+Task<> NodeOpener::run_lookup(NodeId node_id, Options options, std::shared_ptr<Call> call,
+                              std::shared_ptr<Lookup> lookup) {
+  const auto inode_id = options.is_only_node ? std::optional(inode_id_) : std::nullopt;
+  const std::function<int()> look_up_node = [mount_point = kernel_.get_mount_point(), node_id, inode_id,
+                                             options, call] {
+    FileDescriptor node;
+    if (!options.detaches_mount) node = open_name(open_mount_root(mount_point), make_private_name(node_id));
+    if (!node && !call->has_started) node = open_private_name(mount_point, node_id, inode_id);
+    call->try_call(node);
+    return 0;
+  };
+  co_await kernel_.call(look_up_node);
+  if (lookup->is_blocked) --blocked_lookup_count_;
+  lookup->is_finished = true;
+  lookup->finished.notify_all();
+}
+
+Task<bool> NodeOpener::call_with_process_descriptor(std::shared_ptr<Call> call) {
+  const std::function<int()> search_processes = [mount_point = kernel_.get_mount_point(),
+                                                 inode_id = inode_id_, call] {
+    return call->try_call(open_process_descriptor(mount_point, inode_id)) ? 0 : ENODEV;
+  };
+  const int error_number = co_await kernel_.call(search_processes);
+  co_return error_number == 0;
+}
+
+Task<bool> NodeOpener::call_with_node(NodeId node_id, Options options, NodeFunction function) {
+  const auto call = std::make_shared<Call>();
+  call->function = std::move(function);
+  // Each blocked lookup occupies a thread.
+  if (options.is_only_node && blocked_lookup_count_ != 0) {
+    const bool is_called = co_await call_with_process_descriptor(call);
+    if (is_called) co_return true;
+  }
+  const auto lookup = std::make_shared<Lookup>(loop_);
+  lookups_.spawn(run_lookup(node_id, options, call, lookup));
+  if (!lookup->is_finished) co_await lookup->finished.wait_for(kSearchDelay);
+  if (options.is_only_node && !lookup->is_finished && !call->has_started) {
+    lookup->is_blocked = true;
+    ++blocked_lookup_count_;
+    const bool is_called = co_await call_with_process_descriptor(call);
+    if (is_called) co_return true;
+  }
+  while (!lookup->is_finished) co_await lookup->finished.wait();
+  co_return call->has_started.load();
+}
+
+}  // namespace shoal
