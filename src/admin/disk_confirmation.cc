@@ -33,7 +33,8 @@ bool is_listed(const RunningMembers& members, std::uint64_t member_id) {
 bool is_waiting(const RunningMembers& members) {
   return std::ranges::none_of(members, [](const auto& member) { return member.replica.has_leader(); }) &&
          std::ranges::any_of(members, [](const auto& member) {
-           return member.replica.is_unproven() || member.replica.is_rolled_back();
+           return member.replica.is_unproven() || member.replica.is_rolled_back() ||
+                  member.replica.may_lack_committed_entries();
          });
 }
 
@@ -41,6 +42,8 @@ Status check_confirmation(const RunningMembers& members) {
   const auto most_recent = std::ranges::max_element(members, {}, [](const RunningMember& member) {
     return std::pair(member.replica.last_term(), member.replica.last_index());
   });
+  if (most_recent->replica.may_lack_committed_entries())
+    return Error{ErrorCode::kNotPermitted, "every running member's log may lack confirmed changes"};
   int voter_count = 0;
   int running_count = 0;
   int intact_count = 0;

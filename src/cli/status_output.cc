@@ -182,7 +182,7 @@ void print_least_healthy_sets(const pb::ClusterStatus& status, std::size_t print
 }  // namespace
 
 bool is_store_healthy(const pb::ClusterStatus& status) {
-  return is_store_available(status) &&
+  return is_store_available(status) && !status.is_store_rolled_back() &&
          std::ranges::all_of(status.config_replica().members(), &pb::MemberStatus::is_alive);
 }
 

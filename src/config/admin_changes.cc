@@ -54,7 +54,11 @@ class AdminPlanner {
          form_groups(servers, member_count / kReplicaCount, request.allow_shared_failure_domains())) {
       pb::SetRecord& set = *change_.add_sets();
       set.set_id(++set_id);
-      for (const pb::ServerRecord& server : group) *set.add_members() = make_member(server);
+      for (const pb::ServerRecord& server : group) {
+        *set.add_members() = make_member(server);
+        // Member ids are random, and a disk bootstraps at most one group.
+        set.set_instance_id(set.instance_id() ^ server.member_id());
+      }
       const auto smallest = std::ranges::min_element(group, {}, &pb::ServerRecord::capacity_bytes);
       set.set_weight(weight_chooser.choose_weight(smallest->capacity_bytes()));
     }

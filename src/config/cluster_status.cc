@@ -111,6 +111,20 @@ void add_remaining_work(const Configuration& configuration, pb::ClusterStatus& s
   }
 }
 
+void add_loss_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) {
+  const auto reports_loss = [&monitor](const pb::MemberStatus& member) {
+    const pb::Heartbeat* heartbeat = monitor.find_heartbeat(member.member());
+    return heartbeat != nullptr && heartbeat->replica().may_lack_committed_entries();
+  };
+  for (const pb::SetStatus& set : status.sets()) {
+    if (!set.leader_name().empty() || std::ranges::none_of(set.members(), reports_loss)) continue;
+    status.add_warnings(fmt::format(
+        "set {0} elects no leader, because every running member's log may lack confirmed changes. "
+        "Start any stopped member, or see `shoal revive-set {0} --dry-run`",
+        set.id()));
+  }
+}
+
 bool has_owner_with_health(const pb::ClusterStatus& status, pb::SetStatus::Health health) {
   return std::ranges::any_of(status.sets(), [&](const pb::SetStatus& set) {
     return set.slot_count() > 0 && set.health() == health;
@@ -136,6 +150,7 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   *status.mutable_usage() = monitor.get_volume_usage();
   status.mutable_moves()->Add(moves.begin(), moves.end());
   add_set_statuses(monitor, status);
+  add_loss_warnings(monitor, status);
   add_remaining_work(configuration, status);
   status.set_is_initialized(!configuration.get_volume().is_reconciling() &&
                             !has_owner_with_health(status, pb::SetStatus::INITIALIZING));

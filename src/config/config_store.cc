@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/checksummed_record.h"
+#include "raft/high_water_mark.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -14,16 +15,6 @@ constexpr std::uint32_t kHighWaterMarksFormatVersion = 1;
 
 }  // namespace
 
-bool raise_high_water_mark(pb::HighWaterMark& mark, const pb::HighWaterMark& other) {
-  const bool is_raised = other.boot_count() > mark.boot_count() || other.term() > mark.term() ||
-                         other.committed_index() > mark.committed_index();
-  mark.set_member_id(other.member_id());
-  mark.set_boot_count(std::max(mark.boot_count(), other.boot_count()));
-  mark.set_term(std::max(mark.term(), other.term()));
-  mark.set_committed_index(std::max(mark.committed_index(), other.committed_index()));
-  return is_raised;
-}
-
 ConfigStore::ConfigStore(Store& store, ReplicatedLog& log, ConfigStoreCallbacks callbacks)
     : store_(store), log_(log), callbacks_(std::move(callbacks)) {}
 
@@ -34,6 +25,7 @@ const pb::HighWaterMark* ConfigStore::find_high_water_mark(std::uint64_t member_
 
 Task<Status> ConfigStore::commit_change(ChangePlanner plan_change) {
   while (true) {
+    SHOAL_CO_TRY(rollback_detector_.check_no_rollback());
     pb::ConfigCommand command;
     pb::ConfigurationChange& change = *command.mutable_change() = configuration_.begin_change();
     const std::size_t empty_size = change.ByteSizeLong();
@@ -100,7 +92,7 @@ Status ConfigStore::apply_change(const pb::ConfigurationChange& change) {
 
 void ConfigStore::apply_high_water_marks(const pb::HighWaterMarkList& marks) {
   for (const pb::HighWaterMark& mark : marks.marks()) {
-    raise_high_water_mark(high_water_marks_[mark.member_id()], mark);
+    raft::raise_high_water_mark(high_water_marks_[mark.member_id()], mark);
   }
   std::erase_if(high_water_marks_, [this](const auto& item) {
     return configuration_.find_set_of_member(item.first) == nullptr;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "config/configuration.h"
+#include "config/rollback_detector.h"
 #include "raft/replicated_log.h"
 #include "storage/store.h"
 
@@ -26,9 +27,10 @@ class ConfigStore final : public StateMachine {
   // The reference stays valid; references into the configuration do not survive a suspension.
   [[nodiscard]] const Configuration& get_configuration() const { return configuration_; }
   [[nodiscard]] const pb::HighWaterMark* find_high_water_mark(std::uint64_t member_id) const;
+  RollbackDetector& get_rollback_detector() { return rollback_detector_; }
 
   // Commits the planned change, unless it is empty, by a compare-and-swap on the version. If another change
-  // wins, calls `plan_change` again.
+  // wins, calls `plan_change` again. Fails while the store is known to have gone back in time.
   Task<Status> commit_change(ChangePlanner plan_change);
   // Raises the stored marks. Those of disks that belong to no set are dropped.
   Task<Status> commit_high_water_marks(pb::HighWaterMarkList marks);
@@ -36,7 +38,10 @@ class ConfigStore final : public StateMachine {
   void load_state() override;
   bool prepare_command(const Bytes& command) override;
   std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) override;
-  void start_leading() override { callbacks_.on_start_leading(); }
+  void start_leading() override {
+    rollback_detector_ = {};
+    callbacks_.on_start_leading();
+  }
   void stop_leading() override { callbacks_.on_stop_leading(); }
 
  private:
@@ -49,10 +54,8 @@ class ConfigStore final : public StateMachine {
   ReplicatedLog& log_;
   ConfigStoreCallbacks callbacks_;
   Configuration configuration_;
+  RollbackDetector rollback_detector_;
   std::map<std::uint64_t, pb::HighWaterMark> high_water_marks_;  // By member id.
 };
-
-// Raises each field of `mark` to that of `other`. Returns false if none changed.
-bool raise_high_water_mark(pb::HighWaterMark& mark, const pb::HighWaterMark& other);
 
 }  // namespace shoal

@@ -93,7 +93,11 @@ Status Configuration::apply_change(const pb::ConfigurationChange& change) {
   if (change.has_volume()) volume_ = change.volume();
   for (const std::string& name : change.removed_server_names()) servers_.erase(name);
   for (const pb::ServerRecord& server : change.servers()) servers_[server.name()] = server;
-  for (const pb::SetRecord& set : change.sets()) sets_[set.id()] = set;
+  for (const pb::SetRecord& set : change.sets()) {
+    pb::SetRecord& record = sets_[set.id()];
+    const std::uint64_t instance_id = set.instance_id() != 0 ? set.instance_id() : record.instance_id();
+    (record = set).set_instance_id(instance_id);
+  }
   for (const SetId source_id : change.finished_move_source_ids()) moves_.erase(source_id);
   for (const pb::Move& move : change.moves()) moves_[move.source_set_id()] = move;
   for (const pb::AppliedRequest& request : change.applied_requests()) applied_requests_.push_back(request);

@@ -76,6 +76,10 @@ pb::ClusterStatus Controller::build_status() const {
   pb::ClusterStatus status = build_cluster_status(monitor_, rebalancer_.get_move_progress());
   clock_.add_clock_offsets(status);
   store_membership_.add_warnings(status);
+  if (const Status checked = store_.get_rollback_detector().check_no_rollback(); !checked) {
+    status.set_is_store_rolled_back(true);
+    status.add_warnings(checked.error().message);
+  }
   return status;
 }
 
@@ -119,6 +123,7 @@ Status Controller::handle_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId
                                     pb::ConfigResponse& response) {
   const bool needs_pass = is_significant(monitor_.find_heartbeat(heartbeat.server().name()), heartbeat);
   SHOAL_TRY(monitor_.record_heartbeat(heartbeat, connection_id));
+  store_.get_rollback_detector().record_heartbeat(configuration_, heartbeat);
   if (needs_pass) request_pass();
   *response.mutable_update() = updater_.make_reply(heartbeat);
   clock_.update_median();

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "config/config_store.h"
 #include "node/server_identity.h"
+#include "raft/high_water_mark.h"
 
 namespace shoal {
 namespace {
@@ -50,7 +50,7 @@ Status ServerMonitor::record_heartbeat(const pb::Heartbeat& heartbeat, Connectio
   report = {heartbeat, loop_.now(), connection_id};
   // A restarted member reports no bounds until it has rejoined.
   if (previous_mark.member_id() == heartbeat.server().member_id())
-    raise_high_water_mark(*report.heartbeat.mutable_high_water_mark(), previous_mark);
+    raft::raise_high_water_mark(*report.heartbeat.mutable_high_water_mark(), previous_mark);
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "config/server_updater.h"
 
 #include "config/membership_changes.h"
+#include "raft/high_water_mark.h"
 #include "rpc/message_codec.h"
 #include "runtime/async.h"
 
@@ -22,7 +23,8 @@ ServerUpdater::ServerUpdater(Transport& transport, ConfigStore& store, const Ser
       pushed_version_(configuration_.get_layout().get_version()) {}
 
 bool ServerUpdater::can_publish() const {
-  return configuration_.has_volume() && !configuration_.get_volume().is_reconciling();
+  return configuration_.has_volume() && !configuration_.get_volume().is_reconciling() &&
+         store_.get_rollback_detector().check_no_rollback();
 }
 
 pb::ServerUpdate ServerUpdater::make_reply(const pb::Heartbeat& heartbeat) const {
@@ -90,7 +92,7 @@ pb::HighWaterMark ServerUpdater::get_high_water_mark(const pb::RaftMember& membe
   const auto report = monitor_.get_reports().find(member.name());
   if (report != monitor_.get_reports().end() &&
       report->second.heartbeat.high_water_mark().member_id() == member.id()) {
-    raise_high_water_mark(mark, report->second.heartbeat.high_water_mark());
+    raft::raise_high_water_mark(mark, report->second.heartbeat.high_water_mark());
   }
   return mark;
 }
@@ -108,7 +110,8 @@ Task<Status> ServerUpdater::store_high_water_marks() {
     for (const pb::RaftMember& member : set.members()) {
       const pb::HighWaterMark* stored = store_.find_high_water_mark(member.id());
       pb::HighWaterMark mark = stored == nullptr ? pb::HighWaterMark() : *stored;
-      if (raise_high_water_mark(mark, get_high_water_mark(member))) *marks.add_marks() = std::move(mark);
+      if (raft::raise_high_water_mark(mark, get_high_water_mark(member)))
+        *marks.add_marks() = std::move(mark);
     }
   }
   if (marks.marks().empty()) co_return {};

@@ -34,6 +34,7 @@ class RevivalPlanner {
     const pb::ReplicaStatus& replica = survivor_->replica();
     if (monitor_.find_leader(set_.id()) != nullptr || replica.has_leader())
       return make_refusal("it has a leader");
+    if (replica.may_lack_committed_entries()) return {};
     int voter_count = 0;
     int live_count = 0;
     int intact_count = 0;

@@ -10,12 +10,13 @@ namespace shoal::raft {
 
 enum class ElectionRule : std::uint8_t {
   kProvenMajority,  // A majority of members that hold all that they have acknowledged: plain Raft.
-  kUnanimous,       // Every voter, so the candidate's log has been compared with all others.
+  kUnanimous,       // Every voter, and in each quorum one whose log has not lost later entries.
 };
 
 struct Vote {
   std::uint64_t incarnation = 0;
   wire::RejoinState rejoin_state = wire::ROLLED_BACK;
+  wire::LogLoss log_loss = wire::LOG_LOSS_NONE;
 };
 
 struct Ballot {
@@ -23,13 +24,24 @@ struct Ballot {
   absl::btree_map<MemberId, Vote> granted_votes;
   int refusal_count = 0;
   VoterSwap swap{};
+  bool lacks_committed_entries = false;  // A high-water mark refutes the candidate's log.
 
   // A proven majority satisfies both rules.
   [[nodiscard]] bool satisfies(ElectionRule rule) const {
     if (has_proven_quorum()) return true;
     // Two voters may share only the rolled-back one with a majority of a membership that they have not seen.
     const wire::RejoinState min_state = voter_count == 2 ? wire::UNPROVEN : wire::ROLLED_BACK;
-    return rule == ElectionRule::kUnanimous && count_votes(min_state) == voter_count;
+    return rule == ElectionRule::kUnanimous && count_votes(min_state) == voter_count &&
+           !lacks_committed_entries &&
+           !has_quorum([](const Vote& vote) { return vote.log_loss == wire::LOG_LOSS_KNOWN; });
+  }
+
+  // True if only entries that the candidate may lack prevent its election.
+  [[nodiscard]] bool is_blocked_by_loss() const {
+    Ballot lossless = *this;
+    lossless.lacks_committed_entries = false;
+    for (auto& [id, vote] : lossless.granted_votes) vote.log_loss = wire::LOG_LOSS_NONE;
+    return !select_rule() && lossless.select_rule();
   }
 
   // Returns the rule that a finished pre-vote allows.
@@ -40,15 +52,23 @@ struct Ballot {
   }
 
   [[nodiscard]] bool has_proven_quorum() const {
-    return std::ranges::all_of(swap, [&](MemberId excluded_id) {
-      return count_votes(wire::PROVEN, excluded_id) >= get_majority(voter_count - (excluded_id == 0 ? 0 : 1));
+    return has_quorum([](const Vote& vote) {
+      return vote.rejoin_state >= wire::PROVEN && vote.log_loss == wire::LOG_LOSS_NONE;
     });
   }
 
-  [[nodiscard]] int count_votes(wire::RejoinState min_state, MemberId excluded_id = 0) const {
-    return static_cast<int>(std::ranges::count_if(granted_votes, [&](const auto& vote) {
-      return vote.first != excluded_id && vote.second.rejoin_state >= min_state;
-    }));
+  [[nodiscard]] bool has_quorum(bool (*is_counted)(const Vote&)) const {
+    return std::ranges::all_of(swap, [&](MemberId excluded_id) {
+      const auto vote_count = std::ranges::count_if(granted_votes, [&](const auto& vote) {
+        return vote.first != excluded_id && is_counted(vote.second);
+      });
+      return vote_count >= get_majority(voter_count - (excluded_id == 0 ? 0 : 1));
+    });
+  }
+
+  [[nodiscard]] int count_votes(wire::RejoinState min_state) const {
+    return static_cast<int>(std::ranges::count_if(
+        granted_votes, [&](const auto& vote) { return vote.second.rejoin_state >= min_state; }));
   }
 };
 

@@ -22,6 +22,8 @@ Task<Result<Bytes>> fetch_blob(Node& node, std::string key, int attempt_index) {
   const pb::RaftMember& peer = peers[attempt_index % peers.size()];
   SHOAL_CO_ASSIGN(const Packet reply,
                   co_await node.messenger.call(peer, Channel::kBulk, std::move(request), kBlobTimeout));
+  if (reply.envelope.blob_reply().has_no_copy())
+    co_return make_error(ErrorCode::kNotFound, "{} has no intact copy", peer.name());
   if (!reply.envelope.has_blob_reply() || reply.payloads.size() != 1) {
     co_return make_error(ErrorCode::kInvalidArgument, "malformed blob reply from {}", peer.name());
   }
@@ -40,6 +42,8 @@ Task<> serve_blob(Node& node, std::string key, ReplyPath path) {
   if (blob) {
     reply.envelope.mutable_blob_reply();
     reply.payloads.push_back(*std::move(blob));
+  } else if (blob.code() == ErrorCode::kNotFound || blob.code() == ErrorCode::kCorruption) {
+    reply.envelope.mutable_blob_reply()->set_has_no_copy(true);
   } else {
     reply = make_failure(blob.error());
   }

@@ -72,6 +72,7 @@ void Election::handle_leader_message(const wire::Envelope& envelope, ConnectionI
       lateness > node_.options.heartbeat_interval / 2) {
     timer_.record_stall(lateness);
   }
+  is_blocked_by_loss_ = false;
   failed_campaign_count_ = 0;
   campaign_.cancel_all();
   // Only a heartbeat ends a disconnect: a dead leader's appends may still arrive over their own connection.
@@ -136,7 +137,9 @@ Task<> Election::run_campaign(bool is_transfer) {
   if (!is_transfer) {
     wire::VoteRequest request;
     request.set_is_pre_vote(true);
-    rule = (co_await run_round(request, ElectionRule::kUnanimous, nullptr)).select_rule();
+    const Ballot ballot = co_await run_round(request, ElectionRule::kUnanimous, nullptr);
+    record_pre_vote(ballot);
+    rule = ballot.select_rule();
   }
   if (rule && is_eligible() && can_campaign()) {
     if (const std::optional<Ballot> ballot = co_await win_term(*rule, is_transfer);
@@ -151,6 +154,14 @@ Task<> Election::run_campaign(bool is_transfer) {
   if (++failed_campaign_count_ >= kMaxDisconnectedFailureCount) timer_.set_leader_disconnected(false);
   timer_.set_delay(node_.options.heartbeat_interval *
                    std::min(failed_campaign_count_ / kFailuresPerBackoffInterval, kMaxBackoffIntervalCount));
+}
+
+void Election::record_pre_vote(const Ballot& ballot) {
+  if (std::exchange(is_blocked_by_loss_, ballot.is_blocked_by_loss()) || !is_blocked_by_loss_) return;
+  node_.loop.get_logger().error(
+      "raft: no election, because the most recent log of the running members may lack committed entries: "
+      "last_index={}",
+      node_.engine.get_last_index());
 }
 
 Task<std::optional<Ballot>> Election::win_term(ElectionRule rule, bool is_transfer) {
@@ -193,8 +204,12 @@ Task<Ballot> Election::run_round(wire::VoteRequest request, ElectionRule rule,
   }
   for (bool has_timed_out = false;;) {
     // The marks in a reply may change this replica's own state.
-    if (is_own_vote_counted)
-      round.ballot.granted_votes[node_.get_id()] = {.rejoin_state = node_.rejoin.get_state()};
+    if (is_own_vote_counted) {
+      round.ballot.granted_votes[node_.get_id()] = {
+          .rejoin_state = node_.rejoin.get_state(),
+          .log_loss = node_.rejoin.get_loss_after(get_last_position(node_.engine))};
+    }
+    round.ballot.lacks_committed_entries = node_.rejoin.lacks_committed_entries();
     if (round.ballot.satisfies(rule) || round.pending_count == 0 || has_timed_out) co_return round.ballot;
     has_timed_out = !co_await round.changed.wait_for(
         round.ballot.refusal_count == 0 ? round.timeout : node_.options.heartbeat_interval / 2);
@@ -223,7 +238,8 @@ Task<> Election::request_vote(pb::RaftMember member, Round& round) {
       co_return;
     }
   }
-  round.ballot.granted_votes[member.id()] = {envelope.incarnation(), envelope.rejoin_state()};
+  round.ballot.granted_votes[member.id()] = {envelope.incarnation(), envelope.rejoin_state(),
+                                             envelope.vote_reply().log_loss()};
 }
 
 void Election::handle_vote_request(const wire::Envelope& envelope, ReplyPath path) {
@@ -237,7 +253,7 @@ void Election::handle_vote_request(const wire::Envelope& envelope, ReplyPath pat
     if (can_grant(envelope)) {
       node_.step_down();
       node_.enter_term(envelope.term(), envelope.sender_id());
-      replies_.spawn(reply_to_candidate(std::move(path), /*is_granted=*/true, /*is_pre_vote=*/false));
+      replies_.spawn(reply_to_candidate(std::move(path), /*is_granted=*/true, request));
       return;
     }
     if (envelope.term() > node_.get_term()) {
@@ -248,7 +264,7 @@ void Election::handle_vote_request(const wire::Envelope& envelope, ReplyPath pat
     }
   }
   const bool is_granted = !has_leader && request.is_pre_vote() && can_grant(envelope);
-  replies_.spawn(reply_to_candidate(std::move(path), is_granted, request.is_pre_vote()));
+  replies_.spawn(reply_to_candidate(std::move(path), is_granted, request));
 }
 
 bool Election::can_grant(const wire::Envelope& envelope) const {
@@ -262,8 +278,8 @@ bool Election::can_grant(const wire::Envelope& envelope) const {
          LogPosition{request.last_term(), request.last_index()} >= node_.rejoin.get_voting_position();
 }
 
-Task<> Election::reply_to_candidate(ReplyPath path, bool is_granted, bool is_pre_vote) {
-  if (is_granted && !is_pre_vote) {
+Task<> Election::reply_to_candidate(ReplyPath path, bool is_granted, wire::VoteRequest request) {
+  if (is_granted && !request.is_pre_vote()) {
     const Term term = node_.get_term();
     const MonotonicTime start_time = node_.loop.now();
     co_await node_.metadata.wait_until_saved();
@@ -275,6 +291,8 @@ Task<> Election::reply_to_candidate(ReplyPath path, bool is_granted, bool is_pre
   }
   Packet reply;
   reply.envelope.mutable_vote_reply()->set_is_granted(is_granted);
+  reply.envelope.mutable_vote_reply()->set_log_loss(
+      node_.rejoin.get_loss_after({request.last_term(), request.last_index()}));
   node_.rejoin.export_marks(*reply.envelope.mutable_vote_reply()->mutable_marks());
   node_.messenger.reply(std::move(path), std::move(reply));
 }

@@ -41,6 +41,8 @@ class Election {
   [[nodiscard]] std::uint64_t get_election_count() const { return election_count_; }
   // True once a candidate has asked this process for its vote.
   [[nodiscard]] bool has_received_vote_request() const { return has_received_vote_request_; }
+  // See Ballot::is_blocked_by_loss. Of the last pre-vote, and false once there is a leader.
+  [[nodiscard]] bool is_blocked_by_loss() const { return is_blocked_by_loss_; }
 
  private:
   struct Round;
@@ -50,16 +52,18 @@ class Election {
   [[nodiscard]] bool is_eligible() const;
   Task<> send_campaign_order(pb::RaftMember successor);
   Task<> run_campaign(bool is_transfer);
+  void record_pre_vote(const Ballot& ballot);
   Task<std::optional<Ballot>> win_term(ElectionRule rule, bool is_transfer);
   Task<Ballot> run_round(wire::VoteRequest request, ElectionRule rule, const Ballot* previous_ballot);
   Task<> request_vote(pb::RaftMember member, Round& round);
   [[nodiscard]] bool can_grant(const wire::Envelope& envelope) const;
-  Task<> reply_to_candidate(ReplyPath path, bool is_granted, bool is_pre_vote);
+  Task<> reply_to_candidate(ReplyPath path, bool is_granted, wire::VoteRequest request);
 
   Node& node_;
   ElectionTimer timer_;
   bool is_campaigning_enabled_ = true;
   bool has_received_vote_request_ = false;
+  bool is_blocked_by_loss_ = false;
   int failed_campaign_count_ = 0;
   std::uint64_t election_count_ = 0;
   ConnectionId heartbeat_connection_id_ = 0;  // Of the last heartbeat.

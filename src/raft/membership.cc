@@ -81,6 +81,7 @@ bool MembershipLog::update_desired_members(wire::Membership& membership) const {
 }
 
 const Address& MembershipLog::resolve_address(const pb::RaftMember& member) const {
+  if (const pb::RaftMember* moved = find_member(address_overrides_, member.id())) return moved->address();
   const pb::RaftMember* desired = desired_version_ >= get_latest().desired_version()
                                       ? find_member(desired_members_, member.id())
                                       : find_member(get_latest().desired_members(), member.id());

@@ -71,6 +71,7 @@ class MembershipLog {
   void set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members);
   // Copies the owner's list into `membership` if it is newer than the list there.
   bool update_desired_members(wire::Membership& membership) const;
+  void set_address_overrides(std::vector<pb::RaftMember> members) { address_overrides_ = std::move(members); }
   // Prefers the owner's list, so that a group finds its members again after all their addresses changed.
   [[nodiscard]] const Address& resolve_address(const pb::RaftMember& member) const;
 
@@ -80,6 +81,7 @@ class MembershipLog {
   std::optional<wire::Membership> forced_;
   std::uint64_t desired_version_ = 0;
   std::vector<pb::RaftMember> desired_members_;
+  std::vector<pb::RaftMember> address_overrides_;
 };
 
 }  // namespace shoal::raft

@@ -145,9 +145,10 @@ bool record_convergence(wire::Membership& membership) {
 
 MembershipStep plan_membership_step(wire::Membership& membership, MemberId leader_id,
                                     const MemberHealth& health) {
-  if (update_endpoints(membership) || remove_learner(membership) || add_learner(membership)) {
-    return MembershipStep::kAppend;
-  }
+  if (update_endpoints(membership) || remove_learner(membership)) return MembershipStep::kAppend;
+  // A new member would be a copy of one side, and decide the dispute for it.
+  if (membership.is_disputed()) return MembershipStep::kNone;
+  if (add_learner(membership)) return MembershipStep::kAppend;
   if (const MemberId id = select_voter_to_remove(membership, leader_id, health); id != 0) {
     if (id == leader_id) return MembershipStep::kTransferLeadership;
     remove_member(membership, *membership.mutable_voters(), id);

@@ -125,7 +125,8 @@ void Node::dispatch(Packet packet, ReplyPath path) {
           !is_member(memberships.get_latest(), envelope.sender_id()) &&
           LogPosition{envelope.vote_request().last_term(), envelope.vote_request().last_index()} <=
               get_last_position(engine)) {
-        messenger.reply(std::move(path), create_removal_notice());
+        // The notice erases a copy, which a group without a leader may need for its revival.
+        messenger.reply(std::move(path), known_leader_.id() != 0 ? create_removal_notice() : Packet());
       } else {
         election.handle_vote_request(envelope, std::move(path));
       }

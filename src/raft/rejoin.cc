@@ -1,6 +1,7 @@
 #include "raft/rejoin.h"
 
 #include "common/safety_rule.h"
+#include "raft/high_water_mark.h"
 #include "raft/node.h"
 
 namespace shoal::raft {
@@ -9,6 +10,17 @@ namespace {
 // A save delays the log by two syncs, so marks that only advance with the log are saved rarely.
 constexpr Duration kMarkSaveDelay = 10s;
 constexpr std::uint64_t kMaxEpochStep = std::uint64_t{1} << 32U;
+constexpr LogPosition kUnknownLogEnd{UINT64_MAX, UINT64_MAX};
+
+LogPosition decode_position(const wire::EntryPosition& position) {
+  return {position.term(), position.index()};
+}
+
+void raise_position(wire::EntryPosition& position, LogPosition other) {
+  if (other <= decode_position(position)) return;
+  position.set_term(other.term);
+  position.set_index(other.index);
+}
 
 }  // namespace
 
@@ -25,7 +37,9 @@ void Rejoin::start() {
   metadata.set_boot_count(metadata.boot_count() + 1);
   const HostMark mark = read_host_mark(node_.options.host_memory);
   const bool is_own_mark = mark.member_id == node_.get_id() && is_enforced(SafetyRule::kRequireProofOfDisk);
-  if (is_own_mark && !is_on_disk(mark)) {
+  const bool is_behind_mark = is_own_mark && !is_on_disk(mark);
+  if (is_behind_mark || report.has_data_loss) record_lost_log_end(is_own_mark ? mark : HostMark());
+  if (is_behind_mark) {
     record_rollback(fmt::format("the host holds a later mark: term={} log_index={} metadata_sequence={}",
                                 mark.term, mark.log_index, mark.metadata_sequence));
   }
@@ -34,6 +48,8 @@ void Rejoin::start() {
   const bool continues_epoch =
       is_own_mark && mark.epoch != 0 && mark.epoch == metadata.epoch() && !metadata.is_rolled_back();
   if (!continues_epoch) begin_epoch_after(metadata.epoch());
+  // A host mark that is on the disk proves that the frame was not acknowledged.
+  if (!continues_epoch && report.torn_last_index != 0) record_torn_frame(report.torn_last_index);
   node_.metadata.save();
   if (continues_epoch || is_new_disk || !is_enforced(SafetyRule::kRequireProofOfDisk)) {
     accept_proof();
@@ -50,6 +66,43 @@ bool Rejoin::is_on_disk(const HostMark& mark) const {
          (engine.get_term(mark.log_index) == mark.log_term ||
           engine.get_applied_position().index >= mark.log_index ||
           get_last_position(engine).term > mark.log_term);
+}
+
+// A mark without an epoch was withdrawn by an earlier start, whose bound still holds.
+void Rejoin::record_lost_log_end(const HostMark& mark) {
+  wire::Metadata& metadata = node_.metadata.edit();
+  if (mark.epoch != 0 && mark.epoch >= metadata.epoch()) {
+    raise_position(*metadata.mutable_lost_log_end(), {mark.log_term, mark.log_index});
+  } else if (!metadata.has_lost_log_end()) {
+    raise_position(*metadata.mutable_lost_log_end(), kUnknownLogEnd);
+  }
+}
+
+// A term is durable before any of its entries is.
+void Rejoin::record_torn_frame(LogIndex last_index) {
+  node_.loop.get_logger().warn(
+      "raft: the last log frame is torn or damaged, and may have been acknowledged: last_index={}",
+      node_.engine.get_last_index());
+  raise_position(*node_.metadata.edit().mutable_torn_log_end(), {node_.get_term(), last_index});
+}
+
+wire::LogLoss Rejoin::get_loss_after(LogPosition position) const {
+  const wire::Metadata& metadata = node_.metadata.get();
+  if (position < decode_position(metadata.lost_log_end())) return wire::LOG_LOSS_KNOWN;
+  return position < decode_position(metadata.torn_log_end()) ? wire::LOG_LOSS_TORN_FRAME
+                                                             : wire::LOG_LOSS_NONE;
+}
+
+bool Rejoin::lacks_committed_entries() const {
+  const wire::Membership& membership = node_.memberships.get_latest();
+  if (membership.revival_version() > node_.memberships.get_applied().revival_version()) return false;
+  const LogPosition end = get_last_position(node_.engine);
+  const auto refutes_log = [&](const pb::HighWaterMark& mark) {
+    return is_member(membership, mark.member_id()) && end.term <= mark.term() &&
+           end.index < mark.committed_index();
+  };
+  return refutes_log(received_own_mark_) ||
+         std::ranges::any_of(node_.metadata.get().peer_marks(), refutes_log);
 }
 
 void Rejoin::update_host_mark() {
@@ -115,6 +168,11 @@ Task<> Rejoin::save_and_finish() {
   if (node_.metadata.get().is_rolled_back()) {
     node_.engine.clear_data_loss();
     node_.metadata.edit().set_is_rolled_back(false);
+    node_.metadata.edit().clear_lost_log_end();
+    node_.metadata.save();
+  }
+  if (node_.metadata.get().has_torn_log_end()) {
+    node_.metadata.edit().clear_torn_log_end();
     node_.metadata.save();
   }
   if (!has_proof_) co_await node_.metadata.wait_until_saved();
@@ -160,6 +218,7 @@ void Rejoin::add_marks(const Marks& marks) {
 }
 
 void Rejoin::check_own_mark(const pb::HighWaterMark& mark) {
+  raise_high_water_mark(received_own_mark_, mark);
   const std::uint64_t boot_count = node_.metadata.get().boot_count();
   const bool is_boot_count_stale = mark.boot_count() > boot_count - (is_rejoining_ ? 1 : 0);
   const bool is_epoch_stale =
@@ -167,9 +226,13 @@ void Rejoin::check_own_mark(const pb::HighWaterMark& mark) {
   if (is_rejoining_ && finishing_.empty() &&
       (is_epoch_stale || is_boot_count_stale || mark.term() > start_term_ ||
        mark.committed_index() > start_last_index_)) {
+    // A later epoch also refutes the host mark from which an earlier bound came.
+    if (is_epoch_stale || !node_.metadata.get().has_lost_log_end())
+      raise_position(*node_.metadata.edit().mutable_lost_log_end(), kUnknownLogEnd);
     record_rollback(
         fmt::format("a peer holds a later mark: epoch={} boot_count={} term={} committed_index={}",
                     mark.epoch(), mark.boot_count(), mark.term(), mark.committed_index()));
+    node_.metadata.save();
   }
   if (is_epoch_stale) begin_epoch_after(mark.epoch());
   if (is_boot_count_stale) node_.metadata.edit().set_boot_count(mark.boot_count() + 1);
@@ -181,13 +244,8 @@ void Rejoin::merge_peer_mark(const pb::HighWaterMark& mark) {
   const auto found = std::ranges::find(marks, mark.member_id(), &pb::HighWaterMark::member_id);
   pb::HighWaterMark& known = found == marks.end() ? *marks.Add() : *found;
   const bool has_restarted = mark.boot_count() > known.boot_count() || mark.epoch() > known.epoch();
-  if (!has_restarted && mark.term() <= known.term() && mark.committed_index() <= known.committed_index())
-    return;
-  known.set_member_id(mark.member_id());
+  if (!raise_high_water_mark(known, mark) && !has_restarted) return;
   known.set_epoch(std::max(known.epoch(), mark.epoch()));
-  known.set_boot_count(std::max(known.boot_count(), mark.boot_count()));
-  known.set_term(std::max(known.term(), mark.term()));
-  known.set_committed_index(std::max(known.committed_index(), mark.committed_index()));
   if (has_restarted) {
     save_marks();
   } else if (!std::exchange(has_unsaved_marks_, true)) {

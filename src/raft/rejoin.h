@@ -9,6 +9,7 @@
 //   saved that epoch. They thereby refute a host mark that was left behind on another host or path.
 // - A replica publishes the rest of its high-water mark only once it has rejoined, so every such mark of its
 //   own that it receives earlier describes an earlier start. These marks lag: they refute and never prove.
+// - Until it has rejoined, a replica durably bounds the acknowledged entries that its log may have lost.
 #pragma once
 
 #include "raft/host_mark.h"
@@ -45,6 +46,13 @@ class Rejoin {
   // The end of the log, or of a discarded log that was more recent. No candidate below it gets this
   // replica's vote, not even the replica itself.
   [[nodiscard]] LogPosition get_voting_position() const;
+  // Whether this replica may have acknowledged entries after `position` that it no longer holds.
+  [[nodiscard]] wire::LogLoss get_loss_after(LogPosition position) const;
+  // True if a member's high-water mark names a committed entry after the end of the log, unless a revival has
+  // accepted that loss.
+  [[nodiscard]] bool lacks_committed_entries() const;
+  // The greatest term that a received mark of this replica names.
+  [[nodiscard]] Term get_marked_term() const { return received_own_mark_.term(); }
 
   // Only the member id and the epoch while rejoining.
   [[nodiscard]] pb::HighWaterMark get_own_mark() const;
@@ -55,6 +63,8 @@ class Rejoin {
  private:
   Task<> save_and_finish();
   [[nodiscard]] bool is_on_disk(const HostMark& mark) const;
+  void record_lost_log_end(const HostMark& mark);
+  void record_torn_frame(LogIndex last_index);
   void accept_proof();
   void withdraw_proof();
   void begin_epoch_after(std::uint64_t epoch);
@@ -69,6 +79,7 @@ class Rejoin {
   bool has_proof_ = false;  // True once rejoined.
   Term start_term_ = 0;
   LogIndex start_last_index_ = 0;
+  pb::HighWaterMark received_own_mark_;
   bool has_unsaved_marks_ = false;
   Timer save_timer_;
   TaskScope finishing_;

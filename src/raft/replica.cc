@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kMaxHandoverTime = 1s;
 
+Task<> revoke_once_started(raft::Node& node) {
+  co_await node.wait_until_started();
+  node.revoke();
+}
+
 raft::Leader* find_leader(const raft::Node& node) { return node.is_running() ? node.leader.get() : nullptr; }
 
 }  // namespace
@@ -76,6 +81,10 @@ void Replica::set_desired_members(std::uint64_t version, std::vector<pb::RaftMem
   node_->memberships.set_desired_members(version, std::move(members));
 }
 
+void Replica::set_address_overrides(std::vector<pb::RaftMember> members) {
+  node_->memberships.set_address_overrides(std::move(members));
+}
+
 Status Replica::propose_desired_members(const std::vector<pb::RaftMember>& members) {
   SHOAL_TRY(raft::validate_members(members));
   raft::Leader* leader = find_leader(*node_);
@@ -94,7 +103,7 @@ void Replica::revive_group(std::uint64_t version, std::vector<pb::RaftMember> me
   node_->spawn(raft::revive_group(*node_, version, std::move(members), std::move(revoked_members)));
 }
 
-void Replica::revoke() { node_->revoke(); }
+void Replica::revoke() { node_->spawn(revoke_once_started(*node_)); }
 
 Status Replica::confirm_disk(std::uint64_t member_id) {
   if (member_id == node_->get_id()) return node_->rejoin.confirm_disk();
@@ -168,6 +177,17 @@ Address Replica::get_leader_address() const { return node_->get_known_leader().a
 
 std::uint64_t Replica::get_revival_version() const {
   return node_->memberships.get_latest().revival_version();
+}
+
+std::uint64_t Replica::get_commit_index() const { return node_->applier.get_commit_index(); }
+
+std::uint64_t Replica::get_fully_replicated_index() const {
+  const pb::ReplicaStatus status = get_status();
+  std::uint64_t index = status.commit_index();
+  for (const pb::MemberStatus& member : status.members()) {
+    if (member.is_voter()) index = std::min(index, member.match_index());
+  }
+  return index;
 }
 
 double Replica::get_available_fraction() const {

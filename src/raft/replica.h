@@ -61,6 +61,8 @@ class Replica final : public ReplicatedLog {
   // Makes the group converge to `members`, one change at a time. Call it on any replicas, at any time: the
   // leader logs and follows the greatest `version` that it has been given. Bootstrapping is version 0.
   void set_desired_members(std::uint64_t version, std::vector<pb::RaftMember> members);
+  // Contacts `members` at these addresses until the next call. Does not change the membership.
+  void set_address_overrides(std::vector<pb::RaftMember> members);
   // For a group without an owner that calls set_desired_members: appends `members` to the log under the next
   // version. Fails with kNotLeader, or with kUnavailable while another membership entry is uncommitted.
   Status propose_desired_members(const std::vector<pb::RaftMember>& members);
@@ -102,6 +104,8 @@ class Replica final : public ReplicatedLog {
   [[nodiscard]] StorageSpace get_space() const override;
   [[nodiscard]] double get_available_fraction() const override;
   [[nodiscard]] std::uint64_t get_revival_version() const override;
+  [[nodiscard]] std::uint64_t get_commit_index() const override;
+  [[nodiscard]] std::uint64_t get_fully_replicated_index() const override;
 
  private:
   Transport& transport_;

@@ -32,6 +32,8 @@ Task<> revive_group(Node& node, std::uint64_t version, std::vector<pb::RaftMembe
   node.loop.get_logger().warn("raft: reviving the group from this replica alone: group_id={} last_index={}",
                               node.get_group_id(), node.engine.get_last_index());
   node.step_down();
+  // The marks of the lost history then belong to earlier terms than the revived log's end.
+  node.observe_term(node.rejoin.get_marked_term());
   wire::Metadata& metadata = node.metadata.edit();
   revoke_members(metadata, revoked_members, members);
   revoke_members(metadata, list_members(node.memberships.get_latest()), members);

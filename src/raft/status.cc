@@ -50,6 +50,12 @@ pb::ReplicaStatus collect_status(const Node& node) {
     if (node.leader) add_leader_view(node, member_status);
   }
   status.set_converged_version(node.memberships.get_applied().converged_version());
+  status.set_desired_version(membership.desired_version());
+  if (membership.converged_version() != membership.desired_version())
+    *status.mutable_desired_members() = membership.desired_members();
+  status.set_revival_version(membership.revival_version());
+  status.set_incoming_id(membership.incoming_id());
+  status.set_outgoing_id(membership.outgoing_id());
   status.set_last_index(node.engine.get_last_index());
   status.set_last_term(get_last_position(node.engine).term);
   status.set_commit_index(node.applier.get_commit_index());
@@ -59,6 +65,7 @@ pb::ReplicaStatus collect_status(const Node& node) {
   // An initial member that no leader has reached is a voter, although its disk belongs to no group yet.
   const bool needs_proof = node.get_group_id() != 0 || node.election.has_received_vote_request();
   status.set_is_unproven(needs_proof && node.rejoin.get_state() == wire::UNPROVEN);
+  status.set_may_lack_committed_entries(!node.leader && node.election.is_blocked_by_loss());
   status.set_divergence(node.metadata.get().divergence());
   status.set_is_disputed(membership.is_disputed());
   status.set_checksum_mismatch_count(node.comparison.get_checksum_mismatch_count());

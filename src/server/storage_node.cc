@@ -43,7 +43,9 @@ void StorageNode::follow_set(const pb::SetRecord& set, bool may_bootstrap) {
   const std::vector<pb::RaftMember> members(set.members().begin(), set.members().end());
   const pb::ReplicaStatus status = replica_.get_status();
   if (status.group_id() == set.id()) {
-    if (const pb::Revival& revival = set.revival(); revival.survivor().id() == status.member_id()) {
+    // The administrator has accepted only the loss of what the survivor lacked at that time.
+    if (const pb::Revival& revival = set.revival(); revival.survivor().id() == status.member_id() &&
+                                                    status.last_index() >= revival.survivor_last_index()) {
       replica_.revive_group(revival.version(), members,
                             {revival.revoked_members().begin(), revival.revoked_members().end()});
     }
@@ -87,6 +89,10 @@ pb::Heartbeat StorageNode::make_heartbeat() const {
   server.set_member_id(heartbeat.replica().member_id());
   server.set_capacity_bytes(engine_->get_space().total_bytes);
   heartbeat.set_volume_id(callbacks_.get_volume_id());
+  if (const pb::LocalState::AssignedSet assigned = callbacks_.get_assigned_set();
+      assigned.member_id() == server.member_id() && assigned.set_id() == heartbeat.replica().group_id()) {
+    heartbeat.set_set_instance_id(assigned.instance_id());
+  }
   heartbeat.set_layout_version(layout_.get_version());
   heartbeat.set_stored_bytes(engine_->get_statistics().blob_bytes);
   heartbeat.set_wall_time(transport_.get_loop().get_wall_time_ns());

@@ -34,7 +34,8 @@ class RunningStorageServer final : public StorageServer {
     SHOAL_ASSIGN(auto engine, open_storage_engine(loop_, disk_, index_factory_, options_.storage));
     node_.emplace(
         transport_, std::move(engine), layout_, options_,
-        StorageNodeCallbacks{[this] { return state_.volume_id(); }, [this] { return get_config_members(); },
+        StorageNodeCallbacks{[this] { return state_.volume_id(); }, [this] { return state_.assigned_set(); },
+                             [this] { return get_config_members(); },
                              [this](const pb::ServerUpdate& update) { handle_update(update); },
                              [this] { start_erasing(); },
                              [this](const auto& addresses) { save_config_members(addresses); }});
@@ -101,9 +102,24 @@ class RunningStorageServer final : public StorageServer {
 
   void follow_assignment(const pb::Assignment& assignment) {
     *state_.mutable_assignment() = assignment;
-    if (assignment.has_set()) node_->follow_set(assignment.set(), /*may_bootstrap=*/true);
+    if (assignment.has_set()) {
+      save_assigned_set(assignment);
+      node_->follow_set(assignment.set(), /*may_bootstrap=*/true);
+    }
     if (assignment.is_revoked()) node_->revoke();
     if (assignment.must_erase()) start_erasing();
+  }
+
+  void save_assigned_set(const pb::Assignment& assignment) {
+    pb::LocalState::AssignedSet& assigned = *state_.mutable_assigned_set();
+    const pb::SetRecord& set = assignment.set();
+    if (assigned.member_id() == assignment.member_id() && assigned.set_id() == set.id() &&
+        assigned.instance_id() == set.instance_id())
+      return;
+    assigned.set_member_id(assignment.member_id());
+    assigned.set_set_id(set.id());
+    assigned.set_instance_id(set.instance_id());
+    state_file_.request_save();
   }
 
   void start_erasing() {

@@ -44,7 +44,7 @@ Task<Result<Bytes>> BlobReader::read_or_repair(std::string key, BlobLocation loc
   Result<Bytes> content = co_await read_from_disk(location, offset, length);
   if (content) co_return content;
   context_.loop.get_logger().warn("blob read failed: {}", content.error().to_string());
-  SHOAL_CO_ASSIGN(const Bytes blob, co_await repair_blob(std::move(key), std::move(location)));
+  SHOAL_CO_ASSIGN(const Bytes blob, co_await repair_for_read(std::move(key), std::move(location)));
   co_return blob.slice(offset, length);
 }
 
@@ -70,10 +70,20 @@ Task<Result<std::vector<Bytes>>> BlobReader::read_batch(std::vector<BlobRecord> 
   for (std::size_t read_index = 0; read_index < reads.size(); ++read_index) {
     const std::size_t index = uncached_indexes[read_index];
     Result<Bytes>& content = reads[read_index];
-    if (!content) content = co_await repair_blob(blobs[index].key, uncached_locations[read_index]);
+    if (!content) content = co_await repair_for_read(blobs[index].key, uncached_locations[read_index]);
     SHOAL_CO_ASSIGN(contents[index], std::move(content));
   }
   co_return contents;
+}
+
+// The peers do not keep a blob that is removed during the read. A repeated request reads its successor.
+Task<Result<Bytes>> BlobReader::repair_for_read(std::string key, BlobLocation location) {
+  Result<Bytes> content = co_await repair_blob(key, location);
+  if (content) co_return content;
+  const Result<BlobLocation> current = state_.get_catalog().find_blob(key);
+  if (current && current->position == location.position) co_return content;
+  co_return make_error(ErrorCode::kUnavailable, "blob was removed or moved during its repair: key={}",
+                       escape_name(key));
 }
 
 Task<Result<Bytes>> BlobReader::repair_blob(std::string key, BlobLocation location) {
@@ -91,17 +101,19 @@ Task<Result<Bytes>> BlobReader::repair_blob(std::string key, BlobLocation locati
 }
 
 Task<Result<Bytes>> BlobReader::fetch_verified_blob(std::string key, BlobLocation location) {
-  bool has_silent_peer = false;
+  ErrorCode code = ErrorCode::kCorruption;
   for (int attempt_index = 0; attempt_index < kMaxFetchAttemptCount && context_.callbacks.fetch_blob;
        ++attempt_index) {
     const Result<Bytes> content = co_await context_.callbacks.fetch_blob(key, attempt_index);
     if (content && content->size() == location.size && verify_blocks(location, 0, content->view()))
       co_return *content;
-    has_silent_peer |= content.code() == ErrorCode::kUnavailable || content.code() == ErrorCode::kTimeout;
+    if (content || content.code() == ErrorCode::kNotFound || content.code() == ErrorCode::kCorruption)
+      continue;
+    // This peer may hold an intact copy. If it did not answer, the read can be repeated.
+    const bool is_silent = content.code() == ErrorCode::kUnavailable || content.code() == ErrorCode::kTimeout;
+    if (code != ErrorCode::kUnavailable) code = is_silent ? ErrorCode::kUnavailable : ErrorCode::kIo;
   }
-  // A peer that did not answer may hold an intact copy, so the read can be repeated.
-  co_return make_error(has_silent_peer ? ErrorCode::kUnavailable : ErrorCode::kCorruption,
-                       "blob is damaged and no peer supplied a copy: key={}", escape_name(key));
+  co_return make_error(code, "blob is damaged and no peer supplied a copy: key={}", escape_name(key));
 }
 
 // The copy gets a pack of its own: writing in place would put the synced neighbours in its blocks at risk.

@@ -25,11 +25,13 @@ class BlobReader {
   // Reads the uncached blobs in one disk job, and does not cache them.
   Task<Result<std::vector<Bytes>>> read_batch(std::vector<BlobRecord> blobs);
   // Call after a failed read. Returns the whole verified blob, and stores a new copy if `key` still names it.
+  // Fails with kCorruption only if every peer has answered that it has no intact copy.
   Task<Result<Bytes>> repair_blob(std::string key, BlobLocation location);
 
  private:
   using CacheKey = std::pair<SegmentId, std::uint64_t>;
 
+  Task<Result<Bytes>> repair_for_read(std::string key, BlobLocation location);
   Task<Result<Bytes>> fetch_verified_blob(std::string key, BlobLocation location);
   Task<> store_copy(std::string key, BlobContent blob);
 

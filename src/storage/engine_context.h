@@ -43,6 +43,9 @@ struct EngineContext {
   std::uint64_t ended_cleaning_bytes = 0;
   StorageSpace space;       // As of the last tick, or the last step that freed space.
   bool has_failed = false;  // Once true, nothing more is written.
+  // True from a start with data loss until the group has a leader. What looks like garbage may be the last
+  // copy of the lost entries.
+  bool keeps_garbage = false;
 
   void report_fatal_error(const Error& error) {
     if (std::exchange(has_failed, true)) return;

@@ -11,11 +11,10 @@ Status save_next_version(OpenedSuperblock& superblock) {
   return save_superblock(*superblock.file, superblock.content);
 }
 
-Result<LoadedGeneration> load_current_generation(Disk& disk, IndexFactory& index_factory,
-                                                 const StorageOptions& options,
-                                                 OpenedSuperblock& superblock) {
-  SHOAL_ASSIGN(GenerationFiles files,
-               open_generation_files(disk, index_factory, superblock.content.generation()));
+Result<LoadedGeneration> open_generation(Disk& disk, IndexFactory& index_factory,
+                                         const StorageOptions& options, OpenedSuperblock& superblock,
+                                         GenerationId generation_id) {
+  SHOAL_ASSIGN(GenerationFiles files, open_generation_files(disk, index_factory, generation_id));
   return load_generation(std::move(files), superblock.content.salt(), options.min_segment_bytes,
                          [&superblock] {
                            superblock.content.set_has_data_loss(true);
@@ -23,7 +22,7 @@ Result<LoadedGeneration> load_current_generation(Disk& disk, IndexFactory& index
                          });
 }
 
-// A generation that this replaces is kept for manual salvage until the replica has caught up.
+// A generation that this replaces is kept until the replica has caught up.
 Status create_empty_generation(Disk& disk, IndexFactory& index_factory, OpenedSuperblock& superblock) {
   pb::Superblock& content = superblock.content;
   const GenerationId generation_id = allocate_generation(content);
@@ -36,6 +35,38 @@ Status create_empty_generation(Disk& disk, IndexFactory& index_factory, OpenedSu
   }
   switch_generation(content, generation_id);
   return save_next_version(superblock);
+}
+
+// A failed read proves no damage. So a load is repeated before its generation is replaced, and each later
+// start tries that generation again while the replacement is empty.
+Result<LoadedGeneration> load_usable_generation(EventLoop& loop, Disk& disk, IndexFactory& index_factory,
+                                                const StorageOptions& options, OpenedSuperblock& superblock) {
+  pb::Superblock& content = superblock.content;
+  const auto load_by_id = [&](GenerationId generation_id) {
+    return open_generation(disk, index_factory, options, superblock, generation_id);
+  };
+  Result<LoadedGeneration> current = load_by_id(content.generation());
+  if (current.code() == ErrorCode::kCorruption) {
+    loop.get_logger().warn("repeating the recovery: {}", current.error().to_string());
+    current = load_by_id(content.generation());
+  }
+  if (current.code() == ErrorCode::kCorruption) {
+    loop.get_logger().error("starting with an empty state, because the index is damaged: {}",
+                            current.error().to_string());
+    SHOAL_TRY(create_empty_generation(disk, index_factory, superblock));
+    return load_by_id(content.generation());
+  }
+  const GenerationId damaged_id = content.damaged_generation();
+  if (!current || current->directory.get_last_index() != 0 ||
+      std::ranges::count(content.obsolete_generations(), damaged_id) == 0)
+    return current;
+  Result<LoadedGeneration> former = load_by_id(damaged_id);
+  if (!former) return current;
+  loop.get_logger().warn("returning to generation {}, which is readable again", damaged_id);
+  switch_generation(content, damaged_id);
+  content.clear_damaged_generation();
+  SHOAL_TRY(save_next_version(superblock));
+  return former;
 }
 
 }  // namespace
@@ -51,20 +82,15 @@ Result<StartupState> load_data_directory(EventLoop& loop, Disk& disk, IndexFacto
     superblock.content.set_salt(loop.generate_random());
     SHOAL_TRY(create_empty_generation(disk, index_factory, superblock));
   }
-  Result<LoadedGeneration> generation = load_current_generation(disk, index_factory, options, superblock);
-  if (generation.code() == ErrorCode::kCorruption) {
-    loop.get_logger().error("starting with an empty state, because the index is damaged: {}",
-                            generation.error().to_string());
-    SHOAL_TRY(create_empty_generation(disk, index_factory, superblock));
-    generation = load_current_generation(disk, index_factory, options, superblock);
-  }
-  SHOAL_TRY(generation);
+  SHOAL_ASSIGN(LoadedGeneration generation,
+               load_usable_generation(loop, disk, index_factory, options, superblock));
+  report.torn_last_index = generation.torn_last_index;
   report.has_data_loss = superblock.content.has_data_loss();
   if (report.has_data_loss) {
     loop.get_logger().warn("synced entries may be missing: last_index={}",
-                           generation->directory.get_last_index());
+                           generation.directory.get_last_index());
   }
-  return StartupState{std::move(superblock), *std::move(generation), report};
+  return StartupState{std::move(superblock), std::move(generation), report};
 }
 
 }  // namespace storage

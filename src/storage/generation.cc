@@ -22,8 +22,8 @@ constexpr std::uint64_t kWritableBytesPerUnsyncedByte = 8;
 Generation::Generation(EngineContext& context, std::uint64_t salt, LoadedGeneration loaded)
     : context_(context),
       files_(std::move(loaded.files.segments)),
-      state_(context, std::move(loaded.files.index), files_, std::move(loaded.usage_table),
-             std::move(loaded.position)),
+      index_(std::move(loaded.files.index)),
+      state_(context, index_, files_, std::move(loaded.usage_table), std::move(loaded.position)),
       allocator_(context, files_, state_.get_catalog(), std::move(loaded.first_segment)),
       log_(context, files_, salt, std::move(loaded.directory), allocator_, state_.get_index(),
            [this] { handle_frame(); }),
@@ -143,13 +143,29 @@ Task<Result<StateBatch>> Generation::read_batch(std::shared_ptr<IndexReader> sna
   for (StateRecord& record : batch->records) {
     if (!record.is_damaged || !record.location) continue;
     Result<Bytes> blob = co_await blob_reader_.repair_blob(record.key, *record.location);
-    // A rebuild waits for a silent peer. Otherwise the damage could replace the only intact copy.
-    if (blob.code() == ErrorCode::kUnavailable && content == BatchContent::kBlobs) co_return blob.error();
+    // A rebuild waits while any member may hold an intact copy, which the damage could otherwise replace.
+    if (!blob && content == BatchContent::kBlobs &&
+        (record.has_transient_error || blob.code() != ErrorCode::kCorruption))
+      co_return Error{ErrorCode::kUnavailable, blob.error().message};
     if (!blob || content == BatchContent::kBlobsFromDisk) continue;
     record.content = *std::move(blob);
     record.is_damaged = false;
   }
   co_return batch;
+}
+
+Task<Status> Generation::verify_index(std::uint64_t bytes_per_second) {
+  for (const std::string& path : index_->list_files()) {
+    const Result<std::uint64_t> size = co_await context_.run_on_disk(
+        DiskQueue::kRead, [index = index_, path] { return index->verify_file(path); });
+    if (is_stopped_) break;
+    if (!size) {
+      state_.get_index().report_error(size.error());
+      co_return size.error();
+    }
+    if (bytes_per_second > 0) co_await sleep_for(context_.loop, Duration(1s) * *size / bytes_per_second);
+  }
+  co_return {};
 }
 
 std::uint64_t Generation::get_max_retained_bytes(LogRetention retention) const {
@@ -170,7 +186,7 @@ void Generation::handle_tick(LogRetention retention) {
   const bool is_idle =
       std::exchange(applied_index_at_tick_, state_.get_position().index) == state_.get_position().index;
   if (is_idle) start_flush_if_due(context_.options.min_segment_bytes);
-  if (reclaim_task_.empty()) reclaim_task_.spawn(reclaimer_.free_space());
+  if (reclaim_task_.empty() && !context_.keeps_garbage) reclaim_task_.spawn(reclaimer_.free_space());
 }
 
 void Generation::stop() {

@@ -31,11 +31,15 @@ class Generation {
   // marked as damaged could not be repaired. The caller holds a pin for the snapshot.
   Task<Result<StateBatch>> read_batch(std::shared_ptr<IndexReader> snapshot, std::string first_key,
                                       std::uint64_t max_bytes, BatchContent content);
+  // Verifies the index's files on the disk, without a rate limit if `bytes_per_second` is 0. A failure stops
+  // the engine.
+  Task<Status> verify_index(std::uint64_t bytes_per_second);
 
   // Call once per reclaim_interval.
   void handle_tick(LogRetention retention);
   // Ends the writing of the log and the maintenance.
   void stop();
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
  private:
   // A payload of an entry that is applied and not durable. It is inline in the index until its frame is
@@ -55,6 +59,7 @@ class Generation {
 
   EngineContext& context_;
   std::shared_ptr<SegmentFiles> files_;
+  std::shared_ptr<Index> index_;
   AppliedState state_;
   SegmentAllocator allocator_;
   SegmentedLog log_;

@@ -41,6 +41,18 @@ SegmentId get_last_log_segment_id(const UsageTable& table) {
   return first_pack == table.begin() ? 0 : std::prev(first_pack)->first;
 }
 
+Status verify_whole_index(const GenerationFiles& files) {
+  constexpr std::uint64_t kBatchBytes = 4 * kMiB;
+  for (const std::string& path : files.index->list_files()) SHOAL_TRY(files.index->verify_file(path));
+  const std::shared_ptr<IndexReader> snapshot = files.index->create_snapshot();
+  for (std::optional<std::string> next_key = ""; next_key;) {
+    SHOAL_ASSIGN(StateBatch batch, read_state_batch(*snapshot, *files.segments, *next_key, kBatchBytes,
+                                                    BatchContent::kLocations));
+    next_key = std::move(batch.next_key);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<GenerationFiles> open_generation_files(Disk& disk, IndexFactory& index_factory,
@@ -66,6 +78,7 @@ Status GenerationBuilder::add_batch(const Bytes& content) {
                         escape_name(record.key));
     }
     last_key_ = record.key;
+    if (record.is_damaged) ++damaged_blob_count_;
     if (is_blob_key(record.key)) {
       const auto size = static_cast<std::uint32_t>(record.content.size());
       blobs.push_back({record.location ? *record.location
@@ -118,8 +131,10 @@ Status GenerationBuilder::write_to_index(const KeyValues& writes) {
 Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t salt,
                                          std::uint64_t first_segment_bytes,
                                          absl::FunctionRef<Status()> record_data_loss) {
-  if (files.segments->is_marked_damaged())
-    return make_error(ErrorCode::kCorruption, "an earlier read found the index damaged");
+  if (files.segments->is_marked_damaged()) {
+    SHOAL_TRY(verify_whole_index(files));
+    SHOAL_TRY(files.segments->remove_damage_marker());
+  }
   SHOAL_ASSIGN(const auto applied, load_record<pb::AppliedRecord>(*files.index, kAppliedRecordKey));
   SHOAL_ASSIGN(const auto point, load_record<pb::RecoveryPoint>(*files.index, kRecoveryPointKey));
   SHOAL_ASSIGN(UsageTable usage_table, load_usage_table(*files.index));
@@ -129,9 +144,9 @@ Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t sa
 
   LogDirectory directory(point);
   const std::span log_segment_ids(segment_ids.begin(), std::ranges::lower_bound(segment_ids, kFirstPackId));
-  SHOAL_ASSIGN(const bool is_log_intact, recover_log(*files.segments, log_segment_ids, salt, directory));
+  SHOAL_ASSIGN(const LogRecovery recovery, recover_log(*files.segments, log_segment_ids, salt, directory));
   const bool has_applied_entry = directory.get_term(applied.index()) == applied.term();
-  if (!is_log_intact || !has_applied_entry) SHOAL_TRY(record_data_loss());
+  if (recovery.has_data_loss || !has_applied_entry) SHOAL_TRY(record_data_loss());
   if (!has_applied_entry) {
     const pb::RecoveryPoint new_point =
         make_empty_recovery_point(new_segment_id, applied.index(), applied.term());
@@ -144,11 +159,9 @@ Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t sa
 
   SHOAL_ASSIGN(WritableSegment segment,
                create_log_segment(*files.segments, new_segment_id, first_segment_bytes));
-  return LoadedGeneration{std::move(files),
-                          {applied.index(), applied.term(), applied.record()},
-                          std::move(usage_table),
-                          std::move(directory),
-                          std::move(segment)};
+  return LoadedGeneration{std::move(files),       {applied.index(), applied.term(), applied.record()},
+                          std::move(usage_table), std::move(directory),
+                          std::move(segment),     recovery.torn_last_index};
 }
 
 }  // namespace shoal::storage

@@ -27,6 +27,8 @@ class GenerationBuilder {
       : files_(std::move(files)), max_pack_bytes_(max_pack_bytes) {}
 
   [[nodiscard]] const GenerationFiles& get_files() const { return files_; }
+  // Counts the blobs that arrived without their content.
+  [[nodiscard]] std::uint64_t get_damaged_blob_count() const { return damaged_blob_count_; }
   Status add_batch(const Bytes& content);
   // Makes the generation durable, with an empty log after `position`.
   Status finish(const AppliedPosition& position);
@@ -42,6 +44,7 @@ class GenerationBuilder {
   SegmentPosition pack_end_{kFirstPackId, 0};
   UsageTable usage_table_;
   std::optional<std::string> last_key_;
+  std::uint64_t damaged_blob_count_ = 0;
 };
 
 struct LoadedGeneration {
@@ -50,10 +53,11 @@ struct LoadedGeneration {
   UsageTable usage_table;
   LogDirectory directory;
   WritableSegment first_segment;
+  LogIndex torn_last_index = 0;  // As in RecoveryReport.
 };
 
 // Recovers the log and creates a segment to continue it. If synced entries were lost, `record_data_loss`
-// runs before anything hides that. Fails with kCorruption if the index is unusable.
+// runs before anything hides that. Fails with kCorruption if the index is unusable or the log unreadable.
 Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t salt,
                                          std::uint64_t first_segment_bytes,
                                          absl::FunctionRef<Status()> record_data_loss);

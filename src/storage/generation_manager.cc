@@ -13,6 +13,7 @@ class GenerationManager::Installer final : public CheckpointInstaller {
     if (!builder_) co_return make_unusable_error();
     EngineContext& context = manager_.context_;
     manager_.has_received_checkpoint_ = true;
+    context.keeps_garbage = false;
     // The copy of a full replica may reach into the reserve, as the original does.
     if (!can_retain_log(context)) {
       co_return make_error(ErrorCode::kNoSpace, "no space for a rebuild: free_bytes={}",
@@ -120,6 +121,7 @@ Task<Status> GenerationManager::commit_generation(std::shared_ptr<GenerationBuil
   // A frame that became durable in the old log after the switch would be acknowledged and then lost.
   current_->stop();
   switch_generation(superblock_.content, loaded.files.segments->get_generation_id());
+  *superblock_.content.mutable_scrub() = switch_handler_(builder->get_damaged_blob_count());
   SHOAL_CO_TRY(co_await save_superblock());
   current_ = std::make_shared<Generation>(context_, salt, std::move(loaded));
   context_.capacity.divide_between_generations(
@@ -138,6 +140,11 @@ Task<> GenerationManager::remove_obsolete_generations() {
   const auto generation_ids = superblock_.content.obsolete_generations();
   for (const GenerationId generation_id : generation_ids) {
     if (!can_remove(generation_id)) continue;
+    if (generation_id == superblock_.content.damaged_generation()) {
+      // No later start may return to a generation that is partly removed.
+      superblock_.content.clear_damaged_generation();
+      if (!co_await save_superblock()) co_return;
+    }
     const Status status = co_await context_.run_on_disk(
         DiskQueue::kBackground, [&disk = context_.disk, &factory = context_.index_factory, generation_id] {
           return remove_generation_files(disk, factory, generation_id);

@@ -1,6 +1,7 @@
 // Owns the superblock and the current generation: switches to a rebuilt one and removes obsolete ones.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "storage/generation.h"
@@ -21,6 +22,11 @@ class GenerationManager {
   Task<Result<std::unique_ptr<CheckpointInstaller>>> create_installer();
 
   Future<Status> save_scrub_record(pb::ScrubRecord record);
+  // `handler` gets the number of damaged blobs in a rebuilt generation, and returns the scrub record that is
+  // saved with the switch to it.
+  void set_switch_handler(std::function<pb::ScrubRecord(std::uint64_t)> handler) {
+    switch_handler_ = std::move(handler);
+  }
 
   // Removes the obsolete generations that nothing refers to. One call at a time.
   Task<> remove_obsolete_generations();
@@ -40,6 +46,7 @@ class GenerationManager {
   OpenedSuperblock superblock_;
   std::map<GenerationId, FileUsers> file_users_;
   std::shared_ptr<Generation> current_;
+  std::function<pb::ScrubRecord(std::uint64_t)> switch_handler_;
   bool has_received_checkpoint_ = false;  // A peer has the state that a damaged generation held.
   TaskScope saves_;
 };

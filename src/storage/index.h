@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
 
@@ -43,13 +44,18 @@ class Index : public IndexReader {
   // Blocks until the batches written before the call are durable.
   virtual Status flush() = 0;
   virtual std::shared_ptr<IndexReader> create_snapshot() = 0;
+  // Returns the paths of the files that hold the flushed batches.
+  virtual std::vector<std::string> list_files() { return {}; }
+  // Reads one of them from the disk, bypassing every cache, and verifies its checksums. Returns its size, or
+  // 0 if the index no longer uses it. Blocks.
+  virtual Result<std::uint64_t> verify_file(const std::string& /*path*/) { return std::uint64_t{0}; }
 };
 
 // Opens and destroys the named indexes of one data directory. Both calls block.
 class IndexFactory {
  public:
   virtual ~IndexFactory() = default;
-  // Creates the index if it does not exist.
+  // Creates the index if it does not exist. Fails with kCorruption if only some of its files do.
   virtual Result<std::shared_ptr<Index>> open_index(const std::string& name) = 0;
   // Requires that the index is closed. Succeeds if it does not exist.
   virtual Status destroy_index(const std::string& name) = 0;

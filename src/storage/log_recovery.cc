@@ -1,6 +1,7 @@
 #include "storage/log_recovery.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 
 namespace shoal::storage {
@@ -43,6 +44,24 @@ class LogScanner {
       }
     }
     return false;
+  }
+
+  // The frame after `end` starts there or in a new segment. Returns 0 if there is none, or if it is empty or
+  // incomplete.
+  Result<LogIndex> find_torn_last_index(SegmentPosition end) {
+    LogIndex last_index = 0;
+    for (const SegmentId segment_id : segment_ids_) {
+      if (segment_id < end.segment_id) continue;
+      const SegmentPosition position{segment_id, segment_id == end.segment_id ? end.offset : 0};
+      SHOAL_ASSIGN(const Bytes block, read_at(position, kDiskBlockSize));
+      if (is_header_unwritten(block.view())) continue;
+      const std::optional<FrameHeader> header = parse_frame_header(block.view(), position, salt_);
+      if (!header) return std::numeric_limits<LogIndex>::max();
+      SHOAL_ASSIGN(const Bytes content, read_at(position, header->frame_size));
+      if (header->entry_count > 0 && !has_unwritten_sector(content, *header))
+        last_index = std::max(last_index, header->first_index + header->entry_count - 1);
+    }
+    return last_index;
   }
 
   [[nodiscard]] bool has_segment(SegmentId segment_id) const {
@@ -92,18 +111,20 @@ class LogScanner {
 
 }  // namespace
 
-Result<bool> recover_log(SegmentFiles& files, std::span<const SegmentId> segment_ids, std::uint64_t salt,
-                         LogDirectory& directory) {
+Result<LogRecovery> recover_log(SegmentFiles& files, std::span<const SegmentId> segment_ids,
+                                std::uint64_t salt, LogDirectory& directory) {
   LogScanner scanner(files, segment_ids, salt);
   SHOAL_ASSIGN(const SegmentPosition scan_end, scanner.scan_frames(directory));
-  SHOAL_ASSIGN(const bool has_later_frame, scanner.has_header_after(scan_end));
+  LogRecovery recovery;
+  SHOAL_ASSIGN(recovery.torn_last_index, scanner.find_torn_last_index(scan_end));
+  SHOAL_ASSIGN(recovery.has_data_loss, scanner.has_header_after(scan_end));
   const SegmentPosition log_end = directory.get_end_position();
-  if (log_end.offset == 0) return !has_later_frame;
-  if (!scanner.has_segment(log_end.segment_id)) return false;
+  if (log_end.offset == 0) return recovery;
+  if (!scanner.has_segment(log_end.segment_id)) return LogRecovery{.has_data_loss = true};
   // The previous process may have crashed between writing the last frame and syncing it.
   SHOAL_ASSIGN(const std::shared_ptr<File> file, files.open_segment(log_end.segment_id));
   SHOAL_TRY(file->sync());
-  return !has_later_frame;
+  return recovery;
 }
 
 }  // namespace shoal::storage

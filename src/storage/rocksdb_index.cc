@@ -1,6 +1,7 @@
 #include "storage/rocksdb_index.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
@@ -46,7 +47,8 @@ bool is_unreadable_data(const rocksdb::Status& status) {
 Status convert_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIo;
-  if (status.IsCorruption() || is_unreadable_data(status)) code = ErrorCode::kCorruption;
+  if (status.IsCorruption() || status.IsPathNotFound() || is_unreadable_data(status))
+    code = ErrorCode::kCorruption;
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
   return make_error(code, "index {} failed: {}", operation, status.ToString());
 }
@@ -116,6 +118,33 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
 
   std::shared_ptr<IndexReader> create_snapshot() override {
     return std::make_shared<Snapshot>(shared_from_this());
+  }
+
+  std::vector<std::string> list_files() override {
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    database_->GetLiveFilesMetaData(&tables);
+    std::vector<std::string> paths;
+    paths.reserve(tables.size());
+    for (const rocksdb::LiveFileMetaData& table : tables) paths.push_back(table.db_path + table.name);
+    return paths;
+  }
+
+  Result<std::uint64_t> verify_file(const std::string& path) override {
+    rocksdb::BlockBasedTableOptions table_options;
+    table_options.no_block_cache = true;
+    rocksdb::Options options;
+    options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+    options.use_direct_reads = true;
+    rocksdb::ReadOptions read_options;
+    read_options.readahead_size = kMiB;
+    std::uint64_t size = 0;
+    rocksdb::Status status = options.env->GetFileSize(path, &size);
+    if (status.ok())
+      status = rocksdb::VerifySstFileChecksum(options, rocksdb::EnvOptions(options), read_options, path);
+    // A compaction may have removed the table.
+    if (!status.ok() && std::ranges::count(list_files(), path) == 0) return std::uint64_t{0};
+    SHOAL_TRY(convert_status(status, "verification"));
+    return size;
   }
 
  private:
@@ -231,6 +260,7 @@ class RocksDbIndexFactory final : public IndexFactory {
   Result<std::shared_ptr<Index>> open_index(const std::string& name) override {
     // RocksDB logs an error if it has to create the directory itself.
     SHOAL_TRY(convert_status(options_.env->CreateDirIfMissing(directory_ / name), "create"));
+    SHOAL_TRY(check_current_file(name));
     rocksdb::DB* database = nullptr;
     SHOAL_TRY(convert_status(rocksdb::DB::Open(options_, directory_ / name, &database), "open"));
     return storage::create_filtered_index(
@@ -245,6 +275,14 @@ class RocksDbIndexFactory final : public IndexFactory {
   }
 
  private:
+  // Without the file CURRENT, RocksDB would create a new database and delete the tables of the old one.
+  [[nodiscard]] Status check_current_file(const std::string& name) const {
+    std::vector<std::string> file_names;
+    SHOAL_TRY(convert_status(options_.env->GetChildren(directory_ / name, &file_names), "listing"));
+    if (file_names.empty() || std::ranges::count(file_names, "CURRENT") != 0) return {};
+    return make_error(ErrorCode::kCorruption, "the file {}/CURRENT is missing", name);
+  }
+
   std::filesystem::path directory_;
   std::uint64_t memory_bytes_;
   rocksdb::Options options_;

@@ -46,7 +46,25 @@ Task<Result<ScrubbedBatch>> scrub_batch(EngineContext& context, std::shared_ptr<
 }  // namespace
 
 Scrubber::Scrubber(EngineContext& context, GenerationManager& generations)
-    : context_(context), generations_(generations), record_(generations.get_superblock().scrub()) {}
+    : context_(context),
+      generations_(generations),
+      record_(generations.get_superblock().scrub()),
+      pass_restarted_(context.loop) {
+  generations.set_switch_handler([this](std::uint64_t damaged_blob_count) {
+    handle_rebuild(damaged_blob_count);
+    return make_saved_record();
+  });
+}
+
+void Scrubber::handle_rebuild(std::uint64_t damaged_blob_count) {
+  record_.set_unrepairable_count(damaged_blob_count);
+  if (record_.has_pass()) record_.mutable_pass()->clear_unrepairable_count();
+  if (damaged_blob_count == 0) return;
+  context_.loop.get_logger().error(
+      "the rebuild lacks blobs that no member could supply: damaged_blob_count={}", damaged_blob_count);
+  record_.mutable_pass()->Clear();
+  pass_restarted_.notify_all();
+}
 
 Task<> Scrubber::run_background_passes() {
   // The owner sets StorageCallbacks::fetch_blob after the engine has started.
@@ -54,7 +72,7 @@ Task<> Scrubber::run_background_passes() {
   while (!context_.has_failed) {
     if (!record_.has_pass()) {
       const std::uint64_t pass_count = record_.pass_count();
-      co_await sleep_for(context_.loop, choose_pause());
+      co_await pass_restarted_.wait_for(choose_pause());
       if (pass_count != record_.pass_count()) continue;
     }
     co_await run_background_batch();
@@ -73,9 +91,13 @@ Duration Scrubber::choose_pause() const {
 
 Task<> Scrubber::run_background_batch() {
   ScrubReport report;
+  std::shared_ptr<Generation> generation = generations_.get_current();
   const Result<ScrubbedBatch> batch =
-      co_await scrub_batch(context_, generations_.get_current(), record_.mutable_pass()->next_key(), report);
-  if (!batch || !record_.has_pass()) co_return;
+      co_await scrub_batch(context_, generation, record_.mutable_pass()->next_key(), report);
+  if (!batch) co_return;
+  if (!batch->next_key && !co_await generation->verify_index(context_.options.scrub_bytes_per_second))
+    co_return;
+  if (std::exchange(generation, nullptr)->is_stopped() || !record_.has_pass()) co_return;
   pb::ScrubRecord::Pass& pass = *record_.mutable_pass();
   pass.set_verified_bytes(pass.verified_bytes() + report.blob_bytes);
   pass.set_unrepairable_count(pass.unrepairable_count() + report.unrepairable_count);
@@ -93,9 +115,15 @@ Task<Result<ScrubReport>> Scrubber::run_requested_pass() {
   requested_report_ = report;
   const std::uint64_t initial_repair_count = context_.statistics.repair_count;
   for (std::optional<std::string> next_key = ""; next_key;) {
-    SHOAL_CO_ASSIGN(ScrubbedBatch batch,
-                    co_await scrub_batch(context_, generations_.get_current(), *next_key, *report));
+    const std::shared_ptr<Generation> generation = generations_.get_current();
+    SHOAL_CO_ASSIGN(ScrubbedBatch batch, co_await scrub_batch(context_, generation, *next_key, *report));
     next_key = std::move(batch.next_key);
+    if (!next_key) SHOAL_CO_TRY(co_await generation->verify_index(0));
+    // The report must describe the generation that a rebuild has installed meanwhile.
+    if (generation->is_stopped()) {
+      next_key = "";
+      *report = {};
+    }
   }
   // A read or the background pass may have reached a damaged blob first.
   report->repaired_count =
@@ -132,11 +160,16 @@ void Scrubber::handle_tick() {
   save_task_.spawn(save_record());
 }
 
-Task<Status> Scrubber::save_record() {
-  count_repairs();
+pb::ScrubRecord Scrubber::make_saved_record() const {
   pb::ScrubRecord record = record_;
   if (record.pass().next_key().size() > kMaxSavedKeySize)
     record.mutable_pass()->mutable_next_key()->resize(kMaxSavedKeySize);
+  return record;
+}
+
+Task<Status> Scrubber::save_record() {
+  count_repairs();
+  pb::ScrubRecord record = make_saved_record();
   if (const std::uint64_t repair_count = recorded_repair_count_; repair_count != flushed_repair_count_) {
     const std::shared_ptr<Generation> generation = generations_.get_current();
     SHOAL_CO_TRY(co_await generation->flush_applied_state());

@@ -2,7 +2,8 @@
 //
 // Invariants:
 // - In a saved pass, every key before next_key has been verified, and its repair is durable.
-// - A pass continues across a rebuild, whose blobs are verified as they arrive.
+// - A pass continues across a rebuild, whose blobs are verified as they arrive. If one arrives damaged, it is
+//   counted as unrepairable and a new pass starts at once.
 #pragma once
 
 #include <memory>
@@ -31,6 +32,8 @@ class Scrubber {
   [[nodiscard]] pb::ScrubStatus get_status() const;
 
  private:
+  void handle_rebuild(std::uint64_t damaged_blob_count);
+  [[nodiscard]] pb::ScrubRecord make_saved_record() const;
   void count_repairs();
   void finish_pass(std::uint64_t unrepairable_count);
   [[nodiscard]] Duration choose_pause() const;
@@ -43,6 +46,7 @@ class Scrubber {
   // Values of StorageStatistics::repair_count: that record_ includes, and that a flush has made durable.
   std::uint64_t recorded_repair_count_ = 0;
   std::uint64_t flushed_repair_count_ = 0;
+  Notifier pass_restarted_;
   MonotonicTime next_save_time_;
   TaskScope save_task_;
 };

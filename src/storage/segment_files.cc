@@ -16,6 +16,15 @@ Status ignore_missing(Status status) {
   return status.code() == ErrorCode::kNotFound ? Status() : std::move(status);
 }
 
+Error classify_blob_read_error(Error error) {
+  if (error.code == ErrorCode::kNotFound) {
+    error.code = ErrorCode::kCorruption;
+  } else {
+    error.code = error.code == ErrorCode::kCorruption ? ErrorCode::kIo : ErrorCode::kUnavailable;
+  }
+  return error;
+}
+
 }  // namespace
 
 std::string SegmentFiles::get_name_prefix() const { return fmt::format("{}-", generation_id_); }
@@ -85,7 +94,7 @@ Status SegmentFiles::remove_segment(SegmentId segment_id) {
 Status SegmentFiles::remove_all() {
   SHOAL_ASSIGN(const std::vector<SegmentId> segment_ids, list_segments());
   for (const SegmentId segment_id : segment_ids) SHOAL_TRY(remove_segment(segment_id));
-  SHOAL_TRY(ignore_missing(disk_.remove_file(get_marker_path())));
+  SHOAL_TRY(remove_damage_marker());
   return sync_removals();
 }
 
@@ -111,9 +120,10 @@ Result<Bytes> SegmentFiles::read_blob(const BlobLocation& location, std::uint64_
   const std::uint64_t end = std::min<std::uint64_t>(
       location.size, (offset + length + kChecksumBlockBytes - 1) / kChecksumBlockBytes * kChecksumBlockBytes);
   const SegmentPosition position{location.position.segment_id, location.position.offset + begin};
-  SHOAL_ASSIGN(const Bytes blocks, read_range(position, end - begin, mode));
-  if (blocks.size() == end - begin && verify_blocks(location, begin, blocks.view())) {
-    return blocks.slice(offset - begin, length);
+  const Result<Bytes> blocks = read_range(position, end - begin, mode);
+  if (!blocks) return classify_blob_read_error(blocks.error());
+  if (blocks->size() == end - begin && verify_blocks(location, begin, blocks->view())) {
+    return blocks->slice(offset - begin, length);
   }
   // Read-ahead that races with a direct write can leave a stale page in the page cache.
   if (mode == ReadMode::kPageCache) return read_blob(location, offset, length, ReadMode::kDirect);
@@ -162,6 +172,8 @@ Status SegmentFiles::mark_damaged() {
   SHOAL_TRY(disk_.open_file(get_marker_path(), {.create = true}));
   return disk_.sync_directory(kSegmentDirectory);
 }
+
+Status SegmentFiles::remove_damage_marker() { return ignore_missing(disk_.remove_file(get_marker_path())); }
 
 bool SegmentFiles::is_marked_damaged() { return static_cast<bool>(disk_.open_file(get_marker_path(), {})); }
 

@@ -53,7 +53,8 @@ class SegmentFiles {
 
   // The result is short at the end of the file. No alignment is required.
   Result<Bytes> read_range(SegmentPosition position, std::uint64_t length, ReadMode mode);
-  // Reads and verifies [offset, offset + length), which must lie within the blob.
+  // Reads and verifies [offset, offset + length), which must lie within the blob. Fails with kCorruption if
+  // the content is wrong or missing, with kIo if the device cannot read it, and otherwise with kUnavailable.
   Result<Bytes> read_blob(const BlobLocation& location, std::uint64_t offset, std::uint64_t length,
                           ReadMode mode);
   // Reads whole blobs, several of them at a time.
@@ -61,8 +62,9 @@ class SegmentFiles {
   // Writes and syncs `blobs` at `end` of a pack, which is created if that is offset 0.
   Result<PackAppend> append_to_pack(SegmentPosition end, std::span<const BlobContent> blobs);
 
-  // A durable marker that makes the next start replace this generation.
+  // A durable marker that makes the next start verify the whole index.
   Status mark_damaged();
+  Status remove_damage_marker();
   bool is_marked_damaged();
 
  private:

@@ -22,6 +22,7 @@ void read_blobs(SegmentFiles& files, std::span<StateRecord> records, BatchConten
         content == BatchContent::kBlobs ? choose_read_mode(*record.location) : ReadMode::kDirect;
     Result<Bytes> blob = files.read_blob(*record.location, 0, record.location->size, mode);
     record.is_damaged = !blob;
+    record.has_transient_error = blob.code() == ErrorCode::kUnavailable;
     record.content = blob ? *std::move(blob) : Bytes(std::string(record.location->size, '\0'));
   }
 }

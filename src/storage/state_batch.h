@@ -14,6 +14,7 @@ struct StateRecord {
   Bytes content;                         // The value, or the content of the blob.
   std::optional<BlobLocation> location;  // Set for a blob of this replica, and for a damaged one.
   bool is_damaged = false;               // The blob could not be read, and `content` is zeros.
+  bool has_transient_error = false;      // That failure says nothing about the disk, as with ENOMEM.
 };
 
 struct StateBatch {

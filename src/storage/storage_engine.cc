@@ -21,6 +21,7 @@ class Engine final : public StorageEngine {
         generations_(context_, std::move(startup.superblock), std::move(startup.generation)) {}
 
   Status start() {
+    context_.keeps_garbage = report_.has_data_loss;
     SHOAL_ASSIGN(context_.capacity,
                  measure_capacity(context_.disk, context_.options, get_statistics().segment_bytes));
     update_usage();
@@ -109,6 +110,7 @@ class Engine final : public StorageEngine {
 
   void clear_data_loss() override {
     if (std::exchange(report_.has_data_loss, false)) scrubber_.record_recovery();
+    context_.keeps_garbage = false;
     generations_.clear_data_loss();
   }
 
@@ -129,7 +131,10 @@ class Engine final : public StorageEngine {
   [[nodiscard]] std::optional<Term> get_term(LogIndex index) const override {
     return get_log().get_term(index);
   }
-  void append(LogEntryPointer entry) override { get_log().append(std::move(entry)); }
+  void append(LogEntryPointer entry) override {
+    context_.keeps_garbage = false;
+    get_log().append(std::move(entry));
+  }
   void request_sync() override { get_log().request_sync(); }
   [[nodiscard]] std::uint64_t get_unsynced_bytes() const override { return get_log().get_unsynced_bytes(); }
   void truncate_suffix(LogIndex first_removed_index) override {

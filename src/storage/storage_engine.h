@@ -33,6 +33,9 @@ struct RecoveryReport {
   // Entries that were synced may be missing, and the applied state may be empty. The metadata record is
   // intact. Reported again after every restart until clear_data_loss is called.
   bool has_data_loss = false;
+  // Upper bound on the entries of a dropped last frame that was invalid without an unwritten sector, or 0.
+  // The frame was damaged after its sync, or torn within a sector.
+  LogIndex torn_last_index = 0;
   // Constant for a data directory and different in a copy of it.
   std::uint64_t disk_identity = 0;
 };
@@ -44,7 +47,8 @@ struct StorageCallbacks {
   // no data: the owner must send no further reply, and must destroy the engine later, not in the callback.
   absl::AnyInvocable<void(const Error&)> on_fatal_error;
   // Returns the whole blob of `key` from a peer. The engine verifies it, and calls again with the next
-  // `attempt_index` (0 to 3) after a failure, so that the owner can try another peer.
+  // `attempt_index` (0 to 3) after a failure, so that the owner can try another peer. Only kNotFound and
+  // kCorruption mean that the peer has no intact copy.
   absl::AnyInvocable<Task<Result<Bytes>>(std::string key, int attempt_index)> fetch_blob;
 };
 

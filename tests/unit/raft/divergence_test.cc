@@ -50,6 +50,20 @@ class DivergenceTest : public GroupFixture {
   }
 };
 
+TEST_F(DivergenceTest, SpareDoesNotDecideADispute) {
+  second_follower->machine.crash();
+  leader->state_machine->stray_value = 1;
+  group.write_commands(1);
+  ASSERT_TRUE(group.wait_until([this] { return first_follower->get_status().is_disputed(); }));
+  group.set_desired_members(1, {leader, first_follower, &spare});
+  simulation.run_for(1min);
+  EXPECT_TRUE(first_follower->get_status().is_disputed());
+  EXPECT_FALSE(has_diverged(leader) || has_diverged(first_follower));
+  group.set_desired_members(2, {first_follower, second_follower, &spare});
+  group.start(*second_follower);
+  EXPECT_TRUE(wait_for_divergence(leader));
+}
+
 TEST_F(DivergenceTest, FollowerWithOtherWritesStaysOutOfServiceAndKeepsItsLog) {
   first_follower->state_machine->stray_value = 1;
   group.write_commands(1);

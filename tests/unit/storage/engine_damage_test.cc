@@ -10,6 +10,11 @@ class EngineDamageTest : public EngineTest {
     peer_.commit(operations);
   }
 
+  static void set_segments_unreadable(EngineFixture& engine, bool is_unreadable) {
+    for (const auto& [path, node] : engine.get_machine().get_disk_image().get_entries())
+      node->is_unreadable = is_unreadable && path.starts_with("segments/");
+  }
+
   EngineFixture peer_{simulation_, "peer"};
 };
 
@@ -129,6 +134,82 @@ TEST_F(EngineDamageTest, StopsOnADamagedIndexAndRestartsEmpty) {
   engine_->clear_data_loss();
   simulation_.run_for(1s);
   EXPECT_EQ(get_image().get_indexes().size(), 1U);
+}
+
+TEST_F(EngineDamageTest, ReturnsToAGenerationThatIsReadableAgain) {
+  commit_blobs("B", 5, 1000);
+  set_segments_unreadable(engine_, true);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    engine_.restart();
+    EXPECT_EQ(engine_->get_last_index(), 0U);
+    simulation_.run_for(5s);
+  }
+  set_segments_unreadable(engine_, false);
+  engine_.restart();
+  EXPECT_TRUE(engine_.read_state() == model_);
+}
+
+TEST_F(EngineDamageTest, KeepsTheSegmentsOfLostEntriesUntilTheLossIsCleared) {
+  commit_blobs("B", 5, 1000);
+  engine_.damage_blob("B0");
+  engine_.restart();
+  ASSERT_EQ(engine_->get_last_index(), 0U);
+  const std::string path = "segments/1-0000000000000001";
+  simulation_.run_for(1min);
+  EXPECT_NE(get_image().find_node(path), nullptr);
+  engine_->clear_data_loss();
+  simulation_.run_for(1min);
+  EXPECT_EQ(get_image().find_node(path), nullptr);
+}
+
+TEST_F(EngineDamageTest, CheckpointWaitsForAPeerThatCannotReadItsCopy) {
+  commit_on_both({{"Bkey", generate(4096)}});
+  restart_cleanly();
+  peer_.restart();
+  engine_.set_peer(peer_);
+  for (EngineFixture* engine : {&engine_, &peer_}) set_segments_unreadable(*engine, true);
+  const std::unique_ptr<Checkpoint> checkpoint = engine_->create_checkpoint();
+  EXPECT_EQ(simulation_.run_task(checkpoint->read_batch("", kMiB)).code(), ErrorCode::kUnavailable);
+  set_segments_unreadable(peer_, false);
+  EXPECT_TRUE(simulation_.run_task(checkpoint->read_batch("", kMiB)));
+}
+
+TEST_F(EngineDamageTest, RebuiltReplicaCountsAMissingBlobAndRepairsItAtOnce) {
+  commit_on_both({{"Bkey", generate(4096)}});
+  restart_cleanly();
+  engine_.damage_blob("Bkey");
+  StorageOptions options = make_small_options();
+  options.scrub_bytes_per_second = kMiB;
+  options.scrub_interval = 1h;
+  EngineFixture target(simulation_, "target", options);
+  const std::unique_ptr<Checkpoint> checkpoint = engine_->create_checkpoint();
+  const auto rebuild_target = [&] {
+    simulation_.run_for(5s);
+    ASSERT_TRUE(
+        simulation_.run_task(target.receive_checkpoint(*checkpoint)->commit(checkpoint->get_position())));
+  };
+  rebuild_target();
+  target.restart();
+  EXPECT_EQ(target->get_scrub_status().unrepairable_count(), 1U);
+  target.set_peer(peer_);
+  rebuild_target();
+  simulation_.run_for(1s);
+  EXPECT_EQ(target->get_scrub_status().unrepairable_count(), 0U);
+  EXPECT_TRUE(simulation_.run_task(target->read_local_blob("Bkey")));
+}
+
+TEST_F(EngineDamageTest, ReadOfADamagedBlobIsRepeatableIfTheBlobIsRemovedMeanwhile) {
+  commit({{"Bkey", generate(4096)}});
+  restart_cleanly();
+  engine_.damage_blob("Bkey");
+  const LogEntryPointer removal = make_entry(engine_->get_last_index() + 1, 1, {{"Bkey", std::nullopt}});
+  engine_->append(removal);
+  engine_.sync();
+  auto read = engine_->read_blob("Bkey", 0, 4096);
+  auto batch_read = engine_->read_blobs({{"Bkey", engine_->get("Bkey")->value_or("")}});
+  apply_entry(*engine_.operator->(), *removal);
+  EXPECT_EQ(simulation_.run_task(std::move(read)).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(simulation_.run_task(std::move(batch_read)).code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(EngineDamageTest, SurvivesDamageToOneSuperblockCopyButNotToBoth) {

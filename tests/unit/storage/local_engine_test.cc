@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <set>
 
 #include "engine_fixture.h"
 #include "runtime/async.h"
@@ -34,11 +35,11 @@ class LocalEngineTest : public testing::Test {
  protected:
   LocalEngineTest() { restart(); }
 
-  void restart() {
+  void restart(const StorageOptions& options = make_small_options()) {
     engine_.reset();
     disk_.reset();
     disk_ = *LocalDisk::open(loop_, directory_.get_path());
-    engine_ = *open_storage_engine(loop_, *disk_, *index_factory_, make_small_options());
+    engine_ = *open_storage_engine(loop_, *disk_, *index_factory_, options);
     engine_->set_callbacks({.on_fatal_error = [this](const Error& error) { fatal_error_ = error; }});
   }
 
@@ -74,6 +75,21 @@ class LocalEngineTest : public testing::Test {
       for (const LogEntryPointer& entry : *entries) apply_entry(*engine_, *entry);
     }
     co_return co_await read_state(*engine_);
+  }
+
+  void stop_cleanly() {
+    ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
+    engine_.reset();
+    disk_.reset();
+  }
+
+  // Of the first generation.
+  [[nodiscard]] std::set<std::filesystem::path> list_tables() const {
+    std::set<std::filesystem::path> paths;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path() / "index-1")) {
+      if (entry.path().extension() == ".sst") paths.insert(entry.path());
+    }
+    return paths;
   }
 
   void flip_bit_in_each_table() {
@@ -138,12 +154,63 @@ TEST(LocalFileTest, ReportsAnUnreadableBlockAsCorruption) {
   EXPECT_EQ(LocalFile(open_unreadable_file(), kUnreadablePath).read(0, block).code(), ErrorCode::kCorruption);
 }
 
+TEST_F(LocalEngineTest, KeepsItsStateAfterATransientReadError) {
+  commit_mixed_keys();
+  ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
+  make_open_tables_unreadable();
+  static_cast<void>(engine_->find("key30"));
+  EXPECT_TRUE(fatal_error_);
+  restart();
+  EXPECT_FALSE(engine_->get_recovery_report().has_data_loss);
+  EXPECT_TRUE(loop_.run_until_complete(replay_and_read_state()) == model_);
+}
+
+TEST_F(LocalEngineTest, RestartsEmptyIfCurrentNamesAMissingManifest) {
+  commit_mixed_keys();
+  stop_cleanly();
+  std::ofstream(directory_.get_path() / "index-1/CURRENT") << "MANIFEST-999999\n";
+  restart();
+  EXPECT_TRUE(engine_->get_recovery_report().has_data_loss);
+}
+
+TEST_F(LocalEngineTest, KeepsTheTablesIfCurrentIsMissing) {
+  commit_mixed_keys();
+  stop_cleanly();
+  const std::set<std::filesystem::path> paths = list_tables();
+  ASSERT_FALSE(paths.empty());
+  remove(directory_.get_path() / "index-1/CURRENT");
+  restart();
+  EXPECT_TRUE(engine_->get_recovery_report().has_data_loss);
+  EXPECT_EQ(list_tables(), paths);
+}
+
+TEST_F(LocalEngineTest, ScrubFindsDamageThatTheBlockCacheHides) {
+  // Without maintenance there are too few tables for a compaction, which would replace the damaged ones.
+  StorageOptions options = make_small_options();
+  options.reclaim_interval = 1h;
+  restart(options);
+  commit({{"key", "value"}});
+  stop_cleanly();
+  restart(options);
+  ASSERT_TRUE(loop_.run_until_complete(read_state(*engine_)) == model_);
+  ASSERT_TRUE(loop_.run_until_complete(engine_->scrub()));
+  flip_bit_in_each_table();
+  EXPECT_FALSE(loop_.run_until_complete(engine_->scrub()));
+  EXPECT_TRUE(fatal_error_);
+}
+
 TEST_F(LocalEngineTest, StopsOnAnUnreadableTableAndRestartsEmpty) {
   commit_mixed_keys();
   ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
   make_open_tables_unreadable();
   static_cast<void>(engine_->find("key30"));
   EXPECT_TRUE(fatal_error_);
+  engine_.reset();
+  disk_.reset();
+  for (const std::filesystem::path& path : list_tables()) {
+    remove(path);
+    create_symlink(kUnreadablePath, path);
+  }
   restart();
   EXPECT_TRUE(engine_->get_recovery_report().has_data_loss);
   EXPECT_EQ(engine_->get_last_index(), 0U);
