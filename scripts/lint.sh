@@ -1,5 +1,5 @@
 #!/bin/bash
-# Installs missing packages and runs clang-format, shellcheck, a check of the module order, and clang-tidy.
+# Installs missing packages and runs clang-format, shellcheck, flake8, a check of the module order, and clang-tidy.
 # Usage: scripts/lint.sh [SOURCE...]. Sources limit clang-tidy, which is the only slow check, to those files.
 set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
@@ -16,6 +16,10 @@ check_format() {
 
 check_scripts() {
   list_files '*.sh' .ci/run packaging/mount.shoal 'packaging/debian/p*' | xargs -0 shellcheck --external-sources
+}
+
+check_python() {
+  list_files '*.py' | xargs -0 flake8
 }
 
 # A module may include only itself and its direct or indirect dependencies in CMakeLists.txt.
@@ -47,7 +51,7 @@ install_packages build lint
 cd "$REPOSITORY_ROOT"
 
 failed_checks=()
-for check in check_format check_scripts check_module_includes check_with_clang_tidy; do
+for check in check_format check_scripts check_python check_module_includes check_with_clang_tidy; do
   echo "Running $check"
   "$check" || failed_checks+=("$check")
 done

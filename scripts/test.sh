@@ -5,6 +5,6 @@ set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
 
-install_packages build run
+install_packages build run faults
 build_targets all
 run_tests "$BUILD_DIRECTORY" 900 "$@"

@@ -1,0 +1,54 @@
+"""A Cluster with one network namespace for each server and mount, so that any two can be partitioned."""
+from .cluster import Cluster
+from .network import NetworkNamespace, format_set, set_drop_rules
+from .processes import run_command
+
+HOST_NUMBER_BASES = dict(c=1, s=10, m=100)
+
+
+def get_host_number(name):
+    return HOST_NUMBER_BASES[name[0]] + int(name[1:])
+
+
+def configure_device(device, host_number, prefix=()):
+    commands = [
+        "link set lo up",
+        f"link set {device} address 02:00:00:00:00:{host_number:02x} addrgenmode none",
+        f"address add 10.77.0.{host_number}/24 dev {device}",
+        f"link set {device} up",
+    ]
+    # Permanent entries do not count towards the ARP table's limit, which all namespaces share.
+    for number in range(1, 140):
+        commands.append(f"neigh add 10.77.0.{number} lladdr 02:00:00:00:00:{number:02x} dev {device} nud permanent")
+    run_command(*prefix, "ip", "-batch", "-", input="\n".join(commands) + "\n")
+
+
+class BridgedCluster(Cluster):
+    """Mounts must have their default names, from which their addresses are derived."""
+
+    def __init__(self, server_count, request_timeout="5m"):
+        super().__init__(request_timeout, memory="64MiB", capacity=None)
+        self.namespaces = {}
+        run_command("ip", "link", "add", "br0", "type", "bridge")
+        configure_device("br0", 1)
+        self.create_volume(server_count)
+
+    def get_ip_address(self, name):
+        return f"10.77.0.{get_host_number(name)}"
+
+    def get_command_prefix(self, name):
+        if name not in self.namespaces:
+            namespace = self.namespaces[name] = NetworkNamespace()
+            commands = (
+                f"link add name v{name} type veth peer name eth0 netns {namespace.holder.pid}\n"
+                f"link set v{name} addrgenmode none\nlink set v{name} master br0 up\n"
+            )
+            run_command("ip", "-batch", "-", input=commands)
+            configure_device("eth0", get_host_number(name), namespace.prefix)
+        return self.namespaces[name].prefix
+
+    def set_partition(self, names, other_names):
+        """Drops all packets between the two groups of servers and mounts, and ends any earlier partition."""
+        first, second = (format_set(map(self.get_ip_address, group)) for group in (names, other_names))
+        conditions = [f"ip saddr {first} ip daddr {second}", f"ip saddr {second} ip daddr {first}"]
+        set_drop_rules(*conditions, hook="forward", table="bridge faults")

@@ -1,0 +1,75 @@
+"""File content, disks and damage to them."""
+import glob
+import hashlib
+import json
+import os
+import struct
+
+from .checks import TEST_DIRECTORY, SetupError
+from .processes import USER_ID, run_command
+
+
+def make_content(path, size):
+    return hashlib.shake_128(path.encode()).digest(size)
+
+
+def write_file(path, content):
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    with open(path, "wb") as file:
+        file.write(content)
+
+
+def read_file(path):
+    with open(path, "rb") as file:
+        return file.read()
+
+
+def write_settings(path, settings):
+    """Replaces the TOML file `path` atomically, and returns `path`. Omits the settings whose value is None."""
+    with open(new_path := f"{path}.{os.getpid()}", "w") as file:
+        file.writelines(f"{key} = {json.dumps(value)}\n" for key, value in settings.items() if value is not None)
+    os.rename(new_path, path)
+    return path
+
+
+def make_user_directory(parent=TEST_DIRECTORY):
+    """Returns the path of a directory in `parent` that USER_ID owns. Creates it if it is missing."""
+    if not os.path.exists(path := parent + "/project"):
+        os.mkdir(path)
+        os.chown(path, USER_ID, USER_ID)
+    return path
+
+
+def create_disk(path, size_mib):
+    """Mounts a new ext4 file system at `path`, from the image `path`.img."""
+    os.makedirs(path)
+    run_command("truncate", "-s", f"{size_mib}M", path + ".img")
+    run_command("mkfs.ext4", "-q", "-m", "0", "-b", "4096", path + ".img")
+    run_command("mount", "-o", "loop", path + ".img", path)
+    return path
+
+
+def flip_bit(path, offset):
+    with open(path, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+
+
+def flip_bit_in_content(node, content):
+    """Flips one bit in the node's stored copy of `content`."""
+    for path in glob.glob(node.data_directory + "/segments/*"):
+        if (offset := read_file(path).find(content[:64])) >= 0:
+            return flip_bit(path, offset + 100)
+    raise SetupError(f"{node.name} does not store the content")
+
+
+def remove_host_marks():
+    """Has the effect of a reboot on the marks in the test's private /dev/shm."""
+    for path in glob.glob("/dev/shm/shoal-*/*"):
+        os.remove(path)
+
+
+def encode_acl(user_ids, group_permissions=0):
+    """Returns the extended attribute of an ACL that gives the owner and `user_ids` all permissions."""
+    users = [(2, 7, user_id) for user_id in sorted(user_ids)]
+    entries = [(1, 7, -1), *users, (4, group_permissions, -1), (0x10, 7, -1), (0x20, 0, -1)]
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)

@@ -1,0 +1,40 @@
+"""One `shoal mount` process."""
+import os
+import subprocess
+
+from .checks import TEST_DIRECTORY, require, wait_until
+from .files import read_file
+from .network import format_set, list_local_ports, set_drop_rules
+from .processes import SHOAL, list_children
+
+
+class Mount:
+    """Only a mount with allow_other can be partitioned, because the rules match a group id that is not the test's."""
+
+    def __init__(self, name, config_path, options, prefix, group_id):
+        self.name, self.path, self.group_id = name, f"{TEST_DIRECTORY}/{name}", group_id
+        self.filter_table = f"inet mount{group_id}"
+        os.makedirs(self.path, exist_ok=True)
+        command = [*prefix, SHOAL, "mount", "-f", "--config", config_path, "-o", options, self.path]
+        with open(self.path + ".log", "a") as output:
+            group = group_id if "allow_other" in options else None
+            self.process = subprocess.Popen(command, stdout=output, stderr=output, group=group)
+        is_mounted = wait_until(lambda: f" {self.path} ".encode() in read_file("/proc/self/mounts"), 30, 0.05)
+        require(is_mounted, f"{self.path} is not mounted after 30 s: {self.read_log()}")
+        self.process_id = list_children(self.process.pid)[0] if "unshare" in prefix else self.process.pid
+
+    def read_log(self):
+        return read_file(self.path + ".log").decode(errors="replace")
+
+    def drop_replies(self):
+        set_drop_rules(f"tcp dport {format_set(list_local_ports(self.process_id))}", table=self.filter_table)
+
+    def start_partition(self):
+        # A closed socket has no group id but still retransmits, so the ports of the connections are blocked too.
+        ports = format_set([1, *list_local_ports(self.process_id)])
+        set_drop_rules(
+            f"meta skgid {self.group_id}", f"tcp sport {ports}", f"tcp dport {ports}", table=self.filter_table
+        )
+
+    def end_partition(self):
+        set_drop_rules(table=self.filter_table)

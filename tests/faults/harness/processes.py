@@ -1,0 +1,61 @@
+"""Commands, helper programs, threads and the state of processes."""
+import contextlib
+import glob
+import os
+import pathlib
+import re
+import subprocess
+import threading
+
+from .checks import TEST_DIRECTORY, require
+
+SUITE_DIRECTORY = pathlib.Path(__file__).resolve().parents[1]
+BUILD_DIRECTORY = os.path.abspath(os.environ.get("SHOAL_BUILD", SUITE_DIRECTORY / "../../build"))
+SHOAL = BUILD_DIRECTORY + "/bin/shoal"
+USER_ID = 2001
+
+
+def run_command(*arguments, check=True, timeout=170, **options):
+    arguments = list(map(str, arguments))
+    result = subprocess.run(arguments, capture_output=True, text=True, errors="replace", timeout=timeout, **options)
+    require(
+        not check or result.returncode == 0, f"{arguments} exited with {result.returncode}: {result.stderr[-2000:]}"
+    )
+    return result
+
+
+def run_shoal(*arguments, **options):
+    return run_command(SHOAL, *arguments, **options)
+
+
+def compile_program(source_name, *link_options):
+    """Compiles workloads/`source_name` into TEST_DIRECTORY, and returns the path of the program."""
+    source = SUITE_DIRECTORY / "workloads" / source_name
+    program = f"{TEST_DIRECTORY}/{source.stem}"
+    compiler = ["clang-19", "-D_GNU_SOURCE"] if source.suffix == ".c" else ["clang++-19", "-std=c++20", "-O2"]
+    paths = [f"-I{SUITE_DIRECTORY}/../../include", f"-L{BUILD_DIRECTORY}/lib", f"-Wl,-rpath,{BUILD_DIRECTORY}/lib"]
+    run_command(*compiler, "-pthread", source, "-o", program, *paths, *link_options)
+    return program
+
+
+def start_thread(function, *arguments):
+    threading.Thread(target=function, args=arguments, daemon=True).start()
+
+
+def become_user():
+    os.setgroups([])
+    os.setgid(USER_ID)
+    os.setuid(USER_ID)
+
+
+def list_children(process_id):
+    children = []
+    for path in glob.glob(f"/proc/{process_id}/task/*/children"):
+        with contextlib.suppress(OSError), open(path) as file:  # The thread may have ended.
+            children += map(int, file.read().split())
+    return children
+
+
+def read_status_field(process_id, field_name):
+    with open(f"/proc/{process_id}/status") as status:
+        return int(re.search(field_name + r":\s+(\d+)", status.read())[1])

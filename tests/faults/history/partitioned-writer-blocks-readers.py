@@ -1,0 +1,45 @@
+"""A writer that is cut off from one replica set must delay another client's stat by at most 12 s.
+
+With --control, the writer is cut off from every server.
+"""
+import subprocess
+import sys
+import time
+
+# Properties: seconds=100 timeout=165
+from harness import IS_CONTROL, BridgedCluster, log, run_test
+
+OBSERVATION_SECONDS = 75
+WRITER = """
+import sys, time
+with open(sys.argv[1], "wb", buffering=0) as file:
+    for _ in range(150):
+        file.write(b"a" * (1 << 20))
+        time.sleep(0.1)
+"""
+
+
+def measure_delay():
+    cluster = BridgedCluster(6)
+    writer, reader = cluster.mount_volume(), cluster.mount_volume()
+    subprocess.Popen([sys.executable, "-c", WRITER, f"{writer}/output"], stderr=subprocess.DEVNULL)
+    time.sleep(4)
+    inode_servers = cluster.locate_path("/output")["inode"]["servers"]
+    time.sleep(3)  # `locate` has recalled the write lease.
+    unreachable = [name for name in cluster.server_names if IS_CONTROL or name not in inode_servers]
+    cluster.set_partition(["m0"], unreachable)
+    log(f"the writer's mount is cut off from {unreachable}; the inode is on {inode_servers}")
+    time.sleep(2)
+
+    start = time.monotonic()
+    result = subprocess.run(["timeout", str(OBSERVATION_SECONDS), "ls", "-l", reader], capture_output=True, text=True)
+    delay = time.monotonic() - start
+    log(
+        f"`ls -l` on the other mount ended after {delay:.1f} s with status {result.returncode} (124: still blocked)"
+        f" {result.stderr}"
+    )
+    log("cluster health:", cluster.get_status()["health"])
+    return delay > 40
+
+
+run_test(measure_delay)

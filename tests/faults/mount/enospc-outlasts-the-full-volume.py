@@ -1,0 +1,44 @@
+"""After one buffered write has failed with ENOSPC, every descriptor of the file keeps failing once space is free.
+
+With --control: another mount has the file open, so no write is buffered.
+"""
+import fcntl
+import os
+import time
+
+# Properties: seconds=20 timeout=170
+from harness import IS_CONTROL, LocalCluster, get_call_result, log, run_test
+
+
+def start_cluster():
+    cluster = LocalCluster(3, capacity="64MiB", mount_options="allow_other")
+    cluster.add_mount("first")
+    cluster.add_mount("second")
+    return cluster
+
+
+def check_promise(cluster):
+    path, other_path = (mount.path + "/log" for mount in cluster.mounts)
+    writer, idle_writer = (os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND, 0o644) for _ in range(2))
+    reader = os.open(path, os.O_RDONLY)
+    if IS_CONTROL:
+        os.open(other_path, os.O_RDONLY)
+    assert any(get_call_result(os.write, writer, bytes(65536)) == "ENOSPC" for _ in range(4000))
+    log("fsync on the full volume:", get_call_result(os.fsync, writer))
+    os.truncate(path, 0)
+    time.sleep(10)
+    log("available MiB after the truncation:", os.statvfs(path).f_bavail * os.statvfs(path).f_frsize >> 20)
+    assert get_call_result(os.write, os.open(path, os.O_WRONLY), b"x") == "success"
+    calls = {
+        "write, same descriptor": (os.write, writer, b"x"),
+        "write, descriptor that has never written": (os.write, idle_writer, b"x"),
+        "flock, read-only descriptor": (fcntl.flock, reader, fcntl.LOCK_SH),
+        "SEEK_DATA, read-only descriptor": (os.lseek, reader, 0, os.SEEK_DATA),
+    }
+    results = {label: [get_call_result(*call) for _ in range(3)] for label, call in calls.items()}
+    for label, values in results.items():
+        log(f"{label}: {values}")
+    return any(values[-1] != "success" for values in results.values())
+
+
+run_test(check_promise, start_cluster())

@@ -1,0 +1,79 @@
+"""A set hands its slots to a full destination. Existing files must stay readable and removable."""
+# Properties: seconds=80
+import errno
+import os
+import threading
+import time
+
+from harness import IS_CONTROL, MIB, LocalCluster, log, make_directory_on_set, run_shoal, run_test
+
+
+def rewrite_status_file(client, path, stop):
+    """Repeats what `echo running > path` does."""
+    while not stop.is_set():
+        try:
+            file = client.open_file(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        except OSError:
+            return
+        client.library.pwrite(file, b"running\n" * 1024, 8192, 0)
+        client.library.close(file)
+
+
+def run_attempt(cluster):
+    client = cluster.connect_client("20s")
+    source_id = cluster.locate_path("/")["inode"]["set_id"]
+    destination_id = 3 - source_id
+    job_directory = make_directory_on_set(cluster, client, "job", source_id)
+    output_directory = make_directory_on_set(cluster, client, "output", destination_id)
+    flags = os.O_WRONLY | os.O_CREAT | os.O_SYNC
+    outputs = [client.open_file(f"{output_directory}/{index}", flags) for index in range(200)]
+    for index in range(1500):
+        assert client.publish_file(f"{job_directory}/input{index}", b"content" if index < 10 else b"") == 0
+    # The rate limit stands in for the hours that the drain of a real set takes. A move copies file content
+    # first, so the destination fills while inodes and entries are copied.
+    cluster.run_checked("rebalance", "limit", "8KiB")
+    cluster.run_checked("drain-set", source_id)
+    time.sleep(2)
+
+    size = MIB
+    for file in outputs[:30] if IS_CONTROL else outputs:
+        if size >= 1024 and client.library.pwrite(file, os.urandom(size), size, 0) == -errno.ENOSPC:
+            size //= 4
+    for file in outputs:
+        client.library.close(file)
+    log("the job has written its outputs:", cluster.describe_sets())
+    stop = threading.Event()
+    threading.Thread(target=rewrite_status_file, args=(client, job_directory + "/status", stop), daemon=True).start()
+    cluster.run_checked("rebalance", "limit", 0)
+    is_balanced = cluster.wait_for_balance(20)
+    stop.set()
+    log(f"balanced={is_balanced}:", cluster.describe_sets())
+
+    if is_balanced:
+        return None
+    other = cluster.connect_client("10s")
+    log("stat /:", other.stat_path("/")[0], other.library.get_last_error())
+    cluster.run_admin("drain-set", source_id, "--cancel")
+    cluster.add_servers(6)
+    is_balanced = cluster.wait_for_balance(20)
+    status = cluster.get_status()
+    log(
+        f"after cancelling the drain and adding two sets: balanced={is_balanced} health={status['health']}",
+        f"warnings={status['warnings']}",
+        cluster.describe_sets(),
+    )
+    results = {"stat /": other.stat_path("/")[0], "unlink of an output": other.unlink(output_directory + "/0")}
+    if any(results.values()):
+        return f"every server runs, but the volume is unavailable: {results}: {other.library.get_last_error()}"
+
+
+def check_promise():
+    """A write must fall between the last copied batch and the handoff, as it does in most attempts."""
+    for index in range(5):
+        cluster = LocalCluster(6, name=f"cluster{index}", memory="32MiB", capacity="64MiB")
+        if failure := run_attempt(cluster):
+            return failure
+        run_shoal("cluster", "down", cluster.directory)
+
+
+run_test(check_promise)

@@ -1,0 +1,75 @@
+"""A file is rewritten while a call in the mount's root is slow. Long afterwards, programs copy the file."""
+# Properties: seconds=40 timeout=170
+import os
+import pathlib
+import signal
+import subprocess
+import time
+
+from harness import IS_CONTROL, LocalCluster, become_user, log, make_user_directory, run_test
+
+CONTENT = b"n" * 200_000
+# The job keeps its input open, reads its size once, and computes for 40 s.
+JOB = """
+import os, sys, time
+source = open("data", "rb")
+print(flush=True)
+sys.stdin.readline()
+os.fstat(source.fileno())
+print(flush=True)
+deadline = time.monotonic() + 40
+while time.monotonic() < deadline:
+    pass
+"""
+
+
+def test_copies():
+    cluster = LocalCluster(3, mount_options="allow_other")
+    local_directory = make_user_directory()
+    first, second = make_user_directory(cluster.mount_volume("first")), make_user_directory(
+        cluster.mount_volume("second")
+    )
+    third = make_user_directory(cluster.mount_volume("third"))
+    pathlib.Path(second, "data").write_bytes(b"o" * 100_000)
+    job = subprocess.Popen(
+        ["/usr/bin/python3", "-c", JOB],
+        cwd=first,
+        preexec_fn=become_user,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        bufsize=0,
+    )
+    job.stdout.readline()
+
+    # A host fails while it writes a log in the volume's root. Removing that log waits for its write lease.
+    script = "for ((line = 0; line < 600; ++line)); do echo $line; read -t 0.1; done > unrelated.log 2> /dev/null"
+    subprocess.Popen(["bash", "-c", script], cwd=os.path.dirname(third), stdin=subprocess.PIPE)
+    time.sleep(2)
+    if not IS_CONTROL:
+        cluster.get_mount("third").process.send_signal(signal.SIGKILL)
+    start_time = time.monotonic()
+    removal = subprocess.Popen(["unlink", "unrelated.log"], cwd=os.path.dirname(first))
+    time.sleep(0.5)
+    with open(second + "/data", "wb") as writer:
+        removal.wait(40)
+        log(f"the unrelated unlink returned within {time.monotonic() - start_time:.1f} s")
+        time.sleep(5)
+        job.stdin.write(b"\n")
+        job.stdout.readline()
+        writer.write(CONTENT)
+    time.sleep(5)
+
+    errors = []
+    for command in ("cat data", "md5sum data", f"cp data {local_directory}"):
+        result = subprocess.run(
+            command.split(), cwd=first, preexec_fn=become_user, capture_output=True, text=True, timeout=60
+        )
+        if result.returncode != 0:
+            errors.append(result.stderr.strip())
+    job.kill()
+    job.wait(10)
+    log("after the job's end, the content is correct:", pathlib.Path(first, "data").read_bytes() == CONTENT)
+    return errors and f"{len(errors)} of 3 programs failed to read a complete file: {errors}"
+
+
+run_test(test_copies)
