@@ -37,12 +37,13 @@ void Leader::stop() {
   if (is_serving_) node_.state_machine.stop_leading();
 }
 
-void Leader::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise) {
+void Leader::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise,
+                     MonotonicTime deadline) {
   if (!is_serving_ && get_kind(*entry) != EntryKind::kComparison) {
     promise.set_value(ErrorCode::kNotLeader);
     return;
   }
-  proposals_.propose(std::move(entry), urgency, std::move(promise));
+  proposals_.propose(std::move(entry), urgency, std::move(promise), deadline);
 }
 
 void Leader::handle_tick() {

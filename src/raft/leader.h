@@ -24,7 +24,8 @@ class Leader {
   [[nodiscard]] bool has_lease() const { return is_serving_ && heartbeats_.has_lease(); }
   [[nodiscard]] MonotonicTime get_lease_expiry() const { return heartbeats_.get_lease_expiry(); }
   Future<Status> confirm_term() { return heartbeats_.confirm_term(); }
-  void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise);
+  void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise,
+               MonotonicTime deadline = MonotonicTime::max());
   void flush_deferred() { proposals_.flush(); }
   // See Replica::propose_desired_members.
   Status propose_desired_members(const std::vector<pb::RaftMember>& members);

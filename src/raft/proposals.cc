@@ -20,7 +20,8 @@ Proposals::Proposals(Node& node, Quorum& quorum)
       deferral_timer_(node.loop),
       append_scheduler_(node, quorum) {}
 
-void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise) {
+void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise,
+                        MonotonicTime deadline) {
   const std::uint64_t byte_count = get_charged_bytes(*entry);
   if (byte_count > kMaxEntryBytes || entry->payloads.size() > kMaxEntryPayloadCount) {
     promise.set_value(make_error(ErrorCode::kInvalidArgument,
@@ -36,7 +37,7 @@ void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promis
     return;
   }
   pending_bytes_ += byte_count;
-  append_or_queue_proposal({std::move(promise), byte_count, std::move(entry), urgency});
+  append_or_queue_proposal({std::move(promise), byte_count, std::move(entry), urgency, deadline});
 }
 
 void Proposals::pause() {
@@ -51,7 +52,16 @@ void Proposals::resume() {
   for (Proposal& proposal : std::exchange(paused_, {})) append_or_queue_proposal(std::move(proposal));
 }
 
+bool Proposals::fail_if_expired(const Proposal& proposal) {
+  if (node_.loop.now() < proposal.deadline) return false;
+  pending_bytes_ -= proposal.byte_count;
+  proposal.promise.set_value(
+      Error{ErrorCode::kUnavailable, "the deadline passed before the command was appended"});
+  return true;
+}
+
 void Proposals::append_or_queue_proposal(Proposal proposal) {
+  if (fail_if_expired(proposal)) return;
   if (is_paused_) return paused_.push_back(std::move(proposal));
   const Urgency urgency = proposal.urgency;
   if (proposal.byte_count >= kMinBulkBytes) {
@@ -92,10 +102,12 @@ void Proposals::append_bulk_proposals() {
   while (!is_paused_ && !queued_bulk_.empty() &&
          appended_bulk_bytes_ <
              (narrow_window_entry_count_ > 0 ? kNarrowBulkWindowBytes : kWideBulkWindowBytes)) {
-    narrow_window_entry_count_ = std::max(narrow_window_entry_count_ - 1, 0);
-    appended_bulk_bytes_ += queued_bulk_.front().byte_count;
-    append_proposal(std::move(queued_bulk_.front()));
+    Proposal proposal = std::move(queued_bulk_.front());
     queued_bulk_.pop_front();
+    if (fail_if_expired(proposal)) continue;
+    narrow_window_entry_count_ = std::max(narrow_window_entry_count_ - 1, 0);
+    appended_bulk_bytes_ += proposal.byte_count;
+    append_proposal(std::move(proposal));
     flush();
   }
 }

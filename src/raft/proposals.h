@@ -17,8 +17,9 @@ class Proposals {
  public:
   Proposals(Node& node, Quorum& quorum);
 
-  // Sets the index and the term of `entry`.
-  void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise);
+  // Sets the index and the term of `entry`. See ReplicatedLog::propose_before for `deadline`.
+  void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise,
+               MonotonicTime deadline);
   // Appends and releases an entry that no caller waits for and that no limit refuses.
   void append_unconditionally(std::shared_ptr<LogEntry> entry);
   // Releases every appended entry.
@@ -40,9 +41,12 @@ class Proposals {
     std::uint64_t byte_count;
     std::shared_ptr<LogEntry> entry;  // Null once appended.
     Urgency urgency;
+    MonotonicTime deadline;
     LogIndex index = 0;
   };
 
+  // Returns true if it has failed `proposal`.
+  bool fail_if_expired(const Proposal& proposal);
   LogIndex append_entry(std::shared_ptr<LogEntry> entry);
   void append_or_queue_proposal(Proposal proposal);
   void append_proposal(Proposal proposal);

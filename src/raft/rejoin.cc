@@ -203,6 +203,7 @@ pb::HighWaterMark Rejoin::get_own_mark() const {
 void Rejoin::export_marks(Marks& marks) const {
   marks = node_.metadata.get().peer_marks();
   *marks.Add() = get_own_mark();
+  if (is_rejoining_ && received_own_mark_.member_id() != 0) *marks.Add() = received_own_mark_;
 }
 
 void Rejoin::add_mark(const pb::HighWaterMark& mark) {

@@ -129,12 +129,13 @@ Task<Result<pb::ReplicaComparison>> Replica::compare_replicas(bool scrub) {
   return node_->comparison.compare_replicas(scrub);
 }
 
-Future<Result<std::any>> Replica::propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) {
+Future<Result<std::any>> Replica::propose_before(MonotonicTime deadline, Bytes command,
+                                                 std::vector<Bytes> payloads, Urgency urgency) {
   const Promise<Result<std::any>> promise(node_->loop);
   if (raft::Leader* leader = find_leader(*node_)) {
     leader->propose(
         std::make_shared<LogEntry>(LogEntry{.command = std::move(command), .payloads = std::move(payloads)}),
-        urgency, promise);
+        urgency, promise, deadline);
   } else {
     promise.set_value(ErrorCode::kNotLeader);
   }

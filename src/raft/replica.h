@@ -91,7 +91,8 @@ class Replica final : public ReplicatedLog {
   // Fails with kNotLeader or kUnavailable.
   Task<Result<pb::ReplicaComparison>> compare_replicas(bool scrub);
 
-  Future<Result<std::any>> propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) override;
+  Future<Result<std::any>> propose_before(MonotonicTime deadline, Bytes command, std::vector<Bytes> payloads,
+                                          Urgency urgency) override;
   void flush_deferred() override;
   [[nodiscard]] bool has_leader_lease() const override;
   Duration delegate_lease(Duration max_duration) override;

@@ -59,7 +59,13 @@ class ReplicatedLog {
   // more with its payloads) may be overtaken by later commands that are not. Returns the result of
   // apply_command once a majority has synced it. Fails with kNotLeader if it was not appended, and with
   // kUnavailable if the leader is overloaded or leadership ended before the outcome was known.
-  virtual Future<Result<std::any>> propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) = 0;
+  Future<Result<std::any>> propose(Bytes command, std::vector<Bytes> payloads, Urgency urgency) {
+    return propose_before(MonotonicTime::max(), std::move(command), std::move(payloads), urgency);
+  }
+  // As propose, but a command that has no log index by `deadline` never gets one, and fails with
+  // kUnavailable. It therefore never follows a command that is proposed after `deadline`.
+  virtual Future<Result<std::any>> propose_before(MonotonicTime deadline, Bytes command,
+                                                  std::vector<Bytes> payloads, Urgency urgency) = 0;
   // Starts replicating the deferred commands.
   virtual void flush_deferred() = 0;
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 
 #include "common/big_endian.h"
 #include "common/hash.h"
@@ -31,13 +30,14 @@ Status write_copy(File& file, std::size_t copy_index, const pb::Superblock& cont
   return file.sync();
 }
 
-std::optional<pb::Superblock> read_copy(File& file, std::size_t copy_index) {
+Result<pb::Superblock> read_copy(File& file, std::size_t copy_index) {
   std::string copy(kCopyBytes, '\0');
-  if (!file.read(copy_index * kCopyBytes, copy)) return std::nullopt;
+  if (const auto read = file.read(copy_index * kCopyBytes, copy); !read)
+    return Error{ErrorCode::kIo, read.error().message};
   const std::string message = copy.substr(kPrefixBytes, read_big_endian<std::uint32_t>(copy, 8));
   pb::Superblock content;
   if (hash_bytes(message) != read_big_endian<std::uint64_t>(copy, 0) || !content.ParseFromString(message)) {
-    return std::nullopt;
+    return ErrorCode::kCorruption;
   }
   return content;
 }
@@ -71,7 +71,10 @@ Result<SuperblockCopy> read_newest_copy(File& file) {
   const std::array copies{read_copy(file, 0), read_copy(file, 1)};
   const std::size_t newest =
       !copies[0] || (copies[1] && copies[1]->sequence() > copies[0]->sequence()) ? 1 : 0;
-  const std::optional<pb::Superblock>& content = copies[newest];
+  const Result<pb::Superblock>& content = copies[newest];
+  for (const Result<pb::Superblock>& copy : copies) {
+    if (!content && copy.code() == ErrorCode::kIo) return copy.error();
+  }
   if (!content) return make_error(ErrorCode::kCorruption, "both copies in the file '{}' are damaged", kPath);
   if (content->format_version() == 0 || content->format_version() > kFormatVersion) {
     return make_error(ErrorCode::kUnsupported, "data directory has format_version={}, expected 1 to {}",

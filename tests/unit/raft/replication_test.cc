@@ -115,5 +115,18 @@ TEST_F(ReplicationTest, ComparisonReportsADeadMember) {
   }
 }
 
+TEST_F(ReplicationTest, QueuedBulkCommandIsNotAppendedAfterItsDeadline) {
+  for (Server* server : {first_follower, second_follower})
+    server->machine.get_disk_conditions() = {.min_latency = 100ms, .max_latency = 100ms};
+  leader->machine.get_process().spawn(group.write(*leader, 0, 16 * kMiB));
+  const LogIndex last_index = leader->engine->get_last_index();
+  auto proposal =
+      leader->replica->propose_before(leader->get_loop().now() + 10ms, Command{.id = 1000}.encode(),
+                                      {Group::create_payload(0, 128 * kKiB)}, Urgency::kImmediate);
+  ASSERT_EQ(leader->engine->get_last_index(), last_index);
+  EXPECT_EQ(simulation.run_task(std::move(proposal)).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(leader->engine->get_last_index(), last_index);
+}
+
 }  // namespace
 }  // namespace shoal::raft_test

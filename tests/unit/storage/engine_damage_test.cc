@@ -212,6 +212,12 @@ TEST_F(EngineDamageTest, ReadOfADamagedBlobIsRepeatableIfTheBlobIsRemovedMeanwhi
   EXPECT_EQ(simulation_.run_task(std::move(batch_read)).code(), ErrorCode::kUnavailable);
 }
 
+TEST_F(EngineDamageTest, DoesNotReportAnUnreadableSuperblockAsDamaged) {
+  engine_.get_machine().crash();
+  get_image().find_node("superblock")->is_unreadable = true;
+  EXPECT_EQ(engine_.start().code(), ErrorCode::kIo);
+}
+
 TEST_F(EngineDamageTest, SurvivesDamageToOneSuperblockCopyButNotToBoth) {
   constexpr std::uint64_t kSecondCopyOffset = kMaxMetadataBytes + kDiskBlockSize;
   ASSERT_TRUE(simulation_.run_task(engine_->save_metadata("vote")));

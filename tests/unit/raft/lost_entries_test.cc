@@ -1,0 +1,132 @@
+// Groups in which entries may be missing from every running member's log.
+#include "group_fixture.h"
+#include "raft/high_water_mark.h"
+
+namespace shoal::raft_test {
+namespace {
+
+class LostEntriesTest : public GroupFixture {
+ protected:
+  // Most of these groups must stay without a leader.
+  void TearDown() override { EXPECT_EQ(group.checker.get_first_violation(), ""); }
+
+  static void damage_index(Server& server) {
+    server.machine.crash();
+    for (auto& [name, index] : server.machine.get_disk_image().get_indexes()) index->corrupt();
+  }
+
+  // The leader and the first follower commit one frame, and all lose power. Calls `damage` with the offset of
+  // a block of its payload on that follower, and then confirms the disks of both followers.
+  void damage_last_frame(absl::FunctionRef<void(simulator::FileContent&, std::uint64_t)> damage) {
+    simulation.run_for(1s);
+    second_follower->machine.lose_power();
+    ASSERT_TRUE(simulation.run_task(group.write(*leader, 0, 3 * kDiskBlockSize)));
+    leader->machine.lose_power();
+    first_follower->machine.lose_power();
+    simulator::FileContent& content =
+        first_follower->machine.get_disk_image().find_node("segments/1-0000000000000001")->content;
+    damage(content, content.list_data_block_offsets().back() - kDiskBlockSize);
+    for (Server* server : {first_follower, second_follower}) group.start_and_confirm(*server);
+  }
+};
+
+TEST_F(LostEntriesTest, ThreeEmptyLogsElectNobodyAndKeepTheirGenerations) {
+  for (Server* server : {leader, first_follower, second_follower}) damage_index(*server);
+  group.start_stopped_servers();
+  EXPECT_FALSE(has_leader_within(1min));
+  for (Server* server : {leader, first_follower, second_follower})
+    EXPECT_TRUE(server->machine.get_disk_image().get_indexes().contains("index-1"));
+}
+
+TEST_F(LostEntriesTest, TwoDamagedMembersDoNotElectALaggingOne) {
+  second_follower->machine.crash();
+  group.write_commands(5);
+  for (Server* server : {leader, first_follower}) damage_index(*server);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    group.start_stopped_servers();
+    EXPECT_FALSE(has_leader_within(1min));
+    EXPECT_TRUE(second_follower->get_status().may_lack_committed_entries());
+    for (Server& server : group.servers) server.machine.lose_power();
+  }
+}
+
+TEST_F(LostEntriesTest, TwoDamagedMembersElectALogThatReachesTheirHostMarks) {
+  for (Server* server : {first_follower, second_follower}) damage_index(*server);
+  group.start_stopped_servers();
+  EXPECT_EQ(group.check_convergence(), "");
+}
+
+TEST_F(LostEntriesTest, ThreeCompleteCopiesContinue) {
+  for (Server& server : group.servers) {
+    server.machine.lose_power();
+    server.machine.get_disk_image().renew_identities(simulation.get_random());
+  }
+  group.start_stopped_servers();
+  EXPECT_EQ(group.check_convergence(), "");
+}
+
+TEST_F(LostEntriesTest, OneCommittedMarkRefutesThreeOldSnapshots) {
+  std::map<Server*, simulator::DiskImage> images;
+  for (Server* server : {leader, first_follower, second_follower})
+    images[server] = server->machine.get_disk_image().clone();
+  group.write_commands(5);
+  const pb::HighWaterMark mark = leader->replica->get_high_water_mark();
+  for (Server* server : {leader, first_follower, second_follower}) {
+    server->machine.lose_power();
+    server->machine.get_disk_image() = std::move(images[server]);
+  }
+  group.start_stopped_servers();
+  leader->replica->add_high_water_mark(mark);
+  EXPECT_FALSE(has_leader_within(1min));
+}
+
+TEST_F(LostEntriesTest, ConfirmationDoesNotCoverADamagedLastFrame) {
+  damage_last_frame(
+      [](simulator::FileContent& content, std::uint64_t offset) { content.flip_bit(offset, 0); });
+  EXPECT_FALSE(has_leader_within(1min));
+  first_follower->machine.crash();
+  group.start(*first_follower);
+  EXPECT_FALSE(has_leader_within(1min));
+  EXPECT_TRUE(second_follower->get_status().may_lack_committed_entries());
+  group.start(*leader);
+  EXPECT_EQ(group.check_convergence(), "");
+}
+
+TEST_F(LostEntriesTest, LastFrameWithAnUnwrittenSectorIsNotReported) {
+  damage_last_frame([](simulator::FileContent& content, std::uint64_t offset) {
+    content.write(offset, std::string(512, '\0'));
+    content.sync();
+  });
+  EXPECT_EQ(first_follower->engine->get_recovery_report().torn_last_index, 0U);
+}
+
+TEST_F(LostEntriesTest, GroupWithoutALeaderSendsNoRemovalNotice) {
+  first_follower->machine.crash();
+  group.set_desired_members(1, {leader, second_follower, &spare});
+  ASSERT_TRUE(group.wait_until([this] { return second_follower->get_status().converged_version() == 1; }));
+  for (Server* server : {leader, &spare}) server->machine.crash();
+  simulation.run_for(5s);
+  group.start(*first_follower);
+  const auto is_removed = [this] {
+    return first_follower->get_status().role() == pb::ReplicaStatus::REMOVED;
+  };
+  EXPECT_FALSE(group.wait_until(is_removed));
+  group.start_stopped_servers();
+  EXPECT_TRUE(group.wait_until(is_removed));
+}
+
+TEST(HighWaterMarkTest, LaterTermReplacesTheCommittedIndex) {
+  pb::HighWaterMark lost_mark;
+  lost_mark.set_term(1);
+  lost_mark.set_committed_index(100);
+  pb::HighWaterMark revived_mark;
+  revived_mark.set_term(2);
+  revived_mark.set_committed_index(10);
+  pb::HighWaterMark mark = lost_mark;
+  EXPECT_TRUE(raft::raise_high_water_mark(mark, revived_mark));
+  EXPECT_FALSE(raft::raise_high_water_mark(mark, lost_mark));
+  EXPECT_EQ(mark.committed_index(), 10U);
+}
+
+}  // namespace
+}  // namespace shoal::raft_test
