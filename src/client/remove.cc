@@ -75,7 +75,8 @@ Task<Status> try_remove_directory(Transaction& transaction, const Location& loca
   if (!session.is_wide(directory_id)) {
     const Status removed = co_await transaction.commit({make_remove_directory(directory_id)});
     // The name stays locked, or the next attempt could find another directory there.
-    if (removed.code() != ErrorCode::kDirectoryIsWide) co_return removed;
+    if (removed.code() != ErrorCode::kDirectoryIsWide && removed.code() != ErrorCode::kNotFound)
+      co_return removed;
   }
   SHOAL_CO_TRY(co_await prepare_remove_directory(transaction, directory_id));
   co_return co_await transaction.commit({});

@@ -39,11 +39,12 @@ std::optional<pb::Entry> get_examined_entry(const Transaction& transaction) {
 
 Task<Status> prepare_drop_link(Transaction& transaction, InodeId inode_id) {
   const Status status = co_await transaction.prepare(make_drop_link(inode_id));
-  co_return status.code() == ErrorCode::kNotFound ? ErrorCode::kNeedsTransaction : status;
+  co_return status.code() == ErrorCode::kNotFound ? Status() : status;
 }
 
 Task<Status> prepare_remove_directory(Transaction& transaction, InodeId directory_id) {
-  SHOAL_CO_TRY(co_await transaction.prepare(make_remove_directory(directory_id)));
+  const Status status = co_await transaction.prepare(make_remove_directory(directory_id));
+  if (!status) co_return status.code() == ErrorCode::kNotFound ? Status() : status;
   if (transaction.get_outcome().attributes().directory().spread() != pb::SPREAD_WIDE) co_return {};
   pb::SetRequest request;
   request.set_detach_directory(directory_id);

@@ -74,8 +74,13 @@ Task<Status> ReplacementBatcher::replace_entry(QueuedRequest& item, InodeId drop
   drop.set_inode_id(dropped_id);
   Status status;
   if (dropped_id != 0) status = co_await prepare_link_drop(item, drop);
+  // The commit checks that the name still refers to this inode, which a revival has then lost.
+  if (status.code() == ErrorCode::kNotFound) {
+    drop.clear_transaction();
+    status = {};
+  }
   // The client then releases its own locks, for which the holder of the inode's lock may be waiting.
-  const bool has_conflict = status.code() == ErrorCode::kConflict || status.code() == ErrorCode::kNotFound;
+  const bool has_conflict = status.code() == ErrorCode::kConflict;
   if (has_conflict) plan.set_refusal_code(static_cast<std::uint32_t>(ErrorCode::kConflict));
 
   const bool is_next = co_await is_predecessor_proposed;
@@ -84,7 +89,7 @@ Task<Status> ReplacementBatcher::replace_entry(QueuedRequest& item, InodeId drop
   pb::SetResponse response;
   if (is_next && (status || has_conflict))
     co_await proposer_.propose(item.request, {}, response, Urgency::kImmediate, &plan);
-  if (dropped_id != 0 && status) resolve_link_drop(drop, response.outcome());
+  if (drop.has_transaction() && status) resolve_link_drop(drop, response.outcome());
   if (!status && !has_conflict) response = make_reply(ErrorCode::kUnavailable).response;
   if (is_next && get_error_code(response.outcome()) != ErrorCode::kStalePlan)
     item.response.set_value(std::move(response));

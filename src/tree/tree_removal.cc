@@ -40,8 +40,8 @@ class RemovalVisitor final : public DirectoryVisitor {
     std::unique_ptr<DirectoryVisitor> visitor;
     if (directory) {
       visitor = std::make_unique<RemovalVisitor>(root_, progress_, *std::move(directory), std::move(name));
-    } else if (directory.code() == ErrorCode::kAccessDenied) {
-      // The removal of an empty directory needs no permission on it.
+    } else if (directory.code() == ErrorCode::kAccessDenied || directory.code() == ErrorCode::kCorruption) {
+      // The removal of an empty directory needs no permission on it, and succeeds if its inode is missing.
       const Status removed = co_await remove_directory(name, entry.inode_id);
       if (!removed) co_return directory.error();
     } else if (directory.code() != ErrorCode::kNotFound) {
@@ -88,13 +88,24 @@ class RemovalVisitor final : public DirectoryVisitor {
   bool has_read_page_ = false;
 };
 
+// Removes a name whose inode a revival has lost.
+Task<Status> remove_dangling_name(const VolumeLocation& location, Progress& progress) {
+  const posix::Name name{.directory = location.directory, .name = location.name};
+  const Status status = co_await posix::remove_file(location.client, location.caller, name);
+  if (status.code() != ErrorCode::kIsDirectory) co_return count_removal(status, progress.file_count);
+  co_return count_removal(co_await posix::remove_directory(location.client, location.caller, name),
+                          progress.directory_count);
+}
+
 }  // namespace
 
 Task<Status> remove_tree(EventLoop& loop, VolumeLocation location, std::string path, bool is_recursive,
                          Progress& progress) {
   if (location.name == kOwnName)
     co_return Error{ErrorCode::kInvalidArgument, R"(cannot remove the volume's root, "." or "..")"};
-  SHOAL_CO_ASSIGN(DirectoryEntry root, co_await look_up_entry(location));
+  Result<DirectoryEntry> entry = co_await look_up_entry(location);
+  if (entry.code() == ErrorCode::kCorruption) co_return co_await remove_dangling_name(location, progress);
+  SHOAL_CO_ASSIGN(DirectoryEntry root, std::move(entry));
   if (S_ISDIR(root.file_type) && !is_recursive)
     co_return Error{ErrorCode::kIsDirectory, "is a directory; --recursive removes it with its content"};
   RemovalVisitor parent(location, progress, location.directory, {});
