@@ -4,6 +4,7 @@
 #include "cli/admin_command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "common/escape.h"
 
 namespace shoal {
 namespace {
@@ -13,10 +14,18 @@ std::string get_result_name(const FsckReport& report) {
   return report.repaired_blob_counts.empty() ? "Clean" : "Repaired";
 }
 
+std::vector<std::string> escape_paths(const Fault& fault) {
+  std::vector<std::string> paths;
+  paths.reserve(fault.paths.size());
+  for (const std::string& path : fault.paths) paths.push_back(escape_name(path));
+  return paths;
+}
+
 void print_report_json(const FsckReport& report) {
   Json faults = Json::array();
   for (const Fault& fault : report.faults)
-    faults.push_back({{"kind", get_fault_name(fault.kind)}, {"message", fault.message}});
+    faults.push_back(
+        {{"kind", get_fault_name(fault.kind)}, {"message", fault.message}, {"paths", escape_paths(fault)}});
   Json repairs = Json::array();
   std::uint64_t repaired_blob_count = 0;
   for (const auto& [server_name, blob_count] : report.repaired_blob_counts) {
@@ -43,8 +52,10 @@ void print_report_json(const FsckReport& report) {
 }
 
 void print_report_text(const FsckReport& report) {
-  for (const Fault& fault : report.faults)
+  for (const Fault& fault : report.faults) {
     fmt::print("FAULT {}: {}\n", get_fault_name(fault.kind), fault.message);
+    for (const std::string& path : escape_paths(fault)) fmt::print("  path: {}\n", path);
+  }
   for (const auto& [server_name, blob_count] : report.repaired_blob_counts)
     fmt::print("Repaired {} damaged blob{} on {}; check its disk\n", blob_count, blob_count == 1 ? "" : "s",
                server_name);

@@ -22,6 +22,8 @@ class VolumeLayout {
   [[nodiscard]] bool is_other_volume(std::uint64_t volume_id) const {
     return volume_id != 0 && volume_id_ != 0 && volume_id != volume_id_;
   }
+  // Rises whenever any set of the volume may have lost committed changes.
+  [[nodiscard]] std::uint64_t get_revival_count() const { return revival_count_; }
   // The share of the volume's capacity that was free at the last report, from 0 to 1. Only servers know it.
   [[nodiscard]] double get_available_fraction() const { return available_fraction_; }
   void set_space(std::uint64_t available_bytes, std::uint64_t total_bytes) {
@@ -47,6 +49,7 @@ class VolumeLayout {
  private:
   std::uint64_t volume_id_ = 0;
   std::uint64_t version_ = 0;
+  std::uint64_t revival_count_ = 0;
   double available_fraction_ = 0;
   SlotMap slot_map_;
   std::map<SetId, pb::ReplicaSet> sets_;

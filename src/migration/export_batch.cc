@@ -86,6 +86,8 @@ Result<ExportBatch> build_export_batch(SetState& state, const MoveState& moves, 
   *output.batch.mutable_move() = outgoing.move();
   *output.batch.mutable_previous() = progress;
   *output.batch.mutable_next() = progress;
+  output.batch.set_source_revival_version(state.get_counters().revival_version());
+  if (progress.has_discard_cursor()) return output;
   if (!progress.scan_finished()) {
     SHOAL_TRY(add_scanned_records(state.store, max_bytes, output));
     return output;

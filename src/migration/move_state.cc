@@ -2,6 +2,7 @@
 
 #include "common/safety_rule.h"
 #include "migration/slot_scan.h"
+#include "namespace/inodes.h"
 #include "namespace/records.h"
 #include "namespace/retry_records.h"
 
@@ -14,6 +15,17 @@ constexpr std::size_t kPurgeBatchKeyCount = 512;
 std::string skip_tables_of_format_3(const std::string& cursor) {
   if (cursor == make_key(Table::kBlockRange)) return make_key(Table::kChunk);
   return cursor == make_key(Table::kRemovedNarrowEntry) ? make_key(Table::kNarrowEntry) : cursor;
+}
+
+// The new root is wide, so that the entries which other sets hold stay reachable.
+Status restore_root_directory(SetState& state) {
+  if (!state.owns(get_slot(kRootInodeId))) return {};
+  SHOAL_ASSIGN(const std::optional<pb::Inode> root, find_inode(state, kRootInodeId));
+  if (root) return {};
+  create_root_directory(state, /*counts_subdirectories=*/false);
+  return update_inode(state, kRootInodeId, [](pb::Inode& inode) {
+    inode.mutable_attributes()->mutable_directory()->set_spread(pb::SPREAD_WIDE);
+  });
 }
 
 }  // namespace
@@ -39,7 +51,7 @@ bool MoveState::has_passed(const pb::Move& move) const {
 
 Status MoveState::begin(const pb::Move& move) {
   if (has_passed(move) || (outgoing_ && outgoing_->move().epoch() == move.epoch())) return {};
-  if (outgoing_) return ErrorCode::kConflict;
+  if (outgoing_ || move.epoch() < state_.get_counters().min_move_epoch()) return ErrorCode::kConflict;
   if (!state_.get_owned_slots().contains(SlotSet(move.slots()))) {
     return make_error(ErrorCode::kInvalidArgument, "replica set {} does not own the slots of move {}",
                       state_.get_set_id(), move.epoch());
@@ -67,10 +79,34 @@ Status MoveState::advance(const pb::AdvanceMove& request) {
   return save();
 }
 
-Status MoveState::purge_batch() {
-  SHOAL_CHECK(state_.get_owned_slots().intersect(SlotSet(outgoing_->move().slots())).empty(),
-              "a set never removes the records of slots that it owns: set_id={} move_epoch={}",
-              state_.get_set_id(), outgoing_->move().epoch());
+Status MoveState::adopt_moves(const pb::AdoptMoves& request) {
+  const SlotSet previous_slots = state_.get_owned_slots();
+  const pb::Move* departure = nullptr;
+  for (const pb::Move& move : request.moves()) {
+    SHOAL_TRY(state_.change_owner(SlotSet(move.slots()), move.destination().id(), move.epoch()));
+    if (move.destination().id() != state_.get_set_id()) departure = &move;
+  }
+  SHOAL_TRY(restore_root_directory(state_));
+  // No later move can have left this set before the outgoing one.
+  if (outgoing_ && outgoing_->phase() != pb::MOVE_PHASE_TRANSFERRED && departure == nullptr) return {};
+  SlotSet candidate_slots = previous_slots;
+  if (outgoing_) candidate_slots.add(SlotSet(outgoing_->move().slots()));
+  SlotSet purged_slots;
+  for (const auto& [owner_id, slots] : state_.get_slot_map().group_by_owner(candidate_slots)) {
+    if (owner_id != state_.get_set_id()) purged_slots.add(slots);
+  }
+  if (departure != nullptr) *outgoing_.emplace().mutable_move() = *departure;
+  if (!outgoing_) return {};
+  outgoing_->set_phase(pb::MOVE_PHASE_TRANSFERRED);
+  *outgoing_->mutable_move()->mutable_slots() = purged_slots.to_slot_list();
+  state_.pins.retain_slots(state_.get_owned_slots());
+  return save();
+}
+
+Result<std::optional<std::string>> MoveState::remove_records(const SlotSet& slots,
+                                                             const std::string& cursor) {
+  SHOAL_CHECK(state_.get_owned_slots().intersect(slots).empty(),
+              "a set never removes the records of slots that it owns: set_id={}", state_.get_set_id());
   Store& store = store_.get_unlogged_store();
   std::vector<std::string> keys;
   const auto collect_key = [&keys](std::string_view key, std::string_view /*value*/) {
@@ -78,6 +114,14 @@ Status MoveState::purge_batch() {
     if (get_table(key) != Table::kRetry) keys.emplace_back(key);
     return keys.size() < kPurgeBatchKeyCount;
   };
+  SHOAL_ASSIGN(std::optional<std::string> next_cursor,
+               scan_slots(store, slots, cursor, 4 * kPurgeBatchKeyCount, collect_key));
+  for (const std::string& key : keys) store.remove(key);
+  return next_cursor;
+}
+
+Status MoveState::purge_batch() {
+  Store& store = store_.get_unlogged_store();
   // The change log goes first, from its last record down, so that no scan steps over removed keys.
   if (const std::uint64_t last_id = store_.get_last_change_id(); last_id != 0) {
     const std::uint64_t remaining_count = last_id - std::min<std::uint64_t>(last_id, 4 * kPurgeBatchKeyCount);
@@ -87,9 +131,7 @@ Status MoveState::purge_batch() {
     return {};
   }
   SHOAL_ASSIGN(const std::optional<std::string> cursor,
-               scan_slots(store, SlotSet(outgoing_->move().slots()), outgoing_->purge_cursor(),
-                          4 * kPurgeBatchKeyCount, collect_key));
-  for (const std::string& key : keys) store.remove(key);
+               remove_records(SlotSet(outgoing_->move().slots()), outgoing_->purge_cursor()));
   if (cursor) {
     outgoing_->set_purge_cursor(state_.command_version == 0 ? skip_tables_of_format_3(*cursor) : *cursor);
   } else {
@@ -113,20 +155,39 @@ Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
   }
   const std::string key = make_key(Table::kImport, move.epoch(), move.source_set_id());
   SHOAL_ASSIGN(const std::optional<std::string> stored_progress, store_.get(key));
-  const std::string progress = stored_progress.value_or("");
-  if (progress != batch.previous().SerializeAsString()) {
+  auto progress = parse_record<pb::ImportProgress>(stored_progress.value_or(""));
+  const std::uint64_t revival_version = batch.source_revival_version();
+  // This set may hold records of an abandoned import, or of a history that the source has lost.
+  if (batch.has_source_revival_version() &&
+      (!stored_progress || progress.source_revival_version() < revival_version)) {
+    progress.Clear();
+    progress.set_source_revival_version(revival_version);
+    progress.set_discard_cursor("");
+  }
+  bool is_next = progress.SerializeAsString() == batch.previous().SerializeAsString();
+  if (revival_version < progress.source_revival_version()) {
+    is_next = false;
+  } else if (progress.has_discard_cursor()) {
+    if (!state_.get_owned_slots().intersect(SlotSet(move.slots())).empty()) return ErrorCode::kConflict;
+    SHOAL_ASSIGN(const auto cursor, remove_records(SlotSet(move.slots()), progress.discard_cursor()));
+    progress.clear_discard_cursor();
+    if (cursor) progress.set_discard_cursor(*cursor);
+    put_record(store_, key, progress);
+    is_next = !cursor && batch.previous().ByteSizeLong() == 0;
+  }
+  if (!is_next) {
     if (!is_guarded) SHOAL_TRY(import_records(batch));
-    *status.mutable_progress() = parse_record<pb::ImportProgress>(progress);
+    *status.mutable_progress() = std::move(progress);
     return status;
   }
   SHOAL_TRY(import_records(batch));
-  *status.mutable_progress() = batch.next();
+  (*status.mutable_progress() = batch.next()).set_source_revival_version(revival_version);
   if (batch.has_handoff()) {
     store_.remove(key);
     SHOAL_TRY(take_ownership(move, batch.handoff()));
     status.set_transferred(true);
   } else {
-    put_record(store_, key, batch.next());
+    put_record(store_, key, status.progress());
   }
   return status;
 }

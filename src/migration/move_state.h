@@ -25,9 +25,12 @@ class MoveState {
   // True if this set has seen `move`, or a later move of its slots, change their owner.
   [[nodiscard]] bool has_passed(const pb::Move& move) const;
 
-  // Fails with kConflict while another outgoing move is unfinished.
+  // Fails with kConflict while another outgoing move is unfinished, and for an epoch below min_move_epoch.
   Status begin(const pb::Move& move);
   Status advance(const pb::AdvanceMove& request);
+  // Gives up and then purges the slots that went to other sets. Acquires the others with whatever records
+  // this set has of them.
+  Status adopt_moves(const pb::AdoptMoves& request);
 
   // Returns the destination's progress, whether or not the batch applied.
   Result<pb::MoveStatus> import_batch(const pb::ImportBatch& batch);
@@ -35,6 +38,8 @@ class MoveState {
  private:
   Status save();
   Status purge_batch();
+  // Removes one batch of the records of `slots`. Returns the next cursor, or no value at the end.
+  Result<std::optional<std::string>> remove_records(const SlotSet& slots, const std::string& cursor);
   Status import_records(const pb::ImportBatch& batch);
   Status take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff);
 

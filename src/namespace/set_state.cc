@@ -83,12 +83,21 @@ void SetState::start_command(const pb::SetCommand& command) {
               get_clock(), previous_clock);
 }
 
-void SetState::skip_lost_ids(std::uint64_t revival_version) {
-  // Ids have 45 bits, which allows thousands of revivals.
+void SetState::record_revivals(const pb::SetCommand& command) {
   constexpr std::uint64_t kMaxLostIdCount = std::uint64_t{1} << 32;
-  if (revival_version <= counters_.revival_version()) return;
-  counters_.set_revival_version(revival_version);
-  counters_.set_last_id(counters_.last_id() + kMaxLostIdCount);
+  // Ids have 48 bits, which allows 8,191 revivals.
+  constexpr std::uint64_t kIdCountPerRevival = std::uint64_t{1} << 35;
+  if (command.revival_version() > counters_.revival_version()) {
+    counters_.set_revival_version(command.revival_version());
+    counters_.set_last_id(counters_.last_id() + kMaxLostIdCount);
+    if (command.has_revival_count()) counters_.set_revived_at(get_clock());
+  }
+  // The lost history may itself have skipped ids, or have acquired the counter of another revived set.
+  if (command.revival_count() > counters_.revival_count()) {
+    counters_.set_revival_count(command.revival_count());
+    counters_.set_revival_count_changed_at(get_clock());
+    counters_.set_last_id(std::max(counters_.last_id(), command.revival_count() * kIdCountPerRevival));
+  }
 }
 
 void SetState::finish_command() {

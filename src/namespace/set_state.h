@@ -32,14 +32,17 @@ class SetState {
   Status initialize(const pb::InitializeSet& request);
 
   void start_command(const pb::SetCommand& command);
-  // After a revival, other sets may still hold names and chunks of inodes whose creation was lost.
-  void skip_lost_ids(std::uint64_t revival_version);
+  // Skips the ids that a lost history may have issued: other sets may still hold their names and chunks.
+  void record_revivals(const pb::SetCommand& command);
   void finish_command();
 
   [[nodiscard]] Timestamp get_clock() const { return counters_.clock(); }
   [[nodiscard]] const pb::SetCounters& get_counters() const { return counters_; }
   // Raises each counter to at least its value in `counters`.
   void raise_counters(const pb::SetCounters& counters);
+  void raise_min_move_epoch(std::uint64_t epoch) {
+    counters_.set_min_move_epoch(std::max(counters_.min_move_epoch(), epoch));
+  }
   void record_proxy_clients(bool may_have_clients) { counters_.set_may_have_proxy_clients(may_have_clients); }
   // Returns a number that no owner of this set's slots has returned before.
   std::uint64_t allocate_id();

@@ -55,6 +55,11 @@ Status scan_replaced_entries(SetState& state, const pb::InstallEntries& request,
       });
 }
 
+// Returns 0 if this set has no attachment, not even an expired one.
+Result<Timestamp> get_attach_time(SetState& state, InodeId directory_id) {
+  return get_integer_record(state.store, make_key(Table::kAttachment, directory_id));
+}
+
 Result<bool> is_current(SetState& state, const pb::Attachment& attachment) {
   SHOAL_ASSIGN(const Timestamp detached_at,
                get_integer_record(state.store, make_detach_time_key(attachment.directory_id())));
@@ -65,9 +70,26 @@ Result<bool> is_current(SetState& state, const pb::Attachment& attachment) {
 }  // namespace
 
 Result<bool> is_attached(SetState& state, InodeId directory_id) {
-  SHOAL_ASSIGN(const Timestamp attached_at,
-               get_integer_record(state.store, make_key(Table::kAttachment, directory_id)));
-  return attached_at > state.get_identity().last_acquired_at();
+  SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, directory_id));
+  // After a revival, the home may no longer have the directory, or have it as a narrow one.
+  return attached_at > state.get_identity().last_acquired_at() &&
+         attached_at >= state.get_counters().revival_count_changed_at();
+}
+
+Result<bool> is_share_unchanged(SetState& state, const pb::Attachment& attachment) {
+  SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, attachment.directory_id()));
+  if (attached_at != 0) return false;
+  return is_current(state, attachment);
+}
+
+Result<bool> has_earlier_copy(SetState& state, const SlotSet& slots, const pb::InstallEntries& request) {
+  SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, request.attachment().directory_id()));
+  bool is_found = attached_at != 0;
+  SHOAL_TRY(scan_replaced_entries(state, request, slots, [&](std::string_view /*key*/) {
+    is_found = true;
+    return false;
+  }));
+  return is_found;
 }
 
 Status attach_directory(SetState& state, const pb::Attachment& attachment) {
@@ -158,12 +180,13 @@ Status limit_replaced_entries(SetState& state, const SlotSet& slots, pb::Install
 Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots) {
   const InodeId directory_id = request.attachment().directory_id();
   if (is_enforced(SafetyRule::kFenceWideningInstall)) {
-    // Any attachment shows that widening has finished, and that the entries may have changed since.
-    SHOAL_ASSIGN(const std::optional<std::string_view> attachment,
-                 state.store.find(make_key(Table::kAttachment, directory_id)));
-    if (attachment) return {};
+    // An attachment shows that widening has finished, and that the entries may have changed since.
+    SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, directory_id));
+    if (attached_at > (request.replaces_earlier_attachment() ? request.attachment().requested_at() : 0))
+      return {};
     SHOAL_ASSIGN(const bool is_valid, is_current(state, request.attachment()));
     if (!is_valid) return ErrorCode::kUnavailable;
+    if (attached_at != 0) state.store.remove(make_key(Table::kAttachment, directory_id));
   }
   if (request.replaces_earlier_copy()) {
     std::vector<std::string> keys;
@@ -174,6 +197,7 @@ Status install_entries(SetState& state, const pb::InstallEntries& request, const
     for (const std::string& key : keys) state.store.remove(key);
     fence_pending_fetches(state, directory_id);
   }
+  state.directory_versions.record_change(directory_id, state.get_clock());
   for (const pb::NamedEntry& named_entry : request.entries()) {
     pb::Entry entry;
     entry.set_inode_id(named_entry.inode_id());
@@ -184,18 +208,18 @@ Status install_entries(SetState& state, const pb::InstallEntries& request, const
   return {};
 }
 
-Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index,
-                       bool removes_one_page) {
-  if (find_running_attempt(state, directory_id) != attempt_index ||
+Status finish_widening(SetState& state, const pb::SetCommand& command) {
+  const InodeId directory_id = command.finish_widening();
+  if (find_running_attempt(state, directory_id) != command.widening_attempt_index() ||
       !state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id)).empty()) {
     return ErrorCode::kConflict;
   }
-  if (removes_one_page) {
+  if (command.removes_one_page() || command.keeps_narrow_entries()) {
     pb::Widening widening;
     widening.set_is_suspended(true);
     widening.set_finished_at(state.get_clock());
     save_widening(state, directory_id, std::move(widening));
-    SHOAL_TRY(remove_narrow_entries(state, directory_id));
+    if (!command.keeps_narrow_entries()) SHOAL_TRY(remove_narrow_entries(state, directory_id));
   } else {
     // The change log of a move numbers these writes, so disk format 2 fixes their count and order.
     remove_widening(state, directory_id);

@@ -9,6 +9,10 @@
 // is aborted, and the directory can change until the next one, which replaces every copy. Attempts are
 // repeated until one finishes, and the directory's removal waits for that, so no copy outlives its directory.
 // Entries are copied, and afterwards removed from the home, in pages of kEntryPageSize.
+//
+// A revival can undo a widening at the home: the next one then replaces all attachments and copies. It can
+// also undo the copy at another set, so the home keeps its entries until every replica of every set has the
+// copy.
 #pragma once
 
 #include <optional>
@@ -30,15 +34,17 @@ Status begin_widening(SetState& state, InodeId directory_id);
 // Sets the response's entries to one page of those that belong to the request's slots once the directory is
 // wide.
 Status export_entries(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response);
+// True if this set has an attachment of the directory, or an entry in the range of `request`.
+Result<bool> has_earlier_copy(SetState& state, const SlotSet& slots, const pb::InstallEntries& request);
+// True if no request can have changed this set's entries of the directory since `attachment.requested_at`.
+Result<bool> is_share_unchanged(SetState& state, const pb::Attachment& attachment);
 // Ends the page earlier if it would replace more than one page of an earlier copy.
 Status limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEntries& request);
 // Fails with kUnavailable if the entries may be outdated and must be fetched again.
 Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots);
 // Fails with kConflict unless the attempt is running, and while an entry is leased: the entry's next owner
-// would not know of the lease. Ends with remove_narrow_entries, or without `removes_one_page` removes them
-// all.
-Status finish_widening(SetState& state, InodeId directory_id, std::uint32_t attempt_index,
-                       bool removes_one_page);
+// would not know of the lease.
+Status finish_widening(SetState& state, const pb::SetCommand& command);
 // True if the directory has become wide and this set still stores narrow entries of it. Only a listing that
 // was pinned before may read those.
 bool has_obsolete_entries(const SetState& state, InodeId directory_id);

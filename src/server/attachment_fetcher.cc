@@ -1,6 +1,7 @@
 #include "server/attachment_fetcher.h"
 
 #include "routing/reachability.h"
+#include "server/entry_restoration.h"
 
 namespace shoal {
 
@@ -33,6 +34,8 @@ Task<Result<pb::Attachment>> AttachmentFetcher::call_home(InodeId directory_id) 
   if (reply.response.outcome().attributes().directory().spread() != pb::SPREAD_WIDE) {
     co_return ErrorCode::kInvalidArgument;
   }
+  // Once this set is attached, lost entries cannot be told from removed ones.
+  if (reply.response.widened_at() != 0) SHOAL_CO_TRY(co_await restore_entries(context_, directory_id));
   co_return attachment;
 }
 

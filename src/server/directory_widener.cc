@@ -12,6 +12,9 @@ namespace {
 // Bounds the delay that a failed set causes before the freeze.
 constexpr Duration kMaxWaitForFreeze = 50ms;
 
+// Bounds the rate of one leader's check_replication requests while a member of some set is down.
+constexpr Duration kReplicationRetryDelayPerSet = 100ms;
+
 constexpr std::size_t kSharingSessionCount = 8;
 constexpr std::size_t kMinWriterChangeCount = 64;
 constexpr Duration kMaxInsertionInterval = 10s;
@@ -139,7 +142,7 @@ Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
   pb::SetCommand command;
   command.set_finish_widening(directory_id);
   command.set_widening_attempt_index(*attempt_index);
-  command.set_removes_one_page(true);
+  command.set_keeps_narrow_entries(true);
   SHOAL_CO_TRY(co_await context_.propose_for_slot(get_slot(directory_id), std::move(command)));
   // From the leased permissions, a mount learns that it should not read the times for a permission check.
   tasks_.spawn(leases_.remove_marks({make_inode_key(directory_id)}));
@@ -173,7 +176,38 @@ Task<Status> DirectoryWidener::copy_share(InodeId directory_id, std::uint32_t at
   co_return ErrorCode::kConflict;
 }
 
+// All directories share the rounds, since a member that is down holds back any number of them.
+Task<> DirectoryWidener::run_replication_checks() {
+  pb::SetRequest request;
+  request.mutable_check_replication();
+  while (!replication_waiters_.empty()) {
+    const std::vector<Promise<bool>> waiters = std::exchange(replication_waiters_, {});
+    const bool is_replicated = static_cast<bool>(co_await context_.router.call_owners(kAllSlots, request));
+    if (!is_replicated)
+      co_await sleep_for(context_.loop,
+                         std::ssize(context_.layout.get_sets()) * kReplicationRetryDelayPerSet);
+    for (const Promise<bool>& waiter : waiters) waiter.set_value(is_replicated);
+  }
+  is_checking_replication_ = false;
+}
+
+Task<Status> DirectoryWidener::wait_until_replicated(InodeId directory_id) {
+  pb::SetRequest request;
+  request.set_restore_entries(directory_id);
+  for (std::uint64_t revival_count = 0;;) {
+    if (revival_count != context_.layout.get_revival_count()) {
+      revival_count = context_.layout.get_revival_count();
+      SHOAL_CO_TRY(co_await context_.router.call_owners(kAllSlots, request));
+    }
+    Future<bool> result = replication_waiters_.emplace_back(context_.loop).get_future();
+    if (!std::exchange(is_checking_replication_, true)) tasks_.spawn(run_replication_checks());
+    const bool is_replicated = co_await std::move(result);
+    if (is_replicated && revival_count == context_.layout.get_revival_count()) co_return {};
+  }
+}
+
 Task<Status> DirectoryWidener::remove_obsolete_entries(InodeId directory_id) {
+  SHOAL_CO_TRY(co_await wait_until_replicated(directory_id));
   while (has_obsolete_entries(context_.state, directory_id)) {
     if (!may_remove_narrow_entries(context_.state, directory_id)) co_return ErrorCode::kConflict;
     pb::SetCommand command;
@@ -238,11 +272,14 @@ Task<Status> DirectoryWidener::pull_entries(const pb::SetRequest& request, pb::S
   *fetch.mutable_fetch_directory()->mutable_start() = request.pull_start();
   SetReply reply = co_await context_.router.call_slot(get_slot(request.pull_entries()), std::move(fetch));
   SHOAL_CO_TRY(reply.get_status());
-  install.set_replaces_earlier_copy(reply.response.widening_attempt_index() != 0);
-  if (reply.response.entries().empty() && !install.replaces_earlier_copy()) co_return {};
+  if (!reply.response.has_widening_attempt_index()) co_return {};
   *install.mutable_entries() = std::move(*reply.response.mutable_entries());
   *install.mutable_start() = request.pull_start();
   if (reply.response.has_next_entry_cursor()) *install.mutable_end() = reply.response.next_entry_cursor();
+  SHOAL_CO_ASSIGN(const bool has_copy, has_earlier_copy(context_.state, SlotSet(request.slots()), install));
+  install.set_replaces_earlier_copy(has_copy || reply.response.widening_attempt_index() != 0);
+  install.set_replaces_earlier_attachment(true);
+  if (install.entries().empty() && !install.replaces_earlier_copy()) co_return {};
   if (install.replaces_earlier_copy())
     SHOAL_CO_TRY(limit_replaced_entries(context_.state, SlotSet(request.slots()), install));
   if (install.has_end()) *response.mutable_next_entry_cursor() = install.end();

@@ -63,6 +63,9 @@ class DirectoryWidener {
                             pb::ListingCursor start);
   Task<Status> copy_share(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
                           pb::ListingCursor start);
+  // Returns once every replica of every set has its share of the directory's former narrow entries.
+  Task<Status> wait_until_replicated(InodeId directory_id);
+  Task<> run_replication_checks();
   Task<Status> remove_obsolete_entries(InodeId directory_id);
   Task<Status> revoke_entry_leases(InodeId directory_id);
   Task<> abort_after_timeout(InodeId directory_id, std::uint32_t attempt_index);
@@ -74,6 +77,8 @@ class DirectoryWidener {
   absl::btree_map<InodeId, std::uint64_t> active_widenings_;
   bool is_pinging_sets_ = false;
   Notifier sets_answered_;
+  std::vector<Promise<bool>> replication_waiters_;  // For the next round of check_replication requests.
+  bool is_checking_replication_ = false;
   // For the widenings that have not yet frozen their directories, when wait_for_freeze times out.
   absl::btree_map<InodeId, MonotonicTime> freeze_deadlines_;
   Notifier freeze_deadline_removed_;

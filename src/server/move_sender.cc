@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "migration/export_batch.h"
+#include "migration/missed_moves.h"
 
 namespace shoal {
 namespace {
@@ -80,6 +81,10 @@ bool MoveSender::try_reserve_write_budget(const pb::SetRequest& request, const s
 Task<> MoveSender::run_outgoing_moves() {
   Transfer transfer;
   while (true) {
+    if (!co_await adopt_missed_moves()) {
+      co_await sleep_for(context_.loop, kRetryDelay);
+      continue;
+    }
     const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
     if (!outgoing || (is_paused_ && outgoing->phase() == pb::MOVE_PHASE_COPYING)) {
       // A move that an earlier request proposed may be applied without waking this task.
@@ -92,6 +97,18 @@ Task<> MoveSender::run_outgoing_moves() {
       co_await sleep_for(context_.loop, kRetryDelay);
     }
   }
+}
+
+Task<Status> MoveSender::adopt_missed_moves() {
+  const std::uint64_t revival_version = context_.log.get_revival_version();
+  if (revival_version == 0) co_return {};
+  pb::SetCommand command;
+  *command.mutable_adopt_moves() = find_missed_moves(context_.state, context_.moves, context_.layout);
+  // Any command records the revival in the state, from which the batches take it.
+  if (command.adopt_moves().moves().empty() &&
+      context_.state.get_counters().revival_version() >= revival_version)
+    co_return {};
+  co_return to_status((co_await context_.propose(command)).outcome());
 }
 
 bool MoveSender::is_ready_for_handoff(Transfer& transfer, std::uint64_t batch_change_id) const {
@@ -131,14 +148,20 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
   SHOAL_CO_TRY(reply.get_status());
   exported_bytes_ += output.byte_count;
 
+  const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
   if (reply.response.move_status().transferred()) {
+    if (outgoing && outgoing->phase() == pb::MOVE_PHASE_COPYING) {
+      // A revival has lost the handoff.
+      pb::SetCommand command;
+      *command.mutable_adopt_moves()->add_moves() = outgoing->move();
+      co_return to_status((co_await context_.propose(command)).outcome());
+    }
     // A set without slots may be removed, and its deferred reports with it.
     if (context_.state.get_owned_slots().empty()) co_await directory_times_.wait_until_reported();
     co_return co_await advance(pb::MOVE_PHASE_TRANSFERRED);
   }
   transfer.progress = reply.response.move_status().progress();
   transfer.scan_history.finish_batch(transfer.progress);
-  const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
   if (!outgoing || outgoing->phase() != pb::MOVE_PHASE_COPYING) co_return {};
   pacer_.finish_batch(is_scanning);
   // Changes are sent at full speed: a limit below the rate of writes would keep the move from finishing.

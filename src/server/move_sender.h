@@ -37,6 +37,8 @@ class MoveSender {
   [[nodiscard]] bool is_transferred(const pb::Move& move) const;
   [[nodiscard]] bool is_recorded(const pb::Move& move) const;
   Task<> run_outgoing_moves();
+  // Has no effect unless the set has been revived.
+  Task<Status> adopt_missed_moves();
   Task<Status> send_batch(Transfer& transfer);
   // `batch_change_id` was the last change id when the last batch was built.
   bool is_ready_for_handoff(Transfer& transfer, std::uint64_t batch_change_id) const;

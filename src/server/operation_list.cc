@@ -10,6 +10,7 @@ std::span<const Operation* const> list_operations() {
       &kAnnounceMoveOperation,
       &kAppendOperation,
       &kChangePageLeaseOperation,
+      &kCheckReplicationOperation,
       &kCheckUndecidedOperation,
       &kDescribeClientsOperation,
       &kDescribeDirectoryShareOperation,
@@ -17,6 +18,7 @@ std::span<const Operation* const> list_operations() {
       &kDetachDirectoryOperation,
       &kEvictClientOperation,
       &kExecuteOperation,
+      &kFenceMovesOperation,
       &kFetchDirectoryOperation,
       &kFindLockConflictOperation,
       &kGetActivityOperation,
@@ -54,6 +56,7 @@ std::span<const Operation* const> list_operations() {
       &kReportClosedFilesOperation,
       &kReserveChunksOperation,
       &kResolveOperation,
+      &kRestoreEntriesOperation,
       &kRunMoveOperation,
       &kScanRecordsOperation,
       &kScanUsageOperation,
@@ -72,12 +75,12 @@ std::span<const Operation* const> list_operations() {
 
 std::span<const MaintenanceOperation* const> list_maintenance_operations() {
   static constexpr std::array kOperations{
-      &kAbortWideningOperation,    &kAdvanceMoveOperation,         &kBeginWideningOperation,
-      &kCollectGarbageOperation,   &kCountInodesOperation,         &kDefragmentChunkOperation,
-      &kExpireFileLocksOperation,  &kExpireOpenWritesOperation,    &kFenceWriteLeaseOperation,
-      &kFinishTruncationOperation, &kFinishWideningOperation,      &kInstallEntriesOperation,
-      &kMarkRecordOperation,       &kRaiseClockOperation,          &kRecordProxyClientsOperation,
-      &kRecordSilencesOperation,   &kRemoveNarrowEntriesOperation,
+      &kAbortWideningOperation,      &kAdoptMovesOperation,       &kAdvanceMoveOperation,
+      &kBeginWideningOperation,      &kCollectGarbageOperation,   &kCountInodesOperation,
+      &kDefragmentChunkOperation,    &kExpireFileLocksOperation,  &kExpireOpenWritesOperation,
+      &kFenceWriteLeaseOperation,    &kFinishTruncationOperation, &kFinishWideningOperation,
+      &kInstallEntriesOperation,     &kMarkRecordOperation,       &kRaiseClockOperation,
+      &kRecordProxyClientsOperation, &kRecordSilencesOperation,   &kRemoveNarrowEntriesOperation,
   };
   return kOperations;
 }

@@ -43,7 +43,7 @@ void SetStateMachine::apply(const pb::SetCommand& command, std::span<const std::
                              .outcome = outcome};
   state_.start_command(command);
   state_.command_version = command.version();
-  state_.skip_lost_ids(command.revival_version());
+  state_.record_revivals(command);
   for (const std::string& key : command.revoked_keys()) remove_read_mark(state_, key);
   const Status status = run_command(context);
   if (store_.has_failed()) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/fsck/ancestor_check.h"
+#include "admin/fsck/content_check.h"
 #include "admin/fsck/volume_reader.h"
 
 namespace shoal::fsck {
@@ -16,17 +17,19 @@ enum FactType : std::uint8_t { kLink, kNarrowChild, kOrphan, kBlobSize, kRoot };
 struct Requirement {
   bool has_wide_entries = false;
   IntervalSet chunk_indexes;
+  std::uint64_t data_epoch = 0;
 
   [[nodiscard]] bool is_met_by(const pb::Attributes& attributes) const {
     const bool is_wide = attributes.directory().spread() == pb::SPREAD_WIDE && attributes.link_count() > 0;
-    return (is_wide || !has_wide_entries) &&
+    return (is_wide || !has_wide_entries) && data_epoch <= attributes.stripes().data_epoch() &&
            IntervalSet(attributes.stripes().reserved_bounds()).contains(chunk_indexes);
   }
 };
 
 class PageChecker final : public RecordVisitor {
  public:
-  PageChecker(Buckets& buckets, FsckReport& report) : buckets_(buckets), report_(report) {}
+  PageChecker(Buckets& buckets, Timestamp revived_at, FsckReport& report)
+      : buckets_(buckets), revived_at_(revived_at), report_(report) {}
 
   void visit_inode(const pb::Attributes& attributes) override {
     const InodeId id = attributes.inode_id();
@@ -36,6 +39,7 @@ class PageChecker final : public RecordVisitor {
                       {kLink, id, attributes.mode() & S_IFMT, directory.parent_id()});
     if (attributes.link_count() == 0) buckets_.add_fact(index, -1, {kOrphan, id});
     observe_id(id);
+    if (needs_block_check(attributes, revived_at_)) buckets_.mark_suspect(index);
     if (!attributes.has_directory()) {
       ++report_.file_count;
       return;
@@ -64,7 +68,15 @@ class PageChecker final : public RecordVisitor {
     }
   }
 
-  void visit_chunk(ChunkName chunk) override { requirements_[chunk.inode_id].chunk_indexes.add(chunk.index); }
+  void visit_chunk(ChunkName chunk, const pb::Chunk& record) override {
+    Requirement& requirement = requirements_[chunk.inode_id];
+    requirement.chunk_indexes.add(chunk.index);
+    requirement.data_epoch = std::max(requirement.data_epoch, record.data_epoch());
+    // Counts the chunk towards the memory of a later scan.
+    buckets_.add_fact(buckets_.find_index(chunk.inode_id), 0, {chunk.inode_id});
+  }
+
+  void visit_block_range(InodeId /*inode_id*/, BlockRange /*blocks*/) override {}
 
   // A blob whose end was overwritten or truncated is valid, but makes its bucket suspect.
   void visit_blob(BlobName blob, std::uint64_t size) override {
@@ -108,6 +120,7 @@ class PageChecker final : public RecordVisitor {
   }
 
   Buckets& buckets_;
+  Timestamp revived_at_;
   FsckReport& report_;
   std::map<InodeId, Requirement> requirements_;
   std::set<InodeId> parent_ids_;
@@ -128,13 +141,14 @@ void check_id_counters(const std::map<SetId, std::uint64_t>& max_counters,
 
 }  // namespace
 
-Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, FsckReport& report) {
+Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, Timestamp revived_at,
+                                        FsckReport& report) {
   Buckets buckets(options.bucket_count);
   buckets.add_fact(buckets.find_index(kRootInodeId), 1, {kRoot});
   AncestorCheck ancestor_check(router, options.max_tracked_object_count, report);
   std::map<SetId, std::uint64_t> max_counters;
   const auto check_page = [&](SetId set_id, const RecordPage& page) -> Task<Status> {
-    PageChecker checker(buckets, report);
+    PageChecker checker(buckets, revived_at, report);
     for (const pb::Record& record : page) {
       if (const std::optional<Fault> fault = decode_record(record, checker)) {
         report.add_fault({fault->kind, fmt::format("replica set {}: {}", set_id, fault->message)});

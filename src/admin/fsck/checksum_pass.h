@@ -8,6 +8,7 @@
 
 namespace shoal::fsck {
 
-Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, FsckReport& report);
+Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, Timestamp revived_at,
+                                        FsckReport& report);
 
 }  // namespace shoal::fsck

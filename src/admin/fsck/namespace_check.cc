@@ -47,13 +47,20 @@ bool has_common_handoff(const SetDescriptions& before, const SetDescriptions& af
   });
 }
 
+Timestamp find_last_revival_time(const SetDescriptions& descriptions) {
+  Timestamp revived_at = 0;
+  for (const auto& [set_id, description] : descriptions)
+    revived_at = std::max(revived_at, description.counters().revived_at());
+  return revived_at;
+}
+
 Task<Result<Scan>> scan_objects(Router& router, std::uint32_t page_size, Selector is_selected) {
-  ReferenceCounter counter(std::move(is_selected));
+  SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
+  ReferenceCounter counter(std::move(is_selected), find_last_revival_time(before));
   const auto count_references = [&counter](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
     for (const pb::Record& record : page) decode_record(record, counter);
     co_return {};
   };
-  SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
   SHOAL_CO_TRY(co_await scan_volume(router, page_size, count_references));
   SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
   co_return Scan{
@@ -133,7 +140,9 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
 }  // namespace
 
 Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& report) {
-  SHOAL_CO_ASSIGN(const Buckets buckets, co_await run_checksum_pass(router, options, report));
+  SHOAL_CO_ASSIGN(const SetDescriptions descriptions, co_await describe_sets(router));
+  SHOAL_CO_ASSIGN(const Buckets buckets,
+                  co_await run_checksum_pass(router, options, find_last_revival_time(descriptions), report));
   for (const auto& [begin, end] : buckets.group_suspects(options.max_tracked_object_count)) {
     const auto is_selected = [&buckets, begin, end](const ObjectName& name) {
       const std::size_t index =

@@ -85,7 +85,7 @@ std::optional<Fault> decode_chunk(const pb::Record& record, RecordVisitor& visit
         FaultKind::kMisplacedRecord, record,
         fmt::format("chunk {} of inode {} does not belong at this key", name.index, name.inode_id));
   }
-  visitor.visit_chunk(name);
+  visitor.visit_chunk(name, chunk);
   return decode_extents(record, name, chunk, visitor);
 }
 
@@ -99,6 +99,15 @@ std::optional<Fault> decode_blob(const pb::Record& record, RecordVisitor& visito
   visitor.visit_blob({read_big_endian<std::uint16_t>(record.key(), 1),
                       read_big_endian<std::uint64_t>(record.key(), kSlotPrefixSize)},
                      size);
+  return std::nullopt;
+}
+
+std::optional<Fault> decode_block_range(const pb::Record& record, RecordVisitor& visitor) {
+  if (record.key().size() != 1 + 2 * kIdSize || record.value().size() != kIdSize)
+    return make_decoding_fault(record);
+  visitor.visit_block_range(read_big_endian<InodeId>(record.key(), 1),
+                            {read_big_endian<std::uint64_t>(record.value(), 0),
+                             read_big_endian<std::uint64_t>(record.key(), 1 + kIdSize)});
   return std::nullopt;
 }
 
@@ -139,6 +148,8 @@ std::optional<Fault> decode_record(const pb::Record& record, RecordVisitor& visi
       return decode_chunk(record, visitor);
     case Table::kBlob:
       return decode_blob(record, visitor);
+    case Table::kBlockRange:
+      return decode_block_range(record, visitor);
     case Table::kOrphan:
       return decode_orphan(record, visitor);
     case Table::kWidening:

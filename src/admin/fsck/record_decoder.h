@@ -22,6 +22,11 @@ struct ChunkName {
   ChunkIndex index = 0;
 };
 
+struct BlockRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+};
+
 class RecordVisitor {
  public:
   virtual ~RecordVisitor() = default;
@@ -29,7 +34,9 @@ class RecordVisitor {
   virtual void visit_inode(const pb::Attributes& attributes) = 0;
   virtual void visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry& entry) = 0;
   // For the chunks after the first.
-  virtual void visit_chunk(ChunkName chunk) = 0;
+  virtual void visit_chunk(ChunkName chunk, const pb::Chunk& record) = 0;
+  // For the ranges of a block map after the first.
+  virtual void visit_block_range(InodeId inode_id, BlockRange blocks) = 0;
   virtual void visit_blob(BlobName blob, std::uint64_t size) = 0;
   // Once for each blob that the extents of `chunk` name. `end` is the least size that covers them.
   virtual void visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) = 0;

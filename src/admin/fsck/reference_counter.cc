@@ -17,8 +17,8 @@ void add_fault(Finding& finding, FaultKind kind, fmt::format_string<Arguments...
 
 }  // namespace
 
-ReferenceCounter::ReferenceCounter(std::function<bool(const ObjectName&)> is_selected)
-    : is_selected_(std::move(is_selected)) {
+ReferenceCounter::ReferenceCounter(std::function<bool(const ObjectName&)> is_selected, Timestamp revived_at)
+    : is_selected_(std::move(is_selected)), revived_at_(revived_at) {
   if (is_selected_(kRootInodeId)) inodes_.try_emplace(kRootInodeId);
 }
 
@@ -42,8 +42,15 @@ void ReferenceCounter::visit_entry(const EntryKeyParts& key, bool is_wide, const
   }
 }
 
-void ReferenceCounter::visit_chunk(ChunkName chunk) {
-  if (is_selected_(chunk.inode_id)) inodes_[chunk.inode_id].chunk_indexes.add(chunk.index);
+void ReferenceCounter::visit_chunk(ChunkName chunk, const pb::Chunk& record) {
+  if (!is_selected_(chunk.inode_id)) return;
+  InodeCounts& inode = inodes_[chunk.inode_id];
+  inode.chunk_indexes.add(chunk.index);
+  inode.content.add_chunk(chunk.index, record);
+}
+
+void ReferenceCounter::visit_block_range(InodeId inode_id, BlockRange blocks) {
+  if (is_selected_(inode_id)) inodes_[inode_id].content.add_block_range(blocks);
 }
 
 void ReferenceCounter::visit_blob(BlobName blob, std::uint64_t size) {
@@ -73,17 +80,19 @@ void ReferenceCounter::visit_aborted_widening(const pb::Widening& widening) {
 absl::btree_map<ObjectName, Finding> ReferenceCounter::get_findings() const {
   absl::btree_map<ObjectName, Finding> findings;
   for (const auto& [inode_id, inode] : inodes_) {
-    if (Finding finding = evaluate_inode(inode_id, inode); finding != Finding())
-      findings[inode_id] = std::move(finding);
+    Finding finding = evaluate_inode(inode_id, inode);
+    for (Fault& fault : finding.faults) fault.inode_id = inode.references.empty() ? 0 : inode_id;
+    if (finding != Finding()) findings[inode_id] = std::move(finding);
   }
   for (const auto& [name, blob] : blobs_) {
-    if (Finding finding = evaluate_blob(name, blob); finding != Finding())
-      findings[name] = std::move(finding);
+    Finding finding = evaluate_blob(name, blob);
+    for (Fault& fault : finding.faults) fault.inode_id = blob.chunk.inode_id;
+    if (finding != Finding()) findings[name] = std::move(finding);
   }
   return findings;
 }
 
-Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& inode) {
+Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& inode) const {
   Finding finding;
   check_references(inode_id, inode, finding);
   check_entries(inode_id, inode, finding);
@@ -97,6 +106,10 @@ Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& in
     add_fault(finding, FaultKind::kUnreservedChunk,
               "inode {} has chunks outside its reserved ranges: change_time={}", inode_id,
               inode.attributes->change_time());
+  }
+  if (const auto inconsistency = inode.content.find_inconsistency(*inode.attributes, revived_at_)) {
+    add_fault(finding, FaultKind::kInconsistentContent, "inode {} {}: change_time={}", inode_id,
+              *inconsistency, inode.attributes->change_time());
   }
   if (inode.attributes->link_count() == 0 && !inode.has_orphan_record) {
     add_fault(finding, FaultKind::kMissingOrphanRecord, "inode {} has no links and no orphan record",

@@ -7,6 +7,7 @@
 #include <functional>
 #include <variant>
 
+#include "admin/fsck/content_check.h"
 #include "admin/fsck/record_decoder.h"
 #include "layout/interval_set.h"
 
@@ -25,11 +26,13 @@ struct Finding {
 
 class ReferenceCounter final : public RecordVisitor {
  public:
-  explicit ReferenceCounter(std::function<bool(const ObjectName&)> is_selected);
+  // `revived_at` is the timestamp of the last revival of any set, or 0.
+  ReferenceCounter(std::function<bool(const ObjectName&)> is_selected, Timestamp revived_at);
 
   void visit_inode(const pb::Attributes& attributes) override;
   void visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry& entry) override;
-  void visit_chunk(ChunkName chunk) override;
+  void visit_chunk(ChunkName chunk, const pb::Chunk& record) override;
+  void visit_block_range(InodeId inode_id, BlockRange blocks) override;
   void visit_blob(BlobName blob, std::uint64_t size) override;
   void visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) override;
   void visit_orphan(InodeId inode_id) override;
@@ -57,6 +60,7 @@ class ReferenceCounter final : public RecordVisitor {
     std::uint64_t narrow_entry_count = 0;
     std::uint64_t wide_entry_count = 0;
     IntervalSet chunk_indexes;
+    ContentCheck content;
     bool has_orphan_record = false;
   };
 
@@ -67,12 +71,13 @@ class ReferenceCounter final : public RecordVisitor {
     ChunkName chunk;
   };
 
-  static Finding evaluate_inode(InodeId inode_id, const InodeCounts& inode);
+  [[nodiscard]] Finding evaluate_inode(InodeId inode_id, const InodeCounts& inode) const;
   static void check_references(InodeId inode_id, const InodeCounts& inode, Finding& finding);
   static void check_entries(InodeId inode_id, const InodeCounts& inode, Finding& finding);
   static Finding evaluate_blob(BlobName name, const BlobCounts& blob);
 
   std::function<bool(const ObjectName&)> is_selected_;
+  Timestamp revived_at_;
   absl::btree_map<InodeId, InodeCounts> inodes_;
   absl::btree_map<BlobName, BlobCounts> blobs_;
   std::optional<Timestamp> oldest_intent_time_;

@@ -38,6 +38,8 @@ std::string_view get_fault_name(FaultKind kind) {
       return "blob_reference_count";
     case FaultKind::kUnreservedChunk:
       return "unreserved_chunk";
+    case FaultKind::kInconsistentContent:
+      return "inconsistent_content";
     case FaultKind::kMissingOrphanRecord:
       return "missing_orphan_record";
     case FaultKind::kStalledOperation:
@@ -52,7 +54,7 @@ std::string_view get_fault_name(FaultKind kind) {
 
 void FsckReport::add_fault(Fault fault) {
   ++fault_count;
-  if (faults.size() < kMaxListedFaultCount) faults.push_back(std::move(fault));
+  if (fault.inode_id != 0 || faults.size() < kMaxListedFaultCount) faults.push_back(std::move(fault));
 }
 
 }  // namespace shoal

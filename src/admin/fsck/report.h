@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -40,6 +41,7 @@ enum class FaultKind : std::uint8_t {
   kShortBlob,
   kBlobReferenceCount,
   kUnreservedChunk,
+  kInconsistentContent,
   kMissingOrphanRecord,
   kStalledOperation,
   kReplicaMismatch,
@@ -51,6 +53,8 @@ std::string_view get_fault_name(FaultKind kind);
 struct Fault {
   FaultKind kind = FaultKind::kMalformedRecord;
   std::string message;
+  std::uint64_t inode_id = 0;     // Of the affected file or directory. 0 if it has no name.
+  std::set<std::string> paths{};  // Those that name inode_id.
 
   friend bool operator==(const Fault&, const Fault&) = default;
 };
@@ -62,7 +66,7 @@ struct FsckReport {
   [[nodiscard]] bool is_clean() const { return fault_count == 0; }
 
   std::uint64_t fault_count = 0;
-  std::vector<Fault> faults;  // The first kMaxListedFaultCount.
+  std::vector<Fault> faults;  // The first kMaxListedFaultCount, and all that have an inode_id.
 
   // These are not faults.
   std::map<std::string, std::uint64_t> repaired_blob_counts;  // By server name. No count is 0.

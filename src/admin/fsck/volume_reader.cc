@@ -7,9 +7,6 @@ namespace shoal::fsck {
 namespace {
 
 constexpr std::size_t kMaxConcurrentSetCount = 32;
-constexpr std::array kScannedTables = {Table::kBlob,   Table::kChunk,       Table::kWidening,
-                                       Table::kInode,  Table::kNarrowEntry, Table::kOrphan,
-                                       Table::kIntent, Table::kWideEntry};
 
 std::vector<SetId> list_sets(const VolumeLayout& layout) {
   std::vector<SetId> set_ids;
@@ -28,8 +25,9 @@ Task<Result<pb::SetResponse>> call_set(Router& router, SetId set_id, pb::SetRequ
   co_return std::move(reply.response);
 }
 
-Task<Status> scan_set(Router& router, SetId set_id, std::uint32_t page_size, const PageHandler& handle_page) {
-  for (const Table table : kScannedTables) {
+Task<Status> scan_set(Router& router, SetId set_id, std::uint32_t page_size, const PageHandler& handle_page,
+                      std::span<const Table> tables) {
+  for (const Table table : tables) {
     pb::SetRequest request;
     pb::ScanRecords& scan = *request.mutable_scan_records();
     scan.set_begin(make_key(table));
@@ -62,10 +60,11 @@ Task<Result<SetDescriptions>> describe_sets(Router& router) {
   co_return descriptions;
 }
 
-Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page) {
+Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page,
+                         std::span<const Table> tables) {
   std::vector<Task<Status>> scans;
   for (const SetId set_id : list_sets(router.get_layout())) {
-    scans.push_back(scan_set(router, set_id, page_size, handle_page));
+    scans.push_back(scan_set(router, set_id, page_size, handle_page, tables));
   }
   const auto statuses = co_await await_all(router.get_loop(), std::move(scans), kMaxConcurrentSetCount);
   for (const Status& status : statuses) SHOAL_CO_TRY(status);

@@ -3,7 +3,9 @@
 
 #include <functional>
 #include <map>
+#include <span>
 
+#include "namespace/keys.h"
 #include "routing/router.h"
 
 namespace shoal::fsck {
@@ -15,8 +17,13 @@ using PageHandler = std::function<Task<Status>(SetId, const RecordPage&)>;
 
 Task<Result<SetDescriptions>> describe_sets(Router& router);
 
-// Reads the tables that hold files, directories and intents.
-Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page);
+// The tables that hold files, directories and intents.
+constexpr std::array kScannedTables = {Table::kBlob,     Table::kBlockRange, Table::kChunk,
+                                       Table::kWidening, Table::kInode,      Table::kNarrowEntry,
+                                       Table::kOrphan,   Table::kIntent,     Table::kWideEntry};
+
+Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page,
+                         std::span<const Table> tables = kScannedTables);
 
 // Omits inodes that are missing or locked by a transaction.
 Task<Result<std::map<InodeId, pb::Attributes>>> fetch_attributes(Router& router,

@@ -11,8 +11,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  return finish_widening(context.state, command.finish_widening(), command.widening_attempt_index(),
-                         command.removes_one_page());
+  return finish_widening(context.state, command);
 }
 
 }  // namespace

@@ -13,6 +13,9 @@ Status fetch_directory(SetState& state, const pb::FetchDirectory& request, pb::S
           find_running_attempt(state, request.directory_id())) {
     response.set_widening_attempt_index(*attempt_index);
     SHOAL_TRY(export_entries(state, request, response));
+  } else if (has_obsolete_entries(state, request.directory_id())) {
+    response.set_widened_at(state.widening_directories.at(request.directory_id()).finished_at());
+    if (request.reads_obsolete_entries()) SHOAL_TRY(export_entries(state, request, response));
   }
   *response.mutable_outcome()->mutable_attributes() = std::move(*directory.mutable_attributes());
   return {};

@@ -25,6 +25,9 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
     const Table table = get_table(record.key());
     if (table == Table::kRetry || table == Table::kInode) reads.keys.push_back(record.key());
   }
+  if (batch.has_source_revival_version()) {
+    for (const Table table : kSlotTables) reads.add_prefix(make_key(table));
+  }
   if (batch.has_handoff()) reads.add_mirrored_tables();
 }
 

@@ -305,15 +305,26 @@ TEST_F(FsckTest, FindsAFaultUnderLoad) {
   EXPECT_THAT(find_faults(), ElementsAre("link_count"));
 }
 
-TEST_F(FsckTest, SplitsManySuspectsAcrossScansAndLimitsTheListedFaults) {
+TEST_F(FsckTest, SplitsManySuspectsAcrossScansAndListsEveryNamedFile) {
   constexpr std::size_t kFaultCount = FsckReport::kMaxListedFaultCount + 500;
   for (std::size_t index = 0; index < kFaultCount; ++index)
     volume.add_entry(wide_id, std::to_string(index), 5000 + index);
   const FsckReport report =
       volume.run_fsck({.page_size = 500, .bucket_count = 256, .max_tracked_object_count = 300});
   EXPECT_EQ(report.fault_count, kFaultCount);
-  EXPECT_EQ(report.faults.size(), FsckReport::kMaxListedFaultCount);
+  EXPECT_EQ(report.faults.size(), kFaultCount);
   EXPECT_GT(report.scan_count, kFaultCount / 300);
+}
+
+TEST_F(FsckTest, LimitsTheListedFaultsOfInodesWithoutAName) {
+  constexpr std::size_t kFaultCount = FsckReport::kMaxListedFaultCount + 500;
+  for (std::size_t index = 0; index < kFaultCount; ++index) {
+    volume.add_file(wide_id, "removed", 0);
+    volume.remove_entry(wide_id, "removed");
+  }
+  const FsckReport report = volume.run_fsck({.page_size = 500, .bucket_count = 256});
+  EXPECT_EQ(report.fault_count, kFaultCount);
+  EXPECT_EQ(report.faults.size(), FsckReport::kMaxListedFaultCount);
 }
 
 }  // namespace

@@ -1,0 +1,34 @@
+#include "server/entry_restoration.h"
+
+#include "namespace/wide_directories.h"
+
+namespace shoal {
+
+Task<Status> restore_entries(LeaderContext& context, InodeId directory_id) {
+  if (context.log.get_revival_version() == 0) co_return {};
+  pb::SetRequest request;
+  pb::FetchDirectory& fetch = *request.mutable_fetch_directory();
+  fetch.set_directory_id(directory_id);
+  fetch.set_reads_obsolete_entries(true);
+  *fetch.mutable_entry_slots() = context.state.get_owned_slots().to_slot_list();
+  while (true) {
+    SetReply reply = co_await context.router.call_slot(get_slot(directory_id), request);
+    if (reply.get_code() == ErrorCode::kNotFound) co_return {};
+    SHOAL_CO_TRY(reply.get_status());
+    pb::SetCommand command;
+    pb::InstallEntries& install = *command.mutable_install_entries();
+    install.mutable_attachment()->set_directory_id(directory_id);
+    install.mutable_attachment()->set_requested_at(reply.response.widened_at());
+    SHOAL_CO_ASSIGN(const bool is_unchanged, is_share_unchanged(context.state, install.attachment()));
+    if (!is_unchanged || reply.response.widened_at() == 0) co_return {};
+    *install.mutable_entries() = std::move(*reply.response.mutable_entries());
+    *command.mutable_request()->mutable_slots() = fetch.entry_slots();
+    command.mutable_request()->set_slot_epoch(UINT64_MAX);
+    command.mutable_request()->set_clock(reply.response.clock());
+    SHOAL_CO_TRY(to_status((co_await context.propose(command)).outcome()));
+    if (!reply.response.has_next_entry_cursor()) co_return {};
+    *fetch.mutable_start() = reply.response.next_entry_cursor();
+  }
+}
+
+}  // namespace shoal

@@ -1,0 +1,291 @@
+// Revivals from a member that has missed changes which other sets have seen.
+#include "admin/fsck.h"
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+constexpr std::uint32_t kWideningThreshold = 32;
+constexpr int kDirectoryCount = 24;
+
+// The history does not cover its calls, since a revival undoes some.
+class RevivalTestBed {
+ public:
+  RevivalTestBed(Simulation& simulation, std::size_t set_count)
+      : test_bed(simulation, make_options(set_count), kNoWorkers), simulation_(simulation) {}
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return simulation_.run_task(std::move(task));
+  }
+
+  void expect_success(Task<Status> task, std::string_view action) {
+    const Status status = run_task(std::move(task));
+    if (!status) fail_scenario("{} failed: {}", action, status.error().to_string());
+  }
+
+  InodeId create_file(const Location& location, const std::string& content = "content") {
+    const InodeId inode_id = expect_value(run_task(client->create(location, {})), "creating a file").inode_id;
+    write_file(inode_id, content);
+    return inode_id;
+  }
+
+  void write_file(InodeId inode_id, const std::string& content) {
+    const std::unique_ptr<OpenFile> file = client->open_file(inode_id);
+    expect_success(file->write(0, Bytes(std::string(content))), "writing a file");
+    expect_success(file->sync(), "syncing a file");
+  }
+
+  std::vector<Location> create_files(InodeId directory_id, std::string_view prefix,
+                                     std::uint32_t file_count) {
+    std::vector<Location> locations;
+    for (std::uint32_t index = 0; index < file_count; ++index) {
+      locations.push_back({directory_id, fmt::format("{}{}", prefix, index)});
+      create_file(locations.back());
+    }
+    simulation_.run_for(5s);  // A widening finishes.
+    return locations;
+  }
+
+  // Creates one file in each of kDirectoryCount directories, whose slots are random.
+  std::vector<Location> create_spread_files(const std::string& content) {
+    std::vector<Location> locations;
+    for (int index = 0; index < kDirectoryCount; ++index) {
+      const Location directory{kRootInodeId, fmt::format("directory{}", index)};
+      const Attributes attributes =
+          expect_value(run_task(client->create(directory, {.mode = S_IFDIR | 0755})), "creating a directory");
+      locations.push_back({attributes.inode_id, "file"});
+      create_file(locations.back(), content);
+    }
+    return locations;
+  }
+
+  InodeId look_up_inode(const Location& location) {
+    return expect_value(run_task(client->lookup(location)), "looking up " + location.name).inode_id;
+  }
+
+  std::string read_file(const Location& location) {
+    const std::unique_ptr<OpenFile> file = client->open_file(look_up_inode(location));
+    return std::string(expect_value(run_task(file->read(0, 4 * kChunkSize)), "reading a file").view());
+  }
+
+  void expect_content(const std::vector<Location>& locations, const std::string& expected = "content") {
+    for (const Location& location : locations)
+      expect_true(read_file(location) == expected, "{} has other content", location.name);
+  }
+
+  void update_rebalance(bool is_paused, std::uint64_t max_bytes_per_second = 0) {
+    pb::ConfigRequest request;
+    request.mutable_update_rebalance()->set_is_paused(is_paused);
+    request.mutable_update_rebalance()->set_max_bytes_per_second(max_bytes_per_second);
+    expect_value(run_task(cluster.get_admin().call(request)), "updating the rebalance");
+  }
+
+  // revive_set loses the set's changes from here on.
+  void stop_survivor(SetId set_id) {
+    simulation_.run_for(5s);
+    set_id_ = set_id;
+    lost_nodes_ = cluster.list_members(set_id);
+    lost_nodes_.back()->machine.crash();
+    lost_nodes_.pop_back();
+  }
+
+  // Connects a new client, as the procedure requires.
+  void revive_set() {
+    for (Node* node : lost_nodes_) Cluster::erase_disk(*node);
+    cluster.start_all_nodes();
+    simulation_.run_for(10s);
+    pb::ConfigRequest request;
+    request.mutable_revive_set()->set_set_id(set_id_);
+    request.mutable_revive_set()->set_accepts_data_loss(true);
+    expect_value(run_task(cluster.get_admin().call(request)), "reviving a set");
+    simulation_.run_for(30s);
+    client = &test_bed.connect_client(fmt::format("reconnected{}", ++revival_count_)).client;
+  }
+
+  FsckReport check_volume() {
+    return expect_value(simulation_.run_task(run_fsck(cluster.get_admin(), {.bucket_count = 1024}), 1h),
+                        "fsck");
+  }
+
+  TestBed test_bed;
+  Cluster& cluster = test_bed.get_cluster();
+  Client* client = &test_bed.get_client();
+
+ private:
+  static ClusterOptions make_options(std::size_t set_count) {
+    ClusterOptions options{.set_count = set_count, .widening_threshold = kWideningThreshold};
+    options.controller.replacement_delay = 1h;
+    return options;
+  }
+
+  Simulation& simulation_;
+  SetId set_id_ = kNoSet;
+  NodeList lost_nodes_;
+  int revival_count_ = 0;
+};
+
+bool has_path(const FsckReport& report, const std::string& path) {
+  return std::ranges::any_of(report.faults, [&](const Fault& fault) { return fault.paths.contains(path); });
+}
+
+void run_revival_of_widened_home(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 3);
+  const InodeId directory_id = bed.test_bed.create_directory_on_set(1).second;
+  bed.stop_survivor(1);
+  bed.create_files(directory_id, "lost", 2 * kWideningThreshold);
+  Client& former_client = *bed.client;
+  bed.revive_set();
+
+  std::vector<Location> locations{bed.test_bed.find_name_on_set(directory_id, 2)};
+  if (bed.run_task(former_client.create(locations.front(), {}))) bed.look_up_inode(locations.front());
+  locations = bed.create_files(directory_id, "new", 2 * kWideningThreshold);
+  bed.client = &bed.test_bed.connect_client("reader").client;
+  bed.expect_content(locations);
+}
+
+void run_revival_of_widened_share(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const InodeId directory_id = bed.test_bed.create_directory_on_set(1).second;
+  const std::vector<Location> locations = bed.create_files(directory_id, "old", kWideningThreshold - 2);
+  bed.stop_survivor(2);
+  bed.create_files(directory_id, "lost", kWideningThreshold);
+  bed.revive_set();
+  bed.expect_content(locations);
+}
+
+void run_revival_of_copying_source(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  const std::string content(512 * kKiB, 'o');
+  const std::vector<Location> locations = bed.create_spread_files(content);
+  bed.update_rebalance(false, 64 * kKiB);
+  bed.expect_success(bed.cluster.add_servers(1, 0), "adding a set");
+  while (bed.cluster.fetch_status().moves().empty()) simulation.run_for(100ms);
+  bed.stop_survivor(1);
+  for (const Location& location : locations)
+    bed.write_file(bed.look_up_inode(location), std::string(content.size(), 'n'));
+  simulation.run_for(40s);
+  bed.update_rebalance(true, 64 * kKiB);
+  const bool is_copying = !bed.cluster.fetch_status().moves().empty();
+  bed.revive_set();
+  bed.update_rebalance(false);
+  bed.cluster.wait_until_healthy();
+  // A new leader copies without the rate limit until the store's next request.
+  if (is_copying) bed.expect_content(locations, content);
+  bed.cluster.expect_clean_fsck();
+}
+
+// The survivor of `set_id` misses a whole move from set 1 to set 2.
+std::vector<Location> revive_after_move(RevivalTestBed& bed, SetId set_id) {
+  std::vector<Location> locations = bed.create_spread_files("content");
+  bed.update_rebalance(true);
+  bed.expect_success(bed.cluster.add_servers(1, 0), "adding a set");
+  bed.stop_survivor(set_id);
+  bed.update_rebalance(false);
+  while (!bed.cluster.fetch_status().is_balanced()) bed.test_bed.get_simulation().run_for(1s);
+  bed.revive_set();
+  return locations;
+}
+
+void run_revival_of_former_owner(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  const std::vector<Location> locations = revive_after_move(bed, 1);
+  bed.cluster.expect_clean_fsck();
+  for (const Location& location : locations) bed.write_file(bed.look_up_inode(location), "changed");
+  bed.expect_success(bed.cluster.drain_set(2), "draining a set");
+  bed.cluster.wait_until_healthy();
+  bed.expect_content(locations, "changed");
+  bed.cluster.expect_clean_fsck();
+}
+
+void run_revival_of_new_owner(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  revive_after_move(bed, 2);
+  const std::vector<Location> locations = bed.create_files(kRootInodeId, "new", 2 * kWideningThreshold);
+  expect_true(std::ranges::count(bed.check_volume().faults, FaultKind::kSlotOwnership, &Fault::kind) == 0,
+              "some slots have no owner");
+  bed.expect_success(bed.cluster.drain_set(2), "draining a set");
+  bed.cluster.wait_until_healthy();
+  bed.expect_content(locations);
+}
+
+void run_repeated_revival(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  std::set<InodeId> inode_ids;
+  bed.stop_survivor(1);
+  for (int revival_count = 0; revival_count < 3; ++revival_count) {
+    bed.revive_set();
+    bed.stop_survivor(1);
+    const InodeId inode_id = bed.create_file({kRootInodeId, "file"});
+    expect_true(inode_ids.insert(inode_id).second, "inode id {:x} was issued twice", inode_id);
+  }
+}
+
+// A third of the files are truncated, a third removed and a third extended.
+void run_fsck_after_lost_content(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const std::vector<Location> locations = bed.create_spread_files(std::string(2 * kChunkSize + 100, 'x'));
+  bed.stop_survivor(2);
+  for (int index = 0; index < kDirectoryCount; index += 3) {
+    const InodeId truncated_id = bed.look_up_inode(locations[index]);
+    expect_value(bed.run_task(bed.client->set_attributes(truncated_id, {.size = 0})), "truncating a file");
+    bed.expect_success(bed.client->unlink(locations[index + 1]), "removing a file");
+    bed.write_file(bed.look_up_inode(locations[index + 2]), std::string(3 * kChunkSize, 'x'));
+  }
+  simulation.run_for(1min);
+  bed.revive_set();
+  const FsckReport report = bed.check_volume();
+  expect_true(!report.is_clean(), "fsck found no fault");
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    const Location& location = locations[index];
+    if (has_path(report, fmt::format("/directory{}/file", index))) {
+      bed.expect_success(bed.client->unlink(location), "removing a damaged file");
+    } else if (bed.run_task(bed.client->lookup(location))) {
+      expect_true(bed.read_file(location).find('\0') == std::string::npos, "fsck omits file {}", index);
+      bed.write_file(bed.look_up_inode(location), std::string(3 * kChunkSize, 'y'));
+    }
+  }
+  simulation.run_for(10min);
+  bed.cluster.expect_clean_fsck();
+}
+
+void run_removal_of_dangling_names(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const auto [parent, parent_id] = bed.test_bed.create_directory_on_set(1);
+  const InodeId source_id = bed.test_bed.create_directory_on_set(2).second;
+  bed.stop_survivor(2);
+  for (const Location& location : bed.create_files(source_id, "file", 2))
+    bed.expect_success(bed.client->rename(location, {parent_id, location.name}), "renaming a file");
+  const Location directory{parent_id, "directory"};
+  while (true) {
+    const Attributes created = expect_value(
+        bed.run_task(bed.client->create(directory, {.mode = S_IFDIR | 0755})), "creating a directory");
+    if (bed.test_bed.find_owner(get_slot(created.inode_id)) == 2) break;
+    bed.expect_success(bed.client->remove_directory(directory), "removing a directory");
+  }
+  bed.revive_set();
+
+  const FsckReport report = bed.check_volume();
+  for (const std::string_view name : {"file0", "file1", "directory"})
+    expect_true(has_path(report, fmt::format("/{}/{}", parent.name, name)), "fsck omits {}", name);
+  bed.expect_success(bed.client->unlink({parent_id, "file0"}), "removing a dangling name");
+  bed.create_file({parent_id, "new"});
+  bed.expect_success(bed.client->rename({parent_id, "new"}, {parent_id, "file1"}),
+                     "replacing a dangling name");
+  bed.expect_success(bed.client->remove_directory(directory), "removing a dangling directory");
+  bed.cluster.expect_clean_fsck();
+}
+
+const DirectedScenarios kScenarios{{"revival-of-widened-home", run_revival_of_widened_home},
+                                   {"revival-of-widened-share", run_revival_of_widened_share},
+                                   {"revival-of-copying-source", run_revival_of_copying_source},
+                                   {"revival-of-former-owner", run_revival_of_former_owner},
+                                   {"revival-of-new-owner", run_revival_of_new_owner},
+                                   {"repeated-revival", run_repeated_revival},
+                                   {"fsck-after-lost-content", run_fsck_after_lost_content},
+                                   {"removal-of-dangling-names", run_removal_of_dangling_names}};
+
+}  // namespace
+}  // namespace shoal::simulation
