@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/escape.h"
+#include "config/restored_sets.h"
 #include "config/set_formation.h"
 #include "config/set_revival.h"
 #include "config/spare_capacity.h"
@@ -248,6 +249,15 @@ Status plan_admin_change(const ServerMonitor& monitor, const pb::ConfigRequest& 
   if (request.has_restore_backup()) return planner.restore_backup(request.restore_backup());
   if (!configuration.has_volume()) return Error{ErrorCode::kNotFound, "the volume has not been created"};
   if (configuration.get_volume().is_reconciling()) {
+    // A set that has lost its majority needs these two before the restore can finish.
+    if (request.has_revive_set()) {
+      change.set_version(get_next_generation(find_max_known_version(monitor)));
+      return plan_set_revival(monitor, request.revive_set(), request.dry_run(), change);
+    }
+    if (request.has_add_servers()) {
+      SHOAL_TRY(planner.add_servers(request.add_servers()));
+      if (change.sets().empty()) return {};
+    }
     return Error{ErrorCode::kWouldBlock,
                  "the restored configuration is being compared with the sets, each of which needs a leader"};
   }

@@ -11,22 +11,6 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kMaxAppliedRequestCount = 256;
 
-// Returns the servers at which the leader of `set` may be.
-pb::ReplicaSet make_replica_set(const pb::SetRecord& set, std::uint64_t version) {
-  pb::ReplicaSet replica_set;
-  replica_set.set_id(set.id());
-  replica_set.set_version(version);
-  for (const auto* members : {&set.members(), &set.departing_members()}) {
-    for (const pb::RaftMember& member : *members) {
-      if (std::ranges::count(replica_set.servers(), member.name(), &pb::ServerEndpoint::name) > 0) continue;
-      pb::ServerEndpoint& endpoint = *replica_set.add_servers();
-      endpoint.set_name(member.name());
-      endpoint.set_address(member.address());
-    }
-  }
-  return replica_set;
-}
-
 bool have_same_servers(const pb::ReplicaSet& left, const pb::ReplicaSet& right) {
   return std::ranges::equal(left.servers(), right.servers(), [](const auto& first, const auto& second) {
     return first.name() == second.name() && first.address() == second.address();
@@ -45,6 +29,21 @@ pb::RaftMember make_member(const pb::ServerRecord& server) {
   member.set_name(server.name());
   member.set_address(server.address());
   return member;
+}
+
+pb::ReplicaSet make_replica_set(const pb::SetRecord& set, std::uint64_t version) {
+  pb::ReplicaSet replica_set;
+  replica_set.set_id(set.id());
+  replica_set.set_version(version);
+  for (const auto* members : {&set.members(), &set.departing_members()}) {
+    for (const pb::RaftMember& member : *members) {
+      if (std::ranges::count(replica_set.servers(), member.name(), &pb::ServerEndpoint::name) > 0) continue;
+      pb::ServerEndpoint& endpoint = *replica_set.add_servers();
+      endpoint.set_name(member.name());
+      endpoint.set_address(member.address());
+    }
+  }
+  return replica_set;
 }
 
 pb::SetRecord make_removed_set(SetId set_id, std::uint64_t version) {

@@ -25,6 +25,8 @@ inline bool is_converged(const pb::SetRecord& set) {
 }
 bool has_member(const pb::SetRecord& set, std::uint64_t member_id);
 pb::RaftMember make_member(const pb::ServerRecord& server);
+// Returns the servers at which the leader of `set` may be.
+pb::ReplicaSet make_replica_set(const pb::SetRecord& set, std::uint64_t version);
 // Returns the record of set `set_id` once configuration `version` has removed it.
 pb::SetRecord make_removed_set(SetId set_id, std::uint64_t version);
 

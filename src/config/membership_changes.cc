@@ -40,6 +40,11 @@ bool is_replica_redundant(const ServerMonitor& monitor, const pb::SetRecord& set
          find_member_status(leader->replica(), heartbeat.server().member_id()) == nullptr;
 }
 
+// True if `set` lists former members: a restore has heard only those, and no server that knew of the revival.
+bool has_unrecorded_revival(const pb::SetRecord& set, const pb::Heartbeat& heartbeat) {
+  return !is_removed(set) && heartbeat.replica().revival_version() > set.revival().version();
+}
+
 class SetRepairPlanner {
  public:
   SetRepairPlanner(const ServerMonitor& monitor, Duration replacement_delay, std::uint64_t version)
@@ -208,7 +213,7 @@ pb::Assignment make_server_assignment(const ServerMonitor& monitor, const pb::He
   // other set.
   if (set != nullptr && (former_set == nullptr || !is_removed(*former_set))) {
     *assignment.mutable_set() = *set;
-  } else if (former_set != nullptr) {
+  } else if (former_set != nullptr && !has_unrecorded_revival(*former_set, heartbeat)) {
     const bool is_of_volume = heartbeat.volume_id() == configuration.get_volume().id();
     assignment.set_is_revoked(former_set->has_revival() && is_of_volume);
     assignment.set_must_erase(is_of_volume && is_replica_redundant(monitor, *former_set, heartbeat));

@@ -28,6 +28,15 @@ std::uint32_t compute_max_slot_count(const ServerMonitor& monitor, const pb::Set
   return std::clamp<std::uint64_t>(max_bytes / slot_bytes, 1, kSlotCount);
 }
 
+void plan_move_completion(const pb::Move& move, pb::ConfigurationChange& change) {
+  const SlotSet slots(move.slots());
+  for (const Interval& interval : slots.get_intervals()) {
+    *change.mutable_layout()->add_assignments() =
+        make_assignment(interval, {move.destination().id(), move.epoch(), change.version()});
+  }
+  change.add_finished_move_source_ids(move.source_set_id());
+}
+
 }  // namespace
 
 Rebalancer::Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor,
@@ -59,6 +68,27 @@ Task<Status> Rebalancer::run_pass() {
   co_return {};
 }
 
+Task<Status> Rebalancer::record_transfer(SetId source_id) {
+  const std::map<SetId, pb::Move>& moves = configuration_.get_moves();
+  if (!moves.contains(source_id) || monitor_.find_leader(source_id) != nullptr) co_return {};
+  const pb::Move move = moves.at(source_id);
+  // The destination may need a revival too.
+  if (monitor_.find_leader(move.destination().id()) == nullptr) co_return {};
+  pb::SetRequest request;
+  request.mutable_describe_set();
+  const SetReply reply = co_await call_set(move.destination().id(), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  SlotMap slot_map;
+  for (const auto& assignment : reply.response.description().identity().assignments())
+    slot_map.merge(assignment);
+  if (slot_map.get_max_epoch(SlotSet(move.slots())) < move.epoch()) co_return {};
+  co_return co_await store_.commit_change([&](pb::ConfigurationChange& change) {
+    if (moves.contains(source_id) && moves.at(source_id).epoch() == move.epoch())
+      plan_move_completion(move, change);
+    return Status();
+  });
+}
+
 void Rebalancer::plan_completion(SetId set_id, pb::ConfigurationChange& change) const {
   const Operation& operation = operations_.at(set_id);
   if (!is_due(set_id, operation)) return;
@@ -66,16 +96,9 @@ void Rebalancer::plan_completion(SetId set_id, pb::ConfigurationChange& change) 
     case OperationKind::kInitialize:
       (*change.add_sets() = *configuration_.find_set(set_id)).set_is_initialized(true);
       break;
-    case OperationKind::kMove: {
-      const pb::Move& move = configuration_.get_moves().at(set_id);
-      const SlotSet slots(move.slots());
-      for (const Interval& interval : slots.get_intervals()) {
-        *change.mutable_layout()->add_assignments() =
-            make_assignment(interval, {move.destination().id(), move.epoch(), change.version()});
-      }
-      change.add_finished_move_source_ids(set_id);
+    case OperationKind::kMove:
+      plan_move_completion(configuration_.get_moves().at(set_id), change);
       break;
-    }
     case OperationKind::kVerifyEmpty:
       *change.add_sets() = make_removed_set(set_id, change.version());
       break;

@@ -21,6 +21,9 @@ class Rebalancer {
 
   // Records what has finished, records the next moves, and starts what is due. One call at a time.
   Task<Status> run_pass();
+  // Records the move from `source_id` as finished if its destination owns the slots. Call it before the
+  // source is revived: a survivor that lacks the handoff would otherwise serve them again.
+  Task<Status> record_transfer(SetId source_id);
 
   [[nodiscard]] std::vector<pb::MoveProgress> get_move_progress() const;
 

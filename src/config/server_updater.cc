@@ -1,6 +1,7 @@
 #include "config/server_updater.h"
 
 #include "config/membership_changes.h"
+#include "config/restored_sets.h"
 #include "raft/high_water_mark.h"
 #include "rpc/message_codec.h"
 #include "runtime/async.h"
@@ -28,6 +29,7 @@ bool ServerUpdater::can_publish() const {
 }
 
 pb::ServerUpdate ServerUpdater::make_reply(const pb::Heartbeat& heartbeat) const {
+  if (configuration_.get_volume().is_reconciling()) return make_reconciling_reply(monitor_, heartbeat);
   pb::ServerUpdate update;
   if (!can_publish()) return update;
   update.set_volume_id(configuration_.get_volume().id());

@@ -7,6 +7,7 @@
 
 #include "common/escape.h"
 #include "config/set_formation.h"
+#include "raft/ballot.h"
 
 namespace shoal {
 namespace {
@@ -17,6 +18,16 @@ constexpr Duration kMinSilence = 30s;
 bool is_voter(const pb::ReplicaStatus& replica, std::uint64_t member_id) {
   const pb::MemberStatus* member = find_member_status(replica, member_id);
   return member != nullptr && member->is_voter();
+}
+
+bool is_quorum(const pb::ReplicaStatus& replica, const std::set<std::uint64_t>& voter_ids) {
+  raft::Ballot ballot;
+  ballot.voter_count =
+      static_cast<int>(std::ranges::count_if(replica.members(), &pb::MemberStatus::is_voter));
+  ballot.swap = {replica.incoming_id(), replica.outgoing_id()};
+  for (const std::uint64_t voter_id : voter_ids)
+    ballot.granted_votes[voter_id].rejoin_state = raft::wire::PROVEN;
+  return ballot.has_proven_quorum();
 }
 
 class RevivalPlanner {
@@ -37,15 +48,16 @@ class RevivalPlanner {
     if (replica.may_lack_committed_entries()) return {};
     int voter_count = 0;
     int live_count = 0;
-    int intact_count = 0;
+    std::set<std::uint64_t> intact_ids;
     for (const pb::MemberStatus& member : replica.members()) {
       if (!member.is_voter()) continue;
       ++voter_count;
       const pb::Heartbeat* heartbeat = find_replica(member.member());
       live_count += heartbeat != nullptr ? 1 : 0;
-      intact_count += heartbeat != nullptr && !heartbeat->replica().is_rolled_back() ? 1 : 0;
+      if (heartbeat != nullptr && !heartbeat->replica().is_rolled_back())
+        intact_ids.insert(member.member().id());
     }
-    if (intact_count <= voter_count / 2 && live_count < voter_count) return {};
+    if (!is_quorum(replica, intact_ids) && live_count < voter_count) return {};
     return make_refusal(
         fmt::format("{} of its {} voters are running with their disks, and can elect a leader once they "
                     "reach each other. "
@@ -57,6 +69,10 @@ class RevivalPlanner {
     std::set<std::string> silent_names;
     for (const pb::RaftMember& member : members_) {
       if (monitor_.find_heartbeat(member.name()) == nullptr) silent_names.insert(member.name());
+    }
+    // During a restore, the layout may name members that neither the backup nor the survivor knows.
+    for (const auto& server : monitor_.get_configuration().get_layout().find_set(set_.id())->servers()) {
+      if (monitor_.find_heartbeat(server.name()) == nullptr) silent_names.insert(server.name());
     }
     for (const std::string& name : lost_names) {
       if (!silent_names.contains(name))
@@ -158,6 +174,8 @@ Status plan_set_revival(const ServerMonitor& monitor, const pb::ReviveSet& reque
   SHOAL_TRY(
       planner.check_silent_members({request.lost_server_names().begin(), request.lost_server_names().end()}));
   SHOAL_ASSIGN(*change.add_sets(), planner.create_record(change.version()));
+  change.mutable_layout()->set_revival_count(monitor.get_configuration().get_layout().get_revival_count() +
+                                             1);
   if (is_dry_run || request.accepts_data_loss()) return {};
   return make_error(ErrorCode::kNotPermitted,
                     "reviving set {} loses every confirmed change that its survivor lacks: read the output "

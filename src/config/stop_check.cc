@@ -17,6 +17,15 @@ bool keeps_majority(const pb::ReplicaStatus& leader, const std::set<std::string>
   return remaining_count > voter_count / 2;
 }
 
+bool has_unknown_membership(const ServerMonitor& monitor, const std::string& name) {
+  const Configuration& configuration = monitor.get_configuration();
+  if (configuration.get_volume().is_reconciling()) return configuration.find_server(name) != nullptr;
+  const auto report = monitor.get_reports().find(name);
+  if (report == monitor.get_reports().end()) return false;
+  const SetId set_id = report->second.heartbeat.replica().group_id();
+  return set_id != kNoSet && configuration.find_set(set_id) == nullptr;
+}
+
 }  // namespace
 
 Status check_set_survives(const ServerMonitor& monitor, SetId set_id,
@@ -42,6 +51,12 @@ Status check_stop(const ServerMonitor& monitor, const pb::ReplicaStatus& config_
   std::vector<std::string> reasons;
   if (!keeps_majority(config_leader, stopped_names)) {
     reasons.emplace_back("the configuration store would lose its majority");
+  }
+  for (const std::string& name : stopped_names) {
+    if (has_unknown_membership(monitor, name)) {
+      reasons.push_back(fmt::format(
+          "the replica set of server {} is unknown until the configuration store has been restored", name));
+    }
   }
   const auto is_stopped = [&](const pb::ServerEndpoint& server) {
     return stopped_names.contains(server.name());

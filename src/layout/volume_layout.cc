@@ -22,6 +22,14 @@ bool VolumeLayout::is_removed(SetId set_id) const {
   return replica_set != nullptr && replica_set->servers().empty();
 }
 
+bool VolumeLayout::has_recorded(const pb::Move& move) const {
+  bool is_recorded = true;
+  slot_map_.visit(SlotSet(move.slots()), [&](Interval /*slots*/, const SlotOwner& owner) {
+    is_recorded &= owner.epoch > move.epoch() || (owner.epoch == move.epoch() && owner.version != 0);
+  });
+  return is_recorded;
+}
+
 void VolumeLayout::merge(const pb::LayoutDelta& delta) {
   if (is_other_volume(delta.volume_id())) return;
   if (volume_id_ == 0) volume_id_ = delta.volume_id();

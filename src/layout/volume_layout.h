@@ -37,6 +37,8 @@ class VolumeLayout {
   // Without removed sets, in ascending order.
   [[nodiscard]] std::vector<SetId> list_current_sets() const;
   [[nodiscard]] bool is_removed(SetId set_id) const;
+  // True if the configuration has recorded the end of `move`, or of a later move of its slots.
+  [[nodiscard]] bool has_recorded(const pb::Move& move) const;
 
   // Keeps the newer of each record. The version advances only if `delta` leaves no gap. Ignores another
   // volume's.

@@ -36,15 +36,6 @@ bool MoveSender::is_transferred(const pb::Move& move) const {
   return context_.moves.has_passed(move);
 }
 
-bool MoveSender::is_recorded(const pb::Move& move) const {
-  bool is_recorded = true;
-  context_.layout.get_slot_map().visit(
-      SlotSet(move.slots()), [&](Interval /*slots*/, const SlotOwner& owner) {
-        is_recorded &= owner.epoch > move.epoch() || (owner.epoch == move.epoch() && owner.version != 0);
-      });
-  return is_recorded;
-}
-
 Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request) {
   const pb::Move& move = request.run_move().move();
   is_paused_ = request.run_move().paused();
@@ -187,7 +178,7 @@ Task<Status> MoveSender::hand_off(SlotSet slots) {
 
 Task<Status> MoveSender::purge_batch() {
   // Until then, the move's record is what tells clients the destination's servers.
-  if (!is_recorded(context_.moves.get_outgoing()->move())) co_return ErrorCode::kUnavailable;
+  if (!context_.layout.has_recorded(context_.moves.get_outgoing()->move())) co_return ErrorCode::kUnavailable;
   pacer_.begin_batch();
   SHOAL_CO_TRY(co_await advance(pb::MOVE_PHASE_TRANSFERRED));
   co_await pacer_.throttle(0);

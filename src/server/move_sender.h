@@ -35,7 +35,6 @@ class MoveSender {
   };
 
   [[nodiscard]] bool is_transferred(const pb::Move& move) const;
-  [[nodiscard]] bool is_recorded(const pb::Move& move) const;
   Task<> run_outgoing_moves();
   // Has no effect unless the set has been revived.
   Task<Status> adopt_missed_moves();

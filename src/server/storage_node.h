@@ -36,6 +36,9 @@ class StorageNode {
   void add_high_water_mark(const pb::HighWaterMark& mark) { replica_.add_high_water_mark(mark); }
   void suggest_handover(std::uint64_t successor_id) { replica_.suggest_handover(successor_id); }
   void set_reference_time(std::uint64_t wall_time_ns) { replica_.set_reference_time(wall_time_ns); }
+  void set_address_overrides(std::vector<pb::RaftMember> members) {
+    replica_.set_address_overrides(std::move(members));
+  }
   void revoke() { replica_.revoke(); }
   void request_heartbeat();
   void suggest_config_leader(const Address& address);

@@ -44,6 +44,7 @@ class RunningStorageServer final : public StorageServer {
       // The disk may be an old copy, from before its set was bootstrapped.
       node_->follow_set(assignment.set(), /*may_bootstrap=*/false);
     }
+    if (assignment.is_revoked() && assignment.member_id() == node_->get_member_id()) node_->revoke();
     return {};
   }
 
@@ -86,6 +87,7 @@ class RunningStorageServer final : public StorageServer {
     merge_received_layout(transport_, layout_, update.layout_delta());
     if (layout_.get_version() < update.layout_delta().version()) node_->request_heartbeat();
     for (const pb::HighWaterMark& mark : update.high_water_marks()) node_->add_high_water_mark(mark);
+    node_->set_address_overrides({update.member_addresses().begin(), update.member_addresses().end()});
     if (update.successor_id() != 0) node_->suggest_handover(update.successor_id());
     if (update.cluster_time() != 0) node_->set_reference_time(update.cluster_time());
     // The store's version also advances with changes that do not concern this server.
@@ -95,6 +97,7 @@ class RunningStorageServer final : public StorageServer {
     if (assignment.member_id() == node_->get_member_id() &&
         assignment.version() >= state_.assignment().version()) {
       must_save |= assignment.set().is_initialized() != state_.assignment().set().is_initialized();
+      must_save |= assignment.is_revoked() != state_.assignment().is_revoked();
       follow_assignment(assignment);
     }
     if (must_save) state_file_.request_save();
