@@ -39,7 +39,7 @@ Task<Status> FileSystem::check_squashed_call(const Request& request, NodeId node
 }
 
 Task<Status> FileSystem::check_and_get_attributes(Request& request, NodeId node_id) {
-  if (options_.squashes_root && !is_own_request(request) && !creations_.find(node_id)) {
+  if (options_.squashes_root && !is_own_request(request) && !is_creator(request, node_id)) {
     request.enable_abandonment();
     SHOAL_CO_TRY(co_await check_squashed_call(request, node_id));
   }

@@ -13,13 +13,22 @@ constexpr Duration kNarrowCheckTimeout = 200us;
 }  // namespace
 
 // Servers keep no removed directory, but it can still be open, be a working directory, or be the result of
-// the current system call's lookup. As on a local disk, it then has no links.
+// the current system call's lookup. As on a local disk, it then has no links. The kernel sends no OPEN
+// for a FIFO, socket or device, so servers also free those while they are in use.
 Result<Attributes> FileSystem::map_missing_node(NodeId node_id, Result<Attributes> fetched) const {
   if (fetched.code() != ErrorCode::kNotFound) return fetched;
-  std::optional<Attributes> attributes = nodes_.find_attributes(node_id);
+  std::optional<Attributes> attributes = nodes_.find_last_attributes(node_id);
   if (!attributes) return ErrorCode::kStaleHandle;
   attributes->link_count = 0;
   return *attributes;
+}
+
+// The installation for a non-directory needs the root's lock, which an unrelated call can hold for a LOOKUP
+// and a change. Only a link into the root holds that lock during its own permission check.
+Duration FileSystem::get_installation_timeout(const Request& request, NodeId node_id) {
+  if (nodes_.find_attributes(node_id) || lookup_history_.has_missed_name(request.get_thread(), kRootNodeId))
+    return PermissionInstaller::kTimeout;
+  return PermissionInstaller::kTimeout + 2 * client_.get_router().get_request_timeout();
 }
 
 Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Request& request,

@@ -9,7 +9,6 @@ Task<Status> FileSystem::open_directory(Request& request, NodeId node_id) {
   const Status status = co_await check_node_access(request.get_caller(), node_id, R_OK);
   // A removed directory can be opened, and has no entries.
   if (status.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(status);
-  co_await creations_.wait_for_results(node_id);
   fuse_file_info info = {};
   info.fh = ++last_directory_handle_id_;
   if (request.send_reply(fuse_reply_open, &info)) {

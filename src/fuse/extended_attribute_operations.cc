@@ -31,8 +31,8 @@ Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id
       co_await posix::get_extended_attribute(client_, request.get_caller(), inode_id, std::move(name));
   // The kernel would cache the reply without a time limit, unless an invalidation overtakes it.
   if (is_acl) kernel_.invalidate_attributes(node_id);
-  // A permission check reads the ACL of a removed directory, and that of a file which is still being created.
-  if (fetched.code() == ErrorCode::kNotFound && (nodes_.find_attributes(node_id) || creations_.find(node_id)))
+  // A permission check reads the ACL of a removed directory or FIFO.
+  if (fetched.code() == ErrorCode::kNotFound && nodes_.find_last_attributes(node_id))
     co_return ErrorCode::kNoAttribute;
   SHOAL_CO_ASSIGN(const std::string value, map_missing_inode(fetched));
   reply_value(request, value, max_size);

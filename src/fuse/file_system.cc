@@ -42,7 +42,6 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
       mover_(loop, client, kernel, own_request_clock_, nodes_),
       files_({loop, kernel, watchdog}, client),
       read_buffers_(loop, kernel),
-      creations_(loop),
       create_conflicts_(loop),
       truncations_(loop),
       operation_finished_(loop) {}
@@ -52,10 +51,6 @@ void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
   nodes_.forget_node(node_id, lookup_count);
   if (nodes_.find_state(node_id) != nullptr) return;
   if (nodes_.find_node(inode_id) == 0) files_.forget_inode(inode_id);
-  if (const std::shared_ptr<FileCreation> creation = creations_.find(node_id);
-      creation && !creation->is_started)
-    abandon_creation(*creation);
-  creations_.remove(node_id);
 }
 
 Task<> FileSystem::revoke_writable_pages() {
@@ -79,6 +74,7 @@ Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
   if (context.pid != 0 || context.uid != 0) client_.set_caller_uid(context.uid);
   if (!flags.is_lookup && !flags.may_be_asynchronous)
     lookup_history_.record_other_request({context.pid, context.uid});
+  if (flags.holds_directory_lock) anonymous_lookups_.record_lock(flags.node_id);
   return {loop_, handle, make_caller(context, flags, options_.squashes_root)};
 }
 
@@ -111,7 +107,6 @@ Task<Status> FileSystem::check_node_access(const Caller& caller, NodeId node_id,
 }
 
 NodeId FileSystem::add_new_node(const NodeLocation& location, const Attributes& attributes) {
-  creations_.cancel_retraction(location);
   const NodeId node_id = S_ISDIR(attributes.mode) ? nodes_.add_directory(location, attributes)
                                                   : nodes_.add_file(attributes.inode_id);
   permissions_.record_permissions(node_id, attributes);

@@ -11,11 +11,11 @@
 #include <string>
 
 #include "client/client.h"
+#include "fuse/anonymous_lookups.h"
 #include "fuse/create_conflicts.h"
 #include "fuse/directory_checks.h"
 #include "fuse/directory_handle.h"
 #include "fuse/directory_mover.h"
-#include "fuse/file_creations.h"
 #include "fuse/file_table.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_table.h"
@@ -140,7 +140,7 @@ class FileSystem {
   // For every request on an alias. The kernel then resolves the caller's path again.
   Status refuse_alias(NodeId node_id);
 
-  // As map_missing_inode, but a missing directory has the attributes that were seen last.
+  // As map_missing_inode, but a missing inode that the mount cannot keep open has its last attributes.
   Result<Attributes> map_missing_node(NodeId node_id, Result<Attributes> fetched) const;
 
   [[nodiscard]] Location to_location(const NodeLocation& location) const;
@@ -169,26 +169,27 @@ class FileSystem {
   Task<std::optional<Attributes>> find_attributes_for_check(const Request& request, NodeId node_id);
   // Fails if the caller has reached the node by ".." from a directory that another mount has removed.
   Task<Status> check_walk_to_parent(const Request& request, NodeId node_id);
+  // For the GETATTR of a directory that another mount has removed.
+  Task<> record_removed_directory(const Request& request, NodeId node_id);
+  // For a directory whose dentry has the right parent. Returns true if the caller may depend on its path, and
+  // has waited for the moves of the directory and its ancestors.
+  Task<bool> update_directory_path(const Request& request, NodeId node_id, const Attributes& attributes);
   // As Client::get_attributes, after moving the dentry of a directory whose parent has changed.
   Task<Result<Attributes>> fetch_attributes(Request& request, NodeId node_id);
+  // Returns how long a GETATTR may wait for PermissionInstaller.
+  Duration get_installation_timeout(const Request& request, NodeId node_id);
   Task<> close_after_truncation(std::uint64_t handle_id);
   // Counts a lookup of an inode that the caller has just created, and returns its node.
   NodeId add_new_node(const NodeLocation& location, const Attributes& attributes);
   void reply_entry(Request& request, NodeId node_id, const Attributes& attributes);
   static fuse_entry_param make_entry(NodeId node_id, const Attributes& attributes);
 
-  Task<Result<FileCreation>> prepare_creation(Request& request, NodeLocation location, std::uint32_t mode);
-  Task<Result<Attributes>> commit_creation(const FileCreation& creation);
-  // Succeeds if the creation should be repeated. On kStaleHandle the kernel resolves the path again.
-  Task<Status> wait_for_removal(const FileCreation& creation);
-  Task<Result<Attributes>> commit_until_decided(const FileCreation& creation);
-  // Makes the kernel report the removal of a file whose creation it has reported, and which does not exist.
-  // With `may_exist`, it first waits until the servers say whether the name exists.
-  Task<> retract_creation(NodeLocation location, bool may_exist);
-  // Fails and retracts a creation whose caller has been killed or refused before its OPEN.
-  void abandon_creation(FileCreation& creation);
-  Task<> poll_overdue_creations();
-  // Finishes the creation of `node_id`, if it has one. Returns true if it has answered the request.
+  Task<Result<Attributes>> commit_creation(const Request& request, NodeLocation location, std::uint32_t mode,
+                                           std::optional<int> flags);
+  // True between the MKNOD and the OPEN of the request's open(O_CREAT), which needs no permission on the
+  // file.
+  bool is_creator(const Request& request, NodeId node_id);
+  // Returns true if is_creator was, and the request has been answered.
   Task<Result<bool>> open_created_file(Request& request, NodeId node_id, int flags);
   [[nodiscard]] bool uses_direct_io(int flags) const;
   Task<Result<fuse_file_info>> add_file_handle(Request& request, NodeId node_id, Attributes permissions,
@@ -210,13 +211,13 @@ class FileSystem {
   FileSystemOptions options_;
   NodeTable nodes_;
   LookupHistory lookup_history_;
+  AnonymousLookups anonymous_lookups_{loop_, client_, kernel_, nodes_};
   OwnRequestClock own_request_clock_;
   PermissionInstaller permissions_;
   DirectoryMover mover_;
   DirectoryChecks directory_checks_;
   FileTable files_;
   ReadBufferWriter read_buffers_;
-  FileCreations creations_;
   CreateConflicts create_conflicts_;
   TruncationTracker truncations_;
   bool has_refused_create_ = false;  // Until then, only mknod(2) sends MKNOD.
@@ -227,8 +228,6 @@ class FileSystem {
   SyncBarrier sync_barrier_{loop_, kernel_, [this] { return save_all_writes(); },
                             [this] { return files_.has_writable_handles(); }};
   Notifier operation_finished_;
-  TaskScope retraction_tasks_;
-  TaskScope creation_poller_;
   TaskScope tasks_;
 };
 

@@ -55,8 +55,6 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   const bool is_own = is_own_request(request);
   std::optional<Attributes> known =
       is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
-  if (const std::shared_ptr<FileCreation> creation = creations_.find(node_id))
-    known = creation->get_attributes();
   const std::shared_ptr<CachedFile> cache =
       is_own ? files_.find_cache(nodes_.get_inode_id(node_id)) : nullptr;
   const bool is_lowering = cache && cache->is_lowering_thread(request.get_thread_id());
@@ -83,8 +81,8 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   if (is_own) {
     permissions_.record_refresh(node_id, *attributes);
   } else if (!permissions_.record_permissions(node_id, *attributes)) {
-    const bool may_reply =
-        co_await permissions_.prepare_check(node_id, request.get_thread_id(), arrival_time);
+    const bool may_reply = co_await permissions_.prepare_check(node_id, request.get_thread_id(), arrival_time,
+                                                               get_installation_timeout(request, node_id));
     if (!may_reply) co_return ErrorCode::kStaleHandle;
   }
   // If a truncation begins before the caller resumes, stat reports the kernel's size instead of the reply's.

@@ -36,7 +36,8 @@ void LookupHistory::record_other_request(CallingThread thread) {
     *state = {.remaining_check_count = std::max(state->remaining_check_count - 1, 0),
               .has_two_lookups = state->has_two_lookups,
               .previous_unverified_parent = state->unverified_parent,
-              .previous_lookup_parent = state->lookup_parent};
+              .previous_lookup_parent = state->lookup_parent,
+              .previous_node_id = state->node_id};
 }
 
 std::optional<NodeId> LookupHistory::take_found_node(CallingThread thread, const NodeLocation& location,
@@ -69,6 +70,11 @@ bool LookupHistory::is_renaming(CallingThread thread) {
 bool LookupHistory::may_hold_lock(CallingThread thread, NodeId directory) {
   const ThreadState* state = threads_.find(thread.get_key());
   return state != nullptr && (state->previous_lookup_parent == directory || is_renaming(thread));
+}
+
+bool LookupHistory::has_missed_name(CallingThread thread, NodeId directory) {
+  const ThreadState* state = threads_.find(thread.get_key());
+  return state != nullptr && state->previous_lookup_parent == directory && state->previous_node_id == 0;
 }
 
 }  // namespace shoal

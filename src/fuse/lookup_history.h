@@ -47,6 +47,8 @@ class LookupHistory {
   // True if is_renaming is, or if the thread's previous request was a lookup in `directory`, as it is when
   // the kernel has locked that directory to create or remove an entry.
   bool may_hold_lock(CallingThread thread, NodeId directory);
+  // True if the thread's previous request was a lookup of a missing name in `directory`.
+  bool has_missed_name(CallingThread thread, NodeId directory);
 
   // For the GETATTR of a directory that another mount has removed, and whose dentry is below `parent`.
   void record_removed_directory(CallingThread thread, NodeId parent) {
@@ -71,6 +73,7 @@ class LookupHistory {
     NodeId previous_unverified_parent = 0;
     NodeId lookup_parent = 0;
     NodeId previous_lookup_parent = 0;
+    NodeId previous_node_id = 0;
   };
 
   static std::size_t hash_lookup(CallingThread thread, const NodeLocation& location);

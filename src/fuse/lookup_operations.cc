@@ -6,11 +6,13 @@ namespace shoal {
 Task<Result<Resolved>> FileSystem::resolve_name(const Caller& caller, const NodeLocation& location) {
   SHOAL_CO_TRY(co_await check_node_access(caller, location.parent, X_OK));
   SHOAL_CO_TRY(validate_name(location.name));
-  co_await creations_.wait_for_results(location.parent, location.name);
   co_return co_await client_.resolve(to_location(location));
 }
 
-Status FileSystem::refuse_alias(NodeId /*node_id*/) { return ErrorCode::kStaleHandle; }
+Status FileSystem::refuse_alias(NodeId node_id) {
+  anonymous_lookups_.record_alias_use(node_id);
+  return ErrorCode::kStaleHandle;
+}
 
 // The kernel looks up both names of a rename and reports success, without sending the rename, if they have
 // one node. That is wrong when another mount made the same rename between the two lookups. So the destination
@@ -24,7 +26,9 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   const NodeId revalidated_id = mover_.find_revalidated_node(location);
   const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
   const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
-  const bool is_alias = resolved && source_id == inode_id;
+  bool is_alias = resolved && source_id == inode_id;
+  if (resolved && thread.thread_id == 0)
+    is_alias = co_await anonymous_lookups_.needs_alias(location, resolved->attributes);
   if (revalidated_id != 0 && (is_alias || nodes_.get_inode_id(revalidated_id) != inode_id)) {
     // The kernel keeps the dentry only after EINTR or ENOMEM.
     const bool may_invalidate = co_await mover_.may_invalidate_entry(revalidated_id);
@@ -44,11 +48,13 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     attributes = *last;
     attributes.is_wide |= resolved->attributes.is_wide;
   }
-  NodeId node_id = inode_id | kAliasBit;
-  if (!is_alias && S_ISDIR(attributes.mode)) {
+  NodeId node_id = 0;
+  if (is_alias) {
+    node_id = nodes_.add_alias(inode_id);
+  } else if (S_ISDIR(attributes.mode)) {
     node_id = co_await mover_.add_directory(location, attributes, thread.thread_id, fetch_time);
     if (node_id == 0) co_return co_await look_up_name(request, std::move(location));
-  } else if (!is_alias) {
+  } else {
     node_id = nodes_.add_file(inode_id);
   }
   // The rules for owners and sticky directories use the attributes of this reply, without a GETATTR.
@@ -66,19 +72,16 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   const Result<Attributes> sent = co_await files_.prepare_reply(thread.thread_id, attributes);
   if (!sent) forget_node(node_id, 1);
   SHOAL_CO_TRY(sent);
+  if (thread.thread_id == 0) anonymous_lookups_.record_reply(node_id, location);
   reply_entry(request, node_id, *sent);
   co_return {};
 }
 
 // An own thread walks the kernel's present tree, whatever the servers have, and so invalidates no dentry.
 Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation location) {
-  if (const FileCreations::Retraction* retraction = creations_.find_retraction(location);
-      retraction != nullptr && !nodes_.find_directory(location)) {
-    // The kernel keeps the dentry of the newer file after EINTR.
-    if (retraction->is_cancelled) co_return ErrorCode::kInterrupted;
-    reply_entry(request, nodes_.add_created_file(),
-                {.mode = S_IFREG, .uid = request.get_thread().uid, .link_count = 1});
-    co_return {};
+  if (AnonymousLookups::is_probe_name(location.name)) {
+    anonymous_lookups_.record_lock(location.parent);
+    co_return ErrorCode::kNotFound;
   }
   NodeId node_id = mover_.answer_own_lookup(location);
   std::optional<Attributes> attributes = nodes_.find_attributes(node_id);

@@ -41,7 +41,6 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
   files_.confirm_truncation(source.inode_id);
   SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), attributes));
   files_.record_unconditional_reply(source.inode_id, request.get_thread_id());
-  creations_.cancel_retraction(location);
   nodes_.count_lookup(node_id);
   permissions_.record_applied_permissions(node_id, sent, request.get_thread_id());
   reply_entry(request, node_id, sent);
@@ -49,8 +48,6 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
 }
 
 Task<Status> FileSystem::remove_file(Request& request, NodeLocation location) {
-  // See retract_creation.
-  if (is_own_request(request)) co_return {};
   const std::optional<NodeId> node_id =
       lookup_history_.take_found_node(request.get_thread(), location, loop_.now());
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_checked_name(request, location, node_id));
@@ -84,7 +81,6 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   const Status status = co_await posix::rename_entry(client_, request.get_caller(), old_name, new_name, mode);
   mover_.pause_after_rename(thread.thread_id);
   SHOAL_CO_TRY(status);
-  creations_.cancel_retraction(destination);
   nodes_.retire_directory(replaced_id);
   mover_.record_rename(moved_id, destination, thread.thread_id);
   co_return {};

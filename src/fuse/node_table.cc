@@ -19,7 +19,7 @@ NodeTable::NodeTable() {
 }
 
 InodeId NodeTable::get_inode_id(NodeId node_id) const {
-  if ((node_id & (kDirectoryBit | kCreatedFileBit)) == 0) return node_id & ~kAliasBit;
+  if ((node_id & (kDirectoryBit | kAliasBit)) == 0) return node_id;
   const auto node = nodes_.find(node_id);
   return node == nodes_.end() ? 0 : node->second.inode_id;
 }
@@ -42,24 +42,18 @@ void NodeTable::forget_node(NodeId node_id, std::uint64_t lookup_count) {
   erase_if_equal(nodes_by_inode_, node->inode_id, node_id);
   clear_location(node_id);
   directories_.erase(node_id);
+  special_file_attributes_.erase(node_id);
   nodes_.erase(node_id);
 }
 
 NodeId NodeTable::add_file(InodeId inode_id) {
-  const auto created = nodes_by_inode_.find(inode_id);
-  const NodeId node_id = created == nodes_by_inode_.end() ? inode_id : created->second;
-  ++nodes_.try_emplace(node_id, NodeState{.inode_id = inode_id}).first->second.lookup_count;
-  return node_id;
+  ++nodes_.try_emplace(inode_id, NodeState{.inode_id = inode_id}).first->second.lookup_count;
+  return inode_id;
 }
 
-NodeId NodeTable::add_created_file() {
-  nodes_[++last_created_file_id_].lookup_count = 1;
-  return last_created_file_id_;
-}
-
-void NodeTable::bind_created_file(NodeId node_id, InodeId inode_id) {
-  nodes_.at(node_id).inode_id = inode_id;
-  nodes_by_inode_.try_emplace(inode_id, node_id);
+NodeId NodeTable::add_alias(InodeId inode_id) {
+  nodes_[++last_alias_id_] = {.inode_id = inode_id, .lookup_count = 1};
+  return last_alias_id_;
 }
 
 NodeId NodeTable::add_directory(const NodeLocation& location, const Attributes& attributes) {
@@ -115,7 +109,13 @@ std::optional<Attributes> NodeTable::find_attributes(NodeId node_id) const {
   return directory == directories_.end() ? std::nullopt : std::optional(directory->second.attributes);
 }
 
+std::optional<Attributes> NodeTable::find_last_attributes(NodeId node_id) const {
+  const auto file = special_file_attributes_.find(node_id);
+  return file == special_file_attributes_.end() ? find_attributes(node_id) : file->second;
+}
+
 void NodeTable::update_attributes(NodeId node_id, const Attributes& attributes) {
+  if (!S_ISREG(attributes.mode) && !S_ISDIR(attributes.mode)) special_file_attributes_[node_id] = attributes;
   const auto directory = directories_.find(node_id);
   if (directory != directories_.end()) directory->second.attributes = attributes;
 }

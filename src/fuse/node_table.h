@@ -1,7 +1,6 @@
 // Mirrors the inodes and directory dentries of the kernel: their ids, their permissions and their locations.
 //
-// A non-directory's node id is its inode id. The exception is a file that this mount created, which needed a
-// node before it had an inode id.
+// A non-directory's node id is its inode id.
 // The kernel allows one dentry for each directory node. If a lookup finds that node under another parent, it
 // moves the dentry, and fails with ESTALE or ELOOP when its locks or its outdated ancestry prevent that. So
 // an unused directory that another mount moved gets a new node, with the same st_ino. See directory_mover.h.
@@ -25,9 +24,8 @@ using NodeId = std::uint64_t;
 constexpr NodeId kRootNodeId = kRootInodeId;
 // Inode ids are issued from a counter that never reaches these bits.
 constexpr NodeId kDirectoryBit = NodeId{1} << (kSlotShift - 1);
-// With an inode id: a second node of that inode, for the destination of a rename. It has no state.
+// A further node of an inode, for a lookup of a rename. Every request on it fails, so it has no pages.
 constexpr NodeId kAliasBit = NodeId{1} << (kSlotShift - 2);
-constexpr NodeId kCreatedFileBit = NodeId{1} << (kSlotShift - 3);
 // A node of sentinel_inode.h. It has no state here.
 constexpr NodeId kSentinelBit = NodeId{1} << (kSlotShift - 4);
 
@@ -53,6 +51,12 @@ struct PermissionBits {
   friend bool operator==(const PermissionBits&, const PermissionBits&) = default;
 };
 
+// See anonymous_lookups.h.
+struct AnonymousLookup {
+  NodeLocation location;
+  std::uint64_t sequence_number = 0;
+};
+
 struct NodeState {
   InodeId inode_id = 0;
   std::uint64_t lookup_count = 0;
@@ -60,19 +64,25 @@ struct NodeState {
   PermissionBits sent_permissions;        // Those of the latest reply. The mode is 0 before the first.
   bool has_installed_permissions = true;  // Otherwise the kernel may have older ones.
   bool is_retired = false;
+  std::optional<std::uint64_t> creator_key;  // Only under root squash. See FileSystem::is_creator.
   // A process whose mounts are not in /proc has looked up this directory, or a name below it.
   bool may_have_invisible_mount = false;
   // When the dentry of a directory was last known to have the right parent.
   MonotonicTime parent_confirmation_time;
+  // The same for its name.
+  MonotonicTime name_confirmation_time;
+  std::vector<AnonymousLookup> anonymous_lookups;  // Those that returned this node.
+  // Of a directory. No AnonymousLookup up to this one belongs to a rename that still holds its lock.
+  std::uint64_t lock_sequence_number = 0;
 };
 
 class NodeTable {
  public:
   NodeTable();
 
-  // Returns 0 for a directory or created file that the kernel has forgotten, or that is not bound yet.
+  // Returns 0 for a directory or alias that the kernel has forgotten.
   [[nodiscard]] InodeId get_inode_id(NodeId node_id) const;
-  // Returns null for an alias or a forgotten node. The pointer is valid until the table changes.
+  // Returns null for a forgotten node. The pointer is valid until the table changes.
   NodeState* find_state(NodeId node_id);
   // Returns the node that a lookup of the inode returned last, or 0.
   [[nodiscard]] NodeId find_node(InodeId inode_id) const;
@@ -82,9 +92,8 @@ class NodeTable {
 
   // Counts one lookup of a non-directory.
   NodeId add_file(InodeId inode_id);
-  // Returns a node with one lookup. add_file returns it only once it is bound.
-  NodeId add_created_file();
-  void bind_created_file(NodeId node_id, InodeId inode_id);
+  // Returns a node with one lookup.
+  NodeId add_alias(InodeId inode_id);
 
   // Counts one lookup of the directory at `location`. An existing node is reused only under the same parent.
   NodeId add_directory(const NodeLocation& location, const Attributes& attributes);
@@ -100,6 +109,8 @@ class NodeTable {
   [[nodiscard]] std::optional<std::vector<std::string>> find_path(NodeId node_id) const;
   // The attributes that the kernel last received for a directory node.
   [[nodiscard]] std::optional<Attributes> find_attributes(NodeId node_id) const;
+  // The same for any node but a regular file.
+  [[nodiscard]] std::optional<Attributes> find_last_attributes(NodeId node_id) const;
   void update_attributes(NodeId node_id, const Attributes& attributes);
   // Sets may_have_invisible_mount for a directory and its ancestors.
   void record_invisible_caller(NodeId node_id);
@@ -119,11 +130,12 @@ class NodeTable {
   };
 
   NodeId last_directory_id_ = kDirectoryBit;
-  NodeId last_created_file_id_ = kCreatedFileBit;
+  NodeId last_alias_id_ = kAliasBit;
   absl::flat_hash_map<NodeId, NodeState> nodes_;
   absl::flat_hash_map<NodeId, Directory> directories_;
   absl::flat_hash_map<NodeLocation, NodeId> directories_by_location_;
-  absl::flat_hash_map<InodeId, NodeId> nodes_by_inode_;  // Directories and created files.
+  absl::flat_hash_map<InodeId, NodeId> nodes_by_inode_;  // Only directories.
+  absl::flat_hash_map<NodeId, Attributes> special_file_attributes_;
 };
 
 }  // namespace shoal

@@ -115,8 +115,9 @@ Task<bool> PermissionInstaller::wait_for_installation(NodeId node_id, Duration t
   co_return installation->released_count >= waiter_number;
 }
 
-Task<bool> PermissionInstaller::prepare_check(NodeId node_id, pid_t thread_id, MonotonicTime arrival_time) {
-  const bool is_installed = co_await wait_for_installation(node_id, kTimeout);
+Task<bool> PermissionInstaller::prepare_check(NodeId node_id, pid_t thread_id, MonotonicTime arrival_time,
+                                              Duration timeout) {
+  const bool is_installed = co_await wait_for_installation(node_id, timeout);
   if (is_installed) co_return true;
   if (Invalidation* invalidation = invalidations_.find(node_id);
       invalidation != nullptr && (invalidation->answered_thread_ids.contains(thread_id) ||

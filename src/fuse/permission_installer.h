@@ -47,7 +47,7 @@ class PermissionInstaller {
   Task<bool> wait_for_installation(NodeId node_id, Duration timeout);
   // For a GETATTR that arrived at `arrival_time`, if record_permissions has returned false. Returns false if
   // a permission check could use older permissions after the reply.
-  Task<bool> prepare_check(NodeId node_id, pid_t thread_id, MonotonicTime arrival_time);
+  Task<bool> prepare_check(NodeId node_id, pid_t thread_id, MonotonicTime arrival_time, Duration timeout);
   // Call it before a reply to the thread. Its next request is then known to follow the node's invalidation.
   void record_caller(NodeId node_id, pid_t thread_id);
   // The end of each write makes the kernel discard the installing reply. But that reply can also wait for the

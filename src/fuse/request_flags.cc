@@ -2,10 +2,16 @@
 
 #include <linux/fuse.h>
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 
 namespace shoal {
 namespace {
+
+constexpr auto kEntryChanges =
+    std::to_array<std::uint32_t>({FUSE_CREATE, FUSE_MKNOD, FUSE_MKDIR, FUSE_SYMLINK, FUSE_LINK, FUSE_UNLINK,
+                                  FUSE_RMDIR, FUSE_RENAME, FUSE_RENAME2});
 
 void remove_setxattr_extension(fuse_buf& request) {
   constexpr std::size_t kBegin = sizeof(fuse_in_header) + FUSE_COMPAT_SETXATTR_IN_SIZE;
@@ -32,6 +38,7 @@ RequestFlags extract_request_flags(fuse_buf& request) {
   const void* body = header + 1;
   RequestFlags flags{.node_id = header->nodeid,
                      .is_lookup = header->opcode == FUSE_LOOKUP,
+                     .holds_directory_lock = std::ranges::count(kEntryChanges, header->opcode) != 0,
                      .may_be_asynchronous = header->opcode == FUSE_READ || header->opcode == FUSE_WRITE ||
                                             header->opcode == FUSE_RELEASE ||
                                             header->opcode == FUSE_RELEASEDIR};

@@ -1,38 +1,29 @@
-// The events of an open(O_CREAT) that fails after the kernel has reported its name.
+// A file exists once the kernel has reported its creation.
 #include <poll.h>
 #include <sys/fanotify.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <future>
-#include <regex>
 #include <thread>
 
-#include "mount/concurrent_creators.h"
 #include "mount/mount_test.h"
 
 namespace shoal::mount_test {
 namespace {
 
 constexpr int kEventTimeoutSeconds = 30;
-// The mount finds a killed creator within 2 s.
-constexpr int kQuietPeriodSeconds = 3;
 
-// The directory has had concurrent creators, so the mount commits after the report.
 class CreationEventsTest : public MountTest {
  protected:
   void SetUp() override {
     MountTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
-    const path settings_path = cluster_.get_path() / "client.toml";
-    write_file(settings_path,
-               "request_timeout = \"3s\"\n" +
-                   std::regex_replace(read_file(settings_path), std::regex("request_timeout.*"), ""));
-    directory_ = add_mount() / "watched";
+    directory_ = first_ / "watched";
     std::filesystem::create_directory(directory_);
-    // This switches the mount from CREATE to MKNOD and OPEN.
     for (int index = 0; index < 10; ++index) write_file(directory_ / std::to_string(index), "");
-    create_files_concurrently(directory_);
+    const FileDescriptor open_creation = open_file(directory_ / "open", O_CREAT | O_WRONLY);
+    std::thread([&] { write_file(directory_ / "concurrent", ""); }).join();
     open_gate_ = FileDescriptor(::fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY));
     if (!open_gate_) GTEST_SKIP() << "fanotify permission events need CAP_SYS_ADMIN";
     ASSERT_EQ(get_errno(::fanotify_mark(open_gate_.get(), FAN_MARK_ADD | FAN_MARK_FILESYSTEM, FAN_OPEN_PERM,
@@ -69,11 +60,10 @@ class CreationEventsTest : public MountTest {
     return event.si_fd == creation_watch_.get() ? "creation" : "removal";
   }
 
-  // The creator is then blocked between MKNOD and OPEN, until `open_gate_` is closed.
+  // The creator is then blocked in its open, until `open_gate_` is closed.
   void wait_for_blocked_creator() {
     pollfd gate{open_gate_.get(), POLLIN, 0};
     EXPECT_EQ(::poll(&gate, 1, kEventTimeoutSeconds * 1000), 1);
-    EXPECT_EQ(read_event(), "creation");
   }
 
   void kill_blocked_creator() {
@@ -87,15 +77,6 @@ class CreationEventsTest : public MountTest {
     open_gate_ = {};
   }
 
-  // A create commits before its report if the caller was still running when the mount read its system call.
-  void expect_removal_unless_file_exists() {
-    if (std::filesystem::exists(second_ / "watched/file")) {
-      EXPECT_EQ(read_event(kQuietPeriodSeconds), "none");
-    } else {
-      EXPECT_EQ(read_event(), "removal");
-    }
-  }
-
   path directory_;
   sigset_t signals_{};
   FileDescriptor open_gate_;
@@ -103,44 +84,19 @@ class CreationEventsTest : public MountTest {
   FileDescriptor removal_watch_;
 };
 
-TEST_F(CreationEventsTest, RemovalFollowsTheCreationOfAKilledCaller) {
+TEST_F(CreationEventsTest, FileOfAKilledCreatorExists) {
   kill_blocked_creator();
-  expect_removal_unless_file_exists();
+  EXPECT_EQ(read_event(), "creation");
+  EXPECT_TRUE(std::filesystem::exists(second_ / "watched/file"));
 }
 
-TEST_F(CreationEventsTest, RemovalFollowsIfALookupEvictsTheNodeOfAKilledCaller) {
-  kill_blocked_creator();
-  try_open(directory_ / "file", O_RDONLY);
-  expect_removal_unless_file_exists();
-}
-
-TEST_F(CreationEventsTest, NoRemovalFollowsALaterCreationOfTheName) {
-  kill_blocked_creator();
-  write_file(directory_ / "file", "content");
-  std::string last_event = "creation";
-  for (std::string event; (event = read_event(kQuietPeriodSeconds)) != "none";) last_event = event;
-  EXPECT_EQ(last_event, "creation");
-  EXPECT_EQ(read_file(second_ / "watched/file"), "content");
-}
-
-TEST_F(CreationEventsTest, NoRemovalFollowsIfAnotherMountHasCreatedTheName) {
+TEST_F(CreationEventsTest, AnotherMountCannotTakeTheNameOfABlockedCreator) {
   auto creator = std::async(std::launch::async, try_open, directory_ / "file", O_CREAT | O_EXCL);
   wait_for_blocked_creator();
-  const int other_result = try_open(second_ / "watched/file", O_CREAT | O_EXCL);
+  EXPECT_EQ(try_open(second_ / "watched/file", O_CREAT | O_EXCL), EEXIST);
   open_gate_ = {};
-  EXPECT_EQ(std::multiset({creator.get(), other_result}), std::multiset({0, EEXIST}));
-  EXPECT_EQ(read_event(kQuietPeriodSeconds), "none");
-}
-
-TEST_F(CreationEventsTest, RemovalFollowsACreationThatTimedOut) {
-  auto creator = std::async(std::launch::async, try_open, directory_ / "file", O_CREAT | O_EXCL);
-  wait_for_blocked_creator();
-  cluster_.signal_nodes(cluster_.list_nodes(), SIGSTOP);
-  open_gate_ = {};
-  const int error_number = creator.get();
-  cluster_.signal_nodes(cluster_.list_nodes(), SIGCONT);
-  EXPECT_TRUE(error_number == ETIMEDOUT || std::filesystem::exists(second_ / "watched/file")) << error_number;
-  expect_removal_unless_file_exists();
+  EXPECT_EQ(creator.get(), 0);
+  EXPECT_EQ(read_event(), "creation");
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
-// With concurrent creators, open(O_CREAT) is committed after the kernel has announced the name, unless the
-// mount cannot identify the call.
+// Calls that create a regular file, alone and in races with other mounts.
 #include <linux/capability.h>
 #include <linux/io_uring.h>
 #include <linux/openat2.h>
@@ -12,7 +11,6 @@
 #include <future>
 #include <thread>
 
-#include "mount/concurrent_creators.h"
 #include "mount/mount_test.h"
 
 namespace shoal::mount_test {
@@ -20,28 +18,8 @@ namespace {
 
 constexpr int kIterationCount = 100;
 
-// Every test starts after the mounts' first create, which switches them from CREATE to MKNOD and OPEN.
-// With the parameter true, the first two mounts commit in OPEN in the root directory. Otherwise a mount
-// commits in MKNOD.
-class CreationTest : public MountTest, public testing::WithParamInterface<bool> {
- protected:
-  void SetUp() override {
-    MountTest::SetUp();
-    if (IsSkipped() || HasFatalFailure()) return;
-    for (int index = 0; index < 10; ++index) {
-      for (const path& mount_point : {first_, second_}) {
-        write_file(mount_point / "first", "");
-        std::filesystem::remove(mount_point / "first");
-      }
-    }
-    if (!GetParam()) return;
-    for (const path& mount_point : {first_, second_}) create_files_concurrently(mount_point);
-  }
-};
+using CreationTest = MountTest;
 
-INSTANTIATE_TEST_SUITE_P(Concurrent, CreationTest, testing::Bool());
-
-// The mount does not identify this system call.
 int call_openat2(const path& file_path, int flags, mode_t mode) {
   const open_how how{.flags = static_cast<std::uint64_t>(flags), .mode = mode};
   const long descriptor = ::syscall(SYS_openat2, AT_FDCWD, file_path.c_str(), &how, sizeof(how));
@@ -73,7 +51,7 @@ int open_with_io_uring(const path& file_path, int flags, mode_t mode) {
   return descriptor < 0 ? -descriptor : ::close(descriptor);
 }
 
-TEST_P(CreationTest, RegularFileOfMknodExistsWhenTheCallReturns) {
+TEST_F(CreationTest, RegularFileOfMknodExistsWhenTheCallReturns) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const std::string name = std::to_string(iteration);
     ASSERT_EQ(get_errno(::mknod((first_ / name).c_str(), S_IFREG | 0640, 0)), 0);
@@ -82,7 +60,7 @@ TEST_P(CreationTest, RegularFileOfMknodExistsWhenTheCallReturns) {
   }
 }
 
-TEST_P(CreationTest, DescriptorKeepsItsInodeNumberAndPathThroughLookupsAndRenames) {
+TEST_F(CreationTest, DescriptorKeepsItsInodeNumberAndPathThroughLookupsAndRenames) {
   const FileDescriptor file = open_file(first_ / "temporary", O_CREAT | O_EXCL | O_RDWR);
   EXPECT_EQ(get_status(file).st_ino, get_status(second_ / "temporary").st_ino);
   std::filesystem::create_hard_link(first_ / "temporary", first_ / "link");
@@ -93,7 +71,7 @@ TEST_P(CreationTest, DescriptorKeepsItsInodeNumberAndPathThroughLookupsAndRename
   EXPECT_EQ(read_file(first_ / "link"), "content");
 }
 
-TEST_P(CreationTest, DescriptorKeepsItsPathBesideAThreadThatPollsForTheName) {
+TEST_F(CreationTest, DescriptorKeepsItsPathBesideAThreadThatPollsForTheName) {
   std::filesystem::create_directory(first_ / "serial");
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const path file_path = first_ / "serial" / std::to_string(iteration);
@@ -105,13 +83,13 @@ TEST_P(CreationTest, DescriptorKeepsItsPathBesideAThreadThatPollsForTheName) {
   }
 }
 
-TEST_P(CreationTest, FirstFstatOfTheCreatorShowsAnotherMountsChange) {
+TEST_F(CreationTest, FirstFstatOfTheCreatorShowsAnotherMountsChange) {
   const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_RDONLY);
   ASSERT_EQ(get_errno(::chmod((second_ / "file").c_str(), 0604)), 0);
   EXPECT_EQ(get_status(file).st_mode, S_IFREG | 0604);
 }
 
-TEST_P(CreationTest, WatcherFindsTheFileThatInotifyReports) {
+TEST_F(CreationTest, WatcherFindsTheFileThatInotifyReports) {
   const FileDescriptor watcher(::inotify_init());
   ASSERT_GE(::inotify_add_watch(watcher.get(), first_.c_str(), IN_CREATE), 0);
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
@@ -124,11 +102,10 @@ TEST_P(CreationTest, WatcherFindsTheFileThatInotifyReports) {
   }
 }
 
-TEST_P(CreationTest, WatcherIsNotLeftWithAFileWhoseCreationFailed) {
+TEST_F(CreationTest, WatcherIsNotLeftWithAFileWhoseCreationFailed) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const std::string name = std::to_string(iteration);
     std::filesystem::create_directory(first_ / name);
-    if (iteration % 2 == 0) create_files_concurrently(first_ / name);
     const FileDescriptor watcher(::inotify_init1(IN_NONBLOCK));
     ASSERT_GE(::inotify_add_watch(watcher.get(), (first_ / name).c_str(), IN_CREATE | IN_DELETE), 0);
     const std::jthread remover([&] { ::rmdir((second_ / name).c_str()); });
@@ -144,7 +121,7 @@ TEST_P(CreationTest, WatcherIsNotLeftWithAFileWhoseCreationFailed) {
   }
 }
 
-TEST_P(CreationTest, InotifyReportsOnlyACreateThatSucceeds) {
+TEST_F(CreationTest, InotifyReportsOnlyACreateThatSucceeds) {
   std::filesystem::create_directory(first_ / "watched");
   const FileDescriptor watcher(::inotify_init1(IN_NONBLOCK));
   ASSERT_GE(::inotify_add_watch(watcher.get(), (first_ / "watched").c_str(), IN_CREATE), 0);
@@ -157,7 +134,7 @@ TEST_P(CreationTest, InotifyReportsOnlyACreateThatSucceeds) {
   }
 }
 
-TEST_P(CreationTest, ExactlyOneExclusiveCreateOnOneMountSucceeds) {
+TEST_F(CreationTest, ExactlyOneExclusiveCreateOnOneMountSucceeds) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const path file_path = first_ / std::to_string(iteration);
     auto competitor = std::async(std::launch::async, try_open, file_path, O_CREAT | O_EXCL);
@@ -166,7 +143,7 @@ TEST_P(CreationTest, ExactlyOneExclusiveCreateOnOneMountSucceeds) {
   }
 }
 
-TEST_P(CreationTest, UnidentifiedCallsRaceLikeOthers) {
+TEST_F(CreationTest, Openat2RacesLikeOpen) {
   if (call_openat2(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "openat2 is not available";
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     const std::string name = std::to_string(iteration);
@@ -201,37 +178,34 @@ std::set<int> collect_race_errors(const std::vector<path>& mount_points, int (*c
   return errors;
 }
 
-TEST_P(CreationTest, CreatSucceedsWhileOtherMountsCreateAndRemoveTheName) {
+TEST_F(CreationTest, CreatSucceedsWhileOtherMountsCreateAndRemoveTheName) {
   const auto call_creat = [](const path& file_path) {
     const int descriptor = ::creat(file_path.c_str(), 0644);
     return descriptor < 0 ? errno : ::close(descriptor);
   };
   const path third = add_mount({});
-  write_file(third / "first", "");
   EXPECT_EQ(collect_race_errors({first_, second_, third}, call_creat), std::set<int>());
 }
 
-TEST_P(CreationTest, Openat2SucceedsWhileOtherMountsCreateAndRemoveTheName) {
+TEST_F(CreationTest, Openat2SucceedsWhileOtherMountsCreateAndRemoveTheName) {
   if (call_openat2(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "openat2 is not available";
   const auto create_file = [](const path& file_path) {
     return call_openat2(file_path, O_CREAT | O_WRONLY | O_TRUNC, 0644);
   };
   const path third = add_mount({});
-  write_file(third / "first", "");
   EXPECT_EQ(collect_race_errors({first_, second_, third}, create_file), std::set<int>());
 }
 
-TEST_P(CreationTest, IoUringOpenSucceedsWhileOtherMountsCreateAndRemoveTheName) {
+TEST_F(CreationTest, IoUringOpenSucceedsWhileOtherMountsCreateAndRemoveTheName) {
   if (open_with_io_uring(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "io_uring is not available";
   const auto create_file = [](const path& file_path) {
     return open_with_io_uring(file_path, O_CREAT | O_WRONLY, 0644);
   };
   const path third = add_mount({});
-  write_file(third / "first", "");
   EXPECT_EQ(collect_race_errors({first_, second_, third}, create_file), std::set<int>());
 }
 
-TEST_P(CreationTest, OpenSucceedsWhileOtherMountsCreateAndRemoveASymbolicLinkOfThatName) {
+TEST_F(CreationTest, OpenSucceedsWhileOtherMountsCreateAndRemoveASymbolicLinkOfThatName) {
   const auto create_file_or_link = [](const path& file_path) {
     thread_local int call_count = 0;
     if (++call_count % 2 == 0) return try_open(file_path, O_CREAT | O_WRONLY);
@@ -243,17 +217,16 @@ TEST_P(CreationTest, OpenSucceedsWhileOtherMountsCreateAndRemoveASymbolicLinkOfT
 
 #ifdef SYS_mknod
 // musl makes this system call, and glibc makes mknodat.
-TEST_P(CreationTest, MknodFailsOnlyWithEexistWhileOtherMountsCreateAndRemoveTheName) {
+TEST_F(CreationTest, MknodFailsOnlyWithEexistWhileOtherMountsCreateAndRemoveTheName) {
   const auto call_mknod = [](const path& file_path) {
     return get_errno(::syscall(SYS_mknod, file_path.c_str(), S_IFREG | 0644, 0));
   };
   const path third = add_mount({});
-  write_file(third / "first", "");
   EXPECT_EQ(collect_race_errors({first_, second_, third}, call_mknod), std::set({EEXIST}));
 }
 #endif
 
-TEST_P(CreationTest, MknodFailsOnlyWithEexistOnMountsThatMayNotTraceTheCaller) {
+TEST_F(CreationTest, MknodFailsOnlyWithEexistOnMountsThatMayNotTraceTheCaller) {
   if (::geteuid() != 0) GTEST_SKIP() << "dropping a capability needs root";
   std::vector<path> mount_points;
   // The bounding set belongs to this thread, and limits the processes that it starts.
@@ -267,7 +240,7 @@ TEST_P(CreationTest, MknodFailsOnlyWithEexistOnMountsThatMayNotTraceTheCaller) {
   EXPECT_EQ(collect_race_errors(mount_points, call_mknod), std::set({EEXIST}));
 }
 
-TEST_P(CreationTest, OnlyTheCreatingCallMayWriteToAReadOnlyFile) {
+TEST_F(CreationTest, OnlyTheCreatingCallMayWriteToAReadOnlyFile) {
   if (::geteuid() != 0) GTEST_SKIP() << "changing users needs root";
   if (call_openat2(first_, O_RDONLY, 0) != 0) GTEST_SKIP() << "openat2 is not available";
   const path mount_point = add_mount({"--allow-other"});

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "common/units.h"
-#include "mount/concurrent_creators.h"
 #include "mount/permissions_test.h"
 
 namespace shoal::mount_test {
@@ -15,23 +14,6 @@ using std::filesystem::create_directories;
 
 std::string read_parent_file(const FileDescriptor& directory) {
   return read_content(FileDescriptor(::openat(directory.get(), "../settings", O_RDONLY)));
-}
-
-// The mount unlinks the name of a failed creation, so that inotify reports its removal.
-TEST_F(MountPointTest, FailedCreationRemovesNoFileOfACoveringMount) {
-  const FileDescriptor root = open_file(first_, O_PATH);
-  ASSERT_EQ(get_errno(::mount("cover", first_.c_str(), "tmpfs", 0, nullptr)), 0);
-  for (int index = 0; index < 100; ++index) {
-    const path name = std::to_string(index);
-    create_directories(first_ / name);
-    write_file(first_ / name / "file", "content");
-    EXPECT_EQ(::mkdirat(root.get(), name.c_str(), 0755), 0);
-    create_files_concurrently(name, root.get());
-    const std::jthread remover([&] { ::rmdir((second_ / name).c_str()); });
-    const FileDescriptor file(::openat(root.get(), (name / "file").c_str(), O_CREAT, 0644));
-    EXPECT_TRUE(exists(first_ / name / "file")) << index;
-  }
-  EXPECT_EQ(::umount2(first_.c_str(), MNT_DETACH), 0);
 }
 
 TEST_F(MountPointTest, DirectoryFollowsARenameToACoveredPath) {

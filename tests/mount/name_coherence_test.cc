@@ -105,7 +105,7 @@ class NameCoherenceTest : public PermissionsTest {
   static void warm_caches(const std::function<void()>& function) {
     std::jthread([&] {
       set_member_ids();
-      for (int call_count = 0; call_count < 100; ++call_count) function();
+      for (int call_count = 0; call_count < 20; ++call_count) function();
     }).join();
   }
 

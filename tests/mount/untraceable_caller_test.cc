@@ -1,4 +1,4 @@
-// A mount that may not read its callers' system calls cannot tell a rename's lookups from others.
+// A mount that may not read its callers' system calls.
 #include <linux/capability.h>
 #include <sys/prctl.h>
 
@@ -12,7 +12,7 @@ namespace {
 
 class UntraceableCallerTest : public MountTest {
  protected:
-  // Afterwards the second mount's kernel has cached all names of "old/task.tmp/output.tmp".
+  // Afterwards the second mount has leases on all names of "old/task.tmp/output.tmp".
   void SetUp() override {
     MountTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
@@ -23,7 +23,7 @@ class UntraceableCallerTest : public MountTest {
     }).join();
     std::filesystem::create_directories(first_ / "old/task.tmp");
     write_file(first_ / "old/task.tmp/output.tmp", "content");
-    for (int round = 0; round < 500; ++round) {
+    for (int round = 0; round < 100; ++round) {
       get_status(second_ / "old/task.tmp/output.tmp");
       std::this_thread::sleep_for(5ms);
     }
@@ -38,10 +38,17 @@ TEST_F(UntraceableCallerTest, ResolvesAPathWithSeveralRenamedComponents) {
   EXPECT_EQ(try_open(second_ / "new/task/output", O_RDONLY), 0);
 }
 
-TEST_F(UntraceableCallerTest, PathDescriptorIsUsableOnceTheFormerNameHasExpired) {
+TEST_F(UntraceableCallerTest, PathDescriptorIsUsableRightAfterARename) {
   std::filesystem::rename(first_ / "old/task.tmp/output.tmp", first_ / "output");
-  std::this_thread::sleep_for(8s);
   EXPECT_EQ(get_status(open_file(second_ / "output", O_PATH)).st_size, 7);
+}
+
+TEST_F(UntraceableCallerTest, LinksTheSecondNameOfAFile) {
+  std::filesystem::create_hard_link(first_ / "old/task.tmp/output.tmp", first_ / "second");
+  std::this_thread::sleep_for(1500ms);  // Servers do not lease an inode that has just changed.
+  for (int round = 0; round < 20; ++round) read_file(second_ / "old/task.tmp/output.tmp");
+  EXPECT_EQ(get_errno(::link((second_ / "second").c_str(), (second_ / "third").c_str())), 0);
+  EXPECT_EQ(get_status(second_ / "third").st_nlink, 3);
 }
 
 }  // namespace

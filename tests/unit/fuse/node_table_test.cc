@@ -7,24 +7,22 @@
 namespace shoal {
 namespace {
 
-TEST(NodeTable, FileNodesAndTheirAliasesNeedNoState) {
-  const NodeTable nodes;
+TEST(NodeTable, AliasesAreDistinctAndDoNotReplaceTheFileNode) {
+  NodeTable nodes;
   const InodeId inode_id = get_first_hash(kSlotCount - 1) | 7;
-  EXPECT_EQ(nodes.get_inode_id(inode_id), inode_id);
-  EXPECT_EQ(nodes.get_inode_id(inode_id ^ kAliasBit), inode_id);
+  const NodeId alias_id = nodes.add_alias(inode_id);
+  EXPECT_EQ(nodes.get_inode_id(alias_id), inode_id);
+  EXPECT_NE(nodes.add_alias(inode_id), alias_id);
+  EXPECT_EQ(nodes.add_file(inode_id), inode_id);
 }
 
-TEST(NodeTable, CreatedFileKeepsItsNodeUntilEveryLookupIsForgotten) {
+TEST(NodeTable, FifoKeepsItsAttributesUntilItIsForgotten) {
   NodeTable nodes;
-  const InodeId inode_id = 7;
-  const NodeId node = nodes.add_created_file();
-  EXPECT_EQ(nodes.get_inode_id(node), 0);
-  nodes.bind_created_file(node, inode_id);
-  EXPECT_EQ(nodes.add_file(inode_id), node);
-  nodes.forget_node(node, 1);
-  EXPECT_EQ(nodes.get_inode_id(node), inode_id);
-  nodes.forget_node(node, 1);
-  EXPECT_EQ(nodes.add_file(inode_id), inode_id);
+  const NodeId node_id = nodes.add_file(7);
+  nodes.update_attributes(node_id, {.inode_id = 7, .mode = S_IFIFO | 0600});
+  EXPECT_EQ(nodes.find_last_attributes(node_id).value_or(Attributes()).mode, S_IFIFO | 0600);
+  nodes.forget_node(node_id, 1);
+  EXPECT_FALSE(nodes.find_last_attributes(node_id));
 }
 
 TEST(NodeTable, DirectoryKeepsItsNodeUnlessAnotherMountChangesItsParent) {
