@@ -28,6 +28,12 @@ std::uint32_t compute_max_slot_count(const ServerMonitor& monitor, const pb::Set
   return std::clamp<std::uint64_t>(max_bytes / slot_bytes, 1, kSlotCount);
 }
 
+// A revival of such a set can lose what is moved to it. Requires that it has a leader.
+bool is_degraded(const ServerMonitor& monitor, SetId set_id) {
+  return std::ranges::count_if(monitor.find_leader(set_id)->replica().members(), is_working_voter) <
+         kReplicaCount;
+}
+
 void plan_move_completion(const pb::Move& move, pb::ConfigurationChange& change) {
   const SlotSet slots(move.slots());
   for (const Interval& interval : slots.get_intervals()) {
@@ -160,7 +166,8 @@ void Rebalancer::plan_leveling_moves(pb::ConfigurationChange& change) {
   const UsagePlanner planner(*survey_.find_usage(), configuration_.compute_future_slot_map(),
                              configuration_.compute_shares());
   for (const LevelingMove& move : planner.plan_leveling_moves()) {
-    if (can_start_move(move.source_set_id) && can_start_move(move.destination_set_id)) {
+    if (can_start_move(move.source_set_id) && can_start_move(move.destination_set_id) &&
+        !is_degraded(monitor_, move.destination_set_id)) {
       add_move(move.source_set_id, move.destination_set_id, move.slots, change);
     }
   }

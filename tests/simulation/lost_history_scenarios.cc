@@ -62,6 +62,15 @@ class RevivalTestBed {
     return locations;
   }
 
+  InodeId create_directory_on_set(const Location& location, SetId set_id) {
+    while (true) {
+      const Attributes created =
+          expect_value(run_task(client->create(location, {.mode = S_IFDIR | 0755})), "creating a directory");
+      if (test_bed.find_owner(get_slot(created.inode_id)) == set_id) return created.inode_id;
+      expect_success(client->remove_directory(location), "removing a directory");
+    }
+  }
+
   InodeId look_up_inode(const Location& location) {
     return expect_value(run_task(client->lookup(location)), "looking up " + location.name).inode_id;
   }
@@ -88,6 +97,7 @@ class RevivalTestBed {
     simulation_.run_for(5s);
     set_id_ = set_id;
     lost_nodes_ = cluster.list_members(set_id);
+    if (lost_nodes_.back() == cluster.find_leader(set_id)) std::swap(lost_nodes_.back(), lost_nodes_.front());
     lost_nodes_.back()->machine.crash();
     lost_nodes_.pop_back();
   }
@@ -156,24 +166,29 @@ void run_revival_of_widened_share(Simulation& simulation) {
   bed.expect_content(locations);
 }
 
+// Returns once the survivor of set 1 has logged the start of the move, and has stopped.
+std::vector<Location> start_slow_move(RevivalTestBed& bed, const std::string& content) {
+  std::vector<Location> locations = bed.create_spread_files(content);
+  bed.update_rebalance(false, 64 * kKiB);
+  bed.expect_success(bed.cluster.add_servers(1, 0), "adding a set");
+  while (bed.cluster.fetch_status().moves().empty()) bed.test_bed.get_simulation().run_for(100ms);
+  bed.stop_survivor(1);
+  return locations;
+}
+
 void run_revival_of_copying_source(Simulation& simulation) {
   RevivalTestBed bed(simulation, 1);
   const std::string content(512 * kKiB, 'o');
-  const std::vector<Location> locations = bed.create_spread_files(content);
-  bed.update_rebalance(false, 64 * kKiB);
-  bed.expect_success(bed.cluster.add_servers(1, 0), "adding a set");
-  while (bed.cluster.fetch_status().moves().empty()) simulation.run_for(100ms);
-  bed.stop_survivor(1);
+  const std::vector<Location> locations = start_slow_move(bed, content);
   for (const Location& location : locations)
     bed.write_file(bed.look_up_inode(location), std::string(content.size(), 'n'));
-  simulation.run_for(40s);
+  simulation.run_for(15s);
   bed.update_rebalance(true, 64 * kKiB);
-  const bool is_copying = !bed.cluster.fetch_status().moves().empty();
+  expect_true(!bed.cluster.fetch_status().moves().empty(), "the move finished before the revival");
   bed.revive_set();
   bed.update_rebalance(false);
   bed.cluster.wait_until_healthy();
-  // A new leader copies without the rate limit until the store's next request.
-  if (is_copying) bed.expect_content(locations, content);
+  bed.expect_content(locations, content);
   bed.cluster.expect_clean_fsck();
 }
 
@@ -197,6 +212,19 @@ void run_revival_of_former_owner(Simulation& simulation) {
   bed.expect_success(bed.cluster.drain_set(2), "draining a set");
   bed.cluster.wait_until_healthy();
   bed.expect_content(locations, "changed");
+  bed.cluster.expect_clean_fsck();
+}
+
+// The store is down while the move finishes.
+void run_revival_after_unrecorded_handoff(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  const std::string content(512 * kKiB, 'o');
+  const std::vector<Location> locations = start_slow_move(bed, content);
+  for (Node* node : bed.cluster.list_config_nodes()) node->machine.crash();
+  simulation.run_for(5min);
+  bed.revive_set();
+  bed.cluster.wait_until_healthy();
+  bed.expect_content(locations, content);
   bed.cluster.expect_clean_fsck();
 }
 
@@ -254,17 +282,12 @@ void run_fsck_after_lost_content(Simulation& simulation) {
 void run_removal_of_dangling_names(Simulation& simulation) {
   RevivalTestBed bed(simulation, 2);
   const auto [parent, parent_id] = bed.test_bed.create_directory_on_set(1);
-  const InodeId source_id = bed.test_bed.create_directory_on_set(2).second;
+  const InodeId source_id = bed.create_directory_on_set({kRootInodeId, "source"}, 2);
   bed.stop_survivor(2);
   for (const Location& location : bed.create_files(source_id, "file", 2))
     bed.expect_success(bed.client->rename(location, {parent_id, location.name}), "renaming a file");
   const Location directory{parent_id, "directory"};
-  while (true) {
-    const Attributes created = expect_value(
-        bed.run_task(bed.client->create(directory, {.mode = S_IFDIR | 0755})), "creating a directory");
-    if (bed.test_bed.find_owner(get_slot(created.inode_id)) == 2) break;
-    bed.expect_success(bed.client->remove_directory(directory), "removing a directory");
-  }
+  bed.create_directory_on_set(directory, 2);
   bed.revive_set();
 
   const FsckReport report = bed.check_volume();
@@ -282,6 +305,7 @@ const DirectedScenarios kScenarios{{"revival-of-widened-home", run_revival_of_wi
                                    {"revival-of-widened-share", run_revival_of_widened_share},
                                    {"revival-of-copying-source", run_revival_of_copying_source},
                                    {"revival-of-former-owner", run_revival_of_former_owner},
+                                   {"revival-after-unrecorded-handoff", run_revival_after_unrecorded_handoff},
                                    {"revival-of-new-owner", run_revival_of_new_owner},
                                    {"repeated-revival", run_repeated_revival},
                                    {"fsck-after-lost-content", run_fsck_after_lost_content},

@@ -2,6 +2,7 @@
 #include <rapidcheck.h>
 
 #include "migration/export_batch.h"
+#include "migration/slot_scan.h"
 #include "namespace/retry_records.h"
 #include "test_set/test_set.h"
 
@@ -89,6 +90,34 @@ TEST(Move, RequestThatRanAtTheSourceDoesNotRunAtADestinationThatKnowsAnEarlierOn
   EXPECT_EQ(run_count, 2);
   run(move.destination, 3);
   EXPECT_EQ(run_count, 3);
+}
+
+TEST(Move, DestinationDiscardsWhatARevivedSourceHasLost) {
+  TestMove move;
+  TestSet lost_history(1);
+  for (int index = 0; index < 600; ++index) lost_history.create_file(std::to_string(index), "lost");
+  TestMove::begin_on(lost_history);
+  ScanHistory lost_scan;
+  while (!move.status.progress().scan_finished())
+    move.send_import(move.imports.emplace_back(move.build_import(lost_history, lost_scan)));
+
+  move.source.apply(parse_command("revival_version: 3 raise_clock {}"));
+  move.begin();
+  move.status.Clear();
+  move.send_next_batch();
+  EXPECT_TRUE(move.status.progress().has_discard_cursor());
+  while (!move.status.progress().scan_finished()) {
+    move.send_import(move.imports.front());
+    move.send_next_batch();
+  }
+  move.finish();
+  int record_count = 0;
+  const auto count_record = [&](std::string_view key, std::string_view /*value*/) {
+    record_count += get_table(key) == Table::kRetry ? 0 : 1;
+    return true;
+  };
+  ASSERT_TRUE(scan_slots(move.destination.get_state().store, kAllSlots, "", SIZE_MAX, count_record));
+  EXPECT_EQ(record_count, 1);  // The root directory.
 }
 
 TEST(Move, DestinationGetsEveryWriteDespiteRestartsAndRepeatedBatches) {
