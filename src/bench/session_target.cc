@@ -31,7 +31,10 @@ class SessionFile final : public File {
   Task<Status> write(std::uint64_t offset, Bytes content) override {
     return file_->write(offset, std::move(content));
   }
-  Task<Status> sync_and_close() override { return file_->sync(); }
+  Task<Status> sync_and_close() override {
+    file_.reset();
+    co_return {};
+  }
 
  private:
   std::unique_ptr<OpenFile> file_;

@@ -15,21 +15,6 @@ Task<Status> prepare_write(Volume& volume, shoal_file& handle) {
   co_return co_await volume.clear_privilege_bits(handle.inode);
 }
 
-// Releases both kinds, and returns the first failure.
-Task<Status> release_locks(shoal_file& handle) {
-  if (!handle.locks) co_return {};
-  const std::uint64_t owner_id = handle.get_lock_owner_id();
-  const Status status = co_await handle.locks->unlock(make_whole_file_lock(owner_id, /*is_flock=*/true));
-  const Status range_status =
-      co_await handle.locks->unlock(make_whole_file_lock(owner_id, /*is_flock=*/false));
-  co_return status ? range_status : status;
-}
-
-Task<Status> sync_if_requested(shoal_file& handle) {
-  if ((handle.flags & O_DSYNC) == 0) co_return {};
-  co_return co_await handle.file->sync();
-}
-
 }  // namespace
 
 extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mode_t mode, shoal_file** file) {
@@ -70,7 +55,6 @@ extern "C" ssize_t shoal_pwrite(shoal_file* file, const void* content, size_t le
       SHOAL_CO_TRY(co_await prepare_write(volume, *file));
       SHOAL_CO_TRY(
           co_await write_from_buffer(*file->file, offset, {static_cast<const char*>(content), length}));
-      SHOAL_CO_TRY(co_await sync_if_requested(*file));
       co_return length;
     });
   });
@@ -87,7 +71,6 @@ extern "C" ssize_t shoal_append(shoal_file* file, const void* content, size_t le
     return file->client.run_task([&](Volume& volume) -> Task<Result<std::size_t>> {
       SHOAL_CO_TRY(co_await prepare_write(volume, *file));
       SHOAL_CO_ASSIGN(const std::uint64_t start, co_await file->file->append(bytes));
-      SHOAL_CO_TRY(co_await sync_if_requested(*file));
       if (offset != nullptr) *offset = static_cast<off_t>(start);
       co_return length;
     });
@@ -128,7 +111,6 @@ extern "C" off_t shoal_seek(shoal_file* file, off_t offset, int whence) {
     }
     const SeekTarget target = whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
     return file->client.run_task([&](Volume& volume) -> Task<Result<std::uint64_t>> {
-      SHOAL_CO_TRY(co_await file->file->sync());
       co_return co_await volume.get_client().seek_file(file->inode.inode_id, offset, target);
     });
   });
@@ -149,7 +131,6 @@ extern "C" int shoal_fsync(shoal_file* file) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"file", file}}));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
-      SHOAL_CO_TRY(co_await file->file->sync());
       co_return co_await volume.get_lock_table().check_locks(file->inode.inode_id);
     });
   });
@@ -160,11 +141,10 @@ extern "C" int shoal_close(shoal_file* file) {
     SHOAL_TRY(check_not_null({{"file", file}}));
     return file->client.thread.run_task([&]() -> Task<Status> {
       const std::unique_ptr<shoal_file> handle(file);
-      Status status;
-      if (handle->is_writable()) status = co_await handle->file->sync();
-      const Status released = co_await release_locks(*handle);
+      const Status released =
+          handle->locks ? co_await handle->locks->release_handle(handle->get_lock_owner_id()) : Status();
       --handle->client.open_handle_count;
-      co_return status ? released : status;
+      co_return released;
     });
   });
 }

@@ -7,9 +7,7 @@ namespace {
 
 Task<Status> save_content(Client& client, InodeId inode_id, std::string_view content) {
   const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
-  const Status written = co_await write_from_buffer(*file, 0, content);
-  const Status synced = co_await file->sync();
-  co_return written ? synced : written;
+  co_return co_await write_from_buffer(*file, 0, content);
 }
 
 }  // namespace

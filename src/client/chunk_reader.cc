@@ -10,7 +10,6 @@ namespace {
 Task<SetReply> call_read(Session& session, InodeId inode_id, ChunkRange range,
                          std::uint64_t fence_epoch = 0) {
   pb::SetRequest request;
-  request.set_write_lease_id(session.get_write_lease_id(inode_id));
   pb::ReadChunk& read = *request.mutable_read_chunk();
   read.set_inode_id(inode_id);
   read.set_chunk_index(range.index);
@@ -39,8 +38,7 @@ Task<Result<Bytes>> read_first_chunk(Session& session, InodeId inode_id, Interva
                                    range.end - range.begin);
   }
   const pb::Attributes* shared = session.leases.find_shared_attributes(inode_id);
-  if (shared != nullptr && shared->size() <= kMaxLeasedContentSize &&
-      session.get_write_lease_id(inode_id) == 0) {
+  if (shared != nullptr && shared->size() <= kMaxLeasedContentSize) {
     SetReply reply =
         co_await session.leases.read_shared({.inode_id = inode_id, .operation = pb::SetRequest::kReadChunk});
     SHOAL_CO_TRY(reply.get_status());

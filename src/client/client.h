@@ -25,6 +25,7 @@ class PageLease;
 class Session;
 
 // Keeps a regular file readable and writable even after its last link is removed.
+// Every change is durable when it returns.
 class OpenFile {
  public:
   virtual ~OpenFile() = default;
@@ -46,10 +47,6 @@ class OpenFile {
   Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length) {
     return allocate_range(offset, length, {.keeps_size = true, .zeroes_range = true});
   }
-  // True while the session holds the write lease.
-  [[nodiscard]] virtual bool is_only_writer() const = 0;
-  // Returns once the finished writes are durable. Call it before destroying a handle that was written.
-  virtual Task<Status> sync() = 0;
 };
 
 // A point-in-time listing in bounded memory, without "." and "..", in no particular order.

@@ -14,7 +14,6 @@ constexpr ChunkIndex kMaxHoleSearchChunkCount = 256;
 Task<Result<IntervalSet>> fetch_extents(Session& session, const pb::Attributes& attributes,
                                         ChunkRange range) {
   pb::SetRequest request;
-  request.set_write_lease_id(session.get_write_lease_id(attributes.inode_id()));
   pb::ReadChunk& read = *request.mutable_read_chunk();
   read.set_inode_id(attributes.inode_id());
   read.set_chunk_index(range.index);
@@ -72,7 +71,6 @@ Task<Result<std::uint64_t>> search_chunks(Session& session, const pb::Attributes
 Task<Result<pb::SetResponse>> fetch_data_ranges(Session& session, InodeId inode_id, std::uint64_t offset,
                                                 std::uint32_t limit) {
   pb::SetRequest request;
-  request.set_write_lease_id(session.get_write_lease_id(inode_id));
   pb::ListDataRanges& listing = *request.mutable_list_data_ranges();
   listing.set_inode_id(inode_id);
   listing.set_offset(offset);
@@ -83,7 +81,6 @@ Task<Result<pb::SetResponse>> fetch_data_ranges(Session& session, InodeId inode_
 }
 
 Task<Result<std::uint64_t>> Client::seek_file(InodeId inode_id, std::uint64_t offset, SeekTarget target) {
-  co_await session_->flush_writes(inode_id);
   SHOAL_CO_ASSIGN(const pb::SetResponse response, co_await fetch_data_ranges(*session_, inode_id, offset, 1));
   const auto& ranges = response.data_ranges();
   const pb::Attributes& attributes = response.outcome().attributes();

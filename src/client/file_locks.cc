@@ -1,6 +1,7 @@
 #include "client/file_locks.h"
 
 #include "client/client.h"
+#include "client/page_lease.h"
 #include "client/session.h"
 
 namespace shoal {
@@ -12,6 +13,18 @@ constexpr Duration kMinPollInterval = 200us;
 constexpr Duration kFirstInterruptCheckDelay = 4ms;
 // Every exec closes descriptors, and must not wait for the end of an outage.
 constexpr Duration kAnnouncementTimeout = 100ms;
+// Bounds the delay of an interrupt by the last attempt.
+constexpr Duration kLastQueryTimeout = kMaxLockPollInterval / 2;
+
+bool has_handle_id(std::uint64_t handle_id, const pb::FileLock& lock) {
+  return lock.handle_id() == handle_id;
+}
+
+FileLockList remove_locks_if(FileLockList locks, const std::function<bool(const pb::FileLock&)>& predicate) {
+  const auto removed = std::ranges::remove_if(locks, predicate);
+  locks.erase(removed.begin(), removed.end());
+  return locks;
+}
 
 }  // namespace
 
@@ -25,7 +38,7 @@ FileLocks::FileLocks(Session& session, InodeId inode_id)
 }
 
 FileLocks::~FileLocks() {
-  if (!locks_.empty()) session_.locked_inodes.erase(inode_id_);
+  if (grant_) session_.lock_grants.erase(inode_id_);
 }
 
 Task<SetReply> FileLocks::query_conflict(const pb::FileLock& lock,
@@ -68,41 +81,48 @@ Task<Status> FileLocks::queue_for_lock(pb::FileLock lock, std::function<bool()> 
                                        MonotonicTime min_interrupt_time) {
   Backoff backoff(loop_, kMinPollInterval, kMaxLockPollInterval);
   while (!is_interrupted()) {
-    SHOAL_CO_TRY(co_await check_locks());
+    if (has_expired_) co_return make_lock_expiry_error(inode_id_);
     const MonotonicTime send_time = loop_.now();
-    SHOAL_CO_ASSIGN(const bool has_turn, co_await wait_for_turn(lock, is_interrupted, min_interrupt_time));
-    if (has_turn) {
+    const std::optional<SetReply> reply = co_await query_until_interrupted(
+        lock, pb::FindLockConflict::WAIT, is_interrupted, min_interrupt_time);
+    if (!reply) break;
+    SHOAL_CO_TRY(reply->get_status());
+    if (reply->response.may_try_lock()) {
       const Status status = co_await try_lock(lock);
       if (status.code() != ErrorCode::kWouldBlock) co_return status;
     }
     // The leader answers at once if its queue is full, or while it fences the previous holder's writes.
     if (loop_.now() - send_time < kMaxLockPollInterval) co_await backoff.wait();
   }
-  // The query saves the log entry of an attempt that would fail.
-  SHOAL_CO_ASSIGN(const std::optional<pb::FileLock> conflict, co_await find_conflict(lock));
-  if (conflict) co_return ErrorCode::kInterrupted;
+  // Without a last attempt, frequent signals could keep a caller from a free lock.
+  const MonotonicTime deadline = loop_.now() + kLastQueryTimeout;
+  const std::function<bool()> has_timed_out = [&] { return loop_.now() >= deadline; };
+  const std::optional<SetReply> reply =
+      co_await query_until_interrupted(lock, pb::FindLockConflict::NONE, has_timed_out, deadline);
+  if (!reply || reply->response.has_conflicting_lock()) co_return ErrorCode::kInterrupted;
+  SHOAL_CO_TRY(reply->get_status());
   const Status status = co_await try_lock(lock);
   co_return status.code() == ErrorCode::kWouldBlock ? ErrorCode::kInterrupted : status;
 }
 
-Task<Result<bool>> FileLocks::wait_for_turn(pb::FileLock lock, std::function<bool()> is_interrupted,
-                                            MonotonicTime min_interrupt_time) {
+Task<std::optional<SetReply>> FileLocks::query_until_interrupted(
+    pb::FileLock lock, pb::FindLockConflict::QueueChange queue_change, std::function<bool()> is_interrupted,
+    MonotonicTime min_interrupt_time) {
   std::optional<SetReply> reply;
   Notifier replied(loop_);
   const auto send_request = [&]() -> Task<> {
-    reply = co_await query_conflict(lock, pb::FindLockConflict::WAIT);
+    reply = co_await query_conflict(lock, queue_change);
     replied.notify_all();
   };
   TaskScope request;
   request.spawn(send_request());
   for (Duration delay = kFirstInterruptCheckDelay; !reply;
        delay = std::min(2 * delay, kMaxLockPollInterval)) {
-    if (is_interrupted()) co_return false;
+    if (is_interrupted()) break;
     co_await replied.wait_for(
         std::clamp<Duration>(min_interrupt_time - loop_.now(), delay, kFileLockTimeout));
   }
-  SHOAL_CO_TRY(reply->get_status());
-  co_return reply->response.may_try_lock();
+  co_return reply;
 }
 
 Task<Status> FileLocks::unlock(pb::FileLock range) {
@@ -111,12 +131,24 @@ Task<Status> FileLocks::unlock(pb::FileLock range) {
   return run_change(release_range(std::move(range)));
 }
 
-Task<> FileLocks::announce_release(pb::FileLock range) {
-  const bool is_set_silent = unanswered_since_ && loop_.now() - *unanswered_since_ >= kAnnouncementTimeout;
-  if (has_expired_ || is_set_silent || !has_locks_of_owner(range)) co_return;
-  const auto answered = std::make_shared<Notifier>(loop_);
-  background_tasks_.spawn(send_announcement(std::move(range), answered));
-  co_await answered->wait_for(kAnnouncementTimeout);
+Task<Status> FileLocks::release_handle(std::uint64_t handle_id) {
+  if (std::ranges::none_of(locks_, std::bind_front(has_handle_id, handle_id)))
+    return make_ready_task(Status());
+  return run_change(release_handle_ranges(handle_id));
+}
+
+Task<> FileLocks::announce_release(std::uint64_t handle_id) {
+  std::map<std::uint64_t, pb::FileLock> locks_by_owner;
+  for (const pb::FileLock& lock : locks_) {
+    if (lock.handle_id() == handle_id) locks_by_owner.emplace(lock.owner_id(), lock);
+  }
+  for (const auto& [owner_id, lock] : locks_by_owner) {
+    const bool is_set_silent = unanswered_since_ && loop_.now() - *unanswered_since_ >= kAnnouncementTimeout;
+    if (has_expired_ || is_set_silent) co_return;
+    const auto answered = std::make_shared<Notifier>(loop_);
+    background_tasks_.spawn(send_announcement(lock, answered));
+    co_await answered->wait_for(kAnnouncementTimeout);
+  }
 }
 
 Task<> FileLocks::send_announcement(pb::FileLock range, std::shared_ptr<Notifier> answered) {
@@ -131,10 +163,10 @@ bool FileLocks::is_renewal_overdue() const {
 }
 
 Task<Status> FileLocks::check_locks() {
-  if (is_renewal_overdue()) {
+  while (!has_expired_ && is_renewal_overdue()) {
     SHOAL_CO_TRY(co_await run_change(renew_if_due()));
   }
-  co_return has_expired_ ? make_expiry_error() : Status();
+  co_return has_expired_ ? make_lock_expiry_error(inode_id_) : Status();
 }
 
 Task<Status> FileLocks::run_change(Task<Status> change) {
@@ -147,9 +179,27 @@ Task<Status> FileLocks::run_change(Task<Status> change) {
 }
 
 Task<Status> FileLocks::acquire_lock(pb::FileLock lock) {
-  if (has_expired_) co_return make_expiry_error();
+  if (has_expired_) co_return make_lock_expiry_error(inode_id_);
   if (find_conflicting_lock(locks_, lock) != nullptr) co_return ErrorCode::kWouldBlock;
-  co_return co_await store_locks(add_lock(locks_, lock), &lock);
+  FileLockList locks = add_lock(locks_, lock);
+  if (locks.size() > kMaxFileLockCount) co_return ErrorCode::kTooManyLocks;
+  const auto grant = grant_ ? grant_ : std::make_shared<LockGrant>(loop_, session_.allocate_sequence());
+  const MonotonicTime deadline = loop_.now() + session_.router.get_request_timeout();
+  Status status = co_await send_locks(locks, grant->id, &lock);
+  const bool may_be_stored = status || status.code() == ErrorCode::kTimeout;
+  // A reply that arrives after the term of its lock proves nothing.
+  while (status && loop_.now() - renewed_at_ >= kLocalLockTimeout) {
+    status =
+        loop_.now() < deadline ? co_await send_locks(locks, grant->id, &lock) : Status(ErrorCode::kTimeout);
+  }
+  if (status) {
+    locks_ = std::move(locks);
+    session_.lock_grants[inode_id_] = grant_ = grant;
+  } else if (may_be_stored && !lock.is_exclusive() && has_locks_of_owner(lock)) {
+    // The set may have converted an exclusive range, which a renewal must not restore.
+    handle_expiry();
+  }
+  co_return status;
 }
 
 Task<Status> FileLocks::release_range(pb::FileLock range) {
@@ -157,50 +207,63 @@ Task<Status> FileLocks::release_range(pb::FileLock range) {
     return have_same_owner(held, range) && are_overlapping(held, range);
   };
   if (std::ranges::none_of(locks_, is_released)) co_return {};
+  co_return co_await reduce_locks(remove_lock_range(locks_, range), std::bind_front(have_same_owner, range));
+}
+
+Task<Status> FileLocks::release_handle_ranges(std::uint64_t handle_id) {
+  const auto is_released = std::bind_front(has_handle_id, handle_id);
+  if (std::ranges::none_of(locks_, is_released)) co_return {};
+  co_return co_await reduce_locks(remove_locks_if(locks_, is_released), is_released);
+}
+
+Task<Status> FileLocks::reduce_locks(FileLockList remaining,
+                                     std::function<bool(const pb::FileLock&)> is_removed_mark) {
+  using enum LockGrant::State;
+  Status status = make_lock_expiry_error(inode_id_);
   if (!has_expired_) {
-    const Status status = co_await store_locks(remove_lock_range(locks_, range), nullptr);
-    if (!has_expired_) co_return status;
+    if (remaining.size() > kMaxFileLockCount) co_return ErrorCode::kTooManyLocks;
+    if (remaining.empty()) grant_->set_state(kReleasing);
+    status = co_await send_locks(remaining, grant_->id);
+    // No later renewal would detect an expiry.
+    if (!status && remaining.empty() && is_renewal_overdue()) handle_expiry();
   }
-  const auto marks = std::ranges::remove_if(locks_, std::bind_front(have_same_owner, range));
-  locks_.erase(marks.begin(), marks.end());
-  if (locks_.empty()) {
-    // The set's record stays, and refuses the writes that are still on their way.
-    has_expired_ = false;
-    session_.locked_inodes.erase(inode_id_);
-  }
-  co_return make_expiry_error();
+  locks_ = has_expired_ ? remove_locks_if(locks_, is_removed_mark) : std::move(remaining);
+  if (locks_.empty()) end_grant(status ? kReleased : kExpired);
+  co_return status;
+}
+
+void FileLocks::end_grant(LockGrant::State state) {
+  std::exchange(grant_, nullptr)->set_state(state);
+  session_.lock_grants.erase(inode_id_);
+  has_expired_ = false;
+}
+
+void FileLocks::handle_expiry() {
+  if (std::exchange(has_expired_, true)) return;
+  loop_.get_logger().warn("{}", make_lock_expiry_error(inode_id_).message);
+  grant_->set_state(LockGrant::State::kExpired);
+  const std::shared_ptr<PageLease> lease = PageLease::get_instance(session_, inode_id_);
+  if (lease->get_id() != 0) lease->handle_loss();
 }
 
 Task<Status> FileLocks::renew_if_due() {
   if (has_expired_ || locks_.empty() || loop_.now() - renewed_at_ < kRenewalPeriod / 2) co_return {};
-  co_return co_await store_locks(locks_, nullptr);
+  co_return co_await send_locks(locks_, grant_->id);
 }
 
-Task<Status> FileLocks::store_locks(FileLockList locks, const pb::FileLock* acquired) {
-  if (locks.size() > kMaxFileLockCount) co_return ErrorCode::kTooManyLocks;
+Task<Status> FileLocks::send_locks(FileLockList locks, std::uint64_t grant_id, const pb::FileLock* acquired) {
   pb::SetRequest request;
   pb::SetFileLocks& change = *request.mutable_set_file_locks();
   change.set_inode_id(inode_id_);
-  *change.mutable_locks() = locks;
+  *change.mutable_locks() = std::move(locks);
   if (acquired != nullptr) *change.mutable_acquired() = *acquired;
   change.set_was_holding(!locks_.empty());
+  change.set_grant_id(grant_id);
   const MonotonicTime sent_at = loop_.now();
   const Status status =
       (co_await session_.call_mutation(get_slot(inode_id_), std::move(request))).get_status();
-  if (status) {
-    locks_ = std::move(locks);
-    renewed_at_ = sent_at;
-    if (locks_.empty()) {
-      session_.locked_inodes.erase(inode_id_);
-    } else {
-      session_.locked_inodes.insert(inode_id_);
-    }
-  } else if (!locks_.empty() &&
-             (status.code() == ErrorCode::kLockExpired || status.code() == ErrorCode::kTimeout)) {
-    // After a timeout the set may hold either list, so the locks are given up and expire there.
-    has_expired_ = true;
-    loop_.get_logger().warn("{}", make_expiry_error().message);
-  }
+  if (status) renewed_at_ = sent_at;
+  if (status.code() == ErrorCode::kLockExpired && grant_) handle_expiry();
   co_return status;
 }
 
@@ -209,12 +272,6 @@ Task<> FileLocks::renew_periodically() {
     co_await sleep_for(loop_, kRenewalPeriod);
     static_cast<void>(co_await run_change(renew_if_due()));
   }
-}
-
-Error FileLocks::make_expiry_error() const {
-  return make_error(ErrorCode::kLockExpired,
-                    "the locks on inode {} were not renewed for {} s and have expired", inode_id_,
-                    kFileLockTimeout / 1s);
 }
 
 }  // namespace shoal

@@ -3,6 +3,7 @@
 //
 // If the locks expire, every owner that held one is marked. While any owner is marked, check_locks, new locks
 // and writes to the file fail with kLockExpired. An owner's next unlock removes its mark, and fails too.
+// An expiry also discards the file's modified pages.
 // Locks that are still held on destruction expire after kFileLockTimeout.
 #pragma once
 
@@ -10,6 +11,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/lock_grant.h"
 #include "client/lock_list.h"
 #include "routing/router.h"
 #include "runtime/async.h"
@@ -34,10 +36,14 @@ class FileLocks {
   // An owner without locks on the file yields to earlier waiters of all sessions.
   Task<Status> wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted,
                              MonotonicTime min_interrupt_time = {});
-  // Sends no request if the owner of `range` holds nothing in it.
+  // Sends no request if the owner of `range` holds nothing in it. If the request fails, the range is still
+  // given up, and the next renewal or the expiry frees it.
   Task<Status> unlock(pb::FileLock range);
-  // For an unlock that may follow in the background. Other sessions' requests then wait briefly for it.
-  Task<> announce_release(pb::FileLock range);
+  // Unlocks the ranges that were last locked through the handle.
+  Task<Status> release_handle(std::uint64_t handle_id);
+  // For a release_handle that may follow in the background. Other sessions' requests then wait briefly for
+  // it.
+  Task<> announce_release(std::uint64_t handle_id);
 
   // Succeeds if the locks are still held. Sends a request only if their renewal is overdue.
   Task<Status> check_locks();
@@ -49,24 +55,31 @@ class FileLocks {
   Task<SetReply> query_conflict(const pb::FileLock& lock, pb::FindLockConflict::QueueChange queue_change);
   Task<Status> queue_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted,
                               MonotonicTime min_interrupt_time);
-  // Sends one request, which the leader holds. Returns false if that ends first, or on an interrupt.
-  Task<Result<bool>> wait_for_turn(pb::FileLock lock, std::function<bool()> is_interrupted,
-                                   MonotonicTime min_interrupt_time);
+  // Sends one request. Returns no value if `is_interrupted` returns true before the reply.
+  Task<std::optional<SetReply>> query_until_interrupted(pb::FileLock lock,
+                                                        pb::FindLockConflict::QueueChange queue_change,
+                                                        std::function<bool()> is_interrupted,
+                                                        MonotonicTime min_interrupt_time);
   Task<> send_announcement(pb::FileLock range, std::shared_ptr<Notifier> answered);
   // Runs one change at a time, because each request carries the whole list.
   Task<Status> run_change(Task<Status> change);
   Task<Status> acquire_lock(pb::FileLock lock);
   Task<Status> release_range(pb::FileLock range);
+  Task<Status> release_handle_ranges(std::uint64_t handle_id);
+  // Keeps only `remaining`, or after an expiry the marks for which `is_removed_mark` is false.
+  Task<Status> reduce_locks(FileLockList remaining, std::function<bool(const pb::FileLock&)> is_removed_mark);
+  void end_grant(LockGrant::State state);
+  void handle_expiry();
   [[nodiscard]] bool is_renewal_overdue() const;
   Task<Status> renew_if_due();
-  Task<Status> store_locks(FileLockList locks, const pb::FileLock* acquired);
+  Task<Status> send_locks(FileLockList locks, std::uint64_t grant_id, const pb::FileLock* acquired = nullptr);
   Task<> renew_periodically();
-  [[nodiscard]] Error make_expiry_error() const;
 
   Session& session_;
   EventLoop& loop_;
   InodeId inode_id_;
   FileLockList locks_;
+  std::shared_ptr<LockGrant> grant_;               // Null exactly if `locks_` is empty.
   bool has_expired_ = false;                       // Then `locks_` names the marked owners.
   MonotonicTime renewed_at_;                       // When the last successful request was sent.
   std::optional<MonotonicTime> unanswered_since_;  // Of announcements.

@@ -60,7 +60,6 @@ Status FileReader::check_retry_deadline(std::optional<MonotonicTime>& deadline) 
 // A fence raises the data epoch without recalling read leases, so a retry asks the server.
 Task<Result<pb::Attributes>> FileReader::read_attributes(bool is_retry, bool is_hot) {
   if (!is_retry) co_return co_await fetch_attributes(session_, inode_id_, is_hot);
-  co_await session_.flush_writes(inode_id_);
   pb::Attributes attributes;
   SHOAL_CO_TRY(co_await read_first_chunk(session_, inode_id_, {}, attributes));
   co_return attributes;

@@ -121,8 +121,6 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
   pb::SetRequest request;
   request.mutable_read_chunk()->set_inode_id(watch->inode_id);
   request.mutable_read_chunk()->set_length(reads_content ? WatchOptions::kMaxContentSize : 0);
-  const std::uint64_t write_lease_id = session_.get_write_lease_id(watch->inode_id);
-  request.set_write_lease_id(write_lease_id);
   request.set_session_id(session_.id);
   request.mutable_watch_interest()->set_is_long(is_long);
   const SetReply reply = co_await session_.router.call_slot(get_slot(watch->inode_id), std::move(request));
@@ -146,11 +144,7 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
                        assemble_chunk_content(reply, {0, static_cast<std::uint32_t>(attributes.size())}));
   }
   if (!reply.response.is_watch_refused()) {
-    // Under this session's write lease, a renewal's attributes lack the buffered writes and bring no news.
-    std::optional<Attributes> imported;
-    if (write_lease_id == 0 || send_time >= watch->expiry_time)
-      imported = session_.import_attributes(attributes);
-    apply_grant(watch, imported, send_time, is_long);
+    apply_grant(watch, session_.import_attributes(attributes), send_time, is_long);
   } else {
     cache->add_attributes(session_.import_attributes(attributes));
   }
@@ -197,7 +191,7 @@ Task<> FileWatches::renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batc
     for (const pb::Attributes& attributes : reply.response.many_attributes())
       granted[attributes.inode_id()] = session_.import_attributes(attributes);
   }
-  // The replies omit the inodes that are locked or have a write lease.
+  // The replies omit the inodes that are locked.
   for (const auto& [slot, watch] : batch) {
     if (granted.contains(watch->inode_id)) {
       apply_grant(watch, granted[watch->inode_id], send_time, /*is_long=*/true);

@@ -9,8 +9,6 @@
 namespace shoal {
 namespace {
 
-// Reservations grow with the file, so that a sequential writer makes few.
-constexpr ChunkIndex kMaxReservedAheadCount = 256;
 // These bound the memory and the log entry of one step of punching a hole.
 constexpr std::size_t kMaxHoleStepChunkCount = 4096;
 constexpr std::uint32_t kMaxHoleStepRangeCount = 256;
@@ -80,24 +78,9 @@ Status check_file_range(std::uint64_t offset, std::uint64_t length) {
                     offset, length, kMaxFileSize);
 }
 
-void FileWriter::set_lease_id(std::uint64_t lease_id) {
-  lease_id_ = lease_id;
-  if (lease_id != 0) stripes_.reset();  // The grant has raised the data epoch.
-  size_bound_ = dense_size_ = 0;
-  unpublished_ranges_.clear();
-}
-
-pb::SetRequest FileWriter::make_request(pb::LeaseInterest interest) const {
-  pb::SetRequest request;
-  request.set_write_lease_id(lease_id_);
-  request.set_lease_interest(interest);
-  if (interest != pb::LEASE_INTEREST_NONE) request.set_session_id(session_.id);
-  return request;
-}
-
-Task<Result<pb::Outcome>> FileWriter::write(std::uint64_t offset, Bytes content, pb::LeaseInterest interest) {
+Task<Result<pb::Outcome>> FileWriter::write(std::uint64_t offset, Bytes content) {
   const std::uint64_t end = offset + content.size();
-  return modify({.offset = offset, .end = end, .content = std::move(content), .lease_interest = interest});
+  return modify({.offset = offset, .end = end, .content = std::move(content)});
 }
 
 Task<Status> FileWriter::allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) {
@@ -133,7 +116,7 @@ Task<Status> FileWriter::check_free_space(std::uint64_t length) {
 }
 
 Task<Status> FileWriter::extend_file(std::uint64_t min_size) {
-  pb::SetRequest request = make_request();
+  pb::SetRequest request;
   request.mutable_write_inode()->set_inode_id(inode_id_);
   request.mutable_write_inode()->set_end(min_size);
   co_return to_status(co_await call_inode(std::move(request)));
@@ -160,38 +143,7 @@ Task<Status> FileWriter::punch_hole(std::uint64_t offset, std::uint64_t length) 
 
 Task<Result<pb::Outcome>> FileWriter::modify(Modification modification) {
   if (modification.end <= kChunkSize) co_return co_await modify_inode(modification, nullptr);
-  co_return co_await (lease_id_ != 0 ? write_under_lease(modification) : modify_without_lease(modification));
-}
-
-// No other client can see the file, so an attempt may be repeated.
-Task<Result<pb::Outcome>> FileWriter::write_under_lease(const Modification& modification) {
-  const std::pair range(std::max(modification.offset, kChunkSize), modification.end);
-  while (true) {
-    SHOAL_CO_ASSIGN(const pb::StripeState stripes, co_await reserve_under_lease(modification));
-    unpublished_ranges_.insert(range);
-    Result<pb::Outcome> outcome = co_await write_exclusively(modification, stripes);
-    if (outcome || outcome.code() == ErrorCode::kStaleDataEpoch) unpublished_ranges_.extract(range);
-    if (outcome.code() != ErrorCode::kStaleDataEpoch) co_return outcome;
-    if (stripes_ && stripes_->data_epoch() == stripes.data_epoch()) stripes_.reset();
-  }
-}
-
-Task<Result<pb::StripeState>> FileWriter::reserve_under_lease(const Modification& modification) {
-  Interval chunk_indexes = get_later_chunks(modification.offset, modification.end);
-  const IntervalSet reserved = stripes_ ? IntervalSet(stripes_->reserved_bounds()) : IntervalSet();
-  const bool is_reserved = reserved.contains(chunk_indexes);
-  const bool may_fill_hole =
-      std::max(modification.offset, dense_size_) < std::min(modification.end, size_bound_);
-  if (is_reserved && !may_fill_hole) co_return *stripes_;
-  if (!is_reserved && chunk_indexes.begin > 1 && reserved.contains(chunk_indexes.begin - 1)) {
-    chunk_indexes.end = std::min(chunk_indexes.end + std::min(chunk_indexes.end, kMaxReservedAheadCount),
-                                 get_chunk_index(kMaxFileSize));
-  }
-  SHOAL_CO_ASSIGN(
-      const pb::Outcome outcome,
-      co_await reserve_chunks(modification, chunk_indexes, pb::ReserveChunks::PURPOSE_LEASED_WRITES));
-  stripes_ = outcome.attributes().stripes();
-  co_return *stripes_;
+  co_return co_await modify_stripes(std::move(modification));
 }
 
 Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modification,
@@ -199,14 +151,12 @@ Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modi
   const std::vector<ChunkRange> ranges = list_later_ranges(modification.offset, modification.end, stripes);
   for (const Status& status : co_await modify_later_chunks(modification, stripes, ranges))
     SHOAL_CO_TRY(status);
-  const bool can_share_request = modification.offset >= kChunkSize && !modification.finishes_append;
-  co_return co_await (can_share_request ? publish_write(modification, stripes)
-                                        : modify_inode(modification, &stripes));
+  co_return co_await modify_inode(modification, &stripes);
 }
 
 // Other clients see the bytes below the file size as soon as they reach their chunk. So after a fence, only
 // the ranges that were refused or discarded are written again.
-Task<Result<pb::Outcome>> FileWriter::modify_without_lease(Modification modification) {
+Task<Result<pb::Outcome>> FileWriter::modify_stripes(Modification modification) {
   const Interval indexes = get_later_chunks(modification.offset, modification.end);
   const bool is_hole = modification.content.empty();
   const Purpose purpose = is_hole ? pb::ReserveChunks::PURPOSE_HOLE : pb::ReserveChunks::PURPOSE_WRITE;
@@ -250,7 +200,7 @@ Task<Result<pb::Outcome>> FileWriter::modify_without_lease(Modification modifica
 Task<Result<pb::Outcome>> FileWriter::reserve_chunks(const Modification& modification, Interval chunk_indexes,
                                                      Purpose purpose,
                                                      std::optional<std::uint64_t> previous_epoch) {
-  pb::SetRequest request = make_request();
+  pb::SetRequest request;
   pb::ReserveChunks& reservation = *request.mutable_reserve_chunks();
   reservation.set_inode_id(inode_id_);
   reservation.set_begin_index(chunk_indexes.begin);
@@ -265,15 +215,9 @@ Task<Result<pb::Outcome>> FileWriter::reserve_chunks(const Modification& modific
 }
 
 Task<Result<pb::Outcome>> FileWriter::call_inode(pb::SetRequest request, std::vector<Bytes> payloads) {
-  const std::uint64_t lease_id = request.write_lease_id();
-  SetReply reply =
-      co_await session_.call_mutation(get_slot(inode_id_), std::move(request), std::move(payloads));
+  SetReply reply = co_await call_under_grant(session_, grant_, get_slot(inode_id_), std::move(request),
+                                             std::move(payloads));
   SHOAL_CO_TRY(reply.get_status());
-  if (lease_id != 0 && lease_id == lease_id_) {
-    const pb::Attributes& attributes = reply.response.outcome().attributes();
-    size_bound_ = std::max(size_bound_, attributes.size());
-    dense_size_ = std::max(dense_size_, attributes.block_map().prefix_block_count() * kFileBlockSize);
-  }
   co_return std::move(*reply.response.mutable_outcome());
 }
 
@@ -283,28 +227,6 @@ Task<std::vector<Status>> FileWriter::modify_later_chunks(const Modification& mo
   std::vector<Task<Status>> writes;
   for (const ChunkRange& range : ranges) writes.push_back(modify_later_chunk(modification, stripes, range));
   co_return co_await await_all(session_.get_loop(), std::move(writes), kMaxConcurrentChunkCount);
-}
-
-Task<Result<pb::Outcome>> FileWriter::publish_write(const Modification& modification,
-                                                    const pb::StripeState& stripes) {
-  if (queued_inode_updates_.empty() ||
-      queued_inode_updates_.back()->stripes.data_epoch() != stripes.data_epoch()) {
-    queued_inode_updates_.push_back(std::make_shared<InodeUpdate>(InodeUpdate{.stripes = stripes}));
-  }
-  const std::shared_ptr<InodeUpdate> update = queued_inode_updates_.back();
-  if (modification.end > update->last_write.end) update->last_write = modification;
-  if (inode_update_sender_.empty()) inode_update_sender_.spawn(send_inode_updates());
-  while (!update->outcome) co_await inode_update_finished_.wait();
-  co_return *update->outcome;
-}
-
-Task<> FileWriter::send_inode_updates() {
-  while (!queued_inode_updates_.empty()) {
-    const std::shared_ptr<InodeUpdate> update = std::move(queued_inode_updates_.front());
-    queued_inode_updates_.pop_front();
-    update->outcome.emplace(co_await modify_inode(update->last_write, &update->stripes));
-    inode_update_finished_.notify_all();
-  }
 }
 
 Task<Status> FileWriter::modify_later_chunk(const Modification& modification, const pb::StripeState& stripes,
@@ -319,7 +241,7 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
 
 Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modification,
                                                    const pb::StripeState* stripes) {
-  pb::SetRequest request = make_request(modification.lease_interest);
+  pb::SetRequest request;
   pb::WriteInode& write = *request.mutable_write_inode();
   write.set_inode_id(inode_id_);
   write.set_offset(modification.offset);
@@ -328,10 +250,6 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
   if (!modification.content.empty() && modification.end > modification.offset)
     write.set_end(modification.end);
-  size_bound_ = std::max(size_bound_, write.end());
-  for (const auto& [begin, end] : unpublished_ranges_) {
-    if (begin < write.end()) append_byte_range(*write.mutable_written_ranges(), begin, end);
-  }
   if (modification.finishes_append)
     append_byte_range(*write.mutable_written_ranges(), modification.offset, modification.end);
   for (const ChunkRange& range : modification.hole_ranges)
@@ -346,29 +264,26 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
 }
 
 // The inode's leader performs an append that carries its content, and gives a larger one an epoch.
-Task<Result<pb::Outcome>> FileWriter::append(Bytes content, pb::LeaseInterest interest,
-                                             std::optional<std::uint64_t> expected_size) {
+Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::uint64_t> expected_size) {
   std::vector<Bytes> payloads;
   // Beyond the first chunk the leader batches appends, and a batch has no condition.
   if (expected_size.value_or(0) + content.size() <= kChunkSize) payloads.push_back(content);
   for (std::uint32_t attempt_index = 0;; ++attempt_index) {
-    pb::SetRequest request = make_request(interest);
+    pb::SetRequest request;
     request.mutable_append()->set_inode_id(inode_id_);
     request.mutable_append()->set_length(content.size());
     request.mutable_append()->set_attempt_index(attempt_index);
     if (expected_size) request.mutable_append()->set_expected_size(*expected_size);
-    const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request), payloads);
+    const SetReply reply =
+        co_await call_under_grant(session_, grant_, get_slot(inode_id_), std::move(request), payloads);
     if (reply.get_code() == ErrorCode::kConflict) continue;
     if (reply.get_code() != ErrorCode::kNeedsTransaction) {
       SHOAL_CO_TRY(reply.get_status());
       co_return reply.response.outcome();
     }
     const std::uint64_t offset = reply.response.outcome().offset();
-    const Modification modification{.offset = offset,
-                                    .end = offset + content.size(),
-                                    .content = content,
-                                    .finishes_append = true,
-                                    .lease_interest = interest};
+    const Modification modification{
+        .offset = offset, .end = offset + content.size(), .content = content, .finishes_append = true};
     Result<pb::Outcome> outcome =
         co_await write_exclusively(modification, reply.response.outcome().attributes().stripes());
     if (outcome) outcome->set_offset(offset);

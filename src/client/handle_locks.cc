@@ -2,10 +2,8 @@
 
 namespace shoal {
 
-Task<Status> acquire_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock lock,
-                                 std::function<bool()> is_interrupted, MonotonicTime min_interrupt_time) {
-  // A conversion gives up an exclusive lock.
-  SHOAL_CO_TRY(co_await file.sync());
+Task<Status> acquire_handle_lock(FileLocks& locks, pb::FileLock lock, std::function<bool()> is_interrupted,
+                                 MonotonicTime min_interrupt_time) {
   if (!is_interrupted || locks.has_locks_of_owner(lock)) {
     const Status status = co_await locks.try_lock(lock);
     if (status.code() != ErrorCode::kWouldBlock) co_return status;
@@ -14,12 +12,6 @@ Task<Status> acquire_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock 
     if (!is_interrupted) co_return status;
   }
   co_return co_await locks.wait_for_lock(std::move(lock), std::move(is_interrupted), min_interrupt_time);
-}
-
-Task<Status> release_handle_lock(OpenFile& file, FileLocks& locks, pb::FileLock range) {
-  const Status synced = co_await file.sync();
-  SHOAL_CO_TRY(co_await locks.unlock(std::move(range)));
-  co_return synced;
 }
 
 }  // namespace shoal

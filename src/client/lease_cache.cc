@@ -51,8 +51,7 @@ Task<LeaseCache::Answer> LeaseCache::read(Slot slot, pb::SetRequest request, boo
   request.set_slot(slot);
   request.set_lease_interest(is_hot ? pb::LEASE_INTEREST_READ : advice.interest);
   request.mutable_lease_request()->set_is_recurring(advice.is_recurring);
-  const bool uses_proxy =
-      request.write_lease_id() == 0 && !request.has_watch_interest() && history.is_probably_shared(read);
+  const bool uses_proxy = !request.has_watch_interest() && history.is_probably_shared(read);
   return fetch_answer(std::move(read), std::move(request), uses_proxy);
 }
 

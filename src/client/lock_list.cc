@@ -40,7 +40,8 @@ FileLockList add_lock(const FileLockList& locks, pb::FileLock lock) {
   FileLockList result;
   for (pb::FileLock& held : remove_lock_range(locks, lock)) {
     const bool is_adjacent = held.end() == lock.begin() || held.begin() == lock.end();
-    if (is_adjacent && have_same_owner(held, lock) && held.is_exclusive() == lock.is_exclusive()) {
+    if (is_adjacent && have_same_owner(held, lock) && held.handle_id() == lock.handle_id() &&
+        held.is_exclusive() == lock.is_exclusive()) {
       lock.set_begin(std::min(lock.begin(), held.begin()));
       lock.set_end(std::max(lock.end(), held.end()));
     } else {

@@ -1,5 +1,5 @@
 // The locks of one session on one file, as a value. An owner's locks never overlap, and adjacent ones of one
-// type are merged, as fcntl does.
+// type and handle are merged, as fcntl does.
 #pragma once
 
 #include "layout/file_lock_rules.h"

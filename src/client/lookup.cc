@@ -45,17 +45,11 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
 
 Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot,
                                               LeaseRef* lease) {
-  co_await session.flush_writes(inode_id);
-  const auto find_leased_attributes = [&] {
-    // A buffered write changes the attributes without ending a short lease.
-    return session.short_leases.find_attributes(inode_id,
-                                                session.get_write_lease_id(inode_id) == 0 ? lease : nullptr);
-  };
+  const auto find_leased_attributes = [&] { return session.short_leases.find_attributes(inode_id, lease); };
   if (const pb::Attributes* leased = is_hot ? nullptr : find_leased_attributes()) co_return *leased;
   pb::SetRequest request;
   request.set_get_attributes(inode_id);
   request.set_watches_moves(session.move_listener != nullptr);
-  request.set_write_lease_id(session.get_write_lease_id(inode_id));
   const auto start = session.short_leases.start_read(request);
   LeaseCache::Answer answer = co_await session.leases.read(get_slot(inode_id), std::move(request), is_hot);
   SHOAL_CO_TRY(to_status(answer.outcome));

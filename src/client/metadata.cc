@@ -1,5 +1,6 @@
 // The Client operations on one inode's attributes, symbolic link target and extended attributes.
 #include "client/client.h"
+#include "client/lock_grant.h"
 #include "client/page_lease.h"
 #include "client/session.h"
 
@@ -24,14 +25,12 @@ Task<Result<pb::Inode>> fetch_inode(Session& session, InodeId inode_id) {
   co_return std::move(*reply.response.mutable_inode());
 }
 
-Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const AttributeChanges& changes) {
-  co_await session.flush_writes(inode_id);
+Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const AttributeChanges& changes,
+                                      std::shared_ptr<LockGrant> grant) {
   // The earlier writes must not clear a bit that this change sets.
   if ((changes.permissions.value_or(0) & ~changes.kept_permissions & (S_ISUID | S_ISGID)) != 0)
     session.unprivileged_writes.erase(inode_id);
   pb::SetRequest request;
-  // A change of size recalls this session's write lease too, since its holder tracks the size.
-  if (!changes.size) request.set_write_lease_id(session.get_write_lease_id(inode_id));
   pb::SetAttributes& update = *request.mutable_set_attributes();
   update.set_inode_id(inode_id);
   if (changes.permissions) update.set_permissions(*changes.permissions);
@@ -48,7 +47,8 @@ Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const 
   if (changes.modification_time && !update.modification_time_now()) {
     update.set_modification_time(*changes.modification_time);
   }
-  const SetReply reply = co_await session.call_mutation(get_slot(inode_id), std::move(request));
+  const SetReply reply =
+      co_await call_under_grant(session, std::move(grant), get_slot(inode_id), std::move(request));
   SHOAL_CO_TRY(reply.get_status());
   co_return session.import_attributes(reply.response.outcome().attributes());
 }
@@ -56,7 +56,8 @@ Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const 
 }  // namespace
 
 Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChanges changes) {
-  const auto start = [&] { return send_changes(*session_, inode_id, changes); };
+  const std::shared_ptr<LockGrant> grant = changes.size ? find_lock_grant(*session_, inode_id) : nullptr;
+  const auto start = [&] { return send_changes(*session_, inode_id, changes, grant); };
   if (!changes.size) co_return co_await start();
   const std::shared_ptr<PageLease> lease = get_page_lease(inode_id);
   co_return co_await lease->run_access(get_pages(*changes.size), start, PageLease::Purpose::kTruncation);

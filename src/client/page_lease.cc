@@ -146,7 +146,6 @@ Task<Status> PageLease::start_lease(bool is_writable) {
 Task<Status> PageLease::send_change(pb::ChangePageLease::Action action, PageRanges pages) {
   const std::uint64_t lease_id = get_id();
   pb::SetRequest request;
-  request.set_write_lease_id(session_.get_write_lease_id(inode_id_));
   pb::ChangePageLease& change = *request.mutable_change_page_lease();
   change.set_inode_id(inode_id_);
   change.set_lease_id(lease_id);
@@ -170,7 +169,6 @@ Task<Status> PageLease::wait_for_deferred_watchers() {
     pb::SetRequest request;
     request.mutable_change_page_lease()->set_inode_id(inode_id_);
     request.mutable_change_page_lease()->set_action(pb::ChangePageLease::NOTIFY_WATCHERS);
-    request.set_write_lease_id(session_.get_write_lease_id(inode_id_));
     const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
     SHOAL_CO_TRY(reply.get_status());
     if (!reply.response.outcome().has_deferred_watchers())
@@ -218,7 +216,6 @@ Task<> PageLease::vacate_pages(PageRanges pages) {
   }
   vacated_pages_.push_back(pages);
   while (has_pin(pages, /*only_fills=*/false)) co_await changed_.wait();
-  co_await session_.flush_writes(inode_id_);
 }
 
 Task<> PageLease::release_pages(PageRanges pages) {

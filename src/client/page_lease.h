@@ -65,6 +65,8 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
 
   // Releases every page in the background. A later access starts a new lease.
   void request_end();
+  // As request_end, but modified pages are not saved. Requires a lease.
+  void handle_loss();
   void handle_recall(const pb::PageRecall& recall);
 
  private:
@@ -100,7 +102,6 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   Task<Status> start_lease(bool is_writable);
   Task<Status> send_change(pb::ChangePageLease::Action action, PageRanges pages = {});
   void update_lease(const pb::PageLease& lease);
-  void handle_loss();
   // Returns once `pages` are unused and their writes are saved. They are no longer held then.
   Task<> vacate_pages(PageRanges pages);
   Task<> release_pages(PageRanges pages);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/buffered_writer.h"
 #include "client/directory_moves.h"
 #include "client/page_lease.h"
 #include "layout/file_lock_rules.h"
@@ -39,7 +38,6 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
   request.mutable_deadline();
   request.set_clears_privilege_bits(!request.has_set_attributes() &&
                                     unprivileged_writes.contains(find_written_inode(request)));
-  request.set_holds_file_locks(locked_inodes.contains(find_written_inode(request)));
   if (const auto lease = page_leases.find(find_written_inode(request)); lease != page_leases.end())
     request.set_page_lease_id(lease->second.lock()->get_id());
   watches.add_interest(request);
@@ -139,20 +137,6 @@ void Session::set_hint(const Location& location, const pb::Entry* entry) {
   }
 }
 
-std::shared_ptr<BufferedWriter> Session::find_writer(InodeId inode_id) const {
-  const auto position = writers.find(inode_id);
-  return position == writers.end() ? nullptr : position->second.lock();
-}
-
-Task<> Session::flush_writes(InodeId inode_id) {
-  if (const std::shared_ptr<BufferedWriter> writer = find_writer(inode_id)) co_await writer->flush();
-}
-
-std::uint64_t Session::get_write_lease_id(InodeId inode_id) const {
-  const std::shared_ptr<BufferedWriter> writer = find_writer(inode_id);
-  return writer ? writer->get_lease_id() : 0;
-}
-
 void Session::handle_recall(const pb::Recall& recall) {
   if (recall.has_read_lease()) return leases.handle_recall(recall);
   if (recall.has_handle_poll()) return renewal_tasks_.spawn(answer_handle_poll(recall.handle_poll()));
@@ -164,10 +148,6 @@ void Session::handle_recall(const pb::Recall& recall) {
   if (recall.has_pages()) {
     if (const auto lease = page_leases.find(recall.inode_id()); lease != page_leases.end())
       lease->second.lock()->handle_recall(recall.pages());
-    return;
-  }
-  if (recall.write_lease_id() != 0) {
-    if (const auto writer = find_writer(recall.inode_id())) writer->handle_recall(recall.write_lease_id());
     return;
   }
   if (recall.has_move() && move_listener != nullptr) return move_listener->handle_announcement(recall);

@@ -29,7 +29,7 @@
 
 namespace shoal {
 
-class BufferedWriter;
+struct LockGrant;
 class PageLease;
 class DirectoryMoveListener;
 
@@ -65,10 +65,6 @@ class Session {
   // Tells the sets that may poll this session that it will open no more files. No effect while one is open.
   Task<> announce_end();
 
-  // A read of a file follows this session's buffered writes, and carries their lease so as not to recall it.
-  Task<> flush_writes(InodeId inode_id);
-  [[nodiscard]] std::uint64_t get_write_lease_id(InodeId inode_id) const;
-
   // Sends an idempotent request without waiting. Servers do the same work later if it fails.
   void send_cleanup(Slot slot, pb::SetRequest request);
   void send_cleanup(SlotSet slots, pb::SetRequest request);
@@ -84,14 +80,12 @@ class Session {
   ReplicaReader replicas;
   UsageFetcher usage{router, pb::USAGE_SCOPE_VOLUME, static_cast<std::uint32_t>(id), 2s};
   PlacementRefusals placement_refusals{router};
-  // The files on which the session has advisory locks. A set refuses writes to them once those have expired.
-  absl::btree_set<InodeId> locked_inodes;
-  absl::flat_hash_set<InodeId> unprivileged_writes;  // See Client::set_writer_privilege.
+  absl::flat_hash_map<InodeId, std::shared_ptr<LockGrant>> lock_grants;  // FileLocks maintains them.
+  absl::flat_hash_set<InodeId> unprivileged_writes;                      // See Client::set_writer_privilege.
   LeaseCache leases;
   DirectoryContents directories;
   ShortLeaseCache short_leases{router, id, directories, leases.recall_hooks};
   ContentCache content;
-  absl::flat_hash_map<InodeId, std::weak_ptr<BufferedWriter>> writers;
   absl::flat_hash_map<InodeId, std::weak_ptr<PageLease>> page_leases;
   FileWatches watches{*this};
   DirectoryMoveListener* move_listener = nullptr;
@@ -108,7 +102,6 @@ class Session {
   };
 
   void handle_recall(const pb::Recall& recall);
-  [[nodiscard]] std::shared_ptr<BufferedWriter> find_writer(InodeId inode_id) const;
   Task<> renew_handles();
   Task<> answer_handle_poll(pb::HandlePoll poll);
   Task<> send_renewals(std::multimap<Slot, InodeId> inode_ids);

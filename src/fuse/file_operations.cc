@@ -97,12 +97,6 @@ Task<Status> FileSystem::identify_and_write(const Caller& caller, OpenDescriptio
   }
   if (!write.is_append && !write.is_ambiguous)
     co_return co_await write_content(caller, handle, std::move(write));
-  // Under the write lease, the call's flags make no difference to a write at the end of the file.
-  if (handle.file->is_only_writer() &&
-      (write.is_append ? write.offset == cache.get_size() : !handle.was_last_write_append)) {
-    const Status status = co_await write_content(caller, handle, write);
-    if (!write.is_ambiguous || status.code() != ErrorCode::kBusy) co_return status;
-  }
   const FileId file_id(kernel_.get_mount_point().device, inode_id);
   const std::optional<SystemCall> call = co_await find_writing_call(loop_, write.thread_id, file_id);
   if (call) {
@@ -112,7 +106,6 @@ Task<Status> FileSystem::identify_and_write(const Caller& caller, OpenDescriptio
     co_return Error{ErrorCode::kUnsupported,
                     "RWF_NOAPPEND needs a synchronous call that the mount may trace"};
   }
-  handle.was_last_write_append = write.is_append;
   co_return co_await write_content(caller, handle, std::move(write));
 }
 
@@ -126,7 +119,14 @@ Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, s
                                     Bytes content) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   read_buffers_.record_writeback();
-  SHOAL_CO_TRY(map_missing_inode(co_await handle->inode->cache->write_back(*handle->file, offset, content)));
+  const Status status =
+      map_missing_inode(co_await handle->inode->cache->write_back(*handle->file, offset, content));
+  if (!status) {
+    files_.get_writeback_errors().record_error(handle->inode->permissions.inode_id, status);
+    // Without the barrier, only a failed WRITE makes syncfs fail.
+    if (sync_barrier_.is_unavailable()) co_return status;
+    sync_barrier_.start_error_report(to_errno(status.code()));
+  }
   request.send_reply(fuse_reply_write, content.size());
   co_return {};
 }
@@ -149,12 +149,7 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   Task<Status> unordered = identify_and_write(request.get_caller(), *handle, std::move(write));
   Task<Status> ordered =
       may_append ? handle->inode->appends.run_append(std::move(unordered)) : std::move(unordered);
-  Status status = co_await ordered;
-  bool needs_sync = (info.flags & O_DSYNC) != 0;
-  // Only the holder of the write lease buffers.
-  if (status && !needs_sync && !sync_barrier_.is_armed() && handle->file->is_only_writer())
-    needs_sync = !co_await sync_barrier_.try_arm(kLockedWaitTimeout);
-  if (status && needs_sync) status = co_await handle->file->sync();
+  const Status status = co_await ordered;
   co_await cache.finish_write(arrival, static_cast<bool>(status));
   SHOAL_CO_TRY(map_missing_inode(status));
   request.send_reply(fuse_reply_write, length);
@@ -173,7 +168,6 @@ Task<Status> FileSystem::allocate_range(Request& request, std::uint64_t handle_i
 Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, std::uint64_t offset,
                                    SeekTarget target) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
   SHOAL_CO_ASSIGN(const std::uint64_t position, map_missing_inode(co_await client_.seek_file(
                                                     handle->inode->permissions.inode_id, offset, target)));
   request.send_reply(fuse_reply_lseek, static_cast<off_t>(position));
@@ -182,11 +176,12 @@ Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, st
 
 Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id) {
   if (handle_id == WritebackProbe::kHandleId) co_return {};
-  if (handle_id == kAllHandlesId) co_return map_missing_inode(co_await files_.sync_all_handles());
+  if (handle_id == kAllHandlesId) co_return files_.get_writeback_errors().take_mount_error();
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  SHOAL_CO_TRY(map_missing_inode(co_await handle->file->sync()));
   const Status status = co_await check_locks(*handle->inode);
   co_await handle->inode->cache->restore_size_for_appends();
+  SHOAL_CO_TRY(
+      files_.get_writeback_errors().take_error(handle->inode->permissions.inode_id, handle->error_cursor));
   co_return status;
 }
 

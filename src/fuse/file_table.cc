@@ -11,8 +11,6 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentRemovalCount = 16;
 
-Task<Status> sync_handle(std::shared_ptr<OpenDescription> handle) { co_return co_await handle->file->sync(); }
-
 Task<Status> remove_all_pages(std::shared_ptr<CachedFile> cache) {
   co_await cache->remove_pages(PageRanges(get_pages(0)));
   co_return {};
@@ -38,12 +36,13 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
   inode->permissions = permissions;
   inode->cache->add_handle(node_id, flags);
   ++inode->handle_count;
-  handles_[++last_handle_id_] =
-      std::make_shared<OpenDescription>(OpenDescription{.inode = inode,
-                                                        .file = client_.open_file(inode_id),
-                                                        .node_id = node_id,
-                                                        .open_flags = flags,
-                                                        .is_writable = (flags & O_ACCMODE) != O_RDONLY});
+  handles_[++last_handle_id_] = std::make_shared<OpenDescription>(
+      OpenDescription{.inode = inode,
+                      .file = client_.open_file(inode_id),
+                      .node_id = node_id,
+                      .open_flags = flags,
+                      .is_writable = (flags & O_ACCMODE) != O_RDONLY,
+                      .error_cursor = writeback_errors_.get_initial_cursor(inode_id)});
   return last_handle_id_;
 }
 
@@ -54,6 +53,8 @@ void FileTable::remove_handle(std::uint64_t handle_id) {
     history->second = handle.inode->cache->get_reply_history();
   handle.inode->cache->remove_handle(handle.node_id, handle.open_flags);
   if (--handle.inode->handle_count == 0) inodes_.erase(handle.inode->permissions.inode_id);
+  if (handle.inode->handle_count == 0)
+    writeback_errors_.remove_reported_error(handle.inode->permissions.inode_id);
   handles_.erase(handle_id);
 }
 
@@ -106,15 +107,6 @@ void FileTable::record_unconditional_reply(InodeId inode_id, pid_t thread_id) {
     cache->record_unconditional_reply(thread_id);
   if (const auto history = reply_histories_.find(inode_id); history != reply_histories_.end())
     history->second.truncating_thread_id = thread_id;
-}
-
-Task<Status> FileTable::sync_all_handles() {
-  std::vector<Task<Status>> syncs;
-  for (const auto& [handle_id, handle] : handles_) {
-    if (handle->is_writable) syncs.push_back(sync_handle(handle));
-  }
-  for (const Status& status : co_await await_all(kernel_.loop, std::move(syncs))) SHOAL_CO_TRY(status);
-  co_return {};
 }
 
 FileLocks& FileTable::get_locks(std::uint64_t handle_id) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <memory>
@@ -14,6 +13,7 @@
 #include "fuse/cached_file.h"
 #include "fuse/file_position_guard.h"
 #include "fuse/read_buffer.h"
+#include "fuse/writeback_errors.h"
 
 namespace shoal {
 
@@ -28,8 +28,6 @@ struct OpenInode {
   ReadBufferWriter::Registration mapping_registration;
   AppendQueue appends;
   std::size_t handle_count = 0;
-  // An error that the mount's own fsync has taken from the kernel. The next close reports it.
-  Status writeback_status;
 };
 
 // One open file description.
@@ -39,11 +37,9 @@ struct OpenDescription {
   NodeId node_id = 0;
   int open_flags = 0;
   bool is_writable = false;
-  bool was_last_write_append = false;
+  WritebackErrors::Cursor error_cursor = 0;
   FilePositionGuard read_guard;
   FilePositionGuard write_guard;
-  // Who has locked through this handle and not closed it, as (owner id, is flock).
-  absl::flat_hash_set<std::pair<std::uint64_t, bool>> lock_owners;
 };
 
 class FileTable {
@@ -54,8 +50,7 @@ class FileTable {
   // The result is shared, because a killed caller's read may outlive its handle.
   std::shared_ptr<OpenDescription> get_handle(std::uint64_t handle_id) { return handles_.at(handle_id); }
   void remove_handle(std::uint64_t handle_id);
-  // Saves the buffered writes of every handle, and returns the first error.
-  Task<Status> sync_all_handles();
+  WritebackErrors& get_writeback_errors() { return writeback_errors_; }
   FileLocks& get_locks(std::uint64_t handle_id);
   // Makes the kernel write back the stores to every mapping. Later page faults in those files fail.
   Task<> revoke_writable_pages();
@@ -88,6 +83,7 @@ class FileTable {
   Client& client_;
   absl::node_hash_map<InodeId, ReplyHistory> reply_histories_;  // Of the regular files that have a node.
   bool are_writable_fills_stopped_ = false;
+  WritebackErrors writeback_errors_;
   std::uint64_t last_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<OpenDescription>> handles_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> inodes_;

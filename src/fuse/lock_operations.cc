@@ -5,6 +5,15 @@
 #include "fuse/file_system.h"
 
 namespace shoal {
+namespace {
+
+// The kernel can reuse the owner id of a flock or OFD lock before it sends the former handle's RELEASE.
+void bind_to_handle(pb::FileLock& lock, std::uint64_t handle_id) {
+  lock.set_handle_id(handle_id);
+  if (lock.is_flock()) lock.set_owner_id(handle_id);
+}
+
+}  // namespace
 
 Task<Status> FileSystem::test_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock) {
   SHOAL_CO_ASSIGN(const std::optional<pb::FileLock> conflict,
@@ -22,13 +31,16 @@ Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id,
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   std::function<bool()> is_interrupted;
   if (is_blocking) is_interrupted = [&] { return is_closing_ || request.is_interrupted(); };
-  const Status status = co_await acquire_handle_lock(*handle->file, locks, lock, is_interrupted);
-  // Not before the wait, during which another thread may close the descriptor.
-  handle->lock_owners.emplace(lock.owner_id(), lock.is_flock());
+  bind_to_handle(lock, handle_id);
+  const bool had_locks = locks.has_locks_of_owner(lock);
+  Status status = co_await acquire_handle_lock(locks, lock, is_interrupted);
   // The position after an append comes from the size that the kernel has.
   if (status && handle->inode->cache) {
     static_cast<void>(co_await handle->inode->cache->renew_watch());
     co_await handle->inode->cache->wait_until_applied();
+    // Those waits can outlast the lock.
+    status = co_await locks.check_locks();
+    if (!status && !had_locks) static_cast<void>(co_await locks.unlock(lock));
   }
   // The kernel turns EINTR into a restart of the call, which is right only after a signal.
   if (is_blocking && is_closing_) request.send_reply(fuse_reply_err, ENOTCONN);
@@ -36,8 +48,8 @@ Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id,
 }
 
 Task<Status> FileSystem::release_lock(Request& /*request*/, std::uint64_t handle_id, pb::FileLock range) {
-  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  co_return co_await release_handle_lock(*handle->file, files_.get_locks(handle_id), std::move(range));
+  bind_to_handle(range, handle_id);
+  co_return co_await files_.get_locks(handle_id).unlock(std::move(range));
 }
 
 }  // namespace shoal

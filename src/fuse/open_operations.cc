@@ -84,23 +84,20 @@ Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) 
 Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
   if (info.fh == WritebackProbe::kHandleId) co_return {};
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
-  handle->lock_owners.erase(std::pair(info.lock_owner, false));
-  const Status synced = handle->is_writable ? map_missing_inode(co_await handle->file->sync()) : Status();
   if (handle->inode->locks) {
     SHOAL_CO_TRY(
         co_await handle->inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));
     // If this is the last close, it returns before release_file has unlocked.
-    const auto lock_owners = handle->lock_owners;
-    for (const auto& [owner_id, is_flock] : lock_owners)
-      co_await handle->inode->locks->announce_release(make_whole_file_lock(owner_id, is_flock));
+    co_await handle->inode->locks->announce_release(info.fh);
   }
   co_await handle->inode->cache->restore_size_for_appends();
   co_await handle->inode->cache->wait_for_own_threads();
   co_await sync_barrier_.prepare_for_unmount(
       handle->is_writable && sync_barrier_.may_block_unmount() && !files_.allows_writable_mapping(),
       kArmTimeout);
-  if (handle->is_writable) SHOAL_CO_TRY(std::exchange(handle->inode->writeback_status, {}));
-  co_return synced;
+  if (!handle->is_writable) co_return {};
+  co_return files_.get_writeback_errors().find_error(handle->inode->permissions.inode_id,
+                                                     handle->error_cursor);
 }
 
 // Sent in the background, once the last descriptor and mapping of the handle are gone.
@@ -111,19 +108,10 @@ Task<Status> FileSystem::release_file(Request& request, fuse_file_info info) {
   co_return {};
 }
 
-// A shared mapping may have been written back after the last close.
 Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  if (handle->is_writable) {
-    if (const Status status = co_await handle->file->sync(); !status) {
-      loop_.get_logger().error("writes to closed inode {} were not saved: {}",
-                               handle->inode->permissions.inode_id, status.error().to_string());
-    }
-  }
-  // These are the locks of flock and F_OFD_SETLK. A failure means that they have expired, or will.
-  for (const auto& [owner_id, is_flock] : handle->lock_owners) {
-    static_cast<void>(co_await handle->inode->locks->unlock(make_whole_file_lock(owner_id, is_flock)));
-  }
+  // These are the locks of flock and F_OFD_SETLK. They are given up even if the request fails.
+  if (handle->inode->locks) static_cast<void>(co_await handle->inode->locks->release_handle(handle_id));
   files_.remove_handle(handle_id);
   if (handle->is_writable) sync_barrier_.notify_handle_removed();
 }

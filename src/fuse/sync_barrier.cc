@@ -147,7 +147,20 @@ Task<> SyncBarrier::run_sentinel(int failure_count) {
     save_time_ = loop_.now();
   }
   const Status status = co_await save_writes_();
-  if (!status) co_await report_error(to_errno(status.code()));
+  if (!status) start_error_report(to_errno(status.code()));
+  while (is_reporting_) co_await changed_.wait();
+}
+
+void SyncBarrier::start_error_report(int error_number) {
+  if (receives_syncfs_) return;
+  queued_error_number_ = error_number;
+  if (!std::exchange(is_reporting_, true)) tasks_.spawn(report_queued_errors());
+}
+
+Task<> SyncBarrier::report_queued_errors() {
+  while (queued_error_number_ != 0) co_await report_error(std::exchange(queued_error_number_, 0));
+  is_reporting_ = false;
+  changed_.notify_all();
 }
 
 Task<> SyncBarrier::report_error(int error_number) {

@@ -2,11 +2,9 @@
 //
 // The barrier is armed while the kernel has a dirty SentinelInode. Its writeback, whatever the cause, disarms
 // the barrier, and ends only after `save_writes`.
-// Invariant: the mount acknowledges a write that it has not saved only while the barrier is armed. It also
-// keeps it armed while a handle allows a shared writable mapping. While is_unavailable, it gives the kernel
-// no page of such a file.
-// The sentinel's descriptor keeps the file system alive. So if an unmount may be waiting for it, the barrier
-// is disarmed once no writable handle remains.
+// Invariant: the mount keeps it armed while a handle allows a shared writable mapping. While is_unavailable,
+// it gives the kernel no page of such a file. The sentinel's descriptor keeps the file system alive. So if an
+// unmount may be waiting for it, the barrier is disarmed once no writable handle remains.
 #pragma once
 
 #include <atomic>
@@ -56,6 +54,9 @@ class SyncBarrier {
   // failed.
   [[nodiscard]] bool is_unavailable() const { return attempt_error_number_ != 0; }
 
+  // Makes the next syncfs on every descriptor fail, also one that is waiting for the barrier.
+  void start_error_report(int error_number);
+
   // For `save_writes`. Calls fsync on an open file from an own thread, and returns the error number or 0.
   // Returns no value if it cannot open the file.
   Task<std::optional<int>> sync_node(NodeId node_id);
@@ -78,6 +79,7 @@ class SyncBarrier {
   void finish_attempt(int error_number);
   [[nodiscard]] bool needs_close(const SentinelHolder& holder) const;
   Task<> report_error(int error_number);
+  Task<> report_queued_errors();
 
   EventLoop& loop_;
   KernelCaller& kernel_;
@@ -97,6 +99,8 @@ class SyncBarrier {
   MonotonicTime save_time_;
   MonotonicTime attempt_time_;
   int attempt_error_number_ = 0;  // Of the last attempt that has ended.
+  int queued_error_number_ = 0;
+  bool is_reporting_ = false;
   std::vector<std::shared_ptr<Call>> calls_;
   Notifier changed_;
   TaskScope tasks_;

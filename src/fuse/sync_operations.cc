@@ -14,8 +14,9 @@ Task<Status> FileSystem::write_back_mappings(std::shared_ptr<OpenInode> inode, N
   if (!error_number || sync_barrier_.is_unavailable())
     co_await inode->cache->remove_pages(PageRanges(get_pages(0)));
   if (error_number.value_or(0) == 0) co_return {};
-  inode->writeback_status = make_system_error(*error_number, "writing back a mapping");
-  co_return inode->writeback_status;
+  const Status status = make_system_error(*error_number, "writing back a mapping");
+  files_.get_writeback_errors().record_error(inode->permissions.inode_id, status);
+  co_return status;
 }
 
 Task<Status> FileSystem::save_all_writes() {
@@ -24,9 +25,9 @@ Task<Status> FileSystem::save_all_writes() {
   std::vector<Task<Status>> writebacks;
   for (const auto& [node_id, inode] : files_.list_nodes_with_writable_pages())
     writebacks.push_back(write_back_mappings(inode, node_id));
-  // The kernel itself reports their errors to syncfs.
+  // write_back or the kernel reports their errors to syncfs.
   co_await await_all(loop_, std::move(writebacks), kMaxConcurrentSyncCount);
-  co_return map_missing_inode(co_await files_.sync_all_handles());
+  co_return {};
 }
 
 }  // namespace shoal

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "common/result.h"
 #include "common/units.h"
 #include "layout/placement.h"
 #include "proto/set_service.pb.h"
@@ -28,6 +29,12 @@ inline bool are_conflicting(const pb::FileLock& left, const pb::FileLock& right)
 
 inline bool has_exclusive_lock(const FileLockList& locks) {
   return std::ranges::any_of(locks, &pb::FileLock::is_exclusive);
+}
+
+inline Error make_lock_expiry_error(InodeId inode_id) {
+  return make_error(ErrorCode::kLockExpired,
+                    "the locks on inode {} were not renewed for {} s and have expired", inode_id,
+                    kFileLockTimeout / 1s);
 }
 
 // Returns the file whose content or size `request` changes in the inode's slot, or 0.

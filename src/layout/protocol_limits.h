@@ -28,8 +28,8 @@ constexpr Duration kHandlePollDelay = 2s;
 // A listing's pin expires this long after its last use. Open listings renew it.
 constexpr Duration kListingPinTimeout = 10min;
 
-// The holder of a write lease may be fenced this long after its last renewal.
-constexpr Duration kWriteLeaseTerm = 10s;
+// A write to later chunks that is not published may be fenced this long after its reservation.
+constexpr Duration kOpenWriteTimeout = 10s;
 
 // A set's clock follows the wall clock up to this value, the year 2116.
 constexpr std::uint64_t kMaxWallTimeNs = std::uint64_t{1} << 62;

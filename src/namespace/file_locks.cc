@@ -62,6 +62,7 @@ Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb
   *record.mutable_locks() = request.locks();
   record.set_renewed_at(state.get_clock());
   record.clear_silence_ms();
+  record.set_grant_id(request.grant_id());
   record.set_sequence(retry_id.sequence());
   put_record(state.store, key, record);
   return {};
@@ -86,11 +87,13 @@ Status expire_file_locks(SetState& state, const pb::ExpireFileLocks& request) {
 }
 
 Status check_writer_locks(SetState& state, const pb::SetRequest& request) {
-  if (!request.holds_file_locks()) return {};
+  if (!request.holds_file_locks() && request.lock_grant_id() == 0) return {};
   const InodeId inode_id = find_written_inode(request);
   SHOAL_ASSIGN(
       const auto record,
       get_record<pb::HeldFileLocks>(state.store, make_locks_key(inode_id, request.retry_id().session_id())));
+  if (request.lock_grant_id() != 0 && (!record || record->grant_id() != request.lock_grant_id()))
+    return make_expiry_error(inode_id);
   return record && record->locks().empty() ? make_expiry_error(inode_id) : Status();
 }
 

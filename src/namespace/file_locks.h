@@ -1,9 +1,9 @@
 // The advisory locks of flock and fcntl: one record for each inode and session, in the inode's slot.
 //
 // A session decides between its own lock owners, and sends its whole list with every change or renewal. The
-// set decides between sessions. A record that is not renewed loses its locks but stays for kRetryRetention,
-// so that the writes which its session sent under those locks are refused, however late they arrive. The
-// chunks on other sets learn of the expiry later, and no lock on the file is granted until they all have.
+// set decides between sessions. A write names the grant under which it began, and is refused unless the
+// record still has that grant and its locks. The chunks on other sets learn of the expiry later, and no lock
+// on the file is granted until they all have.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -23,6 +23,8 @@ void mark_record(SetState& state, const pb::MarkRecord& request);
 // The leader has established that no read lease on `key` is valid.
 void remove_read_mark(SetState& state, const std::string& key);
 
+// Write leases exist only in the logs and marks of disk formats 1 to 3.
+
 // Grants a write lease with a successful write, unless the file is marked or being appended to.
 Status grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& outcome);
 [[nodiscard]] bool holds_write_lease(const SetState& state, InodeId inode_id, std::uint64_t lease_id);

@@ -28,11 +28,10 @@ Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& 
   return read.chunk_index() != 0 || request.has_write_chunk() ? Channel::kStream : Channel::kBulk;
 }
 
-// Other requests wait for these, while they hold admission budget: for a lease holder's writes, and for a
+// Other requests wait for these, while they hold admission budget: for a write's chunks, and for a
 // move. A ping can precede such a write.
 bool is_independent(const pb::SetRequest& request) {
-  return request.write_lease_id() != 0 || request.has_write_chunk() || request.has_import_batch() ||
-         request.has_ping();
+  return request.has_write_chunk() || request.has_import_batch() || request.has_ping();
 }
 
 bool is_mutation(const pb::SetRequest& request) {

@@ -18,7 +18,7 @@ constexpr Duration kProcessingPeriod = 2s;
 constexpr std::size_t kFileBatchSize = 256;
 constexpr std::size_t kChunkBatchSize = 1024;
 constexpr std::uint64_t kSlotBatchSize = 256;
-// Open writes are fenced after kWriteLeaseTerm and this long for each chunk. A live writer then continues.
+// Open writes are fenced after kOpenWriteTimeout and this long for each chunk. A live writer then continues.
 constexpr Duration kWriteTimeoutPerChunk = 250ms;
 
 // Returns the chunks that have yet to apply a truncation or a fence.
@@ -124,7 +124,7 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
 // A fence is safe at any time, so the wall clock may decide.
 Task<Status> ChunkCollector::expire_open_writes(InodeId inode_id, pb::OpenWrites writes) {
   if (context_.estimate_age(writes.started_at()) <
-      kWriteLeaseTerm + writes.max_chunk_count() * kWriteTimeoutPerChunk)
+      kOpenWriteTimeout + writes.max_chunk_count() * kWriteTimeoutPerChunk)
     co_return {};
   pb::SetCommand command;
   command.mutable_expire_open_writes()->set_inode_id(inode_id);

@@ -105,10 +105,6 @@ Task<Status> ClientManager::add_lease_and_lock_counts(pb::ActivityReport& report
   for (const auto& [client_id, count] : read_lease_counts) get_client(client_id).set_read_lease_count(count);
   for (const auto& [client_id, count] : page_leases_.count_leases())
     get_client(client_id).set_page_lease_count(count);
-  for (const auto& [client_id, lease] : list_write_leases()) {
-    pb::ClientActivity& client = get_client(client_id);
-    client.set_write_lease_count(client.write_lease_count() + 1);
-  }
   co_return co_await visit_locks([&](std::string_view /*key*/, std::uint64_t client_id, int lock_count) {
     pb::ClientActivity& client = get_client(client_id);
     client.set_lock_count(client.lock_count() + lock_count);
@@ -125,11 +121,8 @@ void ClientManager::describe_clients(const pb::ClientIdList& clients, pb::SetRes
   }
 }
 
-Duration ClientManager::get_cache_lifetime(std::uint64_t evicted_id) const {
-  Duration term = std::max(LeaseManager::kMaxReadLeaseTerm, kLongWatchTerm);
-  for (const auto& [client_id, lease] : list_write_leases()) {
-    if (client_id == evicted_id) term = std::max(term, kWriteLeaseTerm);
-  }
+Duration ClientManager::get_cache_lifetime() {
+  const Duration term = std::max(LeaseManager::kMaxReadLeaseTerm, kLongWatchTerm);
   return is_enforced(SafetyRule::kWaitOutEvictedCaches) ? add_clock_error(term) : 0s;
 }
 
@@ -147,10 +140,6 @@ Task<Status> ClientManager::release_client(const pb::SetRequest& request) {
     commands.back().mutable_expire_file_locks()->add_keys(std::string(key));
   };
   SHOAL_CO_TRY(co_await visit_locks(add_expiry));
-  for (auto& [client_id, lease] : list_write_leases()) {
-    lease.set_fences_chunks(true);
-    if (client_id == evicted_id) *commands.emplace_back().mutable_fence_write_lease() = lease;
-  }
   std::vector<Task<Status>> proposals;
   proposals.reserve(commands.size());
   for (pb::SetCommand& command : commands)
@@ -160,18 +149,6 @@ Task<Status> ClientManager::release_client(const pb::SetRequest& request) {
     SHOAL_CO_TRY(status);
   // A slot that has left during the scan may have taken locks with it.
   co_return context_.state.check_ownership(request);
-}
-
-std::vector<std::pair<std::uint64_t, pb::WriteLease>> ClientManager::list_write_leases() const {
-  std::vector<std::pair<std::uint64_t, pb::WriteLease>> leases;
-  for (const std::string& key : context_.state.leases.list_keys(make_key(Table::kInode))) {
-    const pb::LeaseMark& mark = *context_.state.leases.find(key);
-    if (!is_write_mark(mark)) continue;
-    pb::WriteLease& lease = leases.emplace_back(mark.writer_session_id(), pb::WriteLease()).second;
-    lease.set_inode_id(parse_inode_id(key));
-    lease.set_lease_id(mark.marked_at());
-  }
-  return leases;
 }
 
 Task<Status> ClientManager::visit_locks(LockVisitor visitor) {

@@ -35,7 +35,7 @@ class ClientManager {
   Task<Status> report_activity(const pb::GetActivity& request, pb::ActivityReport& report);
   void describe_clients(const pb::ClientIdList& clients, pb::SetResponse& response) const;
   // Returns for how long from now an evicted client may answer calls under this set's leases and watches.
-  [[nodiscard]] Duration get_cache_lifetime(std::uint64_t evicted_id) const;
+  [[nodiscard]] static Duration get_cache_lifetime();
   // Serves release_evicted_client.
   Task<Status> release_client(const pb::SetRequest& request);
 
@@ -45,8 +45,6 @@ class ClientManager {
   Status record_identity(const Peer& peer, std::uint64_t client_id, const pb::ClientDescription& description,
                          MonotonicTime now);
   Task<Status> add_lease_and_lock_counts(pb::ActivityReport& report);
-  // Returns (client id, lease).
-  [[nodiscard]] std::vector<std::pair<std::uint64_t, pb::WriteLease>> list_write_leases() const;
   Task<Status> visit_locks(LockVisitor visitor);
 
   LeaderContext& context_;

@@ -20,9 +20,7 @@ void FileExtensions::record_change(const pb::SetRequest& request, const pb::Outc
   if (position == files_.end() || outcome.is_repeated() || request.has_reserve_chunks()) return;
   File& file = position->second;
   const std::uint64_t size = outcome.attributes().size();
-  // The holder of a write lease sends its appends as writes.
-  const bool may_append =
-      request.has_append() || request.write_inode().finishes_append() || request.write_lease_id() != 0;
+  const bool may_append = request.has_append() || request.write_inode().finishes_append();
   if (size > file.size && !may_append) file.ranges += PageRange(file.size, size);
   file.size = request.has_set_attributes() ? size : std::max(file.size, size);
   if (request.has_set_attributes()) file.ranges -= PageRange(size, kMaxFileSize);

@@ -30,7 +30,7 @@ bool creates_file(const pb::SetRequest& request) {
 bool changes_content(const pb::SetRequest& request) {
   return request.change_page_lease().action() == pb::ChangePageLease::START_WRITABLE ||
          request.change_page_lease().action() == pb::ChangePageLease::NOTIFY_WATCHERS ||
-         (find_written_inode(request) != 0 && !request.has_reserve_chunks() && request.write_lease_id() == 0);
+         (find_written_inode(request) != 0 && !request.has_reserve_chunks());
 }
 
 // True for a file that was created moments ago and has not changed.
@@ -116,10 +116,6 @@ void FileWatchManager::prepare_mutation(pb::SetRequest& request) {
     }
   }
   const InodeId inode_id = find_written_inode(request);
-  if (request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
-      !find_granted_watches(inode_id, request.session_id(), 1).empty()) {
-    request.clear_lease_interest();
-  }
   if (inode_id == 0 || extensions_.has_file(inode_id) ||
       find_watches(inode_id, request.retry_id().session_id(), 1).empty() ||
       !context_.state.check_ownership(request))
@@ -254,7 +250,6 @@ std::shared_ptr<FileWatchManager::Notification> FileWatchManager::start_notifica
 }
 
 Task<> FileWatchManager::notify_watchers(const pb::SetRequest& request, pb::Outcome& outcome) {
-  const InodeId inode_id = outcome.attributes().inode_id();
   const std::uint64_t session_id = request.retry_id().session_id();
   const std::shared_ptr<Notification> notification = start_notification(request, outcome.attributes());
   Status ownership;
@@ -262,8 +257,6 @@ Task<> FileWatchManager::notify_watchers(const pb::SetRequest& request, pb::Outc
     co_await notification->changed.wait();
     ownership = context_.state.check_ownership(request);
   }
-  // A watch may have begun between prepare_mutation and the grant of the write lease.
-  outcome.set_is_write_lease_recalled(!find_granted_watches(inode_id, session_id, 1).empty());
   outcome.set_has_deferred_watchers(notification->has_deferred_watchers);
   if (ownership) co_return;
   outcome.Clear();

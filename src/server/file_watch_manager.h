@@ -30,7 +30,6 @@ class FileWatchManager {
   // For read_batch: starts a short watch, unless the file is so new that its watchers must be listed.
   bool try_grant_watch(const pb::Attributes& attributes, const pb::SetRequest& request,
                        ConnectionId connection_id);
-  // Buffered writes notify nobody, so this removes the request for a write lease on a watched file.
   void prepare_mutation(pb::SetRequest& request);
   // Returns true if the reply must wait for notify_watchers.
   bool finish_mutation(const pb::SetRequest& request, ConnectionId connection_id, pb::Outcome& outcome);

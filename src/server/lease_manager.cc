@@ -4,9 +4,6 @@
 
 #include "layout/protocol_limits.h"
 #include "namespace/leases.h"
-#include "namespace/silences.h"
-#include "rpc/message_codec.h"
-#include "server/clock_error.h"
 
 namespace shoal {
 
@@ -15,21 +12,16 @@ namespace {
 // A record that changes while it is read is not leased again at once.
 constexpr Duration kRecallBackoff = 1s;
 constexpr Duration kMarkIdleTimeout = 5s;
-// A silent writer is fenced without a conflict only after this long, since fencing can lose its writes.
-constexpr Duration kWriteMarkIdleTimeout = 15min;
-constexpr Duration kRecallRepeatPeriod = 500ms;
-// Longer than the period of a live writer's renewals.
-constexpr Duration kMinLoggedSilence = 1500ms;
 constexpr std::size_t kRemovalBatchSize = 256;
 
 }  // namespace
 
 LeaseManager::LeaseManager(LeaderContext& context, Transport& transport, FileUseLog& file_uses)
     : context_(context),
-      transport_(transport),
       file_uses_(file_uses),
       takeover_clock_(context.state.get_clock()),
       takeover_time_(context.loop.now()),
+      grantor_(context, transport, /*is_proxy=*/false),
       recall_times_(1024) {
   tasks_.spawn(remove_unused_marks());
 }
@@ -50,105 +42,20 @@ bool LeaseManager::was_recently_recalled(const std::string& key) {
   return recall_time != nullptr && context_.loop.now() - *recall_time < kRecallBackoff;
 }
 
-void LeaseManager::push_write_recall(const std::string& key, const Holders& holders) {
-  if (holders.writer_connection_id == 0) return;
-  pb::Recall recall;
-  recall.set_session_id(holders.writer_session_id);
-  recall.set_inode_id(parse_inode_id(key));
-  recall.set_write_lease_id(holders.write_lease_id);
-  transport_.push(holders.writer_connection_id, Service::kClient, encode_message(recall));
-}
-
 Task<Status> LeaseManager::revoke(std::string key, pb::SetCommand& command, RevocationList& revocations) {
   const pb::LeaseMark* mark = context_.state.leases.find(key);
   if (mark == nullptr) co_return {};
   if (is_write_mark(*mark)) {
-    const bool holds_budget = command.request().has_write_inode() || command.request().has_append();
-    co_return co_await revoke_write_lease(std::move(key), mark->marked_at(), holds_budget);
+    // Only an earlier release grants write leases, and its clients cannot connect.
+    pb::SetCommand fence;
+    pb::WriteLease& lease = *fence.mutable_fence_write_lease();
+    lease.set_inode_id(parse_inode_id(key));
+    lease.set_lease_id(mark->marked_at());
+    lease.set_fences_chunks(true);
+    co_return co_await context_.propose_for_slot(get_slot(parse_inode_id(key)), std::move(fence));
   }
   revocations.push_back(co_await revoke_read_leases(key));
   command.add_revoked_keys(std::move(key));
-  co_return {};
-}
-
-bool LeaseManager::may_grant_write_lease(InodeId inode_id) {
-  return context_.state.leases.size() < kMaxMarkCount && !was_recently_recalled(make_inode_key(inode_id));
-}
-
-// If a former leader or owner received the renewals, the writer's silence continues from the logged value.
-LeaseManager::Holders& LeaseManager::get_writer(const std::string& key, const pb::LeaseMark& mark) {
-  Holders& holders = get_holders(key);
-  const std::uint64_t slot_epoch =
-      context_.state.get_slot_map().find_owner(get_slot(parse_inode_id(key))).epoch;
-  if (holders.write_lease_id != mark.marked_at() || holders.slot_epoch != slot_epoch) {
-    holders.write_lease_id = mark.marked_at();
-    holders.slot_epoch = slot_epoch;
-    holders.earlier_silence = mark.silence_ms() * 1ms;
-    holders.last_used = context_.loop.now();
-    holders.writer_session_id = mark.writer_session_id();
-    holders.writer_connection_id = 0;
-    holders.write_recall_time = mark.silence_ms() != 0 ? std::optional(holders.last_used) : std::nullopt;
-    holders.is_fencing = false;
-  }
-  return holders;
-}
-
-Status LeaseManager::renew_write_lease(const pb::WriteLease& lease, ConnectionId connection_id) {
-  if (!holds_write_lease(context_.state, lease.inode_id(), lease.lease_id())) return ErrorCode::kIo;
-  const std::string key = make_inode_key(lease.inode_id());
-  const pb::LeaseMark& mark = *context_.state.leases.find(key);
-  Holders& holders = get_writer(key, mark);
-  if (holders.is_fencing) return ErrorCode::kIo;
-  holders.earlier_silence = {};
-  holders.last_used = context_.loop.now();
-  holders.writer_connection_id = connection_id;
-  return holders.write_recall_time ? ErrorCode::kWouldBlock : Status();
-}
-
-// remove_unused_marks calls this every kMarkIdleTimeout, unless the process is paused.
-void LeaseManager::detect_pause() {
-  const MonotonicTime now = context_.loop.now();
-  if (now - std::exchange(last_active_time_, now) > kMarkIdleTimeout + kWriteLeaseTerm / 5)
-    resume_time_ = now;
-}
-
-Task<Status> LeaseManager::revoke_write_lease(std::string key, std::uint64_t lease_id, bool holds_budget) {
-  const InodeId inode_id = parse_inode_id(key);
-  MonotonicTime next_push_time;
-  while (holds_write_lease(context_.state, inode_id, lease_id)) {
-    const MonotonicTime now = context_.loop.now();
-    const pb::LeaseMark& mark = *context_.state.leases.find(key);
-    Holders& holders = get_writer(key, mark);
-    const MonotonicTime recall_time = holders.write_recall_time.value_or(now);
-    holders.write_recall_time = recall_time;
-    recall_times_[key] = now;
-    detect_pause();
-    const Duration silence = holders.earlier_silence + (now - std::max(holders.last_used, resume_time_));
-    if (silence >= add_clock_error(kWriteLeaseTerm)) {
-      holders.is_fencing = true;
-      pb::SetCommand command;
-      command.mutable_fence_write_lease()->set_inode_id(inode_id);
-      command.mutable_fence_write_lease()->set_lease_id(lease_id);
-      command.mutable_fence_write_lease()->set_fences_chunks(true);
-      co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
-    }
-    if (now >= next_push_time) {
-      push_write_recall(key, holders);
-      next_push_time = now + kRecallRepeatPeriod;
-    }
-    if ((silence >= kMinLoggedSilence || mark.silence_ms() != 0) && now >= holders.next_silence_log_time) {
-      holders.next_silence_log_time = now + kRecallRepeatPeriod;
-      pb::SetCommand command;
-      add_silence(command, key, lease_id, silence);
-      tasks_.spawn(context_.propose_for_slot(get_slot(inode_id), std::move(command)));
-    }
-    // Writes that wait for a slow holder must not keep the admission budget from other files.
-    if (holds_budget && now - recall_time >= kRecallRepeatPeriod &&
-        transport_.get_admission_statistics().waiting_count != 0) {
-      co_return ErrorCode::kUnavailable;
-    }
-    co_await context_.command_applied.wait_for(next_push_time - now);
-  }
   co_return {};
 }
 
@@ -201,7 +108,6 @@ std::vector<std::string> LeaseManager::list_oldest_shared_marks() {
 Task<> LeaseManager::remove_unused_marks() {
   while (true) {
     co_await sleep_for(context_.loop, kMarkIdleTimeout);
-    detect_pause();
     const MonotonicTime now = context_.loop.now();
     const auto& marks = context_.state.leases.get_marks();
     auto next_mark = marks.begin();
@@ -217,11 +123,10 @@ Task<> LeaseManager::remove_unused_marks() {
         ++shared_mark_count_;
         continue;
       }
-      const Holders& holders = is_write_mark(mark) ? get_writer(key, mark) : get_holders(key);
+      const Holders& holders = get_holders(key);
       const Duration read_idle_timeout =
           std::max<Duration>(kMarkIdleTimeout, kTermsPerLifetime * (mark.term_ms() * 1ms));
-      if (now - holders.last_used >= (is_write_mark(mark) ? kWriteMarkIdleTimeout : read_idle_timeout))
-        unused_keys.push_back(key);
+      if (is_write_mark(mark) || now - holders.last_used >= read_idle_timeout) unused_keys.push_back(key);
     }
     if (shared_mark_count_ + kRemovalBatchSize > kMaxSharedMarkCount)
       tasks_.spawn(remove_marks(list_oldest_shared_marks()));

@@ -57,11 +57,6 @@ class LeaseManager {
     grantor_.count_valid_leases(counts);
   }
 
-  // False if the file was recently in use by several clients.
-  bool may_grant_write_lease(InodeId inode_id);
-  // Fails with kWouldBlock if the lease is being recalled, and with kIo if it has ended.
-  Status renew_write_lease(const pb::WriteLease& lease, ConnectionId connection_id);
-
   // Recalls or waits out the leases on `key`. A write mark is then gone. For a read mark, it adds to
   // `revocations` and to `command`, which removes the mark.
   Task<Status> revoke(std::string key, pb::SetCommand& command, RevocationList& revocations);
@@ -85,19 +80,9 @@ class LeaseManager {
     bool is_marking = false;
     bool has_quiet_grants = false;          // Of a wide directory's attributes, since the last invalidation.
     Timestamp recalled_takeover_clock = 0;  // The proxies' leases from before that takeover were recalled.
-    // The rest is of a write lease.
-    std::uint64_t write_lease_id = 0;
-    std::uint64_t writer_session_id = 0;
-    ConnectionId writer_connection_id = 0;
-    std::optional<MonotonicTime> write_recall_time;
-    std::uint64_t slot_epoch = 0;
-    Duration earlier_silence{};  // The writer's, before `last_used`.
-    MonotonicTime next_silence_log_time;
-    bool is_fencing = false;
   };
 
   Holders& get_holders(const std::string& key);
-  Holders& get_writer(const std::string& key, const pb::LeaseMark& mark);
   bool was_recently_recalled(const std::string& key);
   void grant_to_client(const LeaseTarget& target, const pb::SetRequest& request, ConnectionId connection_id,
                        pb::SetResponse& response);
@@ -112,29 +97,22 @@ class LeaseManager {
   void record_proxy_use(InodeId inode_id, bool is_directory);
   // Returns when the leases that a former leader or owner may have granted under `mark` have expired.
   [[nodiscard]] MonotonicTime get_inherited_expiry(const pb::LeaseMark& mark) const;
-  void push_write_recall(const std::string& key, const Holders& holders);
   void recall_inherited_leases(const std::string& key, const pb::LeaseMark& mark);
   void recall_moved_leases();
   Task<std::shared_ptr<Revocation>> revoke_read_leases(std::string key);
-  void detect_pause();
-  Task<Status> revoke_write_lease(std::string key, std::uint64_t lease_id, bool holds_budget);
   Task<Status> remove_mark_batch(std::span<std::string> keys);
   // Requires more shared marks than one batch.
   std::vector<std::string> list_oldest_shared_marks();
   Task<> remove_unused_marks();
 
   LeaderContext& context_;
-  Transport& transport_;
   FileUseLog& file_uses_;
   // When this leader last took over slots whose holders it does not know.
   Timestamp takeover_clock_;
   MonotonicTime takeover_time_;
-  MonotonicTime last_active_time_ = takeover_time_;
-  // A paused leader receives no renewals, so a writer's silence counts from the end of the last pause.
-  MonotonicTime resume_time_;
   SlotSet drained_slots_;
   SlotSet leased_slots_;  // The owned slots, as of the last command.
-  LeaseGrantor grantor_{context_, transport_, /*is_proxy=*/false};
+  LeaseGrantor grantor_;
   SharingDetector sharing_;
   Duration proxy_term_{};
   std::size_t shared_mark_count_ = 0;                              // An estimate.

@@ -147,16 +147,10 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command, RecordQu
   SHOAL_CO_TRY(check_inode_placement(context_, request));
   SHOAL_CO_ASSIGN(const bool has_backlog, has_truncation_backlog(context_.state, request.set_attributes()));
   if (has_backlog) co_return ErrorCode::kUnavailable;
-  // The state machine refuses a fenced writer, which must not recall its successor's lease.
-  if (!check_write_lease(context_.state, request)) co_return {};
   for (std::string& key : find_lease_conflicts(context_.state, request)) {
-    // A repeated write must not wait for the lease that it was granted itself.
+    // A repeated request changes nothing.
     if (may_have_run(context_.state, request)) co_return {};
     SHOAL_CO_TRY(co_await leases_.revoke(std::move(key), command, revocations));
-  }
-  if (request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
-      (request.has_write_inode() || request.has_append())) {
-    command.set_grants_write_lease(leases_.may_grant_write_lease(get_written_chunk(request).first));
   }
   SHOAL_CO_ASSIGN(const auto unattached_ids, find_missing_attachments(context_.state, request));
   for (const InodeId directory_id : unattached_ids) {
@@ -168,11 +162,10 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command, RecordQu
   co_return {};
 }
 
-// A defragmented chunk takes a limited number of writes, so further ones would be logged in vain. Buffered
-// writes do not queue, since the writers ahead of them may be waiting for their lease.
+// A defragmented chunk takes a limited number of writes, so further ones would be logged in vain.
 void MutationProposer::join_chunk_queue(const pb::SetRequest& request, const std::vector<Bytes>& payloads,
                                         bool is_fragmented, RecordQueues::Ticket& ticket) {
-  if (payloads.empty() || request.write_lease_id() != 0) return;
+  if (payloads.empty()) return;
   const auto [inode_id, chunk_index] = get_written_chunk(request);
   if (std::string key = make_chunk_key(inode_id, chunk_index);
       is_fragmented || fragmented_chunks_.contains(key))

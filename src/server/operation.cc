@@ -45,7 +45,7 @@ ReadSet get_read_set(const SetState& state, const pb::SetRequest& request) {
   if (operation != nullptr && operation->add_reads != nullptr) operation->add_reads(request, state, reads);
   if (request.has_retry_id()) {
     reads.keys.push_back(make_retry_key(request.retry_id().session_id(), request.retry_id().channel()));
-    if (request.holds_file_locks())
+    if (request.holds_file_locks() || request.lock_grant_id() != 0)
       reads.keys.push_back(make_locks_key(find_written_inode(request), request.retry_id().session_id()));
   }
   return reads;

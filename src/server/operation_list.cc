@@ -52,7 +52,6 @@ std::span<const Operation* const> list_operations() {
       &kRenewHandlesOperation,
       &kRenewPageLeaseOperation,
       &kRenewReadLeasesOperation,
-      &kRenewWriteLeaseOperation,
       &kReportClosedFilesOperation,
       &kReserveChunksOperation,
       &kResolveOperation,

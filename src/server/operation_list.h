@@ -51,7 +51,6 @@ extern const Operation kReleaseWriteLeaseOperation;
 extern const Operation kRenewHandlesOperation;
 extern const Operation kRenewPageLeaseOperation;
 extern const Operation kRenewReadLeasesOperation;
-extern const Operation kRenewWriteLeaseOperation;
 extern const Operation kReportClosedFilesOperation;
 extern const Operation kReserveChunksOperation;
 extern const Operation kResolveOperation;

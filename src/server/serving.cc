@@ -99,12 +99,6 @@ Task<Status> run_mutation(SetLeader& leader, LeaderCall& call, ProposeFunction p
   co_await propose(leader, call, urgency);
 
   leader.file_uses.record_reply(call.connection_id, request, response);
-  if (const pb::Outcome& outcome = response.outcome(); outcome.write_lease_id() != 0) {
-    pb::WriteLease lease;
-    lease.set_inode_id(outcome.attributes().inode_id());
-    lease.set_lease_id(outcome.write_lease_id());
-    static_cast<void>(leader.leases.renew_write_lease(lease, call.connection_id));
-  }
   if (leader.file_watches.finish_mutation(request, call.connection_id, *response.mutable_outcome()))
     co_await leader.file_watches.notify_watchers(request, *response.mutable_outcome());
   co_return {};

@@ -17,7 +17,7 @@ Task<Status> serve_deferred_proposal(SetLeader& leader, LeaderCall& call);
 using ProposeFunction = Task<> (*)(SetLeader&, LeaderCall&, Urgency);
 // Logs the request in its turn among the writes to its file.
 Task<> propose_mutation(SetLeader& leader, LeaderCall& call, Urgency urgency);
-// Calls `propose`, with the bookkeeping of file uses, write leases and watches that an inode's change needs.
+// Calls `propose`, with the bookkeeping of file uses and watches that an inode's change needs.
 Task<Status> run_mutation(SetLeader& leader, LeaderCall& call, ProposeFunction propose, Urgency urgency);
 // run_mutation with propose_mutation and Urgency::kImmediate.
 Task<Status> serve_mutation(SetLeader& leader, LeaderCall& call);

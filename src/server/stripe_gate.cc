@@ -12,7 +12,6 @@ constexpr Duration kOpenWriteGracePeriod = 500ms;
 
 std::optional<StripeAccess> find_stripe_access(const pb::SetRequest& request,
                                                const std::vector<Bytes>& payloads) {
-  if (request.write_lease_id() != 0) return std::nullopt;
   if (request.reserve_chunks().purpose() == pb::ReserveChunks::PURPOSE_HOLE) return StripeAccess::kHole;
   if (request.reserve_chunks().purpose() == pb::ReserveChunks::PURPOSE_WRITE ||
       request.set_attributes().has_size() ||

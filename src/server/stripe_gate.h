@@ -13,8 +13,7 @@ namespace shoal {
 // A change of the size counts as a write.
 enum class StripeAccess : std::uint8_t { kWrite, kHole, kAppend };
 
-// Returns no value for an append, and for a request that must not wait: one that ends an access or saves
-// buffered writes.
+// Returns no value for an append, and for a request that must not wait: one that ends an access.
 std::optional<StripeAccess> find_stripe_access(const pb::SetRequest& request,
                                                const std::vector<Bytes>& payloads);
 

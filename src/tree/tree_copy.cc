@@ -10,7 +10,7 @@
 namespace shoal::tree {
 namespace {
 
-// A file counts with its size, up to what its read-ahead and its buffered writes can hold.
+// A file counts with its size, up to what its read-ahead can hold.
 constexpr std::uint64_t kMaxBufferedBytes = 256 * kMiB;
 constexpr std::uint64_t kMaxBufferedBytesOfFile = 32 * kMiB;
 

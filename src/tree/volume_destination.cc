@@ -164,9 +164,7 @@ class VolumeDestination final : public DestinationDirectory {
     if (!file.reader) co_return {};
     {
       const std::unique_ptr<OpenFile> handle = client_.open_file(inode.inode_id);
-      const Status written = co_await write_extents(*handle, *file.reader);
-      const Status synced = co_await handle->sync();
-      SHOAL_CO_TRY(written ? synced : written);
+      SHOAL_CO_TRY(co_await write_extents(*handle, *file.reader));
     }
     const Attributes& source = file.metadata.attributes;
     const AttributeChanges changes{.permissions = get_copied_permissions(source, inode.uid, inode.gid),

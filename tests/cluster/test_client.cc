@@ -47,7 +47,6 @@ Task<Status> TestClient::publish_file(InodeId directory_id, std::string name, st
   SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_->create(temporary, {}));
   const std::unique_ptr<OpenFile> file = client_->open_file(attributes.inode_id);
   SHOAL_CO_TRY(co_await file->write(0, Bytes(generate_content(name, size))));
-  SHOAL_CO_TRY(co_await file->sync());
   co_return co_await client_->rename(temporary, {directory_id, name});
 }
 

@@ -70,9 +70,7 @@ class WriteBurst {
 
   Task<> write_file(const Writer& writer) {
     const std::unique_ptr<OpenFile> file = writer.connection.client.open_file(writer.inode_id);
-    Status status = co_await file->write(0, writer.content);
-    if (status) status = co_await file->sync();
-    expect_value(status, "writing a file");
+    expect_value(co_await file->write(0, writer.content), "writing a file");
     ++finished_count_;
   }
 
@@ -136,52 +134,6 @@ void run_write_burst_with_paused_leader(Simulation& simulation) {
   burst.wait_for_writes(kClientCount, 10s);
   loop.resume();
   burst.verify_content();
-  test_bed.verify_convergence();
-}
-
-Task<Status> write_repeatedly(OpenFile& file, int write_count) {
-  const Bytes content(std::string(kFileSize, 'h'));
-  for (int index = 0; index < write_count; ++index) SHOAL_CO_TRY(co_await file.write(0, content));
-  co_return {};
-}
-
-// The writes that hold the budget wait for a lease. Its holder needs budget to save its writes, or is cut
-// off.
-template <bool kIsCutOff>
-void run_write_burst_on_leased_file(Simulation& simulation) {
-  constexpr std::size_t kClientCount = 20;
-  TestBed test_bed(simulation, generate_options(simulation), kNoWorkers);
-  const InodeId inode_id = test_bed.create_unrecorded_file();
-  WriteBurst burst(test_bed, kClientCount, inode_id);
-  {
-    const std::unique_ptr<OpenFile> other_file =
-        test_bed.get_client().open_file(test_bed.create_unrecorded_file());
-    const std::unique_ptr<OpenFile> file = test_bed.connect_client("holder").client.open_file(inode_id);
-    expect_value(simulation.run_task(write_repeatedly(*file, 3)), "buffering a write");
-    // The buffer exceeds the holder's window, so it must be offered.
-    const Bytes buffered_content(std::string(kBudget, 'h'));
-    expect_value(simulation.run_task(file->write(0, buffered_content)), "buffering a large write");
-    if (kIsCutOff) simulation.get_network().isolate("holder");
-    std::size_t write_count = 0;
-    const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
-      if (packet.is_request(pb::SetRequest::kWriteInode) && packet.packet.get_source().starts_with("writer"))
-        ++write_count;
-      return Duration::zero();
-    });
-    burst.start_writes();
-    simulation.run_for(100ms);
-    const Duration start_time = simulation.now();
-    expect_value(simulation.run_task(write_repeatedly(*other_file, 1)), "writing another file");
-    expect_true(simulation.now() - start_time < 2s, "the write to another file took {} ms",
-                (simulation.now() - start_time) / 1ms);
-    burst.wait_for_writes(kClientCount, kIsCutOff ? 30s : 2s);
-    // Without its reserve, the holder gets budget only after the leader has refused the waiting writes.
-    expect_true(kIsCutOff || write_count == kClientCount, "{} clients sent {} writes", kClientCount,
-                write_count);
-    simulation.get_network().heal();
-    const Status status = simulation.run_task(file->sync());
-    expect_true(static_cast<bool>(status) != kIsCutOff, "the holder's sync had an unexpected result");
-  }
   test_bed.verify_convergence();
 }
 
@@ -264,8 +216,7 @@ const DirectedScenarios kScenarios{
     {"queued-renewal-with-paused-leader", run_queued_handle_renewal<QueueEvent::kPausedLeader>},
     {"queued-renewal-with-move", run_queued_handle_renewal<QueueEvent::kSlotMove>},
     {"write-burst-with-paused-leader", run_write_burst_with_paused_leader},
-    {"write-burst-on-leased-file", run_write_burst_on_leased_file<false>},
-    {"write-burst-with-cut-off-holder", run_write_burst_on_leased_file<true>}};
+};
 
 }  // namespace
 }  // namespace shoal::simulation

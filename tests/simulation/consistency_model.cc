@@ -12,9 +12,9 @@ using enum OperationType;
 bool is_namespace_mutation(const Operation& operation) { return operation.type <= kRename; }
 bool is_missing(ErrorCode code) { return code == kNotFound || code == kStaleHandle; }
 
-// True for a write that may end after any of its later chunks: it ran out of space, or was not synced.
+// True for a write that may end after any of its later chunks: it ran out of space.
 bool may_stop_early(const Operation& operation) {
-  return operation.type == kWrite && (operation.code == kNoSpace || operation.may_be_lost);
+  return operation.type == kWrite && operation.code == kNoSpace;
 }
 
 // The part of a byte range that lies in one chunk.
@@ -219,8 +219,7 @@ std::vector<Transition> list_write_transitions(const ModelState& state, const Op
     transitions.push_back(write_later_chunk(state, write, part));
     is_complete = false;
   }
-  if (is_complete && (write.code != kNoSpace || write.may_be_lost))
-    transitions.push_back(publish_write(state, write, parts));
+  if (is_complete && write.code != kNoSpace) transitions.push_back(publish_write(state, write, parts));
   return transitions;
 }
 

@@ -115,7 +115,6 @@ void run_shared_log(Simulation& simulation) {
   const auto append_record = [&](Client& client, std::size_t index) -> Task<Status> {
     const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
     SHOAL_CO_ASSIGN(const std::uint64_t offset, co_await file->append(Bytes(make_log_record(index))));
-    SHOAL_CO_TRY(co_await file->sync());
     acknowledged_offsets[index] = offset;
     co_return {};
   };

@@ -41,11 +41,10 @@ std::string read_content(TestBed& test_bed, InodeId inode_id) {
 }
 
 // The file then contains "ab".
-std::unique_ptr<OpenFile> acquire_write_lease(Simulation& simulation, Client& client, InodeId inode_id) {
+std::unique_ptr<OpenFile> open_and_append(Simulation& simulation, Client& client, InodeId inode_id) {
   std::unique_ptr<OpenFile> file = client.open_file(inode_id);
   for (const char* content : {"a", "b"})
     expect_value(simulation.run_task(file->append(Bytes(content))), "append");
-  expect_true(file->is_only_writer(), "two appends acquired no write lease");
   return file;
 }
 
@@ -87,9 +86,9 @@ void run_evicted_holder(Simulation& simulation) {
   Router& router = start_administrator(test_bed);
   const InodeId inode_id = test_bed.create_unrecorded_file();
   Client& holder = test_bed.connect_client("holder").client;
-  const auto count_locks_and_write_leases = [&] {
+  const auto count_locks = [&] {
     const ClientSummary summary = simulation.run_task(survey_activity(router, true)).clients[holder.get_id()];
-    return summary.lock_count + summary.write_lease_count;
+    return summary.lock_count;
   };
   {
     pb::FileLock lock;
@@ -97,29 +96,27 @@ void run_evicted_holder(Simulation& simulation) {
     lock.set_end(UINT64_MAX);
     const auto locks = holder.open_locks(inode_id);
     expect_value(simulation.run_task(locks->try_lock(lock)), "the holder's lock");
-    const std::unique_ptr<OpenFile> file = acquire_write_lease(simulation, holder, inode_id);
-    expect_true(count_locks_and_write_leases() == 2, "the survey lacks the lock or the write lease");
+    const std::unique_ptr<OpenFile> file = open_and_append(simulation, holder, inode_id);
+    expect_true(count_locks() == 1, "the survey lacks the lock");
     simulation.get_network().isolate("holder");
-    expect_value(simulation.run_task(file->append(Bytes("buffered"))), "the buffered append");
 
     std::optional<Status> eviction;
     std::optional<Status> late_append;
     TaskScope scope;
     scope.spawn(store_status(evict_client(router, holder.get_id()), eviction));
     // The first and the last delay coincide with the two rounds of requests.
-    simulation.run_for(simulation.get_random().choose_value<Duration>({0s, 6s, 12s}) +
+    simulation.run_for(simulation.get_random().choose_value<Duration>({0s, 1440ms, 2880ms}) +
                        simulation.get_random().generate_below(10) * 1ms);
     move_authority(test_bed);
     expect_value(wait_for_status(simulation, eviction), "the eviction");
 
     scope.spawn(store_status(file->append(Bytes("late")), late_append));
-    expect_true(count_locks_and_write_leases() == 0, "the evicted client has kept a lock or a write lease");
+    expect_true(count_locks() == 0, "the evicted client has kept a lock");
     const auto contender = test_bed.get_client().open_locks(inode_id);
     expect_value(simulation.run_task(contender->try_lock(lock)), "the contender's lock");
     simulation.get_network().heal();
     expect_code(wait_for_status(simulation, late_append), ErrorCode::kEvicted,
                 "an append of the evicted client");
-    expect_code(simulation.run_task(file->sync()), ErrorCode::kEvicted, "the evicted client's sync");
     expect_true(read_content(test_bed, inode_id) == "ab", "a write of the evicted client was saved");
   }
   test_bed.verify_convergence();
@@ -166,16 +163,19 @@ void run_eviction_of_waiting_write(Simulation& simulation) {
   const InodeId inode_id = test_bed.create_unrecorded_file();
   Client& writer = test_bed.connect_client("writer").client;
   {
-    const auto leased_file =
-        acquire_write_lease(simulation, test_bed.connect_client("holder").client, inode_id);
+    const auto leased_file = open_and_append(simulation, test_bed.connect_client("holder").client, inode_id);
+    for (int index = 0; index < 1000; ++index) {
+      simulation.run_for(50ms);
+      expect_value(simulation.run_task(leased_file->read(0, 2)), "acquiring a read lease");
+    }
     simulation.get_network().isolate("holder");
     const std::unique_ptr<OpenFile> file = writer.open_file(inode_id);
     std::optional<Status> write;
     TaskScope scope;
     scope.spawn(store_status(file->write(0, Bytes("late")), write));
-    simulation.run_for(1s);
+    simulation.run_for(20ms);
+    expect_true(!write, "the write did not wait for the lease");
     run_eviction(test_bed, writer);
-    simulation.run_for(2 * kWriteLeaseTerm);
     simulation.get_network().heal();
     expect_true(read_content(test_bed, inode_id) == "ab", "a write of the evicted client was saved");
     expect_code(wait_for_status(simulation, write), ErrorCode::kEvicted, "the waiting write");

@@ -312,7 +312,6 @@ std::optional<Duration> FaultInjector::disturb_packet(const SetPacket& packet) {
     return 0s;
   }
   const Duration delay = random_.generate_duration(0ms, random_.choose_value({5ms, 5ms, 50ms, 3000ms}));
-  if (packet.request.has_renew_write_lease()) driver_.allow_error(ErrorCode::kIo);
   if (packet.request.has_set_file_locks()) driver_.allow_error(ErrorCode::kLockExpired);
   const std::uint64_t choice = random_.generate_below(20);
   if (choice == 0) return std::nullopt;
@@ -364,7 +363,6 @@ void FaultInjector::restart_node(Node& node) {
 
 void FaultInjector::allow_fencing_of(const Machine& machine) {
   if (cluster_.find_node(machine.get_address()) != nullptr) return;
-  driver_.allow_error(ErrorCode::kIo);
   driver_.allow_error(ErrorCode::kLockExpired);
 }
 
@@ -412,7 +410,6 @@ void FaultInjector::partition_network() {
 
 void FaultInjector::degrade_network() {
   driver_.allow_error(ErrorCode::kLockExpired);
-  driver_.allow_error(ErrorCode::kIo);
   const auto generate_probability = [this] { return random_.choose_value({0.0, 0.01, 0.2}); };
   network_.get_conditions() = {.max_latency = random_.choose_value({300us, 5000us}),
                                .loss_probability = generate_probability(),

@@ -92,7 +92,7 @@ class FaultInjector {
   void end_processes(const NodeList& nodes, bool loses_power);
   void stop_process(Node& node);
   void restart_node(Node& node);
-  // Only a client that cannot renew its write lease may lose writes. Has no effect for a server.
+  // Only a client that cannot renew its locks may lose them. Has no effect for a server.
   void allow_fencing_of(const Machine& machine);
   void pause_process(Machine& machine);
   void shift_wall_clock(Machine& machine);

@@ -169,7 +169,6 @@ void run_cut_off_watcher(Simulation& simulation) {
     cache->stop_watch();
     cache->close_file();
   }
-  expect_value(simulation.run_task(file->sync()), "sync");
   file.reset();
   test_bed.verify_convergence();
 }
@@ -220,7 +219,6 @@ void run_leased_watchers(Simulation& simulation) {
         expect_true(cache->find_cached_size().value_or(size) == size,
                     "a watcher has an outdated size after write {}", size);
     }
-    expect_value(simulation.run_task(file->sync()), "sync");
   };
   extend_file({2, 3});
   simulation.run_for(30s);
@@ -289,7 +287,6 @@ void run_contended_pages(Simulation& simulation) {
     }
     cache.get_lease().request_end();
     while (cache.get_lease().get_id() != 0) co_await sleep_for(cache.get_loop(), 10ms);
-    SHOAL_CO_TRY(co_await cache.get_file().sync());
     cache.close_file();
     co_return cache.get_writeback_status();
   };
@@ -358,7 +355,6 @@ void run_conditional_appends(Simulation& simulation) {
         expect_code(status, ErrorCode::kBusy, "append");
       }
     }
-    expect_value(co_await file->sync(), "sync");
     ++finished_count;
   };
   const std::array connections{test_bed.connect_client("a"), test_bed.connect_client("b"),

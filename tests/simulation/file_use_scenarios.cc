@@ -21,7 +21,6 @@ void check_removal_after(Simulation& simulation,
     const auto file = client.open_file(
         expect_value(simulation.run_task(client.create({directory_id, name}, {})), "create").inode_id);
     expect_value(simulation.run_task(file->write(kChunkSize, Bytes(name))), "write");
-    expect_value(simulation.run_task(file->sync()), "sync");
     return expect_value(simulation.run_task(user.lookup({directory_id, name})), "lookup").inode_id;
   };
   Client& holder = test_bed.connect_client("holder").client;

@@ -81,7 +81,7 @@ std::string describe_result(const Operation& operation) {
   if (operation.is_indeterminate()) return "unknown";
   if (operation.code != ErrorCode::kOk) return Error{operation.code, {}}.to_string();
   const Attributes& attributes = operation.attributes;
-  std::string text = operation.may_be_lost ? "ok, never synced" : "ok";
+  std::string text = "ok";
   if (attributes.inode_id != 0) {
     text += fmt::format(" {:x} mode={:o} links={} size={} parent={:x}", attributes.inode_id, attributes.mode,
                         attributes.link_count, describe_offset(attributes.size), attributes.parent_id);
@@ -116,19 +116,11 @@ void History::record_return(Operation& operation, ErrorCode code, Duration now) 
   operation.code = code;
   if (code == ErrorCode::kTimeout ||
       (code == ErrorCode::kIo && operation.is_mutation() && operation.type >= kWrite)) {
-    indeterminate_count_ += operation.is_mutation() && !operation.may_be_lost ? 1 : 0;
+    indeterminate_count_ += operation.is_mutation() ? 1 : 0;
     return;
   }
-  if (!operation.may_be_delayed) operation.return_order = ++last_order_;
+  operation.return_order = ++last_order_;
   operation.return_time = now;
-}
-
-void History::record_possible_loss(Operation& write, bool may_be_delayed) {
-  write.may_be_delayed = may_be_delayed;
-  write.type = kWrite;
-  write.may_be_lost = true;
-  if (may_be_delayed) write.return_order = kNeverReturned;
-  ++indeterminate_count_;
 }
 
 Status History::assign_created_inode_ids() {

@@ -60,8 +60,8 @@ struct Operation {
   std::string attribute_name;     // These three are of kSetExtendedAttribute.
   std::optional<std::string> attribute_value;
   ExtendedAttributeMode attribute_mode{};
-  bool is_path_step = false;     // Uses resolve or get_permissions, which do not report a directory's parent.
-  bool keeps_file_open = false;  // Otherwise a write or append includes a sync.
+  bool is_path_step = false;  // Uses resolve or get_permissions, which do not report a directory's parent.
+  bool keeps_file_open = false;
 
   std::uint64_t call_order = 0;
   std::uint64_t return_order = kNeverReturned;
@@ -71,8 +71,6 @@ struct Operation {
   Attributes attributes;                                   // kCreate, kLookup and kGetAttributes.
   std::map<std::string, InodeId> entries;                  // kList.
   std::map<std::string, std::string> extended_attributes;  // kGetExtendedAttributes.
-  bool may_be_lost = false;                                // A write that returned, but was never synced.
-  bool may_be_delayed = false;                             // Such a write that is indeterminate too.
 };
 
 // Stands for every inode id that no client has seen together with its attributes.
@@ -87,9 +85,6 @@ class History {
   // It stays indeterminate after a timeout, and if it is a write that failed because its lease was fenced.
   void record_return(Operation& operation, ErrorCode code, Duration now);
 
-  // Marks a write or append that has returned, but was not synced. If `may_be_delayed`, its client may have
-  // stopped waiting for its requests, and may see it take effect later.
-  void record_possible_loss(Operation& write, bool may_be_delayed);
   // The number of mutations that have ended without a known outcome.
   [[nodiscard]] std::size_t get_indeterminate_count() const { return indeterminate_count_; }
 

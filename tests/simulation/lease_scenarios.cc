@@ -80,69 +80,35 @@ void run_cut_off_reader(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-// The first append after a fence waits for the buffered ones, and must fail with them.
-void run_append_after_fence(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_options(simulation), {0, 0});
-  const InodeId inode_id = test_bed.create_file({kRootInodeId, "log"});
-  const ClientConnection holder = test_bed.connect_client("holder");
-  const auto start_append = [&](const char* content) -> const Operation& {
-    return test_bed.start_operation(
-        holder, {.type = kAppend, .inode_id = inode_id, .content = content, .keeps_file_open = true});
-  };
-  for (const char* content : {"0", "1", "2"}) test_bed.wait_for_return(start_append(content));
-  simulation.get_network().isolate("holder");
-  const Operation read{.type = kRead, .inode_id = inode_id, .length = 16};
-  const std::string saved_content = test_bed.expect_success(read).content;
-  start_append("3");
-  simulation.get_network().heal();
-  // The history records a failed write as one that never returned.
-  simulation.run_for(30s);
-  const Operation& last_read = test_bed.expect_success(read);
-  expect_true(last_read.content == saved_content, "an append followed lost ones: {}", last_read.describe());
-  test_bed.verify_convergence();
-}
-
-// Another client needs a file whose writes are buffered. The writer saves them, or is fenced and told so.
-template <bool kIsCutOff>
-void run_buffering_writer(Simulation& simulation) {
+// Writes that have returned need nothing more from their client, and delay nobody.
+void run_cut_off_writer(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation), {0, 0});
   const InodeId inode_id = test_bed.create_file({kRootInodeId, "file"});
   const std::uint64_t offset = simulation.get_random().choose_value<std::uint64_t>({0, kChunkSize - 8});
-  const ClientConnection holder = test_bed.connect_client("holder");
-  std::uint64_t request_count = 0;
+  test_bed.expect_success({.type = kTruncate, .inode_id = inode_id, .offset = offset});
+  const ClientConnection writer = test_bed.connect_client("writer");
   for (const std::uint64_t index : {0, 1, 2}) {
-    request_count = count_requests(holder);
-    const Operation write{.type = kWrite,
+    const Operation write{.type = simulation.get_random().choose_value({kWrite, kAppend}),
                           .inode_id = inode_id,
                           .offset = offset + 3 * index,
                           .content = "aaa",
                           .keeps_file_open = true};
-    test_bed.wait_for_return(test_bed.start_operation(holder, write));
+    test_bed.wait_for_return(test_bed.start_operation(writer, write));
   }
-  expect_true(offset != 0 || count_requests(holder) == request_count, "the third write was not buffered");
 
-  if (kIsCutOff) simulation.get_network().isolate("holder");
+  simulation.get_network().isolate("writer");
   move_authority(test_bed);
   const Operation& read =
       test_bed.expect_success({.type = kRead, .inode_id = inode_id, .offset = offset, .length = 16});
-  expect_true(read.return_time - read.call_time < kWriteLeaseTerm * 3 / 2, "a lease delayed too long: {}",
-              read.describe());
-  test_bed.expect_success(
-      {.type = kWrite, .inode_id = inode_id, .offset = offset, .content = "bbbbbbbbbbbb"});
+  expect_true(read.content == "aaaaaaaaa", "a returned write was lost: {}", read.describe());
+  expect_true(read.return_time - read.call_time < 5s, "the writer delayed a read: {}", read.describe());
   simulation.get_network().heal();
-  expect_code(simulation.run_task(holder.executor.close_file()), kIsCutOff ? ErrorCode::kIo : ErrorCode::kOk,
-              "sync");
-  const Operation& last_read =
-      test_bed.expect_success({.type = kRead, .inode_id = inode_id, .offset = offset, .length = 16});
-  expect_true(last_read.content == "bbbbbbbbbbbb", "a fenced write replaced synced data: {}",
-              last_read.describe());
+  writer.executor.close_file();
   test_bed.verify_convergence();
 }
 
 const DirectedScenarios kScenarios{{"cut-off-reader", run_cut_off_reader},
-                                   {"append-after-fence", run_append_after_fence},
-                                   {"recalled-writer", run_buffering_writer<false>},
-                                   {"cut-off-writer", run_buffering_writer<true>}};
+                                   {"cut-off-writer", run_cut_off_writer}};
 
 }  // namespace
 }  // namespace shoal::simulation

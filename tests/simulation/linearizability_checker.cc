@@ -145,20 +145,6 @@ bool accesses_file_data(const Operation& operation) {
          operation.code != ErrorCode::kStaleHandle;
 }
 
-// The chunks of a buffered write that begins beyond the first chunk are saved, or lost, separately.
-void split_buffered_write(std::deque<Operation>& history) {
-  Operation& write = history.back();
-  const std::uint64_t first_length = kChunkSize - write.offset % kChunkSize;
-  if (write.type != OperationType::kWrite || !write.may_be_lost || write.offset < kChunkSize ||
-      write.content.size() <= first_length)
-    return;
-  Operation& remainder = history.emplace_back(write);
-  remainder.id = ~write.id;
-  remainder.offset += first_length;
-  remainder.content.erase(0, first_length);
-  write.content.resize(first_length);
-}
-
 // Returns the history of each regular file's size and content, as a file with one link in the root.
 std::map<InodeId, std::deque<Operation>> split_by_file(const std::deque<Operation>& operations) {
   std::map<InodeId, std::deque<Operation>> histories;
@@ -176,9 +162,7 @@ std::map<InodeId, std::deque<Operation>> split_by_file(const std::deque<Operatio
     } else if (!accesses_file_data(operation)) {
       continue;
     }
-    std::deque<Operation>& history = histories[operation.inode_id];
-    history.push_back(std::move(operation));
-    split_buffered_write(history);
+    histories[operation.inode_id].push_back(operation);
   }
   return histories;
 }

@@ -146,14 +146,11 @@ TEST_F(LinearizabilityTest, RejectsStripedWriteThatIsAppliedTwice) {
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(LinearizabilityTest, UnsyncedWriteTakesEffectAtOnceOrNever) {
+TEST_F(LinearizabilityTest, RejectsLossOfAReturnedWrite) {
   run({.type = kTruncate, .inode_id = kFileId, .offset = 2 * kChunkSize});
   Operation& write = call({.type = kWrite, .inode_id = kFileId, .offset = kChunkSize, .content = "a"});
   finish(write);
-  history_.record_possible_loss(write, /*may_be_delayed=*/false);
   read(kChunkSize, 1, std::string(1, '\0'));
-  EXPECT_TRUE(is_linearizable());
-  read(kChunkSize, 1, "a");
   EXPECT_FALSE(is_linearizable());
 }
 

@@ -1,6 +1,7 @@
 #include <list>
 
 #include "client/handle_locks.h"
+#include "layout/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/proxy_test_bed.h"
 #include "simulation/scenario.h"
@@ -30,8 +31,7 @@ struct LockUser {
 };
 
 Task<Status> write_and_sync(OpenFile& file, std::uint64_t offset, std::string content) {
-  SHOAL_CO_TRY(co_await file.write(offset, Bytes(std::move(content))));
-  co_return co_await file.sync();
+  co_return co_await file.write(offset, Bytes(std::move(content)));
 }
 
 Task<> store_status(Task<Status> task, std::optional<Status>& status) { status = co_await task; }
@@ -62,6 +62,85 @@ void run_write_under_expired_lock(Simulation& simulation) {
   expect_code(simulation.run_task(holder.locks->check_locks()), ErrorCode::kLockExpired, "check_locks");
   const Bytes content = expect_value(simulation.run_task(contender.file->read(offset, 3)), "read");
   expect_true(content.view() == "new", "the late write replaced the content with \"{}\"", content.view());
+}
+
+// A request of the first grant is delayed until its session has locked the file again, or until the set has
+// forgotten the expiry.
+void run_change_of_earlier_grant(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), {0, 0});
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const LockUser holder(test_bed, "holder", inode_id);
+  const LockUser contender(test_bed, "contender", inode_id);
+  expect_value(simulation.run_task(holder.locks->try_lock(make_exclusive_lock())), "the first lock");
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(pb::SetRequest::kWriteInode) && packet.request.write_inode().end() == 2;
+  });
+  std::optional<Status> late_status;
+  TaskScope scope;
+  const bool locks_again = simulation.get_seed() % 4 != 0;
+  if (locks_again) scope.spawn(store_status(write_and_sync(*holder.file, 0, "xx"), late_status));
+  simulation.get_network().isolate("holder");
+  expect_value(
+      simulation.run_task(contender.locks->wait_for_lock(make_exclusive_lock(), [] { return false; })),
+      "waiting for the expiry");
+  expect_value(simulation.run_task(write_and_sync(*contender.file, 0, "new")), "the contender's write");
+  expect_value(simulation.run_task(contender.locks->unlock(make_exclusive_lock())), "the contender's unlock");
+  simulation.get_network().heal();
+
+  if (locks_again) {
+    expect_code(simulation.run_task(holder.locks->unlock(make_exclusive_lock())), ErrorCode::kLockExpired,
+                "unlock");
+    expect_value(simulation.run_task(holder.locks->try_lock(make_exclusive_lock())), "the second lock");
+    gate.release();
+    simulation.run_until([&] { return late_status.has_value(); }, 1min);
+  } else {
+    simulation.run_for(kRetryRetention + 1min);
+    late_status =
+        to_status(simulation.run_task(holder.connection.client.set_attributes(inode_id, {.size = 0})));
+  }
+  const Bytes content = expect_value(simulation.run_task(contender.file->read(0, 3)), "read");
+  expect_true(content.view() == "new", "the late change replaced the content with \"{}\"", content.view());
+  expect_code(late_status.value_or(ErrorCode::kTimeout), ErrorCode::kLockExpired, "the late change");
+}
+
+// Another thread's unlock overtakes a write, which must not fail.
+void run_unlock_during_write(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), {0, 0});
+  const LockUser holder(test_bed, "holder", test_bed.create_unrecorded_file());
+  expect_value(simulation.run_task(holder.locks->try_lock(make_exclusive_lock())), "lock");
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kWriteInode); });
+  std::optional<Status> status;
+  TaskScope scope;
+  scope.spawn(
+      store_status(write_and_sync(*holder.file, simulation.get_seed() % 2 * kChunkSize, "new"), status));
+  gate.expect_packet();
+  expect_value(simulation.run_task(holder.locks->unlock(make_exclusive_lock())), "unlock");
+  gate.release();
+  simulation.run_until([&] { return status.has_value(); }, 1min);
+  expect_value(status.value_or(ErrorCode::kTimeout), "the overtaken write");
+}
+
+// The set grants a lock, but the reply arrives only after another session has the lock.
+void run_late_lock_grant(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), {0, 0});
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const LockUser holder(test_bed, "holder", inode_id);
+  const LockUser contender(test_bed, "contender", inode_id);
+  std::optional<Status> status;
+  TaskScope scope;
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_reply(pb::SetRequest::kSetFileLocks); });
+  scope.spawn(store_status(holder.locks->try_lock(make_exclusive_lock()), status));
+  gate.expect_packet();
+  simulation.get_network().isolate("holder");
+  gate.open();
+  expect_value(
+      simulation.run_task(contender.locks->wait_for_lock(make_exclusive_lock(), [] { return false; })),
+      "waiting for the expiry");
+  simulation.get_network().heal();
+  simulation.run_until([&] { return status.has_value(); }, 1min);
+  expect_code(status.value_or(ErrorCode::kTimeout), ErrorCode::kWouldBlock, "the delayed lock");
 }
 
 // The next holder only reads, so the late write would reach a chunk that has seen no newer one.
@@ -152,7 +231,7 @@ pb::FileLock make_shared_lock() {
 }
 
 Task<Status> wait_for_lock(const LockUser& user, pb::FileLock lock) {
-  return acquire_handle_lock(*user.file, *user.locks, std::move(lock), [] { return false; });
+  return acquire_handle_lock(*user.locks, std::move(lock), [] { return false; });
 }
 
 Task<> lock_repeatedly(const LockUser& user, pb::FileLock lock, Duration hold_duration) {
@@ -237,6 +316,9 @@ void run_lock_queue(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{
+    {"change-of-earlier-grant", run_change_of_earlier_grant},
+    {"unlock-during-write", run_unlock_during_write},
+    {"late-lock-grant", run_late_lock_grant},
     {"lock-queue", run_lock_queue},
     {"write-under-expired-lock", run_write_under_expired_lock},
     {"read-after-expired-lock", run_read_after_expired_lock},

@@ -107,10 +107,8 @@ Task<Status> LockWorkload::use_range(Client& client, LockAttempt& attempt) {
   if (!attempt.is_exclusive) co_return {};
   const std::string value = fmt::format("{:0{}}", attempt.grant_order, kValueLength);
   attempt.written_value = value;
-  // The second write takes the write lease, and the third is buffered.
   for (std::uint64_t count = random_.choose_value({1, 3}); count > 0; --count)
     SHOAL_CO_TRY(co_await file->write(attempt.offset, Bytes(value)));
-  SHOAL_CO_TRY(co_await file->sync());
   attempt.is_synced = true;
   co_return {};
 }

@@ -35,7 +35,6 @@ class RevivalTestBed {
   void write_file(InodeId inode_id, const std::string& content) {
     const std::unique_ptr<OpenFile> file = client->open_file(inode_id);
     expect_success(file->write(0, Bytes(std::string(content))), "writing a file");
-    expect_success(file->sync(), "syncing a file");
   }
 
   std::vector<Location> create_files(InodeId directory_id, std::string_view prefix,

@@ -54,8 +54,7 @@ Task<Result<std::map<std::string, InodeId>>> list_directory(Client& client, Inod
 
 Task<Status> write_and_sync(Client& client, InodeId inode_id, std::uint64_t offset, std::string content) {
   const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
-  SHOAL_CO_TRY(co_await file->write(offset, Bytes(std::move(content))));
-  co_return co_await file->sync();
+  co_return co_await file->write(offset, Bytes(std::move(content)));
 }
 
 Task<Status> OperationExecutor::call_client(Operation& operation) {
@@ -102,20 +101,15 @@ Task<Status> OperationExecutor::call_client(Operation& operation) {
 Task<Status> OperationExecutor::call_file(Operation& operation) {
   if (!operation.keeps_file_open) {
     const std::unique_ptr<OpenFile> file = client_.open_file(operation.inode_id);
-    SHOAL_CO_TRY(co_await access_file(*file, operation));
-    const Status status = operation.is_mutation() ? co_await file->sync() : Status();
-    // The error may be that of another buffered write of the session.
-    if (status.code() == ErrorCode::kNoSpace && operation.type != kPunchHole) record_possible_loss(operation);
-    if (status.code() == ErrorCode::kTimeout && operation.type == kWrite) record_possible_loss(operation);
-    co_return status;
+    co_return co_await access_file(*file, operation);
   }
   if (!file_) file_ = client_.open_file(open_inode_id_ = operation.inode_id);
   SHOAL_CHECK(open_inode_id_ == operation.inode_id);
   const Status status = co_await access_file(*file_, operation);
   if (!status) {
-    discard_file();
+    close_file();
   } else if (operation.is_mutation() && operation.type != kPunchHole) {
-    unsynced_writes_.push_back(&operation);
+    ++write_count_;
   }
   co_return status;
 }
@@ -130,20 +124,8 @@ Task<const Operation*> OperationExecutor::execute(Operation operation) {
   co_return &record;
 }
 
-Task<Status> OperationExecutor::close_file() {
-  if (!file_) co_return {};
-  const Status status = co_await file_->sync();
-  if (status) unsynced_writes_.clear();
-  discard_file();
-  co_return status;
-}
-
-void OperationExecutor::record_possible_loss(Operation& write) {
-  history_.record_possible_loss(write, client_.get_router().get_request_timeout() < 1min);
-}
-
-void OperationExecutor::discard_file() {
-  for (Operation* write : std::exchange(unsynced_writes_, {})) record_possible_loss(*write);
+void OperationExecutor::close_file() {
+  write_count_ = 0;
   file_ = nullptr;
 }
 

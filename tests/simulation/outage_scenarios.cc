@@ -170,7 +170,6 @@ void run_paused_client(Simulation& simulation) {
   start_load(test_bed);
   simulator::SimulatedEventLoop& loop =
       test_bed.get_driver().get_workers().front().machine.get_process().get_loop();
-  test_bed.get_driver().allow_error(ErrorCode::kIo);
   loop.pause();
   for (const SetId set_id : {1, 2, 3}) {
     test_bed.get_driver().start_burst(20);

@@ -135,9 +135,7 @@ void run_filling_directory(Simulation& simulation, bool writes_later) {
     SHOAL_CO_ASSIGN(const Attributes inode, co_await client.create(location, new_file));
     if (!writes_later) co_return {};
     const std::unique_ptr<OpenFile> file = client.open_file(inode.inode_id);
-    const Status written = co_await file->write(0, content);
-    const Status synced = co_await file->sync();
-    co_return written ? synced : written;
+    co_return co_await file->write(0, content);
   };
   std::size_t file_count = 0;
   Status status;

@@ -130,8 +130,7 @@ void run_chunk_collection_during_outage(Simulation& simulation) {
     SHOAL_CO_ASSIGN(const Attributes inode,
                     co_await client.create({directory_id, fmt::to_string(index)}, {}));
     const std::unique_ptr<OpenFile> file = client.open_file(inode.inode_id);
-    SHOAL_CO_TRY(co_await file->write(kChunkSize, Bytes(std::string(kKiB, 'x'))));
-    co_return co_await file->sync();
+    co_return co_await file->write(kChunkSize, Bytes(std::string(kKiB, 'x')));
   });
   simulation.run_for(3s);
   const auto get_stored_bytes = [&] { return test_bed.get_cluster().fetch_status().sets(1).stored_bytes(); };
@@ -159,7 +158,6 @@ void run_striped_removal_during_outage(Simulation& simulation) {
       expect_value(simulation.run_task(file->write(chunk_index * kChunkSize, Bytes(std::string(kKiB, 'x')))),
                    "write");
     }
-    expect_value(simulation.run_task(file->sync()), "sync");
   }
   simulation.run_for(3s);
   const auto get_stored_bytes = [&] { return test_bed.get_cluster().fetch_status().sets(1).stored_bytes(); };
@@ -198,7 +196,6 @@ void run_truncations_during_outage(Simulation& simulation) {
     const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
     expect_value(simulation.run_task(file->write(chunk_index * kChunkSize, Bytes(std::string("x")))),
                  "write");
-    expect_value(simulation.run_task(file->sync()), "sync");
   }
   fail_set(test_bed, kFailedSetId);
   const auto truncate_file = [&](std::size_t size) -> Task<Status> {

@@ -53,27 +53,7 @@ void run_lock_holder_through_failovers(Simulation& simulation) {
               "the lock expired after {} ms", delay / 1ms);
 }
 
-void run_writer_through_failovers(Simulation& simulation) {
-  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
-  const InodeId inode_id = test_bed.create_file({kRootInodeId, "log"});
-  const ClientConnection holder = test_bed.connect_client("holder");
-  for (const char* content : {"0", "1", "2"}) {
-    test_bed.wait_for_return(test_bed.start_operation(
-        holder, {.type = kAppend, .inode_id = inode_id, .content = content, .keeps_file_open = true}));
-  }
-  simulation.get_network().isolate("holder");
-  const Operation& read = test_bed.start_operation(test_bed.connect_client("reader"),
-                                                   {.type = kRead, .inode_id = inode_id, .length = 16});
-  const Duration delay = kill_leaders_until(test_bed, [&] { return !read.is_indeterminate(); });
-  expect_true(kWriteLeaseTerm * 11 / 10 <= delay && delay <= 2 * kWriteLeaseTerm,
-              "the writer was fenced after {} ms", delay / 1ms);
-  simulation.get_network().heal();
-  expect_code(simulation.run_task(holder.executor.close_file()), ErrorCode::kIo, "the fenced writer's sync");
-  test_bed.verify_convergence();
-}
-
-const DirectedScenarios kScenarios{{"lock-holder-through-failovers", run_lock_holder_through_failovers},
-                                   {"writer-through-failovers", run_writer_through_failovers}};
+const DirectedScenarios kScenarios{{"lock-holder-through-failovers", run_lock_holder_through_failovers}};
 
 }  // namespace
 }  // namespace shoal::simulation

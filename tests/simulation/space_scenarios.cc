@@ -59,8 +59,7 @@ class SmallVolume {
     const auto file = test_bed.get_client().open_file(expect_value(create_file(0), "create").inode_id);
     const Bytes content(std::string(kChunkSize / 4, 'x'));
     for (std::uint64_t size = 0;; size += content.size()) {
-      Status status = simulation_.run_task(file->write(size, content));
-      if (status) status = simulation_.run_task(file->sync());
+      const Status status = simulation_.run_task(file->write(size, content));
       if (status) continue;
       expect_code(status, ErrorCode::kNoSpace, "filling the volume");
       return size;
@@ -144,9 +143,8 @@ void run_removal_of_remote_chunks(Simulation& simulation) {
   const auto write_remote_chunk = [&](InodeId inode_id) {
     while (volume.test_bed.find_owner(get_chunk_slot(inode_id, ++chunk_index)) == inode_set_id) continue;
     const auto file = volume.test_bed.get_client().open_file(inode_id);
-    const Status status =
-        simulation.run_task(file->write(chunk_index * kChunkSize, Bytes(std::string(kChunkSize / 2, 'x'))));
-    return status ? simulation.run_task(file->sync()) : status;
+    return simulation.run_task(
+        file->write(chunk_index * kChunkSize, Bytes(std::string(kChunkSize / 2, 'x'))));
   };
   while (write_remote_chunk(old_id)) continue;
   expect_code(write_remote_chunk(new_id), ErrorCode::kNoSpace, "a write to the full set");

@@ -46,14 +46,8 @@ void run_unpublished_write_in_hole(Simulation& simulation) {
   const InodeId inode_id = test_bed.create_file({kRootInodeId, "file"});
   test_bed.expect_success({.type = kTruncate, .inode_id = inode_id, .offset = 2 * kChunkSize});
   const ClientConnection writer = test_bed.connect_client("writer");
-  const bool uses_lease = simulation.get_seed() % 2 == 0;
-  Operation write{.type = kWrite,
-                  .inode_id = inode_id,
-                  .offset = kChunkSize,
-                  .content = "data",
-                  .keeps_file_open = uses_lease};
+  Operation write{.type = kWrite, .inode_id = inode_id, .offset = kChunkSize, .content = "data"};
   for (int count = 0; count < 3; ++count) test_bed.wait_for_return(test_bed.start_operation(writer, write));
-  expect_value(simulation.run_task(writer.client.get_attributes(inode_id)), "saving the buffered writes");
   PacketGate gate(simulation,
                   [](const SetPacket& packet) { return packet.is_request(Request::kWriteInode); });
   write.offset = kOffset;
@@ -73,7 +67,6 @@ Task<> write_or_append(Client& client, InodeId inode_id, std::optional<std::uint
   } else {
     offset = expect_value(co_await file->append(Bytes(std::move(content))), "append");
   }
-  expect_value(co_await file->sync(), "sync");
   written_offset = offset;
 }
 

@@ -20,12 +20,8 @@ struct StripedFile {
     test_bed.expect_success(make_write("00000000"));
   }
 
-  [[nodiscard]] Operation make_write(std::string content, bool keeps_file_open = false) const {
-    return {.type = kWrite,
-            .inode_id = inode_id,
-            .offset = kChunkSize,
-            .content = std::move(content),
-            .keeps_file_open = keeps_file_open};
+  [[nodiscard]] Operation make_write(std::string content) const {
+    return {.type = kWrite, .inode_id = inode_id, .offset = kChunkSize, .content = std::move(content)};
   }
   void truncate(std::uint64_t length) {
     test_bed.expect_success({.type = kTruncate, .inode_id = inode_id, .offset = kChunkSize + length});
@@ -54,7 +50,7 @@ void run_overwritten_open_write(Simulation& simulation) {
   if (simulation.get_seed() % 2 == 0) {
     file.truncate(8);
   } else {
-    simulation.run_for(2 * kWriteLeaseTerm);
+    simulation.run_for(2 * kOpenWriteTimeout);
   }
   gate.release();
   file.test_bed.wait_for_return(write);
@@ -77,19 +73,20 @@ void run_truncated_open_write(Simulation& simulation) {
   file.test_bed.verify_convergence();
 }
 
-// The chunk write of a fenced lease holder arrives after another client has read the chunk.
-void run_late_buffered_write(Simulation& simulation) {
+// The chunk write of a fenced, dead writer arrives after another client has read the chunk.
+void run_late_fenced_write(Simulation& simulation) {
   StripedFile file(simulation);
-  for (const char* content : {"1", "2"})
-    file.test_bed.wait_for_return(file.test_bed.start_operation(file.writer, file.make_write(content, true)));
-  PacketGate gate(simulation, [](const SetPacket& packet) {
-    return packet.is_request(Request::kWriteChunk) || packet.is_request(Request::kRenewWriteLease);
-  });
-  file.test_bed.wait_for_return(file.test_bed.start_operation(file.writer, file.make_write("late", true)));
-  file.expect_content("20000000");
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(Request::kWriteChunk); });
+  file.test_bed.start_operation(file.writer, file.make_write("late-write"));
+  gate.expect_packet();
+  file.truncate(6);
+  file.expect_content("000000");
+  file.writer.machine.get_process().get_loop().pause();
   gate.release();
-  expect_code(simulation.run_task(file.writer.executor.close_file()), ErrorCode::kIo, "sync");
-  file.expect_content("20000000");
+  simulation.run_for(100ms);
+  file.writer.machine.crash();
+  file.expect_content("000000");
   file.test_bed.verify_convergence();
 }
 
@@ -206,7 +203,7 @@ void run_huge_sparse_file(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"overwritten-open-write", run_overwritten_open_write},
                                    {"truncated-open-write", run_truncated_open_write},
-                                   {"late-buffered-write", run_late_buffered_write},
+                                   {"late-fenced-write", run_late_fenced_write},
                                    {"chunk-write-after-timeout", run_chunk_write_after_timeout},
                                    {"extension-after-timeout", run_extension_after_timeout},
                                    {"chunk-after-removal", run_chunk_after_removal},

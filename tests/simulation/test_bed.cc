@@ -147,8 +147,6 @@ void TestBed::verify_convergence() {
   // Servers measure their free space periodically.
   simulation_.run_for(2 * cluster_.get_options().storage.reclaim_interval);
   cluster_.wait_until_healthy();
-  // A write lease whose grant was lost in a timeout delays other calls for longer than a short timeout.
-  if (driver_.is_allowed(ErrorCode::kTimeout)) simulation_.run_for(2 * kWriteLeaseTerm);
   driver_.forbid_errors();
   run_burst(5);
   verify_history();

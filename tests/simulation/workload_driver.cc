@@ -7,7 +7,7 @@ namespace {
 
 // Each indeterminate mutation can double the time of the linearizability check.
 constexpr std::size_t kMaxIndeterminateCount = 4;
-constexpr std::size_t kMaxUnsyncedCount = 4;
+constexpr std::size_t kMaxWriteCountPerOpen = 4;
 constexpr Duration kMaxOpenIdleTime = 1500ms;
 constexpr Duration kIdleTimeout = 4min;
 
@@ -86,7 +86,7 @@ Task<> WorkloadDriver::run_worker(Worker& worker, OperationExecutor& executor) {
   while (true) {
     while (worker.remaining_count == 0) {
       if (co_await worker.burst_started->wait_for(kMaxOpenIdleTime)) continue;
-      co_await close_file(executor);
+      executor.close_file();
       worker.has_open_file = false;
     }
     const Duration max_delay = worker.role == WorkerRole::kReader ? random.choose_value({5ms, 500ms}) : 3ms;
@@ -117,8 +117,8 @@ Task<> WorkloadDriver::run_lock_operation(Client& client) {
 }
 
 Task<> WorkloadDriver::run_namespace_operation(WorkerRole role, OperationExecutor& executor) {
-  if (executor.get_unsynced_count() >= kMaxUnsyncedCount || simulation_.get_random().generate_bool(0.05))
-    co_await close_file(executor);
+  if (executor.get_write_count() >= kMaxWriteCountPerOpen || simulation_.get_random().generate_bool(0.05))
+    executor.close_file();
   Operation operation = role == WorkerRole::kReader
                             ? namespace_workload_.generate_hot_read()
                             : namespace_workload_.generate_operation(executor.get_open_inode_id());
@@ -139,13 +139,6 @@ Task<> WorkloadDriver::execute_operation(OperationExecutor& executor, Operation 
   if (is_fault && !is_allowed(record.code)) {
     fail_scenario("unexpected failure: {}: {}", Error{record.code, {}}.to_string(), record.describe());
   }
-}
-
-Task<> WorkloadDriver::close_file(OperationExecutor& executor) {
-  const Status status = co_await executor.close_file();
-  // An unlinked file expires while its client is cut off.
-  const ErrorCode code = status.code() == ErrorCode::kStaleHandle ? ErrorCode::kIo : status.code();
-  if (!is_allowed(code)) expect_value(status, "sync");
 }
 
 }  // namespace shoal::simulation

@@ -60,7 +60,6 @@ class WorkloadDriver {
   Task<> run_lock_operation(Client& client);
   Task<> run_namespace_operation(WorkerRole role, OperationExecutor& executor);
   Task<> execute_operation(OperationExecutor& executor, Operation operation);
-  Task<> close_file(OperationExecutor& executor);
 
   Simulation& simulation_;
   Cluster& cluster_;

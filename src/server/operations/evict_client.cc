@@ -16,10 +16,8 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await serve_proposal(leader, call));
-  call.reply.response.set_cache_lifetime_ms(leader.clients.get_cache_lifetime(call.request.evict_client()) /
-                                            1ms);
-  // A slot that has left since the proposal may have taken a write lease with it.
-  co_return leader.context.state.check_ownership(call.request);
+  call.reply.response.set_cache_lifetime_ms(ClientManager::get_cache_lifetime() / 1ms);
+  co_return {};
 }
 
 }  // namespace

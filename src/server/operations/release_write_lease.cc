@@ -1,4 +1,4 @@
-// Ends a write lease.
+// Ends a write lease. The logs of disk formats 1 to 3 contain this request.
 #include "namespace/leases.h"
 #include "server/operation_list.h"
 #include "server/serving.h"

@@ -62,7 +62,6 @@ TEST_P(OpenFileTest, TwoClientsSeeEachOthersChangesAcrossChunks) {
       ASSERT_TRUE(run_task(files[random_() % 2]->read(0, expected.size() + 1))->view() == expected) << round;
       if (random_() % 4 == 0) simulation_.run_for(3s);
     }
-    for (const auto& file : files) EXPECT_TRUE(run_task(file->sync()));
   }
   test_bed_.verify_convergence();
 }
@@ -86,7 +85,6 @@ TEST_P(OpenFileTest, ManySmallWritesToOneChunkAreKept) {
     expected.replace(offset, 3, fmt::format("{:03}", index));
     ASSERT_TRUE(run_task(file->write(start + offset, Bytes(expected.substr(offset, 3)))));
   }
-  ASSERT_TRUE(run_task(file->sync()));
   EXPECT_TRUE(run_task(file->read(start, kChunkSize))->view() == expected);
 }
 
@@ -113,33 +111,6 @@ TEST_P(OpenFileTest, LateWriteToARemovedFileLeavesNoChunk) {
   EXPECT_EQ(run_task(file->write(kChunkSize, Bytes("late"))).code(), ErrorCode::kStaleHandle);
   file.reset();
   test_bed_.verify_convergence();
-}
-
-TEST_P(OpenFileTest, TheFirstSyncOfEveryOpenHandleReportsLostWrites) {
-  Client& client = test_bed_.connect_client("writer").client;
-  std::unique_ptr<OpenFile> written = client.open_file(inode_id_);
-  const std::unique_ptr<OpenFile> unused = client.open_file(inode_id_);
-  for (const char* content : {"a", "b", "c"}) ASSERT_TRUE(run_task(written->append(Bytes(content))));
-  simulation_.get_network().isolate("writer");
-  ASSERT_TRUE(run_task(test_bed_.get_client().set_attributes(inode_id_, {.size = 0})));
-  simulation_.get_network().heal();
-  EXPECT_EQ(run_task(written->sync()).code(), ErrorCode::kIo);
-  written.reset();
-  EXPECT_EQ(run_task(unused->sync()).code(), ErrorCode::kIo);
-  EXPECT_TRUE(run_task(client.open_file(inode_id_)->sync()));
-}
-
-TEST_P(OpenFileTest, PauseOfAllServersLosesNoBufferedWrite) {
-  const std::unique_ptr<OpenFile> file = test_bed_.connect_client("writer").client.open_file(inode_id_);
-  for (const char* content : {"a", "b", "c"}) ASSERT_TRUE(run_task(file->append(Bytes(content))));
-  const NodeList nodes = test_bed_.get_cluster().list_storage_nodes();
-  for (Node* node : nodes) node->machine.get_process().get_loop().pause();
-  simulation_.schedule(20s, [&nodes] {
-    for (Node* node : nodes) node->machine.get_process().get_loop().resume();
-  });
-  // This request is queued ahead of the writer's next renewal.
-  EXPECT_EQ(run_task(test_bed_.get_client().set_attributes(inode_id_, {.permissions = 0600}))->size, 3);
-  EXPECT_TRUE(run_task(file->sync()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenFileTest, testing::Range<std::uint64_t>(1, 9));

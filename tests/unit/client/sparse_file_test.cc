@@ -91,7 +91,6 @@ TEST_P(HugeSparseFileTest, RequestCountsFollowTheDataAlsoAfterMigration) {
     ASSERT_TRUE(run_task(file_->write(index * kStride, Bytes("x"))));
     expected_blocks_.insert(index * kStride / kFileBlockSize);
   }
-  ASSERT_TRUE(run_task(file_->sync()));
   const SetId old_owner = test_bed_.find_owner(get_slot(inode_id_));
   ASSERT_TRUE(run_task(test_bed_.get_cluster().drain_set(old_owner)));
   test_bed_.get_cluster().wait_until_healthy();

@@ -24,10 +24,12 @@ class StreamingTest : public testing::Test {
 
   Task<Status> write_stream(InodeId inode_id, ChunkIndex chunk_count) {
     const std::unique_ptr<OpenFile> file = client_.open_file(inode_id);
-    for (ChunkIndex index = 0; index < chunk_count; ++index) {
-      SHOAL_CO_TRY(co_await file->write(get_chunk_start(index), chunk_));
-    }
-    co_return co_await file->sync();
+    std::vector<Task<Status>> writes;
+    writes.reserve(chunk_count);
+    for (ChunkIndex index = 0; index < chunk_count; ++index)
+      writes.push_back(file->write(get_chunk_start(index), chunk_));
+    for (const Status& status : co_await await_all(loop_, std::move(writes), 24)) SHOAL_CO_TRY(status);
+    co_return {};
   }
 
   Task<bool> read_stream(InodeId inode_id, ChunkIndex chunk_count, Duration pause) {

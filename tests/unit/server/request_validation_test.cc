@@ -23,7 +23,6 @@ constexpr std::array kClientMutations{"execute { steps { drop_link: 2 } }",
                                       "slot: 0 resolve { resolutions { sequence: 1 committed: true } }",
                                       "slots { bounds: [0, 1] } detach_directory: 1",
                                       "announce_move { directory_id: 1 name: 'a' }",
-                                      "renew_write_lease { inode_id: 2 }",
                                       "release_write_lease { inode_id: 2 }"};
 
 TEST(RequestValidation, ReadOnlyClientChangesNothing) {
