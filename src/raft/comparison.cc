@@ -12,6 +12,13 @@ constexpr Duration kPollTimeout = 2s;
 // How long a member may be unreachable, or behind the comparison entry.
 constexpr Duration kMemberTimeout = 5s;
 
+bool is_silent(const Node& node, MemberId id) {
+  if (!node.leader) return false;
+  const auto& members = node.leader->get_quorum().get_members();
+  const auto found = members.find(id);
+  return found != members.end() && found->second.is_silent();
+}
+
 }  // namespace
 
 void Comparison::keep_checkpoint() {
@@ -66,25 +73,27 @@ Task<Result<std::uint64_t>> Comparison::compute_digest(Job& job, bool scrub) {
   co_return co_await job.checkpoint->compute_digest();
 }
 
-Task<Result<pb::ReplicaComparison>> Comparison::compare_replicas(bool scrub) {
+Task<Result<pb::ReplicaComparison>> Comparison::compare_replicas(bool scrub, bool skips_silent_members) {
   if (!node_.is_running() || !node_.leader) co_return ErrorCode::kNotLeader;
   const Promise<Result<std::any>> applied(node_.loop);
   node_.leader->propose(
       std::make_shared<LogEntry>(LogEntry{.kind = static_cast<std::uint8_t>(EntryKind::kComparison)}),
       Urgency::kImmediate, applied);
   SHOAL_CO_ASSIGN(const std::any index, co_await applied.get_future());
-  const pb::ReplicaComparison comparison = co_await collect_digests(std::any_cast<LogIndex>(index), scrub);
+  const pb::ReplicaComparison comparison =
+      co_await collect_digests(std::any_cast<LogIndex>(index), scrub, skips_silent_members);
   if (node_.is_running() && node_.leader) node_.leader->handle_comparison(comparison);
   co_return comparison;
 }
 
-Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scrub) {
+Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scrub,
+                                                        bool skips_silent_members) {
   wire::DigestRequest request;
   request.set_index(index);
   request.set_scrub(scrub);
   std::vector<Task<pb::MemberDigest>> tasks;
   for (const pb::RaftMember& member : list_members(node_.memberships.get_applied())) {
-    tasks.push_back(collect_digest(member, request));
+    tasks.push_back(collect_digest(member, request, skips_silent_members));
   }
   const std::vector<pb::MemberDigest> digests = co_await await_all(node_.loop, std::move(tasks));
   pb::ReplicaComparison comparison;
@@ -106,11 +115,16 @@ Task<Result<wire::DigestReply>> Comparison::request_digest(const pb::RaftMember&
   co_return reply.envelope.digest_reply();
 }
 
-Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::DigestRequest request) {
+Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::DigestRequest request,
+                                                  bool skips_silent_member) {
   pb::MemberDigest result;
   *result.mutable_member() = member;
   Backoff backoff(node_.loop, 10ms, 500ms);
   for (MonotonicTime deadline = node_.loop.now() + kMemberTimeout;; co_await backoff.wait()) {
+    if (skips_silent_member && is_silent(node_, member.id())) {
+      result.set_error("does not answer the leader");
+      co_return result;
+    }
     const Result<wire::DigestReply> reply = co_await request_digest(member, request);
     if (reply && reply->state() == wire::DigestReply::FINISHED) {
       result.set_digest(reply->digest());

@@ -18,8 +18,9 @@ class Comparison {
   void keep_checkpoint();
   // Starts the computation on the first call for an index, and reports its state.
   wire::DigestReply poll_digest(const wire::DigestRequest& request);
-  // See Replica::compare_replicas.
-  Task<Result<pb::ReplicaComparison>> compare_replicas(bool scrub);
+  // See Replica::compare_replicas. With `skips_silent_members`, it does not wait for a member that the leader
+  // has lost.
+  Task<Result<pb::ReplicaComparison>> compare_replicas(bool scrub, bool skips_silent_members = false);
 
   void record_checksum_mismatch() { ++checksum_mismatch_count_; }
   [[nodiscard]] std::uint64_t get_checksum_mismatch_count() const { return checksum_mismatch_count_; }
@@ -35,13 +36,14 @@ class Comparison {
   };
 
   // Collects every member's digest for the comparison entry at `index`.
-  Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub);
+  Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub, bool skips_silent_members);
   void renew(LogIndex index, Job& job);
   Task<> run_job(Job& job, bool scrub);
   Task<Result<std::uint64_t>> compute_digest(Job& job, bool scrub);
   Task<Result<wire::DigestReply>> request_digest(const pb::RaftMember& member,
                                                  const wire::DigestRequest& request);
-  Task<pb::MemberDigest> collect_digest(pb::RaftMember member, wire::DigestRequest request);
+  Task<pb::MemberDigest> collect_digest(pb::RaftMember member, wire::DigestRequest request,
+                                        bool skips_silent_member);
 
   Node& node_;
   std::map<LogIndex, Job> jobs_;

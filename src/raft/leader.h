@@ -91,7 +91,8 @@ class Leader {
   MemberId successor_id_ = 0;
   std::uint64_t transfer_round_ = 0;
   LogIndex previous_tick_commit_index_ = 0;
-  LogIndex compared_index_ = 0;  // Of the latest comparison that found a majority or a difference.
+  LogIndex compared_index_ = 0;             // Of the latest comparison that found a majority or a difference.
+  absl::btree_set<MemberId> verified_ids_;  // The members that had the majority's digest in that comparison.
   // Removed by the latest membership; notified once that is applied.
   std::vector<pb::RaftMember> removed_members_;
   Timer tick_timer_;

@@ -74,7 +74,12 @@ void Leader::handle_comparison(const pb::ReplicaComparison& comparison) {
   compared_index_ = comparison.index();
 
   std::vector<MemberId> diverged_ids;
+  verified_ids_.clear();
   if (!is_disputed) {
+    for (const pb::MemberDigest& digest : comparison.digests()) {
+      if (digest.error().empty() && digest.digest() == majority->first)
+        verified_ids_.insert(digest.member().id());
+    }
     node_.applier.get_checksums().drop_prefix(comparison.index());
     diverged_ids = list_other_members(comparison, majority->first);
   }

@@ -29,7 +29,13 @@ void Leader::converge_membership() {
   if (!can_change_membership()) return;
   wire::Membership membership = node_.memberships.get_latest();
   const bool has_new_goal = node_.memberships.update_desired_members(membership);
-  const MembershipStep step = plan_membership_step(membership, node_.get_id(), assess_members());
+  MemberHealth health = assess_members();
+  // A learner is a copy of one member, whose error its vote would turn into a majority.
+  for (const pb::RaftMember& learner : membership.learners()) {
+    if (!verified_ids_.contains(learner.id()) && health.caught_up_ids.erase(learner.id()) != 0)
+      start_comparison();
+  }
+  const MembershipStep step = plan_membership_step(membership, node_.get_id(), health);
   if (has_new_goal || step == MembershipStep::kAppend) {
     append_membership(std::move(membership));
   } else if (step == MembershipStep::kTransferLeadership) {

@@ -24,7 +24,10 @@ void BlobReader::add_to_cache(SegmentPosition position, Bytes content) {
 }
 
 std::optional<Bytes> BlobReader::find_cached_blob(const BlobLocation& location) const {
-  if (location.is_inline()) return Bytes(location.inline_content);
+  if (location.is_inline()) {
+    if (!verify_blocks(location, 0, location.inline_content)) return std::nullopt;
+    return Bytes(location.inline_content);
+  }
   const auto cached = cache_.find(CacheKey{location.position.segment_id, location.position.offset});
   return cached == cache_.end() ? std::nullopt : std::optional(cached->second);
 }
@@ -96,7 +99,17 @@ Task<Result<Bytes>> BlobReader::repair_blob(std::string key, BlobLocation locati
     context_.loop.get_logger().error("{}", content.error().message);
     co_return content;
   }
-  co_await store_copy(std::move(key), {std::move(location), *content});
+  const BlobContent blob{std::move(location), *content};
+  bool is_repaired = false;
+  if (blob.location.is_inline()) {
+    is_repaired = store_inline_copy(key, blob);
+  } else {
+    is_repaired = co_await store_copy(key, blob);
+  }
+  if (is_repaired) {
+    ++context_.statistics.repair_count;
+    context_.loop.get_logger().info("repaired blob: key={} size={}", escape_name(key), blob.location.size);
+  }
   co_return *std::move(content);
 }
 
@@ -116,8 +129,16 @@ Task<Result<Bytes>> BlobReader::fetch_verified_blob(std::string key, BlobLocatio
   co_return make_error(code, "blob is damaged and no peer supplied a copy: key={}", escape_name(key));
 }
 
+bool BlobReader::store_inline_copy(std::string_view key, const BlobContent& blob) {
+  Result<BlobLocation> current = state_.get_catalog().find_blob(key);
+  if (!current || encode_location(*current) != encode_location(blob.location)) return false;
+  current->inline_content = blob.content.view();
+  state_.get_catalog().put_blob(key, *current);
+  return true;
+}
+
 // The copy gets a pack of its own: writing in place would put the synced neighbours in its blocks at risk.
-Task<> BlobReader::store_copy(std::string key, BlobContent blob) {
+Task<bool> BlobReader::store_copy(std::string key, BlobContent blob) {
   BlobCatalog& catalog = state_.get_catalog();
   const SegmentId pack_id = catalog.allocate_pack_id();
   const Result<PackAppend> written = co_await context_.run_on_disk(
@@ -126,11 +147,9 @@ Task<> BlobReader::store_copy(std::string key, BlobContent blob) {
   catalog.modify_usage(pack_id).allocated_bytes = written ? written->end_offset : 0;
   if (!written) {
     context_.loop.get_logger().warn("cannot store a repaired blob: {}", written.error().to_string());
-    co_return;
+    co_return false;
   }
-  if (!catalog.move_blob(key, blob.location.position, written->locations.front().position)) co_return;
-  ++context_.statistics.repair_count;
-  context_.loop.get_logger().info("repaired blob: key={} size={}", escape_name(key), blob.location.size);
+  co_return catalog.move_blob(key, blob.location.position, written->locations.front().position);
 }
 
 }  // namespace shoal::storage

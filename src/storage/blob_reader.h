@@ -33,7 +33,9 @@ class BlobReader {
 
   Task<Result<Bytes>> repair_for_read(std::string key, BlobLocation location);
   Task<Result<Bytes>> fetch_verified_blob(std::string key, BlobLocation location);
-  Task<> store_copy(std::string key, BlobContent blob);
+  // Both return false unless `key` now names the new copy.
+  bool store_inline_copy(std::string_view key, const BlobContent& blob);
+  Task<bool> store_copy(std::string key, BlobContent blob);
 
   EngineContext& context_;
   std::shared_ptr<SegmentFiles> files_;

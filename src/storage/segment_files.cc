@@ -115,7 +115,11 @@ Result<Bytes> SegmentFiles::read_range(SegmentPosition position, std::uint64_t l
 
 Result<Bytes> SegmentFiles::read_blob(const BlobLocation& location, std::uint64_t offset,
                                       std::uint64_t length, ReadMode mode) {
-  if (location.is_inline()) return Bytes(location.inline_content).slice(offset, length);
+  if (location.is_inline()) {
+    if (!verify_blocks(location, 0, location.inline_content))
+      return make_error(ErrorCode::kCorruption, "inline blob checksum mismatch: size={}", location.size);
+    return Bytes(location.inline_content).slice(offset, length);
+  }
   const std::uint64_t begin = offset / kChecksumBlockBytes * kChecksumBlockBytes;
   const std::uint64_t end = std::min<std::uint64_t>(
       location.size, (offset + length + kChecksumBlockBytes - 1) / kChecksumBlockBytes * kChecksumBlockBytes);

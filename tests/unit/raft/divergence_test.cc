@@ -50,6 +50,23 @@ class DivergenceTest : public GroupFixture {
   }
 };
 
+TEST_F(DivergenceTest, CopyOfADivergedFollowerGetsNoVote) {
+  group.write_commands(100, 16 * kKiB);
+  simulation.run_for(5s);
+  // The follower with the lesser id is the first source of a rebuild.
+  if (first_follower->member_id > second_follower->member_id) std::swap(first_follower, second_follower);
+  for (auto& [name, index] : first_follower->machine.get_disk_image().get_indexes())
+    ASSERT_TRUE(index->write(std::array{IndexWrite{"stray", "value"}}));
+  leader->replica->set_desired_members(
+      1, {leader->get_member(), first_follower->get_member(), spare.get_member()});
+  EXPECT_TRUE(wait_for_divergence(first_follower));
+  EXPECT_TRUE(wait_for_divergence(&spare));
+  EXPECT_EQ(second_follower->get_status().role(), pb::ReplicaStatus::FOLLOWER);
+  Group::erase_disk(spare);
+  group.start(spare);
+  group.set_desired_members(2, {leader, second_follower, &spare});
+}
+
 TEST_F(DivergenceTest, SpareDoesNotDecideADispute) {
   second_follower->machine.crash();
   leader->state_machine->stray_value = 1;

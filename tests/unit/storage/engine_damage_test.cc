@@ -218,6 +218,20 @@ TEST_F(EngineDamageTest, DoesNotReportAnUnreadableSuperblockAsDamaged) {
   EXPECT_EQ(engine_.start().code(), ErrorCode::kIo);
 }
 
+TEST_F(EngineDamageTest, VerifiesAndRepairsAnInlineBlob) {
+  commit_on_both({{"Binline", generate(16)}});
+  restart_cleanly();
+  Index& index = *get_image().get_indexes().begin()->second;
+  std::string value = index.get("Binline")->value_or("");
+  value.back() ^= 1;
+  ASSERT_TRUE(index.write(std::array{IndexWrite{"Binline", value}}));
+  EXPECT_EQ(engine_.read_blob("Binline").code(), ErrorCode::kCorruption);
+  engine_.set_peer(peer_);
+  EXPECT_EQ(simulation_.run_task(engine_->scrub())->repaired_count, 1U);
+  engine_.restart();
+  EXPECT_EQ(simulation_.run_task(engine_->read_local_blob("Binline"))->view(), model_["Binline"]);
+}
+
 TEST_F(EngineDamageTest, SurvivesDamageToOneSuperblockCopyButNotToBoth) {
   constexpr std::uint64_t kSecondCopyOffset = kMaxMetadataBytes + kDiskBlockSize;
   ASSERT_TRUE(simulation_.run_task(engine_->save_metadata("vote")));
