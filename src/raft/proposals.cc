@@ -1,5 +1,6 @@
 #include "raft/proposals.h"
 
+#include "common/safety_rule.h"
 #include "raft/node.h"
 
 namespace shoal::raft {
@@ -53,7 +54,7 @@ void Proposals::resume() {
 }
 
 bool Proposals::fail_if_expired(const Proposal& proposal) {
-  if (node_.loop.now() < proposal.deadline) return false;
+  if (node_.loop.now() < proposal.deadline || !is_enforced(SafetyRule::kRefuseExpiredRequest)) return false;
   pending_bytes_ -= proposal.byte_count;
   proposal.promise.set_value(
       Error{ErrorCode::kUnavailable, "the deadline passed before the command was appended"});

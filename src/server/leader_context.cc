@@ -30,13 +30,13 @@ Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vecto
 }
 
 Future<Result<std::any>> LeaderContext::start_proposal(pb::SetCommand& command, std::vector<Bytes> payloads,
-                                                       Urgency urgency) {
+                                                       Urgency urgency, MonotonicTime deadline) {
   command.set_agreed_time(log.get_agreed_time_ns());
   command.set_version(kCommandVersion);
   command.set_revival_version(log.get_revival_version());
   if (command.revival_version() != 0 || layout.get_revival_count() != 0)
     command.set_revival_count(layout.get_revival_count());
-  return log.propose(encode_body(command), std::move(payloads), urgency);
+  return log.propose_before(deadline, encode_body(command), std::move(payloads), urgency);
 }
 
 Duration LeaderContext::estimate_age(Timestamp timestamp) const {

@@ -21,7 +21,7 @@ struct LeaderContext {
                                 Urgency urgency = Urgency::kImmediate);
   // The two halves of propose, for a caller that saves its coroutine frame.
   Future<Result<std::any>> start_proposal(pb::SetCommand& command, std::vector<Bytes> payloads,
-                                          Urgency urgency);
+                                          Urgency urgency, MonotonicTime deadline = MonotonicTime::max());
   static void take_response(Result<std::any> result, pb::SetResponse& response);
   // Proposes the leader's own work, which applies only if the set then owns `slot`.
   Task<Status> propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads = {},

@@ -107,11 +107,11 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
         status ? open_writes_.record_proposal(request) : nullptr;
     const std::uint64_t leader_token = request.leader_token();
     request.clear_leader_token();  // The log does not need it.
-    Future<Result<std::any>> result = context_.start_proposal(command, payloads, urgency);
+    const MonotonicTime deadline = std::min(get_deadline(request), exposure_deadline);
+    Future<Result<std::any>> result = context_.start_proposal(command, payloads, urgency, deadline);
     request.set_leader_token(leader_token);
     {
-      const RequestDeadlines::Proposal pending(context_.deadlines,
-                                               std::min(get_deadline(request), exposure_deadline));
+      const RequestDeadlines::Proposal pending(context_.deadlines, deadline);
       LeaderContext::take_response(co_await result, response);
     }
     const ErrorCode code = get_error_code(response.outcome());
