@@ -19,7 +19,18 @@ from harness.checks import TEST_DIRECTORY, VERDICT_PATH
 MNT_FORCE, MNT_DETACH = 1, 2
 
 
+def list_mounts():
+    """Returns (path, file system type) of each mount."""
+    with open("/proc/self/mounts") as file:
+        return [line.split()[1:3] for line in file]
+
+
 def prepare_namespaces():
+    os.setsid()  # The kernel sends SIGHUP to a process group that becomes orphaned while a member is stopped.
+    # This namespace's private copy of another test's mount would keep that mount's process from exiting.
+    for path, file_system in list_mounts():
+        if file_system == "fuse.shoal":
+            ctypes.CDLL(None).umount2(path.encode(), MNT_DETACH)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16g", "tmpfs", "/dev/shm"], check=True)
     os.umask(0o022)
@@ -47,9 +58,9 @@ def wait_for_verdict(script_pid, timeout):
 
 def release_blocked_processes():
     """Aborts FUSE connections and thaws disks. SIGKILL does not end a process that waits for one of them."""
-    with open("/proc/self/mounts") as file:
-        mounts = [line.split()[:3] for line in file if f" {TEST_DIRECTORY}/" in line]
-    for _, path, file_system in mounts:
+    for path, file_system in list_mounts():
+        if not path.startswith(TEST_DIRECTORY + "/"):
+            continue
         if file_system.startswith("fuse"):
             ctypes.CDLL(None).umount2(path.encode(), MNT_FORCE | MNT_DETACH)
         elif file_system == "ext4":
