@@ -13,6 +13,7 @@ import tomllib
 
 SUITE_DIRECTORY = pathlib.Path(__file__).resolve().parent
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child=SIGTERM", "--mount-proc"]
+DEVICE_PATHS = dict(loop="/dev/loop-control", tun="/dev/net/tun")
 SKIP_EXIT_CODE = 77
 DEFAULT_TIMEOUT_SECONDS = 600
 MAX_ATTEMPT_COUNT = 8
@@ -35,8 +36,8 @@ def find_missing_requirement(properties):
         return "permission to create namespaces"
     if not os.path.exists("/dev/fuse"):
         return "/dev/fuse"
-    if properties.get("needs") == "loop" and not os.path.exists("/dev/loop-control"):
-        return "loop devices"
+    if (device := DEVICE_PATHS.get(properties.get("needs"))) and not os.path.exists(device):
+        return device
     if len(os.sched_getaffinity(0)) < int(properties.get("cores", 1)):
         return f"{properties['cores']} cores"
     if parse_version(os.uname().release) < parse_version(properties.get("linux", "")):

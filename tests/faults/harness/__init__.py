@@ -14,7 +14,7 @@ from .checks import (
     wait_until,
 )
 from .client import Client, Library
-from .cluster import Cluster
+from .cluster import Cluster, block_connections
 from .files import (
     create_disk,
     encode_acl,
@@ -32,6 +32,7 @@ from .processes import (
     SHOAL,
     become_user,
     compile_program,
+    flip_bit_in_memory,
     list_children,
     read_status_field,
     run_command,

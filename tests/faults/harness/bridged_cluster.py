@@ -1,7 +1,10 @@
 """A Cluster with one network namespace for each server and mount, so that any two can be partitioned."""
+import subprocess
+
+from .checks import require
 from .cluster import Cluster
 from .network import NetworkNamespace, format_set, set_drop_rules
-from .processes import run_command
+from .processes import compile_program, run_command
 
 HOST_NUMBER_BASES = dict(c=1, s=10, m=100)
 
@@ -50,5 +53,26 @@ class BridgedCluster(Cluster):
     def set_partition(self, names, other_names):
         """Drops all packets between the two groups of servers and mounts, and ends any earlier partition."""
         first, second = (format_set(map(self.get_ip_address, group)) for group in (names, other_names))
-        conditions = [f"ip saddr {first} ip daddr {second}", f"ip saddr {second} ip daddr {first}"]
+        self.set_drop_rules(f"ip saddr {first} ip daddr {second}", f"ip saddr {second} ip daddr {first}")
+
+    def drop_large_packets(self, source_name, destination_names):
+        """Drops packets of over 1,000 bytes, as a wrong MTU does. Replaces any partition."""
+        destinations = format_set(map(self.get_ip_address, destination_names))
+        self.set_drop_rules(f"meta length > 1000 ip saddr {self.get_ip_address(source_name)} ip daddr {destinations}")
+
+    def set_drop_rules(self, *conditions):
         set_drop_rules(*conditions, hook="forward", table="bridge faults")
+
+    def add_delay(self, name, delay_ms):
+        """Delays each packet to and from the server or mount `name`."""
+        command = [compile_program("delay_link.cc"), f"a{name}", f"b{name}", str(delay_ms)]
+        require(subprocess.Popen(command, stdout=subprocess.PIPE).stdout.readline(), "delay_link did not start")
+        commands = [
+            f"link add name d{name} type bridge",
+            *(f"link set dev {prefix}{name} addrgenmode none" for prefix in "abd"),
+            f"link set dev d{name} up",
+            f"link set dev a{name} txqueuelen 20000 master d{name} up",
+            f"link set dev b{name} txqueuelen 20000 master br0 up",
+            f"link set dev v{name} master d{name}",
+        ]
+        run_command("ip", "-batch", "-", input="\n".join(commands) + "\n")

@@ -12,6 +12,10 @@ def convert_argument(value):
     return value.encode() if isinstance(value, str) else ctypes.c_long(value) if isinstance(value, int) else value
 
 
+def parse_times(status):
+    return tuple(seconds * 10**9 + nanoseconds for seconds, nanoseconds in struct.iter_unpack("qq", status[88:120]))
+
+
 class Library:
     """library.NAME(...) calls shoal_NAME(...). An error is a negative errno, or an OSError if `raises_errors`."""
 
@@ -38,6 +42,14 @@ class Library:
         if result < 0:
             raise OSError(-result, self.get_last_error())
         return result
+
+    def get_times(self, file):
+        """Returns (mtime, ctime) in nanoseconds, or raises OSError."""
+        self.check_result(self.fstat(file, buffer := ctypes.create_string_buffer(256)))
+        return parse_times(buffer)
+
+    def write_range(self, file, content, offset):
+        return self.pwrite(file, content, len(content), offset)
 
     def read_range(self, file, length, offset=0):
         buffer = ctypes.create_string_buffer(length)
@@ -72,6 +84,11 @@ class Client:
             return (result, *struct.unpack_from("8xQQI", buffer))
         inode_number, mode, link_count = struct.unpack_from("8xQII", buffer)
         return result, inode_number, link_count, mode
+
+    def get_times(self, path):
+        """Returns (mtime, ctime) in nanoseconds, or raises OSError."""
+        self.library.check_result(self.lstat(path, buffer := ctypes.create_string_buffer(256)))
+        return parse_times(buffer)
 
     def get_inode_number(self, path):
         result, inode_number, _, _ = self.stat_path(path)

@@ -6,12 +6,16 @@ import subprocess
 
 from .checks import MIB, TEST_DIRECTORY, require, require_within
 from .files import create_disk, read_file, write_settings
+from .network import set_drop_rules
 from .processes import SHOAL, run_shoal
 from .volume import Volume
 
 
 class Node:
-    """One server. `kind` is its subcommand. A change of `settings`, `prefix` or `port` applies at the next start."""
+    """One server. `kind` is its subcommand. A change of `settings`, `prefix` or `port` applies at the next start.
+
+    Its group id equals its port, so that packet filters can match its connections.
+    """
 
     def __init__(self, cluster, name, kind, settings):
         self.cluster, self.name, self.kind, self.settings = cluster, name, kind, settings
@@ -32,7 +36,7 @@ class Node:
         path = write_settings(f"{self.cluster.directory}/{self.name}.toml", settings | self.settings)
         command = [*self.cluster.get_command_prefix(self.name), *self.prefix, SHOAL, self.kind, "--config", path]
         with open(self.log_path, "a") as output:
-            self.process = subprocess.Popen(command, stdout=output, stderr=output)
+            self.process = subprocess.Popen(command, stdout=output, stderr=output, group=self.port)
 
     def stop(self, signal_number=signal.SIGKILL):
         """Returns the exit code, or None if the node was not started."""
@@ -51,6 +55,11 @@ class Node:
         return read_file(self.log_path).decode(errors="replace")
 
 
+def block_connections(pairs):
+    """Drops the connections that each (source, destination) pair of nodes identifies, in place of any earlier rules."""
+    set_drop_rules(*(f"meta skgid {source.port} tcp dport {destination.port}" for source, destination in pairs))
+
+
 class Cluster(Volume):
     """cluster[NAME] is a Node: cN is a configuration server, and sN a storage server.
 
@@ -61,6 +70,7 @@ class Cluster(Volume):
         super().__init__(TEST_DIRECTORY, mount_options)
         self.request_timeout = request_timeout
         self.server_settings = dict(memory="32MiB", capacity="1GiB") | server_settings
+        self.store_settings = dict(memory="32MiB", replacement_delay="10m")
         self.nodes, self.disks, self.config_addresses, self.last_port = {}, {}, [], 7100
         run_shoal("credentials", "create-authority", self.directory + "/authority.pem")
         for role in ("server", "administrator", "client"):
@@ -111,13 +121,13 @@ class Cluster(Volume):
     def list_store_members(self):
         return [node for node in self.list_nodes("config-server") if node.address in self.config_addresses]
 
-    def create_node(self, kind):
+    def create_node(self, kind, **overrides):
         name = f"{kind[0]}{len(self.list_nodes(kind)) + 1}"
         if kind == "server":
             settings = dict(self.server_settings, name=name, failure_domain=name)
         else:
-            settings = dict(memory="32MiB", replacement_delay="10m")
-        self.nodes[name] = Node(self, name, kind, settings)
+            settings = self.store_settings
+        self.nodes[name] = Node(self, name, kind, settings | overrides)
         return self.nodes[name]
 
     def start_store(self):
@@ -126,9 +136,9 @@ class Cluster(Volume):
         for node in nodes:
             node.start()
 
-    def start_servers(self, count, get_prefix=lambda node: []):
+    def start_servers(self, count, get_prefix=lambda node: [], **settings):
         """Starts new storage servers, waits until they have registered, and returns their names."""
-        nodes = [self.create_node("server") for _ in range(count)]
+        nodes = [self.create_node("server", **settings) for _ in range(count)]
         for node in nodes:
             node.prefix = get_prefix(node)
             node.start()

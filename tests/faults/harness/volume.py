@@ -51,6 +51,11 @@ class Volume:
     def get_set(self, set_id):
         return self.get_sets().get(set_id)
 
+    def list_members(self, set_id=1):
+        """Returns the names of the set's members, with the leader first."""
+        replica_set = self.get_set(set_id)
+        return sorted(replica_set["servers"], key=lambda name: name != replica_set["leader"])
+
     def describe_sets(self):
         return "; ".join(
             f"set {set_id}: {item['slot_count']} of {item['target_slot_count']} slots, "

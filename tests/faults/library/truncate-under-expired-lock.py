@@ -57,7 +57,7 @@ def test_truncation():
             library.check_result(library.pwrite(file, CONTENT, len(CONTENT), 0))
             library.check_result(library.fsync(file))
         holder.send_signal(signal.SIGCONT)
-        assert holder.wait(DELAY_SECONDS + 60) == 0
+        assert holder.wait(DELAY_SECONDS + 60) == 0, f"the holder exited with {holder.returncode}"
     finally:
         holder.kill()
     names = [name for name, file in files.items() if library.read_range(file, 100) != CONTENT]

@@ -30,8 +30,7 @@ def test_rebuild():
     cluster = Cluster(request_timeout="5m", memory="64MiB", capacity=None)
     for name in ("s1", "s2", "s3"):
         cluster.create_disk(name, DISK_MIB)
-    # A server's group id is its port.
-    cluster.create_volume(3, get_prefix=lambda node: ["setpriv", "--keep-groups", "--regid", str(node.port)])
+    cluster.create_volume(3)
     is_ready = multiprocessing.Event()
     job = multiprocessing.Process(target=send_requests, args=(cluster.client_config, is_ready))
     job.start()
