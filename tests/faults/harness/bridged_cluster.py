@@ -6,7 +6,8 @@ from .cluster import Cluster
 from .network import NetworkNamespace, format_set, set_drop_rules
 from .processes import compile_program, run_command
 
-HOST_NUMBER_BASES = dict(c=1, s=10, m=100)
+# Configuration servers, storage servers, mounts, library clients.
+HOST_NUMBER_BASES = dict(c=1, s=10, m=100, l=120)
 
 
 def get_host_number(name):
