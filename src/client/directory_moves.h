@@ -12,6 +12,7 @@ namespace shoal {
 class Session;
 
 // Returns once the mounts that use the directory have moved it in their kernels, or after a short timeout.
+// For a removed directory, `destination` has its last parent and an empty name.
 Task<> announce_directory_move(Session& session, InodeId directory_id, Location destination);
 
 // While it exists, the session watches each directory for at least 30 s after reading its attributes.

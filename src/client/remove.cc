@@ -1,5 +1,6 @@
 // Client::unlink and Client::remove_directory.
 #include "client/client.h"
+#include "client/directory_moves.h"
 #include "client/lookup.h"
 #include "client/steps.h"
 
@@ -86,8 +87,13 @@ Task<Status> remove_name(Session& session, Location location, CheckedInode check
                          decltype(try_unlink)* try_remove) {
   SHOAL_CO_TRY(validate_name(location.name));
   Expectation expectation{.entry = session.take_hint(location), .checked_inode_id = checked_inode_id};
-  co_return co_await Transaction::run(
+  const Status status = co_await Transaction::run(
       session, [&](Transaction& transaction) { return try_remove(transaction, location, expectation); });
+  if (status && try_remove == try_remove_directory && expectation.entry) {
+    const Location last_parent{location.directory_id, {}};
+    co_await announce_directory_move(session, expectation.entry->inode_id(), last_parent);
+  }
+  co_return status;
 }
 
 }  // namespace

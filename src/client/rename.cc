@@ -23,6 +23,7 @@ class Rename {
         target_(session.take_hint(destination_)) {}
 
   Task<Status> try_once(Transaction& transaction) {
+    replaced_directory_id_ = 0;
     pb::Step remove =
         make_remove_entry(session_.make_entry_name(source_), pb::Step::RemoveEntry::PURPOSE_RENAME);
     pb::Step insert;
@@ -62,6 +63,7 @@ class Rename {
         is_target_directory && S_ISDIR(entry.file_type()) && target_->inode_id() != entry.inode_id();
     if (changes_parent_of_directory(entry) || replaces_directory) {
       const InodeId replaced_id = replaces_directory ? target_->inode_id() : 0;
+      replaced_directory_id_ = replaced_id;
       insert.mutable_insert_entry()->set_replaced_inode_id(replaced_id);
       co_return co_await move_directory(transaction, std::move(insert), entry.inode_id(), replaced_id);
     }
@@ -76,6 +78,9 @@ class Rename {
   }
 
   Task<> announce_move() {
+    const Location last_parent{destination_.directory_id, {}};
+    if (replaced_directory_id_ != 0)
+      co_await announce_directory_move(session_, replaced_directory_id_, last_parent);
     if (renamed_directory_id_ != 0)
       co_await announce_directory_move(session_, renamed_directory_id_, destination_);
   }
@@ -156,6 +161,7 @@ class Rename {
   bool was_refused_ = false;         // Then nothing is assumed to be on the same set.
   InodeId untouched_inode_id_ = 0;
   InodeId renamed_directory_id_ = 0;
+  InodeId replaced_directory_id_ = 0;
 };
 
 }  // namespace

@@ -9,6 +9,10 @@ namespace {
 // For a caller to go to sleep. Without its system call, a wide directory's home may have to poll every set.
 constexpr Duration kWideCheckTimeout = 5ms;
 constexpr Duration kNarrowCheckTimeout = 200us;
+// An older LOOKUP may belong to an earlier call, such as open(O_PATH).
+constexpr Duration kMaxWalkStepTime = 1ms;
+// For a caller that may hold a lock that a move needs.
+constexpr Duration kPathUpdateTimeout = 1s;
 
 }  // namespace
 
@@ -55,10 +59,36 @@ Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Requ
 Task<Status> FileSystem::check_walk_to_parent(const Request& request, NodeId node_id) {
   if (!lookup_history_.has_left_removed_directory(request.get_thread(), node_id)) co_return {};
   const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 1s);
-  co_return call && call->is_fstat() ? Status() : ErrorCode::kStaleHandle;
+  co_return call && call->uses_only_descriptor() ? Status() : ErrorCode::kStaleHandle;
+}
+
+// getcwd follows chdir without a request, and PermissionInstaller reaches a directory by its path.
+Task<bool> FileSystem::update_directory_path(const Request& request, NodeId node_id,
+                                             const Attributes& attributes) {
+  const CallingThread thread = request.get_thread();
+  const NodeState* node = nodes_.find_state(node_id);
+  if (node == nullptr || node_id == kRootNodeId) co_return false;
+  const bool is_moving = mover_.is_path_moving(node_id);
+  const bool delays_installation =
+      is_moving &&
+      (!node->has_installed_permissions || node->sent_permissions != PermissionBits::extract(attributes));
+  // The caller's walk has just verified the path.
+  if (!is_moving && lookup_history_.has_found_node(thread, node_id) &&
+      loop_.now() - node->name_confirmation_time < kMaxWalkStepTime)
+    co_return false;
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+  if (call && call->changes_working_directory()) {
+    co_await mover_.update_path(node_id, /*max_age=*/0s, client_.get_router().get_request_timeout());
+    co_return true;
+  }
+  if ((call && !delays_installation) || lookup_history_.is_renaming(thread)) co_return false;
+  co_await mover_.update_path(node_id, DirectoryMover::kCheckPeriod, kPathUpdateTimeout);
+  co_return is_moving;
 }
 
 Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId node_id) {
+  if (lookup_history_.must_restart_call(request.get_thread(), /*is_rename=*/false))
+    co_return ErrorCode::kStaleHandle;
   SHOAL_CO_TRY(co_await check_walk_to_parent(request, node_id));
   const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
   if (sufficient) co_return *sufficient;
@@ -74,21 +104,29 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
     }
     co_return attributes;
   };
-  SHOAL_CO_ASSIGN(const Attributes attributes, co_await fetch_current());
-  if (!S_ISDIR(attributes.mode) || is_own_request(request) || attributes.link_count == 0 ||
-      mover_.confirm_parent(node_id, attributes.parent_id)) {
-    co_return attributes;
+  SHOAL_CO_ASSIGN(Attributes attributes, co_await fetch_current());
+  if (!S_ISDIR(attributes.mode) || is_own_request(request)) co_return attributes;
+  if (attributes.link_count == 0 || mover_.has_parent(node_id, attributes.parent_id)) {
+    const bool has_waited = co_await update_directory_path(request, node_id, attributes);
+    if (has_waited) {
+      SHOAL_CO_ASSIGN(attributes, co_await fetch_current());
+    }
   }
+  if (attributes.link_count == 0 || mover_.confirm_parent(node_id, attributes.parent_id))
+    co_return attributes;
+  bool may_skip_move = false;
   const CallingThread thread = request.get_thread();
   Duration timeout = client_.get_router().get_request_timeout();
   if (lookup_history_.may_hold_lock(thread, node_id)) {
     const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
     if (!call || !call->is_fstat()) timeout = DirectoryMover::kMoveTimeout;
+    may_skip_move = lookup_history_.is_renaming(thread) && call && is_rename(*call);
     // No move can succeed under the rename mutex.
     if (lookup_history_.is_renaming(thread) && (!call || may_be_rename(*call))) timeout = kLockedWaitTimeout;
   }
   const bool is_moved = co_await mover_.follow_directory(node_id, attributes.parent_id, timeout);
-  if (is_moved) co_return co_await fetch_current();
+  if (!is_moved && may_skip_move) lookup_history_.record_skipped_move(thread);
+  if (is_moved || may_skip_move) co_return co_await fetch_current();
   // The kernel releases its locks and resolves the paths again.
   lookup_history_.finish_rename(request.get_thread());
   mover_.pause_until_moved(request.get_thread_id(), node_id);

@@ -15,6 +15,8 @@ namespace {
 // effect.
 constexpr Duration kRevalidationDelay = 20ms;
 constexpr Duration kMaxPause = 250ms;
+// How long an announcement waits for the move of a directory that no getcwd depends on.
+constexpr Duration kUnusedMoveTimeout = 20ms;
 // For this long a lookup is repeated before the path is fetched again.
 constexpr Duration kContentionTimeout = 2s;
 // After this many failures other than contention, the new path counts as unreachable.
@@ -48,61 +50,124 @@ bool DirectoryMover::may_be_used(const DirectoryUses& uses, NodeId node_id) {
 Task<> DirectoryMover::handle_announcement(InodeId directory_id, Location destination) {
   const NodeId node_id = nodes_.find_node(directory_id);
   if (node_id == 0) co_return;
-  name_hints_[directory_id] = destination.name;
-  const DirectoryUses uses = co_await scanner_.scan_uses();
-  // The sender holds its own kernel's rename mutex meanwhile, so it must not wait for a descriptor's move.
-  if (!may_be_used(uses, node_id)) {
-    // That spares the next lookup of the old name a scan.
-    const NodeLocation location = nodes_.get_location(node_id);
-    const bool is_outdated = Location{nodes_.get_inode_id(location.parent), location.name} != destination;
-    if (is_outdated && nodes_.find_directory(location) == node_id) nodes_.drop_entry(location);
+  if (destination.name.empty()) {
+    co_await invalidate_entry(node_id);
+    if (has_parent(node_id, destination.directory_id)) nodes_.retire_directory(node_id);
     co_return;
   }
-  co_await move_directory(node_id, kMoveTimeout);
+  name_hints_[directory_id] = destination.name;
+  request_move(node_id);
+  // The sender holds its own kernel's rename mutex meanwhile, and a rename on this mount may be waiting for
+  // it. The move continues after the acknowledgement, and fchdir waits for it.
+  co_await move_directory(node_id, kUnusedMoveTimeout);
+  if (!may_be_used(scanner_.get_last_uses(), node_id)) co_return;
+  if (moves_.contains(node_id)) co_await move_directory(node_id, kMoveTimeout);
   // A lookup of the old name that was in progress may have dropped the entry again.
-  co_await restore_entry(node_id);
+  co_await sleep_for(loop_, kRevalidationDelay);
+  co_await move_directory(node_id, kMoveTimeout);
+}
+
+Task<> DirectoryMover::invalidate_entry(NodeId node_id) {
+  const std::optional<std::vector<std::string>> names = nodes_.find_path(node_id);
+  if (!names) co_return;
+  const NodeLocation location = nodes_.get_location(node_id);
+  nodes_.drop_entry(location);
+  invalidated_locations_.insert(location);
+  const std::function<int()> look_up_path = [mount_point = kernel_.get_mount_point(), names = *names] {
+    return open_names(mount_point, names) ? 0 : errno;
+  };
+  // The revalidation needs no lock, but the lookup that follows it does.
+  const std::function<bool()> is_answered = [&] { return !invalidated_locations_.contains(location); };
+  co_await kernel_.call_until_blocked(look_up_path, is_answered);
+  invalidated_locations_.erase(location);
 }
 
 Task<> DirectoryMover::check_used_directories() {
   while (true) {
     co_await sleep_for(loop_, kCheckPeriod);
     if (std::exchange(may_have_new_uses_, false) || !scanner_.get_last_uses().used_nodes.empty())
-      co_await scanner_.scan_uses();
+      co_await scanner_.scan_threads();
     for (const NodeId node_id : scanner_.get_last_uses().used_nodes) tasks_.spawn(check_location(node_id));
   }
 }
 
 Task<> DirectoryMover::check_location(NodeId node_id) {
-  if (nodes_.find_state(node_id) == nullptr || !checked_nodes_.insert(node_id).second) co_return;
+  const MonotonicTime fetch_time = loop_.now();
+  if (nodes_.find_state(node_id) == nullptr || !check_start_times_.emplace(node_id, fetch_time).second)
+    co_return;
   const NodeLocation location = nodes_.get_location(node_id);
   const InodeId inode_id = nodes_.get_inode_id(node_id);
   const Result<Attributes> attributes = co_await client_.fetch_permissions(inode_id);
+  bool is_current = attributes.code() == ErrorCode::kNotFound;
+  if (is_current) co_await invalidate_entry(node_id);
   if (attributes) {
     const Location entry{nodes_.get_inode_id(location.parent), location.name};
     const Result<Resolved> found = co_await client_.resolve(entry);
-    if (!found || found->attributes.inode_id != inode_id || nodes_.find_directory(location) != node_id)
-      co_await move_directory(node_id, kMoveTimeout);
+    is_current =
+        found && found->attributes.inode_id == inode_id && nodes_.find_directory(location) == node_id;
+    if (!is_current) request_move(node_id);
   }
-  checked_nodes_.erase(node_id);
+  if (NodeState* node = nodes_.find_state(node_id); node != nullptr && is_current)
+    node->name_confirmation_time = std::max(node->name_confirmation_time, fetch_time);
+  check_start_times_.erase(node_id);
+  check_finished_.notify_all();
+}
+
+bool DirectoryMover::is_path_moving(NodeId node_id) {
+  return !moves_.empty() && std::ranges::any_of(nodes_.list_path_nodes(node_id),
+                                                [this](NodeId id) { return moves_.contains(id); });
+}
+
+Task<> DirectoryMover::update_path(NodeId node_id, Duration max_age, Duration timeout) {
+  const std::vector<NodeId> path_ids = nodes_.list_path_nodes(node_id);
+  for (const NodeId path_id : path_ids) {
+    const NodeState& node = *nodes_.find_state(path_id);
+    if (!node.is_temporary && !node.is_retired && loop_.now() - node.name_confirmation_time >= max_age)
+      tasks_.spawn(check_location(path_id));
+  }
+  for (const NodeId path_id : path_ids) {
+    while (check_start_times_.contains(path_id)) {
+      const Duration remaining = check_start_times_.at(path_id) + timeout - loop_.now();
+      if (remaining <= 0s) break;
+      co_await check_finished_.wait_for(remaining);
+    }
+    // The second move is the repetition of one that was already running.
+    for (int move_count = 0; move_count < 2 && moves_.contains(path_id); ++move_count) {
+      const std::shared_ptr<Move> move = moves_.at(path_id);
+      while (!move->has_succeeded && loop_.now() < move->start_time + timeout)
+        co_await move->advanced.wait_for(move->start_time + timeout - loop_.now());
+    }
+  }
 }
 
 Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const Attributes& attributes,
                                            pid_t thread_id, MonotonicTime fetch_time) {
   may_have_new_uses_ = true;
+  if (const NodeState* parent = nodes_.find_state(location.parent); parent == nullptr || parent->is_temporary)
+    co_return nodes_.add_temporary_directory(location, attributes);
   const NodeId node_id = nodes_.find_node(attributes.inode_id);
-  const auto is_elsewhere = [&] {
-    return nodes_.get_inode_id(nodes_.find_directory(location).value_or(0)) != attributes.inode_id &&
-           nodes_.find_state(node_id) != nullptr;
-  };
-  if (!is_elsewhere()) co_return nodes_.add_directory(location, attributes);
-  name_hints_[attributes.inode_id] = location.name;
-  if (nodes_.get_location(node_id).parent == location.parent) {
-    record_departure(node_id, location);
-    co_return nodes_.add_directory(location, attributes);
+  const NodeLocation old_location = nodes_.get_location(node_id);
+  const bool is_elsewhere =
+      node_id != 0 && nodes_.get_inode_id(nodes_.find_directory(location).value_or(0)) != attributes.inode_id;
+  if (is_elsewhere) {
+    if (nodes_.find_state(node_id)->name_confirmation_time > fetch_time) co_return 0;
+    name_hints_[attributes.inode_id] = location.name;
   }
-  const DirectoryUses uses = co_await scanner_.scan_uses();
-  // A new node needs no lock, so the lookup cannot fail.
-  if (!is_elsewhere() || !may_be_used(uses, node_id)) co_return nodes_.add_directory(location, attributes);
+  if (!is_elsewhere || old_location.parent == location.parent) {
+    if (is_elsewhere) record_departure(node_id, location);
+    const NodeId found_id = nodes_.add_directory(location, attributes);
+    MonotonicTime& confirmation_time = nodes_.find_state(found_id)->name_confirmation_time;
+    confirmation_time = std::max(confirmation_time, fetch_time);
+    co_return found_id;
+  }
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, 1s);
+  // The kernel moves no dentry for a caller that holds the rename mutex.
+  if (call && is_rename(*call) && nodes_.find_directory(location) != node_id) {
+    if (!moves_.contains(node_id)) request_move(node_id);
+    co_return nodes_.add_temporary_directory(location, attributes);
+  }
+  if (nodes_.find_node(attributes.inode_id) != node_id || nodes_.get_location(node_id) != old_location)
+    co_return 0;
   if (is_superseded(node_id, location, fetch_time)) co_return 0;
   // The reply makes the kernel try the move. An own thread finds out whether it succeeded.
   nodes_.count_lookup(node_id);
@@ -133,7 +198,8 @@ Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
   if (attributes.code() == ErrorCode::kNotFound) co_return true;
   const DirectoryUses uses = co_await scanner_.scan_uses();
   if (!uses.nodes_with_mounts.contains(node_id) && !may_have_invisible_mount(node_id)) {
-    if (may_be_used(uses, node_id)) tasks_.spawn(restore_entry(node_id));
+    // That restores the entry, unless the kernel has forgotten the node by then.
+    request_move(node_id, kRevalidationDelay);
     co_return true;
   }
   // Then the caller's next attempt no longer finds the dentry at the old name.
@@ -142,12 +208,16 @@ Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
   co_return false;
 }
 
-Task<> DirectoryMover::restore_entry(NodeId node_id) {
-  co_await sleep_for(loop_, kRevalidationDelay);
-  co_await move_directory(node_id, kMoveTimeout);
+void DirectoryMover::request_move(NodeId node_id, Duration delay) {
+  if (const auto move = moves_.find(node_id); move != moves_.end()) {
+    move->second->needs_repeat = true;
+  } else if (nodes_.find_state(node_id) != nullptr) {
+    tasks_.spawn(run_move(node_id, delay));
+  }
 }
 
 NodeId DirectoryMover::answer_own_lookup(const NodeLocation& location) {
+  invalidated_locations_.erase(location);
   const auto step = std::ranges::find(running_plan_, location, &Plan::value_type::first);
   const bool is_planned = step != running_plan_.end();
   is_plan_superseded_ |= is_planned && is_superseded(step->second, location, plan_fetch_time_);
@@ -162,17 +232,25 @@ bool DirectoryMover::has_parent(NodeId node_id, InodeId parent_id) {
 }
 
 void DirectoryMover::record_rename(NodeId node_id, const NodeLocation& destination, pid_t thread_id) {
+  // For an alias or a temporary node, the kernel does not move the directory's lasting node.
+  if (const NodeId lasting_id = nodes_.find_node(nodes_.get_inode_id(node_id));
+      lasting_id != node_id && nodes_.find_attributes(lasting_id)) {
+    name_hints_[nodes_.get_inode_id(node_id)] = destination.name;
+    request_move(lasting_id);
+  }
   if (!nodes_.find_attributes(node_id)) return;
   if (nodes_.get_location(node_id).parent != destination.parent)
     pending_moves_.record_reply(node_id, destination.parent, thread_id);
   nodes_.set_location(node_id, destination);
-  nodes_.find_state(node_id)->parent_confirmation_time = loop_.now();
+  NodeState& node = *nodes_.find_state(node_id);
+  node.parent_confirmation_time = node.name_confirmation_time = loop_.now();
 }
 
 bool DirectoryMover::confirm_parent(NodeId node_id, InodeId parent_id) {
   NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr || !has_parent(node_id, parent_id)) return false;
   node->parent_confirmation_time = loop_.now();
+  may_have_new_uses_ |= node_id != kRootNodeId;
   return true;
 }
 
@@ -235,6 +313,8 @@ Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
 Task<bool> DirectoryMover::follow_directory(NodeId node_id, InodeId parent_id, Duration timeout) {
   co_await pending_moves_.wait_for_runnable_threads(node_id);
   if (confirm_parent(node_id, parent_id)) co_return true;
+  if (const NodeState* node = nodes_.find_state(node_id); node != nullptr && node->is_temporary)
+    co_return false;
   // A running move may have fetched its path before the caller fetched `parent_id`.
   const bool was_moving = moves_.contains(node_id);
   bool is_moved = co_await move_directory(node_id, timeout);
@@ -258,9 +338,10 @@ Task<bool> DirectoryMover::move_directory(NodeId node_id, Duration timeout) {
   return wait_for_move(moves_.at(node_id), timeout);
 }
 
-Task<> DirectoryMover::run_move(NodeId node_id) {
+Task<> DirectoryMover::run_move(NodeId node_id, Duration delay) {
   const auto move = std::make_shared<Move>(loop_);
   moves_.emplace(node_id, move);
+  if (delay != 0s) co_await sleep_for(loop_, delay);
   // The scanner must see the mounts below the directory while their paths still resolve.
   co_await scanner_.scan_uses();
   const MonotonicTime deadline = loop_.now() + client_.get_router().get_request_timeout();
@@ -278,8 +359,10 @@ Task<> DirectoryMover::run_move(NodeId node_id) {
   if (move->has_succeeded == false) {
     loop_.get_logger().warn("cannot follow the rename of directory inode {}: {}",
                             nodes_.get_inode_id(node_id), status.error().to_string());
+    if (!may_be_used(scanner_.get_last_uses(), node_id)) nodes_.unbind_directory(node_id);
   }
   moves_.erase(node_id);
+  if (move->needs_repeat) request_move(node_id, kRevalidationDelay);
   may_have_new_uses_ = true;
   if (moves_.empty()) {
     paused_threads_.clear();

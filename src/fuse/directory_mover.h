@@ -4,13 +4,15 @@
 // returns its node at another location, so an own thread looks up the directory's new path.
 //
 // Invariants:
+// - A directory keeps its node until its FORGET, and follows every announced rename.
 // - A GETATTR of a directory that can precede ".." succeeds only if its dentry has a parent that the servers
 //   reported after the request arrived. That holds even if this mount was stopped or cut off.
 // - A dentry never moves to a parent that was fetched before its present one was confirmed.
 // - No parent is confirmed while a caller has yet to apply a reply that moves the dentry.
 // - Contention and further renames delay a move, but do not fail it before the request timeout.
 //
-// getcwd sends no request. It relies on the announcement of the rename, or else on the next periodic check.
+// getcwd sends no request. It relies on the announcement of the rename or removal, or else on the check
+// in chdir and the periodic one.
 #pragma once
 
 #include <memory>
@@ -44,6 +46,12 @@ class DirectoryMover {
   // most two moves, however often the directory is renamed. For `timeout` and the result, see move_directory.
   Task<bool> follow_directory(NodeId node_id, InodeId parent_id, Duration timeout);
 
+  // True if the directory or an ancestor is being moved.
+  bool is_path_moving(NodeId node_id);
+  // Compares the names of the directory and its ancestors with the servers, except those confirmed within
+  // `max_age`. Waits for each comparison and each move until `timeout` after its start.
+  Task<> update_path(NodeId node_id, Duration max_age, Duration timeout);
+
   // A move needs the kernel's rename mutex and the old parent's lock, and does not queue for them. So while
   // it is failing, the threads that would take them pause at a GETATTR. This is for one that holds no lock.
   Task<> yield_to_move(pid_t thread_id, NodeId node_id);
@@ -75,6 +83,7 @@ class DirectoryMover {
     MonotonicTime start_time;
     Notifier advanced;
     bool has_called_kernel = false;
+    bool needs_repeat = false;  // The path may have changed, or the entry been dropped, since its fetch.
     std::optional<bool> has_succeeded;  // Absent while it runs.
   };
 
@@ -86,8 +95,11 @@ class DirectoryMover {
   Task<> handle_announcement(InodeId directory_id, Location destination);
   Task<> check_used_directories();
   Task<> check_location(NodeId node_id);
-  Task<> restore_entry(NodeId node_id);
-  Task<> run_move(NodeId node_id);
+  // Starts a move that fetches the path at least `delay` from now, or makes the running one repeat.
+  void request_move(NodeId node_id, Duration delay = 0s);
+  Task<> run_move(NodeId node_id, Duration delay = 0s);
+  // Unhashes the dentry of a removed directory, so that getcwd fails inside it.
+  Task<> invalidate_entry(NodeId node_id);
   Task<Status> apply_plan(Plan plan, MonotonicTime fetch_time);
   Task<Status> try_move(NodeId node_id);
   // Gives the node at the last location of `plan` a private name, and then moves it in the background.
@@ -119,7 +131,9 @@ class DirectoryMover {
   GenerationCache<NodeLocation, NodeId> former_occupants_{64};
   GenerationCache<NodeId, MonotonicTime> move_times_{64};
   GenerationCache<InodeId, std::string> name_hints_{256};
-  absl::flat_hash_set<NodeId> checked_nodes_;  // Those with a check_location in progress.
+  absl::flat_hash_map<NodeId, MonotonicTime> check_start_times_;  // Of each running check_location.
+  Notifier check_finished_{loop_};
+  absl::flat_hash_set<NodeLocation> invalidated_locations_;  // Until the LOOKUP of invalidate_entry.
   bool is_applying_plan_ = false;
   bool may_have_new_uses_ = false;
   Notifier plan_finished_;

@@ -21,6 +21,7 @@ constexpr Duration kMountRetention = 2s;
 
 struct ProcessUses {
   std::vector<InodeId> working_directories;
+  std::vector<InodeId> thread_directories;
   std::vector<path> mount_points;
 };
 
@@ -31,7 +32,18 @@ struct statx read_cached_status(const path& file_path) {
   return status;
 }
 
-ProcessUses scan_processes(dev_t device) {
+// A thread has its own after unshare(CLONE_FS), and a process has none after its main thread's exit.
+void add_thread_directories(const path& process_path, dev_t device, std::vector<InodeId>& inode_ids) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(process_path / "task", error), end; thread != end;
+       thread.increment(error)) {
+    if (thread->path().filename() == process_path.filename()) continue;
+    const auto [directory_device, inode_id] = get_file_id(AT_FDCWD, thread->path() / "cwd");
+    if (directory_device == device) inode_ids.push_back(inode_id);
+  }
+}
+
+ProcessUses scan_processes(dev_t device, bool includes_threads) {
   const std::uint64_t init_mount_id = read_cached_status("/proc/1/root").stx_mnt_id;
   ProcessUses uses;
   // A process sees only the mounts of its namespace that are below its root.
@@ -40,6 +52,7 @@ ProcessUses scan_processes(dev_t device) {
   for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
        process.increment(error)) {
     if (std::isdigit(process->path().filename().native().front()) == 0) continue;
+    if (includes_threads) add_thread_directories(process->path(), device, uses.thread_directories);
     const struct statx directory = read_cached_status(process->path() / "cwd");
     const dev_t directory_device = makedev(directory.stx_dev_major, directory.stx_dev_minor);
     if (directory_device == device) uses.working_directories.push_back(directory.stx_ino);
@@ -88,6 +101,11 @@ Task<DirectoryUses> DirectoryUseScanner::scan_uses() {
   co_return uses_;
 }
 
+Task<DirectoryUses> DirectoryUseScanner::scan_threads() {
+  needs_thread_scan_ = true;
+  return scan_uses();
+}
+
 void DirectoryUseScanner::add_with_ancestors(NodeId node_id, absl::flat_hash_set<NodeId>& node_ids) const {
   while ((node_id & kDirectoryBit) != 0 && node_ids.insert(node_id).second)
     node_id = nodes_.get_location(node_id).parent;
@@ -95,9 +113,10 @@ void DirectoryUseScanner::add_with_ancestors(NodeId node_id, absl::flat_hash_set
 
 Task<> DirectoryUseScanner::run_scan() {
   ++started_count_;
+  const bool includes_threads = std::exchange(needs_thread_scan_, false);
   const auto found = std::make_shared<ProcessUses>();
-  const std::function<int()> scan = [found, device = kernel_.get_mount_point().device] {
-    *found = scan_processes(device);
+  const std::function<int()> scan = [found, device = kernel_.get_mount_point().device, includes_threads] {
+    *found = scan_processes(device, includes_threads);
     return 0;
   };
   co_await kernel_.call(scan);
@@ -117,6 +136,8 @@ Task<> DirectoryUseScanner::run_scan() {
   });
   for (const auto& [node_id, time] : mount_times_) add_with_ancestors(node_id, uses_.nodes_with_mounts);
   uses_.used_nodes = uses_.nodes_with_mounts;
+  if (includes_threads) thread_directories_ = std::move(found->thread_directories);
+  std::ranges::copy(thread_directories_, std::back_inserter(found->working_directories));
   for (const InodeId inode_id : found->working_directories)
     add_with_ancestors(nodes_.find_node(inode_id), uses_.used_nodes);
   ++finished_count_;

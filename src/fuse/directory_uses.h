@@ -35,6 +35,8 @@ class DirectoryUseScanner {
 
   // Returns the result of a scan that starts after this call. Concurrent calls share scans.
   Task<DirectoryUses> scan_uses();
+  // Also reads the working directory of each thread, which later scans reuse.
+  Task<DirectoryUses> scan_threads();
   // Its nodes may have been forgotten since.
   [[nodiscard]] const DirectoryUses& get_last_uses() const { return uses_; }
 
@@ -48,6 +50,8 @@ class DirectoryUseScanner {
   std::uint64_t started_count_ = 0;
   std::uint64_t finished_count_ = 0;
   DirectoryUses uses_;
+  bool needs_thread_scan_ = false;
+  std::vector<InodeId> thread_directories_;
   absl::flat_hash_map<NodeId, MonotonicTime> mount_times_;  // When each node was last seen above a mount.
   Notifier finished_;
   TaskScope tasks_;

@@ -57,6 +57,23 @@ NodeId LookupHistory::find_rename_source(CallingThread thread, const NodeLocatio
   return state->location_hash == hash_lookup(thread, location) ? state->rename_source : state->node_id;
 }
 
+// A failed revalidation is followed by a second LOOKUP, which must fail too.
+bool LookupHistory::must_restart_lookup(CallingThread thread, bool may_fail) {
+  const auto skipped = skipped_moves_.find(thread.thread_id);
+  if (skipped == skipped_moves_.end()) return false;
+  skipped->second = may_fail ? SkippedMove::kLookupRefused : SkippedMove::kLookupAnswered;
+  if (may_fail) finish_rename(thread);
+  return may_fail;
+}
+
+bool LookupHistory::must_restart_call(CallingThread thread, bool is_rename) {
+  const auto skipped = skipped_moves_.find(thread.thread_id);
+  if (skipped == skipped_moves_.end() || (skipped->second == SkippedMove::kNoLookup && !is_rename))
+    return false;
+  finish_rename(thread);
+  return skipped_moves_.extract(skipped).mapped() == SkippedMove::kLookupAnswered;
+}
+
 bool LookupHistory::has_left_removed_directory(CallingThread thread, NodeId node_id) {
   const ThreadState* state = threads_.find(thread.get_key());
   return state != nullptr && state->previous_unverified_parent == node_id;
@@ -75,6 +92,11 @@ bool LookupHistory::may_hold_lock(CallingThread thread, NodeId directory) {
 bool LookupHistory::has_missed_name(CallingThread thread, NodeId directory) {
   const ThreadState* state = threads_.find(thread.get_key());
   return state != nullptr && state->previous_lookup_parent == directory && state->previous_node_id == 0;
+}
+
+bool LookupHistory::has_found_node(CallingThread thread, NodeId node_id) {
+  const ThreadState* state = threads_.find(thread.get_key());
+  return state != nullptr && state->previous_node_id == node_id;
 }
 
 }  // namespace shoal

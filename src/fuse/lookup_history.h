@@ -49,6 +49,19 @@ class LookupHistory {
   bool may_hold_lock(CallingThread thread, NodeId directory);
   // True if the thread's previous request was a lookup of a missing name in `directory`.
   bool has_missed_name(CallingThread thread, NodeId directory);
+  // True if it was a lookup that returned `node_id`.
+  bool has_found_node(CallingThread thread, NodeId node_id);
+
+  // A rename's permission checks follow its last lookup, and need no move of a dentry. But if the kernel has
+  // refused that rename, the same requests begin the next path, and a LOOKUP then follows them.
+  void record_skipped_move(CallingThread thread) {
+    skipped_moves_[thread.thread_id] = SkippedMove::kNoLookup;
+  }
+  // These return true if the request must fail with ESTALE, because its path may have used such a dentry.
+  // `may_fail` is false for a LOOKUP whose failure would detach mounts.
+  bool must_restart_lookup(CallingThread thread, bool may_fail);
+  // For a GETATTR or RENAME.
+  bool must_restart_call(CallingThread thread, bool is_rename);
 
   // For the GETATTR of a directory that another mount has removed, and whose dentry is below `parent`.
   void record_removed_directory(CallingThread thread, NodeId parent) {
@@ -58,6 +71,8 @@ class LookupHistory {
   bool has_left_removed_directory(CallingThread thread, NodeId node_id);
 
  private:
+  enum class SkippedMove : std::uint8_t { kNoLookup, kLookupAnswered, kLookupRefused };
+
   struct FoundNode {
     NodeId node_id = 0;
     MonotonicTime ambiguous_until;
@@ -80,6 +95,7 @@ class LookupHistory {
 
   GenerationCache<std::size_t, FoundNode> found_nodes_{kCapacity};
   GenerationCache<std::uint64_t, ThreadState> threads_{kCapacity};
+  absl::flat_hash_map<pid_t, SkippedMove> skipped_moves_;
 };
 
 }  // namespace shoal

@@ -24,6 +24,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   const InodeId source_id = nodes_.get_inode_id(lookup_history_.find_rename_source(thread, location));
   const MonotonicTime fetch_time = loop_.now();
   const NodeId revalidated_id = mover_.find_revalidated_node(location);
+  if (lookup_history_.must_restart_lookup(thread, revalidated_id == 0)) co_return ErrorCode::kStaleHandle;
   const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
   const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
   bool is_alias = resolved && source_id == inode_id;

@@ -68,6 +68,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
                                       unsigned flags) {
   const CallingThread thread = request.get_thread();
   lookup_history_.finish_rename(thread);
+  if (lookup_history_.must_restart_call(thread, /*is_rename=*/true)) co_return ErrorCode::kStaleHandle;
   if ((flags & ~RENAME_NOREPLACE) != 0) co_return ErrorCode::kInvalidArgument;
   const std::optional<NodeId> source_id = lookup_history_.take_found_node(thread, source, loop_.now());
   const std::optional<NodeId> destination_id =

@@ -60,11 +60,25 @@ NodeId NodeTable::add_directory(const NodeLocation& location, const Attributes& 
   NodeId node_id = find_directory(location).value_or(0);
   if (get_inode_id(node_id) != attributes.inode_id) {
     node_id = find_node(attributes.inode_id);
-    if (get_location(node_id).parent != location.parent) node_id = add_unplaced_directory(attributes);
+    if (node_id != 0 && get_location(node_id).parent != location.parent)
+      return add_temporary_directory(location, attributes);
+    if (node_id == 0) node_id = add_unplaced_directory(attributes);
   }
   count_lookup(node_id);
   set_location(node_id, location);
   return node_id;
+}
+
+NodeId NodeTable::add_temporary_directory(const NodeLocation& location, const Attributes& attributes) {
+  const NodeId node_id = add_unplaced_directory(attributes);
+  nodes_.at(node_id).is_temporary = true;
+  count_lookup(node_id);
+  set_location(node_id, location);
+  return node_id;
+}
+
+void NodeTable::unbind_directory(NodeId node_id) {
+  erase_if_equal(nodes_by_inode_, get_inode_id(node_id), node_id);
 }
 
 NodeId NodeTable::add_unplaced_directory(const Attributes& attributes) {
@@ -104,6 +118,15 @@ std::optional<std::vector<std::string>> NodeTable::find_path(NodeId node_id) con
   return names;
 }
 
+std::vector<NodeId> NodeTable::list_path_nodes(NodeId node_id) const {
+  std::vector<NodeId> node_ids;
+  while (node_id != kRootNodeId && directories_.contains(node_id) && node_ids.size() < directories_.size()) {
+    node_ids.push_back(node_id);
+    node_id = directories_.at(node_id).location.parent;
+  }
+  return node_ids;
+}
+
 std::optional<Attributes> NodeTable::find_attributes(NodeId node_id) const {
   const auto directory = directories_.find(node_id);
   return directory == directories_.end() ? std::nullopt : std::optional(directory->second.attributes);
@@ -132,6 +155,7 @@ void NodeTable::set_location(NodeId node_id, const NodeLocation& location) {
     clear_location(node_id);
     directory->second.location = location;
   }
+  if (nodes_.at(node_id).is_temporary) return drop_entry(location);
   directories_by_location_[location] = node_id;
   if (nodes_.at(node_id).may_have_invisible_mount) record_invisible_caller(location.parent);
   // A node with a private name (node_paths.h) does not replace the one that lookups find.
@@ -145,7 +169,7 @@ void NodeTable::retire_directory(NodeId node_id) {
   if (directory == directories_.end()) return;
   nodes_.at(node_id).is_retired = true;
   erase_if_equal(directories_by_location_, directory->second.location, node_id);
-  erase_if_equal(nodes_by_inode_, directory->second.attributes.inode_id, node_id);
+  unbind_directory(node_id);
 }
 
 void NodeTable::clear_location(NodeId node_id) {

@@ -2,8 +2,8 @@
 //
 // A non-directory's node id is its inode id.
 // The kernel allows one dentry for each directory node. If a lookup finds that node under another parent, it
-// moves the dentry, and fails with ESTALE or ELOOP when its locks or its outdated ancestry prevent that. So
-// an unused directory that another mount moved gets a new node, with the same st_ino. See directory_mover.h.
+// moves the dentry, and fails with ESTALE or ELOOP when its locks or its outdated ancestry prevent that.
+// See directory_mover.h.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -64,6 +64,7 @@ struct NodeState {
   PermissionBits sent_permissions;        // Those of the latest reply. The mode is 0 before the first.
   bool has_installed_permissions = true;  // Otherwise the kernel may have older ones.
   bool is_retired = false;
+  bool is_temporary = false;                 // See NodeTable::add_temporary_directory.
   std::optional<std::uint64_t> creator_key;  // Only under root squash. See FileSystem::is_creator.
   // A process whose mounts are not in /proc has looked up this directory, or a name below it.
   bool may_have_invisible_mount = false;
@@ -95,8 +96,13 @@ class NodeTable {
   // Returns a node with one lookup.
   NodeId add_alias(InodeId inode_id);
 
-  // Counts one lookup of the directory at `location`. An existing node is reused only under the same parent.
+  // Counts one lookup of the directory at `location`. If its node has another parent, the result is
+  // temporary.
   NodeId add_directory(const NodeLocation& location, const Attributes& attributes);
+  // Returns a further node with one lookup, for a caller that does not keep it. The next lookup replaces it.
+  NodeId add_temporary_directory(const NodeLocation& location, const Attributes& attributes);
+  // For a node that cannot be moved. The next lookup of the directory at a new location creates a node.
+  void unbind_directory(NodeId node_id);
   // Returns a node with no lookup and no location.
   NodeId add_unplaced_directory(const Attributes& attributes);
   // Returns the directory that the kernel last saw at `location`.
@@ -107,6 +113,8 @@ class NodeTable {
   [[nodiscard]] InodeId get_parent_inode_id(NodeId node_id) const;
   // Returns the names from the root to a directory, unless the kernel has dropped one of their entries.
   [[nodiscard]] std::optional<std::vector<std::string>> find_path(NodeId node_id) const;
+  // Returns a directory node and its known ancestors, without the root.
+  [[nodiscard]] std::vector<NodeId> list_path_nodes(NodeId node_id) const;
   // The attributes that the kernel last received for a directory node.
   [[nodiscard]] std::optional<Attributes> find_attributes(NodeId node_id) const;
   // The same for any node but a regular file.

@@ -75,6 +75,17 @@ std::optional<std::uint64_t> find_descriptor_position(pid_t thread_id, int descr
   return position;
 }
 
+bool SystemCall::changes_working_directory() const {
+  return !is_io_uring_worker && (number == SYS_chdir || number == SYS_fchdir);
+}
+
+bool SystemCall::uses_only_descriptor() const {
+  constexpr auto kNumbers = std::to_array<long>(
+      {SYS_fchdir, SYS_fchmod, SYS_fchown, SYS_fgetxattr, SYS_fsetxattr, SYS_fremovexattr});
+  const bool is_futimens = number == SYS_utimensat && arguments[1] == 0;
+  return is_fstat() || (!is_io_uring_worker && (is_futimens || std::ranges::count(kNumbers, number) != 0));
+}
+
 std::string_view read_system_call_text(pid_t thread_id) {
   thread_local ThreadFileReader reader("syscall");
   return reader.read_prefix(thread_id);

@@ -28,6 +28,9 @@ struct SystemCall {
   // True for the frequent calls that resolve paths and return no attributes.
   [[nodiscard]] bool only_checks_permissions() const;
   [[nodiscard]] bool is_fstat() const;
+  [[nodiscard]] bool changes_working_directory() const;
+  // True for the calls that check a permission or read attributes through a descriptor, and resolve no path.
+  [[nodiscard]] bool uses_only_descriptor() const;
 };
 
 // These send no request to the file's file system.

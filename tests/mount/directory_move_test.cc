@@ -113,13 +113,54 @@ TEST_F(DirectoryMoveTest, ParentIsRightAfterTheMountWasStopped) {
 TEST_F(DirectoryMoveTest, DirectoryThatWasMovedAndRemovedDoesNotLeadToItsOldParent) {
   const FileDescriptor queued = open_file(first_ / "queued", O_PATH);
   const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
-  rename_remotely("queued/job", "running/job");
-  std::filesystem::remove_all(second_ / "running/job");
+  run_unannounced([&] {
+    rename_remotely("queued/job", "running/job");
+    std::filesystem::remove_all(second_ / "running/job");
+  });
   EXPECT_EQ(get_errno(::unlinkat(job.get(), "../settings", 0)), ESTALE);
+  EXPECT_EQ(get_status(job).st_nlink, 0);
+  EXPECT_EQ(get_errno(::fchdir(queued.get())), 0);
   EXPECT_EQ(get_status(job).st_nlink, 0);
   EXPECT_EQ(get_status(queued).st_nlink, 2);
   EXPECT_EQ(get_status(job).st_nlink, 0);
   EXPECT_EQ(read_at(queued, "settings"), "queued");
+}
+
+TEST_F(DirectoryMoveTest, RemovedOrReplacedWorkingDirectoryHasNoPath) {
+  for (const bool is_replaced : {false, true}) {
+    current_path(first_ / "queued/job/output");
+    create_directories(second_ / "new");
+    if (!is_replaced) std::filesystem::remove(second_ / "queued/job/output");
+    rename_remotely("new", "queued/job/output");
+    std::error_code error;
+    EXPECT_EQ(current_path(error), path()) << is_replaced;
+    EXPECT_EQ(error.value(), ENOENT);
+  }
+}
+
+TEST_F(DirectoryMoveTest, FchdirFindsAnUnannouncedRenameOfAnAncestor) {
+  const FileDescriptor output = open_file(first_ / "queued/job/output", O_PATH);
+  run_unannounced([&] { rename_remotely("queued", "renamed"); });
+  ASSERT_EQ(get_errno(::fchdir(output.get())), 0);
+  EXPECT_EQ(current_path(), first_ / "renamed/job/output");
+}
+
+TEST_F(DirectoryMoveTest, DescriptorAndNewPathShareOneDentry) {
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  rename_remotely("queued/job", "running/job");
+  current_path(first_ / "running/job");
+  ASSERT_EQ(get_errno(::fchdir(job.get())), 0);
+  EXPECT_EQ(current_path(), first_ / "running/job");
+}
+
+TEST_F(DirectoryMoveTest, RenameThroughASymbolicLinkUsesTheNewParent) {
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  write_file(first_ / "queued/job/result", "result");
+  std::filesystem::create_symlink("..", first_ / "queued/job/parent");
+  run_unannounced([&] { rename_remotely("queued/job", "running/job"); });
+  ASSERT_EQ(get_errno(::renameat(job.get(), "result", job.get(), "parent/settings")), 0);
+  EXPECT_EQ(read_file(second_ / "running/settings"), "result");
+  EXPECT_EQ(read_file(second_ / "queued/settings"), "queued");
 }
 
 TEST_F(DirectoryMoveTest, DirectoryThatThisMountRemovedKeepsItsParent) {
@@ -285,7 +326,7 @@ TEST_F(DirectoryMoveTest, ParentLookupWaitsWhileTheRenameMutexIsHeld) {
   const FileDescriptor buffer_file = open_file(second_ / "buffer", O_RDONLY);
   void* buffer = ::mmap(nullptr, kBufferSize, PROT_READ | PROT_WRITE, MAP_PRIVATE, buffer_file.get(), 0);
   ASSERT_NE(buffer, MAP_FAILED);
-  rename_remotely("queued/job", "running/job");
+  run_unannounced([&] { rename_remotely("queued/job", "running/job"); });
   ::kill(get_mount_process(second_), SIGSTOP);
   {
     const std::jthread lister([&] { EXPECT_GT(::getdents64(locked.get(), buffer, kBufferSize), 0); });
@@ -305,7 +346,7 @@ TEST_F(DirectoryMoveTest, RenameAfterARefusedRenameUsesTheNewParent) {
   const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
   write_file(first_ / "queued/job/result", "result");
   ASSERT_EQ(get_errno(::renameat2(job.get(), "result", job.get(), "output", RENAME_NOREPLACE)), EEXIST);
-  rename_remotely("queued/job", "running/job");
+  run_unannounced([&] { rename_remotely("queued/job", "running/job"); });
   ASSERT_EQ(get_errno(::renameat(job.get(), "result", job.get(), "../result")), 0);
   EXPECT_EQ(read_file(second_ / "running/result"), "result");
 }

@@ -184,6 +184,71 @@ class ContendedRemovalObject final : public RemovalObject {
   std::string parent_;
 };
 
+// All claimants rename the file N to N + kFileCount. A kernel that finds one inode under both names reports
+// success without a request. The lookups before each rename fill the caches.
+class ContendedRenameObject final : public TestObject {
+ public:
+  ContendedRenameObject(std::string directory, const ClientList& clients)
+      : TestObject(std::move(directory), kRoundCount), clients_(clients) {}
+
+  Status update(const RecordingClient& first_client, Version version) override {
+    for (Version number = 0; version == 1 && number < kFileCount; ++number)
+      SHOAL_TRY(create_file(first_client, CallKind::kStep, get_path(number), 0, "job"));
+    run_concurrently(clients_, 2 * clients_.size(),
+                     [&](const RecordingClient& client, std::size_t /*index*/) {
+                       for (int attempt = 0; attempt < kAttemptsPerRound; ++attempt)
+                         claim_listed_file(client);
+                     });
+    return {};
+  }
+
+  void observe(const RecordingClient& client) override {
+    const Version number = last_destination_;
+    if (number == 0) return;
+    const std::string source = get_path(number - kFileCount);
+    static_cast<void>(
+        client.record_observation(describe_call(CallKind::kClaimObservation, "stat", source),
+                                  [&](FileSystem& file_system) -> Result<Observation> {
+                                    SHOAL_ASSIGN(const bool has_source, check_existence(file_system, source));
+                                    return has_source ? Observation() : Observation{.versions = {{0}}};
+                                  }));
+  }
+
+ private:
+  static constexpr Version kFileCount = 4;
+  static constexpr int kAttemptsPerRound = 8;
+
+  [[nodiscard]] std::string get_path(Version number) const {
+    return fmt::format("{}/{}", get_directory(), number);
+  }
+
+  void claim_listed_file(const RecordingClient& client) {
+    std::optional<Version> number;
+    const auto find_file = [&](FileSystem& file_system) -> Status {
+      SHOAL_ASSIGN(const std::vector<std::string> names, file_system.list_directory(get_directory()));
+      if (names.empty()) return {};
+      number = std::stoull(names[generate_random(names.size())]);
+      SHOAL_TRY(check_existence(file_system, get_path(*number)));
+      return generate_random(2) == 0
+                 ? Status()
+                 : to_status(check_existence(file_system, get_path(*number + kFileCount)));
+    };
+    if (!client.record_change(describe_call(CallKind::kStep, "list", get_directory()), find_file) || !number)
+      return;
+    const Version source = *number;
+    const Status status = client.record_change(
+        describe_call(CallKind::kRemovalClaim, "rename", get_path(source)), [&](FileSystem& file_system) {
+          return file_system.rename(get_path(source), get_path(source + kFileCount), RenameMode::kReplace);
+        });
+    if (status) last_destination_ = source + kFileCount;
+    // Servers lease the names only while the directory is quiet.
+    pause_between_reads(generate_random(20) * 1ms);
+  }
+
+  const ClientList& clients_;
+  std::atomic<Version> last_destination_ = 0;
+};
+
 // Claimant 0 removes an empty directory while claimant 1 creates a file in it.
 class ContendedRmdirObject final : public RemovalObject {
  public:
@@ -238,6 +303,10 @@ ObjectPointer make_exclusive_rename_object(std::string directory, const ClientLi
 ObjectPointer make_contended_removal_object(std::string directory, const ClientList& clients,
                                             std::string parent) {
   return std::make_unique<ContendedRemovalObject>(std::move(directory), clients, std::move(parent));
+}
+
+ObjectPointer make_contended_rename_object(std::string directory, const ClientList& clients) {
+  return std::make_unique<ContendedRenameObject>(std::move(directory), clients);
 }
 
 ObjectPointer make_contended_rmdir_object(std::string directory, const ClientList& clients) {

@@ -330,6 +330,9 @@ class RunnerPlan {
         },
         4);
     add_runner(
+        "contended-rename",
+        [&clients](auto directory) { return make_contended_rename_object(directory, clients); }, 4);
+    add_runner(
         "contended-replace",
         [&clients](auto directory) { return make_contended_replace_object(directory, clients); }, 2);
     add_runner("contended-rmdir",

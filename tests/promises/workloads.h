@@ -93,6 +93,9 @@ ObjectPointer make_exclusive_rename_object(std::string directory, const ClientLi
 // Renames one file to a name of each client in `parent`, or unlinks it.
 ObjectPointer make_contended_removal_object(std::string directory, const ClientList& clients,
                                             std::string parent);
+// Renames files to names that only depend on their present ones, so that several callers make the same
+// rename.
+ObjectPointer make_contended_rename_object(std::string directory, const ClientList& clients);
 
 // Removes an empty directory, or creates a file in it.
 ObjectPointer make_contended_rmdir_object(std::string directory, const ClientList& clients);

@@ -1,4 +1,4 @@
-// Tells the sessions that watch a directory of its new name.
+// Tells the sessions that watch a directory of its new name. An empty name means its removal.
 #include "server/operation_list.h"
 #include "server/serving.h"
 
@@ -10,7 +10,8 @@ Slot get_request_slot(const pb::SetRequest& request) {
 }
 
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
-  return validate_name(request.announce_move().name());
+  const std::string& name = request.announce_move().name();
+  return name.empty() ? Status() : validate_name(name);
 }
 
 Task<> relay_move(Router& router, SetId set_id, pb::SetRequest request, std::size_t& pending_count,

@@ -1,4 +1,5 @@
-// Tells the sessions that watch a directory through this proxy of its new name.
+// Tells the sessions that watch a directory through this proxy of its new name. An empty name means its
+// removal.
 #include "server/operation_list.h"
 #include "server/serving.h"
 
@@ -6,7 +7,8 @@ namespace shoal {
 namespace {
 
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
-  return validate_name(request.relay_move().name());
+  const std::string& name = request.relay_move().name();
+  return name.empty() ? Status() : validate_name(name);
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {

@@ -25,7 +25,7 @@ TEST(NodeTable, FifoKeepsItsAttributesUntilItIsForgotten) {
   EXPECT_FALSE(nodes.find_last_attributes(node_id));
 }
 
-TEST(NodeTable, DirectoryKeepsItsNodeUnlessAnotherMountChangesItsParent) {
+TEST(NodeTable, TemporaryNodeDoesNotReplaceTheNodeOfADirectory) {
   NodeTable nodes;
   const NodeId parent = nodes.add_directory({kRootInodeId, "parent"}, {.inode_id = 10});
   const NodeId node = nodes.add_directory({kRootInodeId, "a"}, {.inode_id = 11});
@@ -37,7 +37,8 @@ TEST(NodeTable, DirectoryKeepsItsNodeUnlessAnotherMountChangesItsParent) {
   const NodeId moved_node = nodes.add_directory({kRootInodeId, "d"}, {.inode_id = 11});
   EXPECT_NE(moved_node, node);
   EXPECT_EQ(nodes.get_inode_id(moved_node), 11);
-  EXPECT_EQ(nodes.get_inode_id(node), 11);
+  EXPECT_EQ(nodes.find_node(11), node);
+  EXPECT_EQ(nodes.find_directory({kRootInodeId, "d"}), std::nullopt);
 }
 
 TEST(NodeTable, NodeLastsUntilEveryLookupIsForgotten) {
@@ -88,6 +89,25 @@ TEST(LookupHistory, OnlyConsecutiveLookupsOfTwoNamesAreARename) {
   history.record_other_request(thread);
   EXPECT_TRUE(history.is_renaming(thread));
   EXPECT_EQ(history.find_rename_source(thread, kFirstName), 0);
+}
+
+TEST(LookupHistory, SkippedMoveRestartsOnlyACallThatResolvesAPathAfterIt) {
+  LookupHistory history;
+  const CallingThread thread{1};
+  history.record_skipped_move(thread);
+  EXPECT_FALSE(history.must_restart_call(thread, /*is_rename=*/false));
+  EXPECT_FALSE(history.must_restart_call(thread, /*is_rename=*/true));
+  EXPECT_FALSE(history.must_restart_lookup(thread, /*may_fail=*/true));
+
+  history.record_skipped_move(thread);
+  EXPECT_TRUE(history.must_restart_lookup(thread, /*may_fail=*/true));
+  EXPECT_TRUE(history.must_restart_lookup(thread, /*may_fail=*/true));
+  EXPECT_FALSE(history.must_restart_call(thread, /*is_rename=*/false));
+  EXPECT_FALSE(history.must_restart_lookup(thread, /*may_fail=*/true));
+
+  history.record_skipped_move(thread);
+  EXPECT_FALSE(history.must_restart_lookup(thread, /*may_fail=*/false));
+  EXPECT_TRUE(history.must_restart_call(thread, /*is_rename=*/true));
 }
 
 TEST(LookupHistory, ThreadsWithoutAnIdDoNotVouchForEachOther) {
