@@ -21,7 +21,7 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       client_(client),
       inode_id_(inode_id),
       lease_(client.get_page_lease(inode_id)),
-      kernel_file_(kernel),
+      kernel_file_(kernel, inode_id),
       opener_(kernel.loop, kernel.caller, inode_id),
       lowerer_(kernel.loop, opener_, [this] { request_lowering(); }),
       unapplied_sizes_(kernel.loop, kernel.caller, opener_,
@@ -34,6 +34,7 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       probe_(opener_),
       size_(history.size),
       last_change_time_(history.change_time),
+      reply_size_(history.truncating_thread_id ? history.size : 0),
       is_kernel_size_smaller_(history.may_be_smaller),
       is_kernel_size_greater_(history.may_be_greater),
       is_truncation_unconfirmed_(history.truncating_thread_id.has_value()),
@@ -42,22 +43,24 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       changed_(kernel.loop),
       raise_timer_(kernel.loop) {}
 
-void CachedFile::add_handle(NodeId node_id, int flags) {
+void CachedFile::add_handle(int flags) {
   ++handle_count_;
   positional_write_handle_count_ += writes_at_offsets(flags) ? 1 : 0;
   read_write_handle_count_ += is_read_write(flags) ? 1 : 0;
   append_handle_count_ += is_append(flags) ? 1 : 0;
   readable_handle_count_ += is_readable(flags) ? 1 : 0;
-  kernel_file_.add_handle(node_id);
   lease_->set_cache(weak_from_this());
   update_size_use();
 }
 
-void CachedFile::remove_handle(NodeId node_id, int flags) {
+void CachedFile::remove_handle(int flags) {
   positional_write_handle_count_ -= writes_at_offsets(flags) ? 1 : 0;
   append_handle_count_ -= is_append(flags) ? 1 : 0;
   readable_handle_count_ -= is_readable(flags) ? 1 : 0;
-  kernel_file_.remove_handle(node_id);
+  if (handle_count_ == 1) {
+    kernel_file_.close_file();
+    opener_.close_file();
+  }
   update_size_use();
   if (is_read_write(flags) && --read_write_handle_count_ == 0) lease_->request_end();
   if (--handle_count_ == 0) client_.get_watches().stop_watch(inode_id_);
@@ -119,7 +122,7 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
   if (may_follow_late_raise || keeps_leased_pages || is_raise_pending() || kernel_file_.has_size_expired() ||
       (is_lowering ? is_extending_file() || is_truncating_file() : is_kernel_size_greater_)) {
     // The kernel then discards the reply, as it would if the pending change of its size came first.
-    for (const NodeId node_id : kernel_file_.list_node_ids()) kernel_.caller.invalidate_attributes(node_id);
+    kernel_.caller.invalidate_attributes(inode_id_);
   } else if (is_lowering) {
     lowerer_.record_reply(thread_id);
     if (allows_cached_writes_) lowered_sizes_.add_size(size_);
@@ -217,8 +220,7 @@ bool CachedFile::is_truncating_file() const {
 Task<> CachedFile::lower_kernel_size() {
   if (kernel_file_.has_size_expired()) co_await restore_expired_size();
   if (std::exchange(may_have_shrunk_, false)) co_await fetch_size();
-  if (unapplied_sizes_.start_expiry(kernel_file_.list_node_ids()))
-    co_await unapplied_sizes_.wait_for_expiry();
+  if (unapplied_sizes_.start_expiry()) co_await unapplied_sizes_.wait_for_expiry();
   // Every pass checks the kernel's size until the caller has applied its reply.
   bool needs_check = may_raise_late();
   // The lowering could wait for a READ that waits for the change, and then zero the new bytes.
@@ -231,8 +233,7 @@ Task<> CachedFile::lower_kernel_size() {
       return is_outdated() || is_truncating_file() || kernel_file_.has_size_expired();
     };
     if (!is_cancelled()) {
-      const bool is_confirmed =
-          co_await lowerer_.lower_size(kernel_file_.list_node_ids(), size, is_cancelled);
+      const bool is_confirmed = co_await lowerer_.lower_size(size, is_cancelled);
       if (is_confirmed || !is_cancelled()) has_lowering_failed_ = !is_confirmed;
       if (is_confirmed && request_count == lowering_request_count_) retire_greater_sizes(UINT64_MAX);
     }
@@ -282,8 +283,7 @@ Task<bool> CachedFile::synchronize_once() {
   co_await raise_kernel_size();
   retire_greater_sizes(size_);
   // The caller of an overdue SETATTR can still restore a former size.
-  if (!is_raise_pending() && !is_truncation_barrier_overdue_ &&
-      former_sizes_.start_expiry(kernel_file_.list_node_ids()))
+  if (!is_raise_pending() && !is_truncation_barrier_overdue_ && former_sizes_.start_expiry())
     co_await former_sizes_.wait_for_expiry();
   co_return !defers_growth;
 }

@@ -21,6 +21,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "client/file_locks.h"
 #include "client/page_lease.h"
 #include "fuse/former_sizes.h"
 #include "fuse/kernel_file.h"
@@ -56,7 +57,6 @@ struct WriteArrival {
 
 struct KernelWrite {
   WriteArrival arrival;
-  NodeId node_id = 0;
   pid_t thread_id = 0;
   std::uint64_t offset = 0;  // For an append, the size that the kernel had.
   Bytes content;
@@ -72,8 +72,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   CachedFile(const KernelAccess& kernel, Client& client, InodeId inode_id, ReplyHistory history);
 
   // `flags` are those of open.
-  void add_handle(NodeId node_id, int flags);
-  void remove_handle(NodeId node_id, int flags);
+  void add_handle(int flags);
+  void remove_handle(int flags);
   // Call it after add_handle, before the reply to OPEN.
   Task<Status> prepare_open(int flags, bool uses_page_cache);
   // Sends no request if the watch is valid. If the server refuses it, this still adds the attributes.
@@ -86,15 +86,15 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] std::uint64_t get_page_version() const;
   // Call it after prepare_open. Validates the pages that the kernel has kept since the node's last fill, if
   // they are current. `page_version` is the result of get_page_version after that fill.
-  void adopt_pages(NodeId node_id, std::uint64_t page_version);
+  void adopt_pages(std::uint64_t page_version);
   // False until an open has removed or adopted the pages that the kernel kept while the file was closed.
-  [[nodiscard]] bool has_validated_pages() const { return has_filled_ && kernel_file_.get_node_count() == 1; }
+  [[nodiscard]] bool has_validated_pages() const { return has_filled_; }
   // Call it as each WRITE of a system call arrives, and finish_write before its reply.
   WriteArrival record_write_request(std::uint64_t offset, std::uint64_t length);
   Task<> finish_write(WriteArrival arrival, bool has_succeeded);
   // False if the caller of a request that has just arrived cannot have read `size` under the inode's lock.
   [[nodiscard]] bool is_kernel_size(std::uint64_t size) const;
-  [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  [[nodiscard]] bool has_write_failed() const { return has_write_failed_; }
   Task<> wait_for_own_threads();
   // True for an offset that the kernel has derived from kUnknownFileSize.
   [[nodiscard]] bool is_unknown_offset(std::uint64_t offset) const {
@@ -135,13 +135,14 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // Call it before the last remove_handle.
   [[nodiscard]] ReplyHistory get_reply_history() const;
 
+  // No page is filled while `locks` may have expired. They must outlive every fill.
+  void set_locks(FileLocks& locks) { locks_ = &locks; }
   // Fails every later fill that a mapping could modify.
   void stop_writable_fills() { are_writable_fills_stopped_ = true; }
   // For a direct READ.
   Task<Result<Bytes>> read_content(OpenFile& file, std::uint64_t offset, std::size_t length);
   // Answers a READ into the page cache.
-  Task<Status> fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
-                          std::size_t length);
+  Task<Status> fill_pages(Request& request, OpenFile& file, std::uint64_t offset, std::size_t length);
   Task<Status> write_back(OpenFile& file, std::uint64_t offset, Bytes content);
   Task<Status> write_content(OpenFile& file, KernelWrite write);
   Task<Status> allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
@@ -246,13 +247,13 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<> remove_written_pages(const KernelWrite& write, bool has_failed);
   Task<Status> apply_write(OpenFile& file, KernelWrite write);
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
-  Task<Status> try_fill_pages(Request& request, OpenFile& file, NodePages& node, PageRange pages,
-                              bool needs_lease);
+  Task<Status> try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease);
 
   KernelAccess kernel_;
   Client& client_;
   InodeId inode_id_;
   std::shared_ptr<PageLease> lease_;
+  FileLocks* locks_ = nullptr;
   KernelFile kernel_file_;
   NodeOpener opener_;
   SizeLowerer lowerer_;
@@ -260,7 +261,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   FormerSizes unapplied_sizes_;
   std::set<std::uint64_t> greater_sizes_;
   FormerSizes former_sizes_;
-  std::set<std::uint64_t> unconfirmed_sizes_;
+  std::set<std::uint64_t> unconfirmed_sizes_;  // Only the least and the greatest, for all between them.
 
   FormerSizes lowered_sizes_;    // A cached write may have been zeroed beyond them.
   FormerSizes truncated_sizes_;  // Their truncations may not have returned.

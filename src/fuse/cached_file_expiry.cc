@@ -10,8 +10,7 @@ constexpr Duration kLockHandoverTimeout = 100ms;
 }  // namespace
 
 void CachedFile::update_size_use() {
-  kernel_file_.set_size_use(inode_id_,
-                            {.has_readers = readable_handle_count_ != 0,
+  kernel_file_.set_size_use({.has_readers = readable_handle_count_ != 0,
                              .has_appenders = has_appenders(),
                              .has_writable_lease = lease_->is_writable()},
                             size_, writable_pages_);

@@ -30,7 +30,7 @@ void CachedFile::poll_truncation_barrier() {
   const bool is_repeated_poll = truncation_barrier_deadline_.has_value();
   if (!is_repeated_poll) {
     truncated_sizes_.add_size(size_);
-    truncated_sizes_.start_expiry(kernel_file_.list_node_ids());
+    truncated_sizes_.start_expiry();
   }
   const PageRange tail = get_kernel_pages(size_);
   if (!truncation_barrier_deadline_ || intersects(get_locked_pages(), tail) ||
@@ -72,7 +72,7 @@ Task<Status> CachedFile::wait_until_caching_is_safe(pid_t thread_id, std::uint64
                            inode_id_, end);
     const std::uint64_t sequence = lowering_replies_.get_last_sequence();
     co_await sleep_for(kernel_.loop, kPollInterval);
-    co_await kernel_.caller.wait_for_queued_requests(kernel_file_.list_node_ids());
+    co_await kernel_.caller.wait_for_queued_requests(inode_id_);
     lowering_replies_.remove_applied_replies(sequence);
   }
   co_return {};
@@ -80,7 +80,7 @@ Task<Status> CachedFile::wait_until_caching_is_safe(pid_t thread_id, std::uint64
 
 bool CachedFile::poll_lowering() {
   if (lowerer_.is_applying_reply()) return false;
-  lowered_sizes_.start_expiry(kernel_file_.list_node_ids());
+  lowered_sizes_.start_expiry();
   if (!clipped_pages_.empty()) clipped_page_removals_.spawn(remove_pages(std::exchange(clipped_pages_, {})));
   return clipped_page_removals_.empty();
 }

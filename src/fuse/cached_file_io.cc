@@ -59,19 +59,19 @@ PageRanges CachedFile::get_locked_pages() const {
   return pages;
 }
 
-Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId node_id, std::uint64_t offset,
+Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, std::uint64_t offset,
                                     std::size_t length) {
-  const std::shared_ptr<NodePages> node = kernel_file_.get_pages(node_id);
+  NodePages& node = kernel_file_.get_pages();
   const PageRange pages(offset, offset + length);
   has_filled_ = true;
   const auto fill = pending_fills_.insert(pending_fills_.end(), {pages, &request});
   const absl::Cleanup finish = [&] { pending_fills_.erase(fill); };
   for (bool needs_lease = false; !request.is_answered();) {
-    node->record_missing_pages(pages);
+    node.record_missing_pages(pages);
     SHOAL_CO_TRY(co_await renew_watch());
-    const Status status = co_await try_fill_pages(request, file, *node, pages, needs_lease);
+    const Status status = co_await try_fill_pages(request, file, pages, needs_lease);
     if (status || request.is_answered()) break;
-    node->record_missing_pages(pages);
+    node.record_missing_pages(pages);
     needs_lease = status.code() == ErrorCode::kWouldBlock;
     if (needs_lease) continue;
     if (status.code() != ErrorCode::kStaleDataEpoch) co_return status;
@@ -89,8 +89,7 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, NodeId nod
   co_return {};
 }
 
-Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePages& node, PageRange pages,
-                                        bool needs_lease) {
+Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease) {
   const PageRanges ranges(pages);
   PageLease::Pin pin;
   while (!pin || has_activity(Activity::Type::kChange, ranges) ||
@@ -104,19 +103,13 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
         allows_writable_mapping() ? PageLease::Purpose::kWritableFill : PageLease::Purpose::kCleanFill;
     SHOAL_CO_ASSIGN(pin, co_await lease_->pin_pages(pages, purpose));
   }
-  // Two nodes are as two mounts: only one of them may have a writable page.
-  ActivityGuard change;
-  if (kernel_file_.get_node_count() > 1 && allows_writable_mapping()) {
-    change = start_activity(Activity::Type::kChange, pages);
-    co_await remove_changed_pages(pages);
-  }
   // Another READ may have locked the pages, and a removal must not wait for that one.
   if (request.is_answered()) co_return {};
   if (are_writable_fills_stopped_ && allows_writable_mapping())
     co_return make_error(ErrorCode::kIo, "the mount is terminating, and could not save stores to inode {}",
                          inode_id_);
   const ActivityGuard fill = start_activity(Activity::Type::kFill, pages);
-  node.add_pages(pages);
+  kernel_file_.get_pages().add_pages(pages);
   writable_pages_ = hull(writable_pages_, pages);
   update_size_use();
   // Appends now wait for this READ, so they cannot outdate the raise.
@@ -129,6 +122,7 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
           ? make_ready_task(Result<Bytes>(small_content_->second.slice(pages.lower(), length(pages))))
           : file.read_pages(pages.lower(), length(pages));
   SHOAL_CO_ASSIGN(Bytes content, co_await read);
+  if (locks_ != nullptr) SHOAL_CO_TRY(co_await locks_->check_locks());
   // The watchdog may have skipped these pages.
   if (kernel_.loop.now() - kPreparationDelay >= kernel_file_.get_expiry_time())
     co_return ErrorCode::kStaleDataEpoch;
@@ -161,7 +155,7 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, NodePa
 
 Task<> CachedFile::wait_for_sent_writeback(PageRanges pages) {
   const PageRanges all_pages(get_pages(0));
-  co_await kernel_.caller.wait_for_queued_requests(kernel_file_.list_node_ids());
+  co_await kernel_.caller.wait_for_queued_requests(inode_id_);
   do {
     const std::uint64_t sequence = last_activity_sequence_;
     while (has_activity(Activity::Type::kWriteback, all_pages, sequence) ||
@@ -169,7 +163,7 @@ Task<> CachedFile::wait_for_sent_writeback(PageRanges pages) {
       co_await changed_.wait();
     }
     while (may_be_unapplied(truncation_reply_, 0)) co_await sleep_for(kernel_.loop, kPollInterval);
-    co_await kernel_.caller.wait_for_queued_requests(kernel_file_.list_node_ids());
+    co_await kernel_.caller.wait_for_queued_requests(inode_id_);
   } while (has_activity(Activity::Type::kWriteback, pages));
 }
 
@@ -177,8 +171,7 @@ Task<> CachedFile::wait_for_writeback(PageRanges pages) {
   const PageRanges all_pages(get_pages(0));
   std::optional<bool> is_confirmed;
   const auto run_probe = [&]() -> Task<> {
-    is_confirmed =
-        co_await probe_.confirm_no_writeback(kernel_file_.list_node_ids(), pages & writable_pages_);
+    is_confirmed = co_await probe_.confirm_no_writeback(pages & writable_pages_);
     changed_.notify_all();
   };
   TaskScope probes;
@@ -234,27 +227,26 @@ Task<> CachedFile::remove_written_pages(const KernelWrite& write, bool has_faile
   PageRange last_page = get_kernel_pages(end - 1, 1);
   if (write.offset <= last_page.lower() && end == last_page.upper()) last_page = {end, end};
   const PageRanges last_pages(last_page);
-  const std::shared_ptr<NodePages> node = kernel_file_.get_pages(write.node_id);
+  NodePages& node = kernel_file_.get_pages();
   const PageRange first_pages(pages.lower(), last_page.lower());
-  for (const PageRange& unlocked : PageRanges(first_pages) - get_locked_pages()) node->add_pages(unlocked);
+  for (const PageRange& unlocked : PageRanges(first_pages) - get_locked_pages()) node.add_pages(unlocked);
   if (!is_empty(first_pages)) co_await remove_changed_pages(first_pages);
   const auto is_being_filled = [&](const auto& fill) {
     return intersects(fill.first, last_page) && may_be_unapplied(fill.second, write.thread_id);
   };
   const std::uint64_t last_offset = std::max(write.offset, last_page.lower());
   const std::string_view expected = write.content.view().substr(last_offset - write.offset);
-  while (!node->find_cached_pages(last_pages).empty()) {
+  while (!node.find_cached_pages(last_pages).empty()) {
     const bool may_become_valid = has_activity(Activity::Type::kFill, last_pages) ||
                                   std::ranges::any_of(recent_fills_, is_being_filled);
     const std::string cached =
-        co_await kernel_.caller.retrieve_content(write.node_id, {last_page.lower(), end - last_page.lower()});
+        co_await kernel_.caller.retrieve_content(inode_id_, {last_page.lower(), end - last_page.lower()});
     if (!cached.empty() && (has_failed || has_activity(Activity::Type::kFill, last_pages) ||
                             cached.size() != end - last_page.lower() || !cached.ends_with(expected)))
       co_await remove_changed_pages(last_page);
     if (!cached.empty() || !may_become_valid) break;
     co_await sleep_for(kernel_.loop, kPollInterval);
   }
-  co_await kernel_file_.remove_pages(last_pages, write.node_id);
 }
 
 Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {

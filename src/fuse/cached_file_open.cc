@@ -43,15 +43,15 @@ bool CachedFile::is_quiet() const {
 }
 
 std::uint64_t CachedFile::get_page_version() const {
-  return may_have_changed_ || kernel_file_.get_node_count() != 1 ? 0 : attributes_.version;
+  return may_have_changed_ || handle_count_ == 0 ? 0 : attributes_.version;
 }
 
-void CachedFile::adopt_pages(NodeId node_id, std::uint64_t page_version) {
+void CachedFile::adopt_pages(std::uint64_t page_version) {
   // After a fill, a READ may have locked a page, and a removal must not wait for that one.
   if (has_filled_ || page_version == 0 || page_version != get_page_version()) return;
   has_filled_ = true;
   writable_pages_ = get_kernel_pages(0, attributes_.size + 1);
-  kernel_file_.get_pages(node_id)->add_pages(writable_pages_);
+  kernel_file_.get_pages().add_pages(writable_pages_);
   update_size_use();
 }
 

@@ -16,7 +16,9 @@ namespace shoal {
 
 bool CachedFile::is_kernel_size(std::uint64_t size) const {
   return size == size_ || unapplied_sizes_.contains(size) || greater_sizes_.contains(size) ||
-         former_sizes_.contains(size) || unconfirmed_sizes_.contains(size);
+         former_sizes_.contains(size) ||
+         (!unconfirmed_sizes_.empty() && *unconfirmed_sizes_.begin() <= size &&
+          size <= *unconfirmed_sizes_.rbegin());
 }
 
 bool CachedFile::may_raise_late() const {
@@ -46,6 +48,7 @@ void CachedFile::retire_greater_sizes(std::uint64_t max_size) {
 
 void CachedFile::handle_former_size_expiry(std::uint64_t size, bool has_acquired_lock) {
   if (!has_acquired_lock) unconfirmed_sizes_.insert(size);
+  if (unconfirmed_sizes_.size() > 2) unconfirmed_sizes_.erase(std::next(unconfirmed_sizes_.begin()));
   if (outdated_size_ && !is_kernel_size(*outdated_size_)) outdated_size_.reset();
 }
 
@@ -74,15 +77,14 @@ WriteArrival CachedFile::record_write_request(std::uint64_t offset, std::uint64_
       .may_append = is_kernel_size(offset) || offset == continuation_offset_ || is_unknown_offset(offset),
       .precedes_expiry = kernel_file_.is_marker_queued()};
   const auto is_below_end = [&](std::uint64_t size) { return size < arrival.end; };
-  arrival.extends_kernel_size = size_ < arrival.end && kernel_file_.get_node_count() == 1 &&
-                                !kernel_file_.has_size_expired() &&
+  arrival.extends_kernel_size = size_ < arrival.end && !kernel_file_.has_size_expired() &&
                                 std::ranges::all_of(unapplied_sizes_.get_sizes(), is_below_end) &&
                                 std::ranges::all_of(greater_sizes_, is_below_end) &&
                                 std::ranges::all_of(former_sizes_.get_sizes(), is_below_end) &&
                                 std::ranges::all_of(unconfirmed_sizes_, is_below_end);
   continuation_offset_ = arrival.may_append ? std::optional(arrival.end) : std::nullopt;
   // The caller held the lock after their replacement, so later callers have read a newer size.
-  if (kernel_file_.get_node_count() == 1) unconfirmed_sizes_.clear();
+  unconfirmed_sizes_.clear();
   return arrival;
 }
 
@@ -108,7 +110,6 @@ Task<> CachedFile::finish_write(WriteArrival arrival, bool has_succeeded) {
 }
 
 void CachedFile::record_sent_size() {
-  if (kernel_file_.get_node_count() != 1) return record_unsent_size();
   size_before_truncation_.reset();
   has_write_failed_ = false;
   unapplied_sizes_.remove_sizes();

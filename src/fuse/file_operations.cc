@@ -9,6 +9,8 @@ namespace {
 
 // The submitter of an asynchronous call may never go to sleep.
 constexpr Duration kCallDetectionTimeout = 20ms;
+// For a write that fails unless its call is identified.
+constexpr Duration kRequiredCallTimeout = 1s;
 
 // For a READ or WRITE. The kernel names a lock owner only if it bypasses the page cache.
 bool is_direct_io(const fuse_file_info& info) { return info.lock_owner != 0; }
@@ -24,10 +26,12 @@ Task<Result<Bytes>> read_content(const OpenDescription& handle, std::uint64_t of
 }
 
 // The submitter of an asynchronous write may already be in another call, so the call must name the same file.
-Task<std::optional<SystemCall>> find_writing_call(EventLoop& loop, pid_t thread_id, FileId file_id) {
-  const std::optional<SystemCall> call = co_await find_system_call(loop, thread_id, kCallDetectionTimeout);
+Task<std::optional<SystemCall>> find_writing_call(EventLoop& loop, pid_t thread_id, FileId file_id,
+                                                  Duration timeout) {
+  const std::optional<SystemCall> call = co_await find_system_call(loop, thread_id, timeout);
   const std::optional<int> descriptor = call ? call->find_written_descriptor() : std::nullopt;
-  co_return descriptor&& get_descriptor_file_id(thread_id, *descriptor) == file_id ? call : std::nullopt;
+  if (!descriptor || get_descriptor_file_id(thread_id, *descriptor) != file_id) co_return std::nullopt;
+  co_return call;
 }
 
 }  // namespace
@@ -57,7 +61,7 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
     if (request.is_answered()) co_return {};
   }
   if (!is_direct_io(info)) {
-    const Status status = co_await cache.fill_pages(request, *handle->file, handle->node_id, offset, length);
+    const Status status = co_await cache.fill_pages(request, *handle->file, offset, length);
     record_cached_pages(*handle->inode);
     if (NodeState* node = nodes_.find_state(handle->node_id)) node->page_version = cache.get_page_version();
     co_return map_missing_inode(status);
@@ -98,7 +102,9 @@ Task<Status> FileSystem::identify_and_write(const Caller& caller, OpenDescriptio
   if (!write.is_append && !write.is_ambiguous)
     co_return co_await write_content(caller, handle, std::move(write));
   const FileId file_id(kernel_.get_mount_point().device, inode_id);
-  const std::optional<SystemCall> call = co_await find_writing_call(loop_, write.thread_id, file_id);
+  const std::optional<SystemCall> call =
+      co_await find_writing_call(loop_, write.thread_id, file_id,
+                                 write.arrival.may_append ? kCallDetectionTimeout : kRequiredCallTimeout);
   if (call) {
     write.is_append = call->is_appending_write(has_append_flag);
     write.is_ambiguous = false;
@@ -138,7 +144,6 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   CachedFile& cache = *handle->inode->cache;
   const WriteArrival arrival = cache.record_write_request(offset, length);
   KernelWrite write{.arrival = arrival,
-                    .node_id = handle->node_id,
                     .thread_id = request.get_thread_id(),
                     .offset = offset,
                     .content = std::move(content),

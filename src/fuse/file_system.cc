@@ -47,16 +47,13 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
       operation_finished_(loop) {}
 
 void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
-  const InodeId inode_id = nodes_.get_inode_id(node_id);
   nodes_.forget_node(node_id, lookup_count);
-  if (nodes_.find_state(node_id) != nullptr) return;
-  if (nodes_.find_node(inode_id) == 0) files_.forget_inode(inode_id);
+  if (nodes_.find_state(node_id) == nullptr) files_.forget_inode(node_id);
 }
 
 Task<> FileSystem::revoke_writable_pages() {
   // A removal writes back one page at a time, and fsync writes many in parallel.
-  for (const auto& [node_id, inode] : files_.list_nodes_with_writable_pages())
-    static_cast<void>(co_await write_back_mappings(inode, node_id));
+  static_cast<void>(co_await save_all_writes());
   co_await files_.revoke_writable_pages();
 }
 

@@ -34,7 +34,7 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
     if (are_writable_fills_stopped_) inode->cache->stop_writable_fills();
   }
   inode->permissions = permissions;
-  inode->cache->add_handle(node_id, flags);
+  inode->cache->add_handle(flags);
   ++inode->handle_count;
   handles_[++last_handle_id_] = std::make_shared<OpenDescription>(
       OpenDescription{.inode = inode,
@@ -51,7 +51,7 @@ void FileTable::remove_handle(std::uint64_t handle_id) {
   if (const auto history = reply_histories_.find(handle.inode->permissions.inode_id);
       history != reply_histories_.end() && handle.inode->handle_count == 1)
     history->second = handle.inode->cache->get_reply_history();
-  handle.inode->cache->remove_handle(handle.node_id, handle.open_flags);
+  handle.inode->cache->remove_handle(handle.open_flags);
   if (--handle.inode->handle_count == 0) inodes_.erase(handle.inode->permissions.inode_id);
   if (handle.inode->handle_count == 0)
     writeback_errors_.remove_reported_error(handle.inode->permissions.inode_id);
@@ -112,6 +112,7 @@ void FileTable::record_unconditional_reply(InodeId inode_id, pid_t thread_id) {
 FileLocks& FileTable::get_locks(std::uint64_t handle_id) {
   OpenInode& inode = *get_handle(handle_id)->inode;
   if (!inode.locks) inode.locks = client_.open_locks(inode.permissions.inode_id);
+  inode.cache->set_locks(*inode.locks);
   return *inode.locks;
 }
 

@@ -60,8 +60,7 @@ class FileTable {
   // Every reply with a regular file's attributes sends the result, without suspending again.
   // Fails if the file is open and its watch cannot be renewed.
   Task<Result<Attributes>> prepare_reply(pid_t thread_id, Attributes attributes);
-  void record_creation(InodeId inode_id) { record_closed_size({.inode_id = inode_id, .mode = S_IFREG}); }
-  // Call it once the kernel has no node of the inode.
+  // Call it once the kernel has forgotten the inode.
   void forget_inode(InodeId inode_id) { reply_histories_.erase(inode_id); }
   // Returns true for a closed regular file whose size in the kernel may differ from that in `attributes`.
   // Adding a handle then makes prepare_reply correct it.

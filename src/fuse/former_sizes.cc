@@ -4,6 +4,7 @@
 #include <sys/xattr.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "fuse/thread_status.h"
 #include "posix/acl.h"
@@ -16,10 +17,12 @@ constexpr Duration kPollInterval = 500us;
 constexpr Duration kWaitTimeout = 250ms;
 
 // Blocks. The kernel refuses a regular file's default ACL under the inode's lock, with no request or event.
-void acquire_and_release_lock(const FileDescriptor& file) {
+// Returns false if it fails before that, as on a read-only mount.
+bool acquire_and_release_lock(const FileDescriptor& file) {
   const std::string acl = encode_acl({{.tag = ACL_USER_OBJ}, {.tag = ACL_GROUP_OBJ}, {.tag = ACL_OTHER}});
-  ::setxattr(fmt::format("/proc/thread-self/fd/{}", file.get()).c_str(), "system.posix_acl_default",
-             acl.data(), acl.size(), 0);
+  const int result = ::setxattr(fmt::format("/proc/thread-self/fd/{}", file.get()).c_str(),
+                                "system.posix_acl_default", acl.data(), acl.size(), 0);
+  return result != 0 && (errno == EACCES || errno == EPERM);
 }
 
 }  // namespace
@@ -38,10 +41,9 @@ bool FormerSizes::is_waiting_for_lock() const {
   return thread_id != 0 && !is_runnable(thread_id) && *locking_thread_id_ == thread_id;
 }
 
-bool FormerSizes::start_expiry(std::vector<NodeId> node_ids) {
+bool FormerSizes::start_expiry() {
   if (replaced_count_ == sizes_.size()) return false;
   replaced_count_ = sizes_.size();
-  node_ids_ = std::move(node_ids);
   if (tasks_.empty()) tasks_.spawn(run_expiry());
   return true;
 }
@@ -60,26 +62,20 @@ Task<> FormerSizes::run_expiry() {
   locking_thread_id_ = std::make_shared<std::atomic<pid_t>>();
   const NodeOpener::NodeFunction lock_node = [thread_id = locking_thread_id_](const FileDescriptor& node) {
     *thread_id = ::gettid();
-    acquire_and_release_lock(node);
+    const bool is_acquired = acquire_and_release_lock(node);
     *thread_id = 0;
+    return is_acquired;
   };
   while (replaced_count_ != 0) {
     expiring_count_ = replaced_count_;
-    const std::vector<NodeId> node_ids = node_ids_;
-    const NodeOpener::Options options{.is_only_node = node_ids.size() == 1, .detaches_mount = false};
-    bool has_acquired_lock = true;
-    for (const NodeId node_id : node_ids) {
-      const bool is_called = co_await opener_.call_with_node(node_id, options, lock_node);
-      has_acquired_lock &= is_called;
-    }
-    has_acquired_lock_ = has_acquired_lock;
-    co_await kernel_.wait_for_queued_requests(node_ids_);
+    has_acquired_lock_ = co_await opener_.call_with_node(lock_node, /*detaches_mount=*/false);
+    co_await kernel_.wait_for_queued_requests(opener_.get_node_id());
     while (expiring_count_ != 0) {
       const std::uint64_t size = sizes_.front();
       sizes_.pop_front();
       --expiring_count_;
       --replaced_count_;
-      if (handle_expiry_) handle_expiry_(size, has_acquired_lock);
+      if (handle_expiry_) handle_expiry_(size, has_acquired_lock_);
     }
     expired_.notify_all();
   }

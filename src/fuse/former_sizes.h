@@ -7,7 +7,6 @@
 #include <atomic>
 #include <deque>
 #include <memory>
-#include <vector>
 
 #include "fuse/node_opener.h"
 
@@ -15,7 +14,7 @@ namespace shoal {
 
 class FormerSizes {
  public:
-  // `has_acquired_lock` is false if no path led to the inode.
+  // `has_acquired_lock` is false if no writable path led to the inode.
   using ExpiryHandler = std::function<void(std::uint64_t size, bool has_acquired_lock)>;
 
   FormerSizes(EventLoop& loop, KernelCaller& kernel, NodeOpener& opener,
@@ -32,14 +31,14 @@ class FormerSizes {
   void remove_sizes();
   [[nodiscard]] bool contains(std::uint64_t size) const;
   [[nodiscard]] const std::deque<std::uint64_t>& get_sizes() const { return sizes_; }
-  // Call it once the nodes have the new size. Returns false if no size has been added since the last call.
-  bool start_expiry(std::vector<NodeId> node_ids);
+  // Call it once the kernel has the new size. Returns false if no size has been added since the last call.
+  bool start_expiry();
   // Returns when those sizes have expired, or when another thread turns out to hold the lock, because that
   // thread may be waiting for the caller.
   Task<> wait_for_expiry();
   // Waits for a limited time until no own thread keeps the mount busy.
   Task<> wait_until_idle();
-  // False if the last expiry found no path to the inode, and so did not acquire its lock.
+  // False if the last expiry found no writable path to the inode, and so did not acquire its lock.
   [[nodiscard]] bool has_acquired_lock() const { return has_acquired_lock_; }
 
  private:
@@ -53,7 +52,6 @@ class FormerSizes {
   std::deque<std::uint64_t> sizes_;
   std::size_t replaced_count_ = 0;  // Of the first sizes, which the kernel is known not to have any more.
   std::size_t expiring_count_ = 0;  // Of those, the ones that the running acquisition of the lock covers.
-  std::vector<NodeId> node_ids_;
   std::shared_ptr<std::atomic<pid_t>> locking_thread_id_;  // 0 unless it is acquiring the lock.
   bool has_acquired_lock_ = false;
   Notifier expired_;

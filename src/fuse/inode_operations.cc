@@ -26,12 +26,12 @@ Task<bool> may_follow_failed_write(EventLoop& loop, const CachedFile& cache, pid
 Task<Result<Attributes>> truncate_to_same_size(Client& client, const Caller& caller, CachedFile& cache,
                                                InodeId inode_id, std::uint64_t size) {
   SHOAL_CO_ASSIGN(Attributes attributes, map_missing_inode(co_await client.get_attributes(inode_id)));
-  if (attributes.size == size) {
+  if (attributes.size == size && !cache.has_write_failed()) {
     SHOAL_CO_TRY(map_missing_inode(co_await posix::clear_privilege_bits(client, caller, attributes)));
     const AttributeChanges changes{.modification_time = kCurrentTime};
     SHOAL_CO_ASSIGN(attributes, map_missing_inode(co_await client.set_attributes(inode_id, changes)));
-    if (attributes.size == size) co_return attributes;
   }
+  if (attributes.size == size) co_return attributes;
   cache.add_attributes(attributes);
   co_return ErrorCode::kInterrupted;
 }

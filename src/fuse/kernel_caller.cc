@@ -168,8 +168,8 @@ Task<std::string> KernelCaller::retrieve_content(std::uint64_t node_id, ByteRang
 }
 
 // The answer to a retrieval joins the same queue. Recent kernels refuse one for a directory.
-Task<> KernelCaller::wait_for_queued_requests(std::vector<std::uint64_t> file_node_ids) {
-  if (!file_node_ids.empty()) co_await retrieve_content(file_node_ids.front(), {});
+Task<> KernelCaller::wait_for_queued_requests(std::uint64_t file_node_id) {
+  co_await retrieve_content(file_node_id, {});
 }
 
 void KernelCaller::handle_retrieved_content(std::string_view request) {

@@ -67,8 +67,8 @@ class KernelCaller {
   // Returns the content of the valid pages at the start of `range`, without locking them.
   Task<std::string> retrieve_content(std::uint64_t node_id, ByteRange range);
   // Returns once the mount has read the requests that the kernel has queued.
-  // It returns at once if `file_node_ids` is empty.
-  Task<> wait_for_queued_requests(std::vector<std::uint64_t> file_node_ids);
+  // It returns at once if the kernel has no such regular file.
+  Task<> wait_for_queued_requests(std::uint64_t file_node_id);
   // Adds a FUSE_NOTIFY_REPLY with the id `marker_id` to the kernel's queue. Returns false on failure.
   [[nodiscard]] bool queue_marker(std::uint64_t file_node_id, std::uint64_t marker_id) const;
   // Takes a FUSE_NOTIFY_REPLY.

@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "client/file_cache.h"
 #include "runtime/async.h"
 
@@ -20,88 +18,64 @@ PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length) {
   return get_pages(begin, (offset - begin + length + page_size - 1) / page_size * page_size);
 }
 
-void KernelFile::add_handle(NodeId node_id) {
-  Node& node = nodes_[node_id];
-  if (node.handle_count++ != 0) return;
-  node.pages = std::make_shared<NodePages>(kernel_.loop, kernel_.caller, node_id);
-  node.watchdog_entry = kernel_.watchdog.add_entry(node_id);
-  node.watchdog_entry->expiry_time = expiry_time_;
+KernelFile::KernelFile(const KernelAccess& kernel, InodeId inode_id)
+    : kernel_(kernel),
+      inode_id_(inode_id),
+      pages_(kernel.loop, kernel.caller, inode_id),
+      watchdog_entry_(kernel.watchdog.add_entry(inode_id)) {
+  watchdog_entry_->inode_id = inode_id;
+  watchdog_entry_->expiry_time = expiry_time_;
 }
 
-void KernelFile::remove_handle(NodeId node_id) {
-  Node& node = nodes_.at(node_id);
-  if (--node.handle_count != 0) return;
+void KernelFile::close_file() {
   // The next open discards or adopts the pages. Its READs would block a removal that they cannot restart.
-  node.pages->record_missing_pages(shoal::get_pages(0));
-  nodes_.erase(node_id);
-}
-
-std::vector<NodeId> KernelFile::list_node_ids() const {
-  std::vector<NodeId> node_ids;
-  node_ids.reserve(nodes_.size());
-  for (const auto& [node_id, node] : nodes_) node_ids.push_back(node_id);
-  return node_ids;
+  pages_.record_missing_pages(shoal::get_pages(0));
+  watchdog_entry_.reset();
 }
 
 bool KernelFile::may_have_pages(PageRange pages) const {
-  return std::ranges::any_of(nodes_, [&](const auto& node) {
-    return !node.second.pages->find_cached_pages(PageRanges(pages)).empty();
-  });
+  return watchdog_entry_ && !pages_.find_cached_pages(PageRanges(pages)).empty();
 }
 
-Task<> KernelFile::remove_pages(PageRanges pages, NodeId excluded_node_id) {
-  const auto nodes = nodes_;
-  for (const auto& node : nodes) {
-    if (node.first != excluded_node_id) co_await node.second.pages->remove_pages(pages);
-  }
+Task<> KernelFile::remove_pages(PageRanges pages) {
+  if (watchdog_entry_) co_await pages_.remove_pages(std::move(pages));
 }
 
 Task<> KernelFile::raise_size(std::uint64_t size) {
-  const auto nodes = nodes_;
-  for (const auto& node : nodes) co_await kernel_.caller.raise_size(node.first, size);
+  if (watchdog_entry_) co_await kernel_.caller.raise_size(inode_id_, size);
 }
 
 void KernelFile::set_expiry_time(MonotonicTime expiry_time) {
   expiry_time_ = expiry_time;
-  for (const auto& [node_id, node] : nodes_) node.watchdog_entry->expiry_time = expiry_time;
+  if (watchdog_entry_) watchdog_entry_->expiry_time = expiry_time;
 }
 
-void KernelFile::set_size_use(InodeId inode_id, SizeUse use, std::uint64_t size, PageRange cached_pages) {
-  for (const auto& [node_id, node] : nodes_) {
-    node.watchdog_entry->inode_id = inode_id;
-    node.watchdog_entry->size_use = use;
-    node.watchdog_entry->file_size = size;
-    node.watchdog_entry->cached_begin = cached_pages.lower();
-    node.watchdog_entry->cached_end = cached_pages.upper();
-  }
+void KernelFile::set_size_use(SizeUse use, std::uint64_t size, PageRange cached_pages) {
+  if (!watchdog_entry_) return;
+  watchdog_entry_->size_use = use;
+  watchdog_entry_->file_size = size;
+  watchdog_entry_->cached_begin = cached_pages.lower();
+  watchdog_entry_->cached_end = cached_pages.upper();
 }
 
 bool KernelFile::is_size_current_at(MonotonicTime time) const {
-  return nodes_.empty() || (time - kSizeGracePeriod < expiry_time_ && !has_size_expired());
+  return !watchdog_entry_ || (time - kSizeGracePeriod < expiry_time_ && !has_size_expired());
 }
 
 bool KernelFile::has_size_expired() const {
-  return std::ranges::any_of(nodes_, [](const auto& node) {
-    return node.second.watchdog_entry->size_state != WatchdogEntry::SizeState::kCurrent;
-  });
+  return watchdog_entry_ && watchdog_entry_->size_state != WatchdogEntry::SizeState::kCurrent;
 }
 
-bool KernelFile::is_marker_queued() const {
-  return std::ranges::any_of(
-      nodes_, [](const auto& node) { return node.second.watchdog_entry->is_marker_queued.load(); });
-}
+bool KernelFile::is_marker_queued() const { return watchdog_entry_ && watchdog_entry_->is_marker_queued; }
 
 Task<bool> KernelFile::take_watchdog_raise() {
   using enum WatchdogEntry::SizeState;
-  const auto nodes = nodes_;
   const MonotonicTime deadline = kernel_.loop.now() + kWatchdogTimeout;
-  bool is_raised = false;
-  for (const auto& node : nodes) {
-    auto& state = node.second.watchdog_entry->size_state;
-    while (state == kRaising && kernel_.loop.now() < deadline) co_await sleep_for(kernel_.loop, 1ms);
-    is_raised |= state.exchange(kCurrent) >= kRaising;
-  }
-  co_return is_raised;
+  const std::shared_ptr<WatchdogEntry> entry = watchdog_entry_;
+  if (!entry) co_return false;
+  while (entry->size_state == kRaising && kernel_.loop.now() < deadline)
+    co_await sleep_for(kernel_.loop, 1ms);
+  co_return entry->size_state.exchange(kCurrent) >= kRaising;
 }
 
 }  // namespace shoal

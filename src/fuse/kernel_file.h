@@ -1,8 +1,6 @@
 // Acts on the pages and the size that the kernel has of one open file.
-// A file has one node, unless a lookup found it under another name while this mount was creating it.
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "fuse/node_pages.h"
@@ -22,23 +20,18 @@ PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length = kMaxFile
 
 class KernelFile {
  public:
-  explicit KernelFile(const KernelAccess& kernel) : kernel_(kernel) {}
+  KernelFile(const KernelAccess& kernel, InodeId inode_id);
 
-  void add_handle(NodeId node_id);
-  void remove_handle(NodeId node_id);
-  [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
-  [[nodiscard]] std::vector<NodeId> list_node_ids() const;
-  // Requires a handle of the node.
-  [[nodiscard]] std::shared_ptr<NodePages> get_pages(NodeId node_id) const {
-    return nodes_.at(node_id).pages;
-  }
+  // Call it when the last handle is removed. The other calls then have no effect.
+  void close_file();
+  [[nodiscard]] NodePages& get_pages() { return pages_; }
 
   [[nodiscard]] bool may_have_pages(PageRange pages) const;
-  Task<> remove_pages(PageRanges pages, NodeId excluded_node_id = 0);
+  Task<> remove_pages(PageRanges pages);
   Task<> raise_size(std::uint64_t size);
 
   void set_expiry_time(MonotonicTime expiry_time);
-  void set_size_use(InodeId inode_id, SizeUse use, std::uint64_t size, PageRange cached_pages);
+  void set_size_use(SizeUse use, std::uint64_t size, PageRange cached_pages);
   [[nodiscard]] MonotonicTime get_expiry_time() const { return expiry_time_; }
   // True if the watchdog leaves the size alone until `time`.
   [[nodiscard]] bool is_size_current_at(MonotonicTime time) const;
@@ -50,14 +43,10 @@ class KernelFile {
   Task<bool> take_watchdog_raise();
 
  private:
-  struct Node {
-    std::shared_ptr<NodePages> pages;
-    std::shared_ptr<WatchdogEntry> watchdog_entry;
-    std::size_t handle_count = 0;
-  };
-
   KernelAccess kernel_;
-  std::map<NodeId, Node> nodes_;
+  InodeId inode_id_;
+  NodePages pages_;
+  std::shared_ptr<WatchdogEntry> watchdog_entry_;  // Null once the file is closed.
   MonotonicTime expiry_time_ = MonotonicTime::max();
 };
 

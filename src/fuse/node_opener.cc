@@ -13,11 +13,16 @@ constexpr Duration kSearchDelay = 100ms;
 }  // namespace
 
 struct NodeOpener::Call {
-  // Returns true for the first thread that has opened the node.
+  // Returns true for the first descriptor that `function` accepts.
   bool try_call(const FileDescriptor& node) {
     if (!node || has_started.exchange(true)) return false;
-    function(node);
-    return true;
+    if (function(node)) return true;
+    has_started = false;
+    return false;
+  }
+
+  bool try_process_descriptors(const MountPoint& mount_point, InodeId inode_id) {
+    return visit_process_descriptors(mount_point, inode_id, std::bind_front(&Call::try_call, this));
   }
 
   NodeFunction function;
@@ -32,15 +37,15 @@ struct NodeOpener::Lookup {
   Notifier finished;
 };
 
-Task<> NodeOpener::run_lookup(NodeId node_id, Options options, std::shared_ptr<Call> call,
+Task<> NodeOpener::run_lookup(bool detaches_mount, std::shared_ptr<Call> call,
                               std::shared_ptr<Lookup> lookup) {
-  const auto inode_id = options.is_only_node ? std::optional(inode_id_) : std::nullopt;
-  const std::function<int()> look_up_node = [mount_point = kernel_.get_mount_point(), node_id, inode_id,
-                                             options, call] {
+  const std::function<int()> look_up_node = [mount_point = kernel_.get_mount_point(), inode_id = inode_id_,
+                                             detaches_mount, call] {
     FileDescriptor node;
-    if (!options.detaches_mount) node = open_name(open_mount_root(mount_point), make_private_name(node_id));
-    if (!node && !call->has_started) node = open_private_name(mount_point, node_id, inode_id);
-    call->try_call(node);
+    if (!detaches_mount) node = open_name(open_mount_root(mount_point), make_private_name(inode_id));
+    if (!node && !call->has_started) node = open_private_name(mount_point, inode_id, inode_id);
+    if (node && !call->try_call(node) && !call->has_started)
+      call->try_process_descriptors(mount_point, inode_id);
     return 0;
   };
   co_await kernel_.call(look_up_node);
@@ -52,24 +57,25 @@ Task<> NodeOpener::run_lookup(NodeId node_id, Options options, std::shared_ptr<C
 Task<bool> NodeOpener::call_with_process_descriptor(std::shared_ptr<Call> call) {
   const std::function<int()> search_processes = [mount_point = kernel_.get_mount_point(),
                                                  inode_id = inode_id_, call] {
-    return call->try_call(open_process_descriptor(mount_point, inode_id)) ? 0 : ENODEV;
+    return call->try_process_descriptors(mount_point, inode_id) ? 0 : ENODEV;
   };
   const int error_number = co_await kernel_.call(search_processes);
   co_return error_number == 0;
 }
 
-Task<bool> NodeOpener::call_with_node(NodeId node_id, Options options, NodeFunction function) {
+Task<bool> NodeOpener::call_with_node(NodeFunction function, bool detaches_mount) {
+  if (is_closed_) co_return true;
   const auto call = std::make_shared<Call>();
   call->function = std::move(function);
   // Each blocked lookup occupies a thread.
-  if (options.is_only_node && blocked_lookup_count_ != 0) {
+  if (blocked_lookup_count_ != 0) {
     const bool is_called = co_await call_with_process_descriptor(call);
     if (is_called) co_return true;
   }
   const auto lookup = std::make_shared<Lookup>(loop_);
-  lookups_.spawn(run_lookup(node_id, options, call, lookup));
+  lookups_.spawn(run_lookup(detaches_mount, call, lookup));
   if (!lookup->is_finished) co_await lookup->finished.wait_for(kSearchDelay);
-  if (options.is_only_node && !lookup->is_finished && !call->has_started) {
+  if (!lookup->is_finished && !call->has_started) {
     lookup->is_blocked = true;
     ++blocked_lookup_count_;
     const bool is_called = co_await call_with_process_descriptor(call);

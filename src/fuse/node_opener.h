@@ -15,31 +15,30 @@ namespace shoal {
 
 class NodeOpener {
  public:
-  // It must own its data; see KernelCaller::call.
-  using NodeFunction = std::function<void(const FileDescriptor&)>;
-
-  struct Options {
-    bool is_only_node = false;   // Otherwise a process's descriptor can be of another node of the inode.
-    bool detaches_mount = true;  // See open_names. It changes the mount table.
-  };
+  // Returns false if it needs another descriptor. It must own its data; see KernelCaller::call.
+  using NodeFunction = std::function<bool(const FileDescriptor&)>;
 
   NodeOpener(EventLoop& loop, KernelCaller& kernel, InodeId inode_id)
       : loop_(loop), kernel_(kernel), inode_id_(inode_id) {}
 
-  // Returns false, and does not call `function`, if no path leads to the node.
-  Task<bool> call_with_node(NodeId node_id, Options options, NodeFunction function);
+  [[nodiscard]] NodeId get_node_id() const { return inode_id_; }
+  // Later calls succeed without a thread, which could make umount fail.
+  void close_file() { is_closed_ = true; }
+  // Returns false if no path leads to a descriptor that `function` accepts.
+  // `detaches_mount` changes the mount table; see open_names.
+  Task<bool> call_with_node(NodeFunction function, bool detaches_mount = true);
 
  private:
   struct Call;
   struct Lookup;
 
-  Task<> run_lookup(NodeId node_id, Options options, std::shared_ptr<Call> call,
-                    std::shared_ptr<Lookup> lookup);
+  Task<> run_lookup(bool detaches_mount, std::shared_ptr<Call> call, std::shared_ptr<Lookup> lookup);
   Task<bool> call_with_process_descriptor(std::shared_ptr<Call> call);
 
   EventLoop& loop_;
   KernelCaller& kernel_;
   InodeId inode_id_;
+  bool is_closed_ = false;
   std::size_t blocked_lookup_count_ = 0;
   TaskScope lookups_;
 };

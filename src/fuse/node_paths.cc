@@ -85,13 +85,12 @@ FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
   return {};
 }
 
-FileDescriptor open_process_descriptor(const MountPoint& mount_point, InodeId inode_id) {
-  for (const path& process_path : list_process_paths(mount_point.device)) {
-    FileDescriptor file(::open(process_path.c_str(), O_PATH | O_CLOEXEC));
-    if (get_file_id(file.get(), "") == FileId(mount_point.device, inode_id)) return file;
-  }
-  errno = ENODEV;
-  return {};
+bool visit_process_descriptors(const MountPoint& mount_point, InodeId inode_id,
+                               const std::function<bool(const FileDescriptor&)>& function) {
+  return std::ranges::any_of(list_process_paths(mount_point.device), [&](const path& process_path) {
+    const FileDescriptor file(::open(process_path.c_str(), O_PATH | O_CLOEXEC));
+    return get_file_id(file.get(), "") == FileId(mount_point.device, inode_id) && function(file);
+  });
 }
 
 }  // namespace shoal

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,7 +29,9 @@ FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::
 // inode. Fails with ENODEV if there is neither.
 FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
                                  std::optional<InodeId> inode_id = std::nullopt);
-// Opens a file through a process's descriptor in /proc, which needs the lock of no directory of this mount.
-FileDescriptor open_process_descriptor(const MountPoint& mount_point, InodeId inode_id);
+// Opens a file through each of its descriptors in /proc, which needs the lock of no directory of this mount.
+// Returns true as soon as `function` does.
+bool visit_process_descriptors(const MountPoint& mount_point, InodeId inode_id,
+                               const std::function<bool(const FileDescriptor&)>& function);
 
 }  // namespace shoal

@@ -41,7 +41,7 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& /*request*/, N
   if (!is_writable(flags) && (flags & O_DIRECT) == 0 && cache->is_quiet()) info.direct_io = 0;
   if (NodeState* node = nodes_.find_state(node_id)) {
     if (is_writable(flags)) node->page_version = 0;
-    cache->adopt_pages(node_id, node->page_version);
+    cache->adopt_pages(node->page_version);
   }
   info.keep_cache = cache->has_validated_pages();
   co_return info;

@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kPollInterval = 100us;
 // The LOOKUP can wait for the lock of the root, whose holder can wait for this file.
 constexpr Duration kLookupTimeout = 1s;
-// The kernel discards replies during an extending cached write, which can wait for a READ.
+// The kernel discards replies during a truncation or an extending cached write, which can wait for a READ.
 constexpr Duration kGetattrTimeout = 2s;
 
 }  // namespace
@@ -49,38 +49,34 @@ struct SizeLowerer::Lowering {
   std::atomic<bool> has_returned = false;
   std::atomic<bool> is_confirmed = false;
   bool is_answered = false;
-  bool has_timed_out = false;
+  bool is_lookup_late = false;
 };
 
-Task<> SizeLowerer::run_lowering(NodeId node_id, NodeOpener::Options options, std::uint64_t size,
-                                 std::shared_ptr<Lowering> lowering) {
+Task<> SizeLowerer::run_lowering(std::uint64_t size, std::shared_ptr<Lowering> lowering) {
   const NodeOpener::NodeFunction refresh_node = [size, lowering](const FileDescriptor& node) {
     lowering->refresh_size(node, size);
     // Closing the node can sleep, so the result is published first.
     lowering->has_returned = true;
     lowering->is_awaited = false;
+    return true;
   };
-  const bool is_called = co_await opener_.call_with_node(node_id, options, refresh_node);
+  const bool is_called = co_await opener_.call_with_node(refresh_node);
   lowering->is_awaited = false;
   std::erase(lowerings_, lowering);
-  if (is_called && lowering->has_timed_out) handle_late_return_();
+  if (is_called && lowering->is_lookup_late) handle_late_return_();
 }
 
-Task<bool> SizeLowerer::lower_size(std::vector<NodeId> node_ids, std::uint64_t size,
-                                   std::function<bool()> is_cancelled) {
-  bool is_confirmed = true;
-  for (const NodeId node_id : node_ids) {
-    const auto lowering = std::make_shared<Lowering>();
-    lowerings_.push_back(lowering);
-    tasks_.spawn(run_lowering(node_id, {.is_only_node = node_ids.size() == 1}, size, lowering));
-    const MonotonicTime start_time = loop_.now();
-    while (lowering->is_awaited && !is_cancelled() &&
-           loop_.now() - start_time < (lowering->thread_id < 0 ? kLookupTimeout : kGetattrTimeout))
-      co_await sleep_for(loop_, kPollInterval);
-    lowering->has_timed_out = lowering->is_awaited.exchange(false) && !is_cancelled();
-    is_confirmed &= lowering->is_confirmed;
-  }
-  co_return is_confirmed;
+Task<bool> SizeLowerer::lower_size(std::uint64_t size, std::function<bool()> is_cancelled) {
+  const auto lowering = std::make_shared<Lowering>();
+  lowerings_.push_back(lowering);
+  tasks_.spawn(run_lowering(size, lowering));
+  const MonotonicTime start_time = loop_.now();
+  while (lowering->is_awaited && !is_cancelled() &&
+         loop_.now() - start_time < (lowering->thread_id < 0 ? kLookupTimeout : kGetattrTimeout))
+    co_await sleep_for(loop_, kPollInterval);
+  lowering->is_lookup_late =
+      lowering->is_awaited.exchange(false) && lowering->thread_id < 0 && !is_cancelled();
+  co_return lowering->is_confirmed.load();
 }
 
 bool SizeLowerer::is_lowering_thread(pid_t thread_id) const {

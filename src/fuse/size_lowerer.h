@@ -15,13 +15,13 @@ namespace shoal {
 
 class SizeLowerer {
  public:
-  // Calls `handle_late_return` when a thread returns after the timeout of lower_size.
+  // Calls `handle_late_return` when a thread returns whose LOOKUP has outlasted lower_size.
   SizeLowerer(EventLoop& loop, NodeOpener& opener, std::function<void()> handle_late_return)
       : loop_(loop), opener_(opener), handle_late_return_(std::move(handle_late_return)) {}
 
-  // Returns once no node's size exceeds `size`, or `is_cancelled` returns true, or after a timeout. It waits
+  // Returns once the kernel has at most `size`, or `is_cancelled` returns true, or after a timeout. It waits
   // for no page. The GETATTR can still arrive afterwards. Returns true if it has confirmed the size.
-  Task<bool> lower_size(std::vector<NodeId> node_ids, std::uint64_t size, std::function<bool()> is_cancelled);
+  Task<bool> lower_size(std::uint64_t size, std::function<bool()> is_cancelled);
   // The GETATTR of such a thread must wait for no other request of the file.
   [[nodiscard]] bool is_lowering_thread(pid_t thread_id) const;
   // Call it before a reply to such a thread that the kernel may apply.
@@ -33,8 +33,7 @@ class SizeLowerer {
  private:
   struct Lowering;
 
-  Task<> run_lowering(NodeId node_id, NodeOpener::Options options, std::uint64_t size,
-                      std::shared_ptr<Lowering> lowering);
+  Task<> run_lowering(std::uint64_t size, std::shared_ptr<Lowering> lowering);
 
   EventLoop& loop_;
   NodeOpener& opener_;

@@ -31,7 +31,7 @@ int read_into_null_buffer(const FileDescriptor& node, const PageRanges& pages) {
 
 }  // namespace
 
-Task<bool> WritebackProbe::confirm_no_writeback(std::vector<NodeId> node_ids, PageRanges pages) {
+Task<bool> WritebackProbe::confirm_no_writeback(PageRanges pages) {
   std::erase_if(thread_ids_, [](const auto& thread_id) { return thread_id.expired(); });
   const auto thread_id = std::make_shared<std::atomic<pid_t>>(-1);
   thread_ids_.push_back(thread_id);
@@ -39,13 +39,11 @@ Task<bool> WritebackProbe::confirm_no_writeback(std::vector<NodeId> node_ids, Pa
   const NodeOpener::NodeFunction probe_node = [pages, thread_id, error_number](const FileDescriptor& node) {
     *thread_id = ::gettid();
     *error_number = read_into_null_buffer(node, pages);
+    return true;
   };
-  const NodeOpener::Options options{.is_only_node = node_ids.size() == 1};
-  for (const NodeId node_id : node_ids) {
-    const bool is_called = co_await opener_.call_with_node(node_id, options, probe_node);
-    if (!is_called || *error_number != 0) co_return false;
-  }
-  co_return true;
+  const bool is_called = co_await opener_.call_with_node(probe_node);
+  if (!is_called) co_return false;
+  co_return error_number->load() == 0;
 }
 
 bool WritebackProbe::is_probing_thread(pid_t thread_id) const {

@@ -21,9 +21,9 @@ class WritebackProbe {
 
   explicit WritebackProbe(NodeOpener& opener) : opener_(opener) {}
 
-  // Returns true if the nodes have no writeback of `pages`, and false if one cannot be opened.
+  // Returns true if the file has no writeback of `pages`, and false if it cannot be opened.
   // If there is writeback, it waits for the inode's lock, so the caller must be able to cancel it.
-  Task<bool> confirm_no_writeback(std::vector<NodeId> node_ids, PageRanges pages);
+  Task<bool> confirm_no_writeback(PageRanges pages);
   // The GETATTR of such a thread must neither wait nor change the kernel's attributes.
   [[nodiscard]] bool is_probing_thread(pid_t thread_id) const;
 
