@@ -91,11 +91,26 @@ Mapping::~Mapping() { ::munmap(data_, length_); }
 
 int Mapping::sync_pages() const { return get_errno(::msync(data_, length_, MS_SYNC)); }
 
+bool is_io_uring_available() {
+  io_uring_params parameters = {};
+  return static_cast<bool>(FileDescriptor(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters))));
+}
+
+long try_read_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
+                             std::span<char> buffer) {
+  return transfer_bytes(interface, {.descriptor = file.get(), .offset = offset, .buffer = buffer});
+}
+
+long try_write_unreadable_buffer(AsyncInterface interface, const FileDescriptor& file) {
+  const Mapping buffer(FileDescriptor(), 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS);
+  return transfer_bytes(interface,
+                        {.is_write = true, .descriptor = file.get(), .buffer = {buffer.get_data(), 1}});
+}
+
 std::string read_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
                                 std::size_t length) {
   std::string content(length, '\0');
-  const long size =
-      transfer_bytes(interface, {.descriptor = file.get(), .offset = offset, .buffer = content});
+  const long size = try_read_asynchronously(interface, file, offset, content);
   EXPECT_GE(size, 0);
   return content.substr(0, std::max(size, 0L));
 }

@@ -34,10 +34,16 @@ class Mapping {
 
 enum class AsyncInterface : std::uint8_t { kAio, kIoUring };
 
+// If false, kIoUring uses AIO.
+bool is_io_uring_available();
+
 // These submit one request and wait for it. `flags` are those of pwritev2.
 std::string read_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
                                 std::size_t length);
-// Returns the number of written bytes, or a negated errno.
+// These return the number of transferred bytes, or a negated errno.
+long try_read_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
+                             std::span<char> buffer);
+long try_write_unreadable_buffer(AsyncInterface interface, const FileDescriptor& file);
 long try_write_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
                               std::string content, int flags);
 void write_asynchronously(AsyncInterface interface, const FileDescriptor& file, off_t offset,
