@@ -29,6 +29,7 @@ only when the lock has been released after its replacement.
 | Attempt | Result |
 |---|---|
 | Do not negotiate `FUSE_ASYNC_DIO` | Short `io_uring` reads were repeated until the buffer was full, and the truncation remained |
+| Repeat every lowering that has timed out | A deadlock. The kernel ignores the lowering until a truncation returns, which waited for a READ that waited for the lowering |
 | Raise the size after every extending write | It passed, but costs a thread and a notification for each such write |
 | Let a truncation to a recorded size grow the file | Rejected on paper: after `EFAULT` it would undo another client's truncation |
 
@@ -45,6 +46,7 @@ only when the lock has been released after its replacement.
 |---|---|
 | The truncation passes for untraceable or 32-bit callers | Fixed: an unidentified caller changes no size |
 | Serial writes of untraceable callers get `EBUSY` | Fixed: `SerialCallsOfAnUntraceableCallerAllSucceed` |
+| In Linux 6.12, a reply that grows the size discards concurrent stores to the new range | Open, not tried |
 | An append gets `EBUSY` during a failover | Open, not reproduced |
 | An append at the watchdog's size raises `SIGXFSZ` under `ulimit -f` | Open, not tried |
 | One `SIGBUS` and one `EBUSY` beside a growing truncation, with callers outside the PID namespace | Open, not tried |

@@ -10,6 +10,3 @@ mapping. `cp`, `tar -S` and `shoal cp` then copied only zeros, and exited with 0
 **Cost.** A copy of such a file is dense, and `du` counts its whole size.
 
 **Tests.** `MappedStoresTest.AreNotReportedAsHoles`; `mount/seek-data-misses-mapped-stores` and `library/copy-omits-mapped-stores` in `tests/faults`.
-
-K66, a direct read into a mapped page that the kernel removes meanwhile, is open and was not tried again. [kernel-limits.md](kernel-limits.md) has the
-earlier attempts, and shows why the mount receives no request for it.

@@ -6,13 +6,14 @@ earlier truncation. Later, cached reads of that file failed with `EBUSY` for as 
 **Cause.** An own thread reaches a file by a private name in the root, whose lookup needs the root's lock. The lowering gave up after 1 s, and was not repeated.
 
 **Fix.** After 100 ms, `NodeOpener` also searches `/proc` for a descriptor of the file, which needs no directory's lock. The lowering, the
-acquisitions of the inode's lock and the writeback probe all use it. A lowering that times out is repeated when its thread returns.
+acquisitions of the inode's lock and the writeback probe all use it. A lowering whose lookup times out is repeated when its thread returns.
+The descriptor also serves if only a subdirectory is mounted, where another model saw an append land at the size before a truncation.
 
 A private directory with a cached dentry was rejected on paper. The kernel reclaims it, and a descriptor that pins it would keep an unmounted file system alive.
 
 **Cost.** A search of `/proc` for each such call while the root's lock is held.
 
-**Tests.** `programs/slow-root-call-gives-wrong-append-offset` and `programs/slow-root-call-breaks-cached-reads` in `tests/faults`.
+**Tests.** `subdirectory-mount-appends-at-old-size`, `programs/slow-root-call-gives-wrong-append-offset` and `programs/slow-root-call-breaks-cached-reads` in `tests/faults`.
 
 | Remaining case | Verdict |
 |---|---|
