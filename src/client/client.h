@@ -82,9 +82,8 @@ class Client {
   Task<Result<Attributes>> lookup(Location location);
   // As lookup, for a component of a path: under leases, a directory costs no request.
   Task<Result<Resolved>> resolve(Location location);
-  // As lookup with `needs_directory_times`, and else as resolve. `missing_name_lease` covers kNotFound.
-  Task<Result<Resolved>> look_up(Location location, bool needs_directory_times,
-                                 LeaseRef* missing_name_lease = nullptr);
+  // As lookup with `needs_directory_times`, and else as resolve.
+  Task<Result<Resolved>> look_up(Location location, bool needs_directory_times);
   // Resolves a path from the root. Symbolic links are not followed.
   Task<Result<Attributes>> lookup_path(std::string path);
   Task<Result<Attributes>> get_attributes(InodeId inode_id);

@@ -32,7 +32,7 @@ const pb::Attributes* find_leased_directory(Session& session, InodeId directory_
   return &lease->reply.response.outcome().attributes();
 }
 
-std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location, LeaseRef* lease) {
+std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location) {
   if (const DirectoryContents::Target* target = session.short_leases.find_target(location))
     return make_outcome(session, *target);
   LeaseRef directory_lease;
@@ -41,10 +41,7 @@ std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& l
       directory == nullptr ? nullptr : session.directories.find_entries(*directory);
   if (entries == nullptr) return std::nullopt;
   const auto entry = entries->find(location.name);
-  if (entry == entries->end()) {
-    if (lease != nullptr) *lease = std::move(directory_lease);
-    return pb::Outcome();
-  }
+  if (entry == entries->end()) return pb::Outcome();
   // A lookup also returns a file's attributes, and the lease on an entry outlasts changes of the other ones.
   if (!S_ISDIR(entry->second.file_type) || !directory_lease.lease.expired()) return std::nullopt;
   return make_outcome(session, entry->second);

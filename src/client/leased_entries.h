@@ -9,9 +9,8 @@ namespace shoal {
 // used.
 const pb::Attributes* find_leased_directory(Session& session, InodeId directory_id,
                                             LeaseRef* read_lease = nullptr);
-// The outcome has no entry for a missing name. `lease`, unless null, receives the read lease that covers it,
-// whose key is the directory's with kDirectoryAttributesName.
-std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location, LeaseRef* lease);
+// The outcome has no entry for a missing name.
+std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location);
 // For a lookup that a server has answered with kNotFound. After a few, a leased directory is listed.
 void count_missing_name(Session& session, InodeId directory_id);
 

@@ -8,10 +8,9 @@
 
 namespace shoal {
 
-Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose,
-                                      LeaseRef* lease) {
+Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose) {
   SHOAL_CO_TRY(validate_name(location.name));
-  if (std::optional<pb::Outcome> leased = find_leased_entry(session, location, lease)) {
+  if (std::optional<pb::Outcome> leased = find_leased_entry(session, location)) {
     session.set_hint(location, leased->has_entry() ? &leased->entry() : nullptr);
     if (!leased->has_entry()) co_return ErrorCode::kNotFound;
     co_return *std::move(leased);
@@ -30,7 +29,6 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
       session.record_wide_directory(location.directory_id);
       continue;
     }
-    if (lease != nullptr) *lease = std::move(entry_lease);
     if (is_cached) {
       outcome.clear_attributes();
     } else {
@@ -45,8 +43,8 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
 
 Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id, bool is_hot,
                                               LeaseRef* lease) {
-  const auto find_leased_attributes = [&] { return session.short_leases.find_attributes(inode_id, lease); };
-  if (const pb::Attributes* leased = is_hot ? nullptr : find_leased_attributes()) co_return *leased;
+  if (const pb::Attributes* leased = is_hot ? nullptr : session.short_leases.find_attributes(inode_id))
+    co_return *leased;
   pb::SetRequest request;
   request.set_get_attributes(inode_id);
   request.set_watches_moves(session.move_listener != nullptr);
@@ -55,9 +53,6 @@ Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id
   SHOAL_CO_TRY(to_status(answer.outcome));
   if (!answer.is_cached) session.short_leases.record_attributes(answer.outcome, start);
   if (lease != nullptr) *lease = std::move(answer.lease);
-  if (answer.outcome.has_short_lease()) {
-    if (const pb::Attributes* leased = find_leased_attributes()) co_return *leased;
-  }
   co_return std::move(*answer.outcome.mutable_attributes());
 }
 
@@ -68,23 +63,18 @@ Task<Result<Attributes>> Client::lookup(Location location) {
 
 Task<Result<Resolved>> Client::resolve(Location location) { return look_up(std::move(location), false); }
 
-Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_times,
-                                       LeaseRef* missing_name_lease) {
+Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_times) {
   // Under a stream of renames onto the name, each file is replaced before its attributes can be read.
   constexpr int kMaxAttemptCount = 4;
   if (const std::optional<MonotonicTime> request_time = session_->walks.prepare_lookup(location))
     co_await session_->walks.batches.wait_for_batch(*request_time);
   InodeId missing_inode_id = 0;
   for (int attempt_count = 1;; ++attempt_count) {
-    LeaseRef entry_lease;
-    const Result<pb::Outcome> found =
-        co_await fetch_entry(*session_, location, LookupPurpose::kAny, &entry_lease);
-    if (!found && missing_name_lease != nullptr) *missing_name_lease = entry_lease;
+    const Result<pb::Outcome> found = co_await fetch_entry(*session_, location);
     SHOAL_CO_TRY(found);
     const pb::Outcome& outcome = *found;
     session_->walks.record_lookup(location, outcome.entry().inode_id());
-    if (outcome.has_attributes())
-      co_return Resolved{session_->import_attributes(outcome.attributes()), true, entry_lease};
+    if (outcome.has_attributes()) co_return Resolved{session_->import_attributes(outcome.attributes()), true};
     const InodeId inode_id = outcome.entry().inode_id();
     if (inode_id == missing_inode_id) {
       co_return make_error(ErrorCode::kCorruption, "an entry names inode {}, which does not exist", inode_id);
@@ -93,7 +83,7 @@ Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_t
     const Result<Attributes> attributes =
         co_await (is_complete ? get_attributes(inode_id) : get_permissions(inode_id));
     if (attributes && (attributes->link_count != 0 || attempt_count >= kMaxAttemptCount))
-      co_return Resolved{*attributes, is_complete, entry_lease};
+      co_return Resolved{*attributes, is_complete};
     if (!attributes && attributes.code() != ErrorCode::kNotFound) co_return attributes.error();
     // The name was removed or replaced between the two requests.
     missing_inode_id = inode_id;

@@ -84,7 +84,7 @@ class Session {
   absl::flat_hash_set<InodeId> unprivileged_writes;                      // See Client::set_writer_privilege.
   LeaseCache leases;
   DirectoryContents directories;
-  ShortLeaseCache short_leases{router, id, directories, leases.recall_hooks};
+  ShortLeaseCache short_leases{router, id, directories};
   ContentCache content;
   absl::flat_hash_map<InodeId, std::weak_ptr<PageLease>> page_leases;
   FileWatches watches{*this};

@@ -18,7 +18,6 @@ ShortLeaseCache::Change::Change(ShortLeaseCache& cache, pb::SetRequest& request)
   returns_new_attributes_ = request.has_write_inode() || request.has_set_attributes();
   for (const ShortLeaseKey key : keys_) {
     if (!returns_new_attributes_) cache_.drop_lease(key);
-    if (returns_new_attributes_) cache_.end_references(key);
     ++cache_.record_event(key).pending_change_count;
   }
   start_ = {cache_.router_.get_loop().now(), cache_.sequence_};
@@ -97,10 +96,7 @@ void ShortLeaseCache::add_file(Location location, const pb::Outcome& outcome, Re
   if (!is_unchanged(name_key, start, own_keys) || !is_unchanged(inode_id, start, own_keys)) return;
   const MonotonicTime expiry_time = start.time + outcome.short_lease().term_ms() * 1ms;
   names_[name_key] = {std::move(location), {inode_id, attributes.mode() & S_IFMT}, expiry_time};
-  inodes_[inode_id] = {.attributes = attributes,
-                       .expiry_time = expiry_time,
-                       .name_key = name_key,
-                       .is_from_lookup = own_keys.empty()};
+  inodes_[inode_id] = {.attributes = attributes, .expiry_time = expiry_time, .name_key = name_key};
 }
 
 void ShortLeaseCache::add_directory(const pb::Attributes& attributes, const pb::ShortLeaseGrant& grant,
@@ -129,27 +125,6 @@ void ShortLeaseCache::drop_lease(ShortLeaseKey key) {
   record_event(key);
   inodes_.erase(key);
   names_.erase(key);
-  end_references(key);
-  // Removing or renaming a name changes the attributes of its file.
-  if (const auto name = referenced_names_.extract(key)) {
-    for (const InodeId inode_id : name.mapped().inode_ids) end_references(inode_id);
-  }
-}
-
-void ShortLeaseCache::add_referenced_name(const LeasedInode& file) {
-  if (const MonotonicTime now = router_.get_loop().now(); now >= next_name_pruning_time_) {
-    absl::erase_if(referenced_names_, [now](const auto& item) { return item.second.expiry_time <= now; });
-    next_name_pruning_time_ = now + kMaxShortLeaseTerm;
-  }
-  ReferencedName& name = referenced_names_[file.name_key];
-  name.inode_ids.insert(file.attributes.inode_id());
-  name.expiry_time = std::max(name.expiry_time, file.expiry_time);
-}
-
-// No directory has the id of a name's key, so the hooks ignore that.
-void ShortLeaseCache::end_references(ShortLeaseKey key) {
-  if (LeasedInode* leased = inodes_.find(key)) leased->shared_expiry_time.reset();
-  hooks_.run_hooks({key, std::string(kDirectoryAttributesName)}, {});
 }
 
 ShortLeaseCache::KeyHistory& ShortLeaseCache::record_event(ShortLeaseKey key) {
@@ -178,7 +153,7 @@ bool ShortLeaseCache::is_usable(ShortLeaseKey key, MonotonicTime expiry_time) co
   return history == history_.end() || history->second.pending_change_count == 0;
 }
 
-const pb::Attributes* ShortLeaseCache::find_attributes(InodeId inode_id, LeaseRef* lease) {
+const pb::Attributes* ShortLeaseCache::find_attributes(InodeId inode_id) {
   LeasedInode* leased = inodes_.find(inode_id);
   if (leased == nullptr || !is_usable(inode_id, leased->expiry_time)) return nullptr;
   const bool is_file = leased->name_key != 0;
@@ -186,12 +161,6 @@ const pb::Attributes* ShortLeaseCache::find_attributes(InodeId inode_id, LeaseRe
     const LeasedName* name = names_.find(leased->name_key);
     if (name == nullptr || name->target.inode_id != inode_id) return nullptr;
   }
-  if (lease == nullptr || (is_file && !leased->is_from_lookup)) return &leased->attributes;
-  if (!leased->shared_expiry_time) {
-    leased->shared_expiry_time = std::make_shared<MonotonicTime>(leased->expiry_time);
-    if (is_file) add_referenced_name(*leased);
-  }
-  lease->short_lease_expiry = leased->shared_expiry_time;
   return &leased->attributes;
 }
 

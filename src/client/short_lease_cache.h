@@ -13,9 +13,7 @@
 #include <optional>
 
 #include "client/directory_contents.h"
-#include "client/recall_hooks.h"
 #include "layout/short_lease_rules.h"
-#include "routing/lease_ref.h"
 #include "routing/router.h"
 
 namespace shoal {
@@ -49,8 +47,8 @@ class ShortLeaseCache {
     bool has_final_reply_ = false;
   };
 
-  ShortLeaseCache(Router& router, std::uint64_t session_id, DirectoryContents& contents, RecallHooks& hooks)
-      : router_(router), session_id_(session_id), contents_(contents), hooks_(hooks) {}
+  ShortLeaseCache(Router& router, std::uint64_t session_id, DirectoryContents& contents)
+      : router_(router), session_id_(session_id), contents_(contents) {}
 
   // Call it before the session's first mutation.
   void enable_leases() { is_enabled_ = true; }
@@ -68,9 +66,7 @@ class ShortLeaseCache {
   void drop_lease(ShortLeaseKey key);
 
   // These return null without a lease. The pointers are valid until the next call.
-  // Only a directory, or a file that a lookup has leased, sets `lease`. That also ends, and the hooks run,
-  // when an own mutation names the inode or the file's entry.
-  const pb::Attributes* find_attributes(InodeId inode_id, LeaseRef* lease = nullptr);
+  const pb::Attributes* find_attributes(InodeId inode_id);
   // The inode id is 0 for a missing name.
   const DirectoryContents::Target* find_target(const Location& location);
 
@@ -80,20 +76,12 @@ class ShortLeaseCache {
   struct LeasedInode {
     pb::Attributes attributes;
     MonotonicTime expiry_time;
-    ShortLeaseKey name_key = 0;   // Of a file. Its lease ends with that of the name.
-    bool is_from_lookup = false;  // The attributes of a created or batched file are rarely read again.
-    std::shared_ptr<const MonotonicTime> shared_expiry_time = {};  // For LeaseRef.
+    ShortLeaseKey name_key = 0;  // Of a file. Its lease ends with that of the name.
   };
 
   struct LeasedName {
     Location location;
     DirectoryContents::Target target;
-    MonotonicTime expiry_time;
-  };
-
-  // The files that have had a LeaseRef under one name. It must outlast their eviction from the caches.
-  struct ReferencedName {
-    absl::flat_hash_set<InodeId> inode_ids;
     MonotonicTime expiry_time;
   };
 
@@ -111,14 +99,11 @@ class ShortLeaseCache {
                 const ShortLeaseKeys& own_keys = {});
   void add_directory(const pb::Attributes& attributes, const pb::ShortLeaseGrant& grant, RequestStart start,
                      const ShortLeaseKeys& own_keys = {});
-  void add_referenced_name(const LeasedInode& file);
-  void end_references(ShortLeaseKey key);
   KeyHistory& record_event(ShortLeaseKey key);
 
   Router& router_;
   std::uint64_t session_id_;
   DirectoryContents& contents_;
-  RecallHooks& hooks_;
   bool is_enabled_ = false;
   MonotonicTime resume_time_;  // Until then, an abandoned mutation may still take effect.
   std::uint64_t sequence_ = 0;
@@ -126,8 +111,6 @@ class ShortLeaseCache {
   absl::flat_hash_map<ShortLeaseKey, KeyHistory> history_;
   GenerationCache<InodeId, LeasedInode> inodes_{kCapacity};
   GenerationCache<ShortLeaseKey, LeasedName> names_{kCapacity};
-  absl::flat_hash_map<ShortLeaseKey, ReferencedName> referenced_names_;
-  MonotonicTime next_name_pruning_time_;
 };
 
 }  // namespace shoal

@@ -44,7 +44,6 @@ struct Attributes {
 struct Resolved {
   Attributes attributes;
   bool is_complete = false;  // Otherwise it is a directory, and only its id, mode, uid and gid are current.
-  LeaseRef entry_lease;
 };
 
 struct NewFile {

@@ -1,7 +1,5 @@
 #include "fuse/entry_replies.h"
 
-#include <algorithm>
-#include <ctime>
 #include <fstream>
 
 #include "fuse/thread_status.h"
@@ -23,43 +21,16 @@ std::optional<Duration> find_cpu_time(pid_t thread_id) {
 
 }  // namespace
 
-Duration get_timeout_rounding() {
-  static const Duration kJiffy = [] {
-    timespec resolution = {};
-    ::clock_getres(CLOCK_MONOTONIC_COARSE, &resolution);
-    return std::chrono::ceil<Duration>(std::chrono::nanoseconds(resolution.tv_nsec));
-  }();
-  return 2 * kJiffy;
-}
-
-std::shared_ptr<EntryReply> EntryReplies::add_reply(pid_t thread_id, Duration timeout) {
+std::shared_ptr<EntryReply> EntryReplies::add_reply(pid_t thread_id) {
   confirm_reply(thread_id);
-  auto reply = std::make_shared<EntryReply>(
-      EntryReply{.thread_id = thread_id, .timeout = timeout, .sent_at = loop_.now()});
+  auto reply = std::make_shared<EntryReply>(EntryReply{.thread_id = thread_id, .sent_at = loop_.now()});
   if (thread_id != 0) unconfirmed_replies_[thread_id] = reply;
-  return reply;
-}
-
-std::shared_ptr<EntryReply> EntryReplies::add_rename_reply(pid_t thread_id, Duration remaining_timeout) {
-  std::shared_ptr<EntryReply> reply = add_reply(thread_id, remaining_timeout);
-  reply->expiry_time = reply->sent_at + remaining_timeout + get_timeout_rounding();
   return reply;
 }
 
 void EntryReplies::confirm_reply(pid_t thread_id) {
   const auto item = unconfirmed_replies_.extract(thread_id);
-  if (item.empty()) return;
-  EntryReply& reply = *item.mapped();
-  reply.is_applied = true;
-  reply.expiry_time = std::min(reply.expiry_time, loop_.now() + reply.timeout + get_timeout_rounding());
-}
-
-void EntryReplies::remove_expired(ReplyList& replies) {
-  std::erase_if(replies, [this, now = loop_.now()](const std::shared_ptr<EntryReply>& reply) {
-    if (reply->expiry_time > now) return false;
-    if (!reply->is_applied) confirm_reply(reply->thread_id);
-    return true;
-  });
+  if (!item.empty()) item.mapped()->is_applied = true;
 }
 
 bool EntryReplies::has_resumed(EntryReply& reply) const {
@@ -70,12 +41,12 @@ bool EntryReplies::has_resumed(EntryReply& reply) const {
   return !is_runnable(reply.thread_id) || *cpu_time - *reply.first_cpu_time >= kResumedCpuTime;
 }
 
-bool EntryReplies::poll_replies(ReplyList& replies) {
-  remove_expired(replies);
-  for (const std::shared_ptr<EntryReply>& reply : replies) {
-    if (!reply->is_applied && has_resumed(*reply)) confirm_reply(reply->thread_id);
+bool EntryReplies::poll_reply(EntryReply& reply) {
+  if (!reply.is_applied && has_resumed(reply)) {
+    confirm_reply(reply.thread_id);
+    reply.is_applied = true;  // confirm_reply ignores thread id 0.
   }
-  return std::ranges::all_of(replies, &EntryReply::is_applied);
+  return reply.is_applied;
 }
 
 }  // namespace shoal

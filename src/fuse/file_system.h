@@ -169,8 +169,6 @@ class FileSystem {
   Task<std::optional<Attributes>> find_attributes_for_check(const Request& request, NodeId node_id);
   // Fails if the caller has reached the node by ".." from a directory that another mount has removed.
   Task<Status> check_walk_to_parent(const Request& request, NodeId node_id);
-  // For the GETATTR of a directory that another mount has removed.
-  Task<> record_removed_directory(const Request& request, NodeId node_id);
   // For a directory whose dentry has the right parent. Returns true if the caller may depend on its path, and
   // has waited for the moves of the directory and its ancestors.
   Task<bool> update_directory_path(const Request& request, NodeId node_id, const Attributes& attributes);

@@ -15,7 +15,7 @@ constexpr Duration kRemovalPeriod = 1s;
 
 void PendingMoves::record_reply(NodeId node_id, NodeId parent, pid_t thread_id) {
   if (loop_.now() >= next_removal_time_) remove_applied_replies();
-  replies_by_node_[node_id].push_back({parent, replies_.add_reply(thread_id, /*timeout=*/0s)});
+  replies_by_node_[node_id].push_back({parent, replies_.add_reply(thread_id)});
 }
 
 void PendingMoves::record_own_lookup(NodeId node_id, NodeId parent, MonotonicTime start_time) {
@@ -28,10 +28,7 @@ void PendingMoves::record_own_lookup(NodeId node_id, NodeId parent, MonotonicTim
   });
 }
 
-bool PendingMoves::poll_reply(const Reply& reply) {
-  EntryReplies::ReplyList list{reply.state};
-  return replies_.poll_replies(list);
-}
+bool PendingMoves::poll_reply(const Reply& reply) { return replies_.poll_reply(*reply.state); }
 
 void PendingMoves::remove_applied_replies() {
   next_removal_time_ = loop_.now() + kRemovalPeriod;
