@@ -28,6 +28,7 @@ extern "C" int shoal_opendir(shoal_client* client, const char* path, shoal_direc
 extern "C" int shoal_readdir(shoal_directory* directory, shoal_directory_entry* entry) {
   return run_call([&]() -> Result<int> {
     SHOAL_TRY(check_not_null({{"directory", directory}, {"entry", entry}}));
+    SHOAL_TRY(directory->client.thread.check_process());
     if (!directory->is_at_end && directory->next_index == directory->page.size()) {
       SHOAL_ASSIGN(directory->page,
                    directory->client.thread.run_task([&] { return directory->stream->read_page(); }));

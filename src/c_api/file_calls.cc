@@ -96,6 +96,8 @@ extern "C" int shoal_fallocate(shoal_file* file, int mode, off_t offset, off_t l
     if (length == 0) return Error{ErrorCode::kInvalidArgument, "length must be greater than 0"};
     SHOAL_ASSIGN(const AllocationMode allocation_mode, parse_allocation_mode(mode));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
+      // FALLOC_FL_KEEP_SIZE sends no mutation with which a server would clear setuid and setgid.
+      SHOAL_CO_ASSIGN(file->inode, co_await volume.get_client().get_permissions(file->inode.inode_id));
       SHOAL_CO_TRY(co_await prepare_write(volume, *file));
       co_return co_await file->file->allocate_range(offset, length, allocation_mode);
     });

@@ -42,6 +42,11 @@ void LoopThread::throw_if_failed() const {
   if (has_failed_) throw ClientFailure(failure_);
 }
 
+Status LoopThread::check_process() const {
+  if (::getpid() == process_id_) return {};
+  return make_error(ErrorCode::kBadHandle, "the handle belongs to parent process {}", process_id_);
+}
+
 bool LoopThread::stop_loop() {
   get_loop().interrupt();
   thread_.wait_until_stopped();

@@ -36,6 +36,8 @@ class LoopThread final : private FatalErrorHandler {
   [[nodiscard]] bool stop_loop();
   // Throws ClientFailure after a fatal error, as run_task does.
   void throw_if_failed() const;
+  // Fails with kBadHandle in a child of fork, as run_task does.
+  [[nodiscard]] Status check_process() const;
 
   // For tasks only.
   AsioEventLoop& get_loop() { return thread_.get_loop(); }
@@ -60,9 +62,7 @@ class LoopThread final : private FatalErrorHandler {
 
   template <typename TaskFactory, typename T>
   Result<T> start_and_wait(const TaskFactory& make_task, Task<Result<T>>* /*task_type*/) {
-    if (::getpid() != process_id_) {
-      return make_error(ErrorCode::kBadHandle, "the handle belongs to parent process {}", process_id_);
-    }
+    SHOAL_TRY(check_process());
     std::optional<Result<T>> result;
     Waiter waiter;
     post_and_wait([&] { tasks_.spawn(forward_result(make_task, result, waiter)); }, waiter);

@@ -1,4 +1,6 @@
 // The exported functions on a client as a whole.
+#include <openssl/crypto.h>
+
 #include "c_api/call.h"
 #include "client/file_status.h"
 #include "posix/process_identity.h"
@@ -7,6 +9,12 @@ namespace shoal::c_api {
 namespace {
 
 constexpr Duration kDisconnectTimeout = 2s;
+
+// OpenSSL's exit handler would free state that the threads of a connected client use. Only the first
+// initialization in a process decides whether it is registered.
+[[gnu::constructor]] void disable_openssl_exit_handler() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 Task<Status> open_connection(shoal_client& handle, TlsContext tls_context, const ClientSettings& settings,
                              Caller identity, Duration timeout) {
@@ -54,6 +62,7 @@ extern "C" int shoal_statvfs(shoal_client* client, struct statvfs* status) {
 extern "C" int shoal_disconnect(shoal_client* client) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"client", client}}));
+    SHOAL_TRY(client->thread.check_process());
     client->thread.throw_if_failed();
     if (const std::size_t count = client->open_handle_count; count != 0) {
       return make_error(ErrorCode::kBusy, "{} files or directory streams are still open", count);

@@ -70,8 +70,9 @@ Task<Result<Attributes>> Volume::open_existing_file(Attributes inode, int flags)
 }
 
 Task<Status> Volume::truncate_file(Attributes& inode, std::uint64_t size) {
-  SHOAL_CO_TRY(co_await clear_privilege_bits(inode));
-  SHOAL_CO_ASSIGN(inode, co_await client_.set_attributes(inode.inode_id, {.size = size}));
+  const ChangedInode changed{.inode_id = inode.inode_id, .is_open_for_writing = true};
+  const AttributeChanges changes{.size = size};
+  SHOAL_CO_ASSIGN(inode, co_await posix::change_attributes(client_, caller_, changed, changes));
   co_return {};
 }
 
