@@ -3,6 +3,8 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
+#include <regex>
+
 #include "settings/quantity.h"
 
 namespace shoal {
@@ -23,7 +25,29 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, T& va
   return value == T{} ? option : option->default_str(format(value));
 }
 
+// A CLI11 validator: returns the error message, or an empty string.
+std::string normalize_integer(std::string& text, bool is_signed) {
+  std::smatch match;
+  if (!std::regex_match(text, match, std::regex("([+-]?)0*([0-9]+|0[xX][0-9a-fA-F]+)")) ||
+      (!is_signed && match[1] == "-")) {
+    return fmt::format("expected {} integer, got '{}'", is_signed ? "an" : "a non-negative", text);
+  }
+  text = match.str(1) + match.str(2);
+  return {};
+}
+
 }  // namespace
+
+void normalize_integer_options(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    const bool is_signed = type_name.starts_with("INT");
+    if (!is_signed && !type_name.starts_with("UINT") && type_name != "UID:GID") continue;
+    option->transform(
+        CLI::Validator([is_signed](std::string& text) { return normalize_integer(text, is_signed); }, ""));
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) normalize_integer_options(*subcommand);
+}
 
 std::string get_command_path(const CLI::App& command) {
   const CLI::App* parent = command.get_parent();

@@ -39,6 +39,10 @@ std::string get_command_path(const CLI::App& command);
 void set_examples(CLI::App& command, const std::vector<std::string>& examples);
 std::string get_examples(const CLI::App& command);
 
+// Makes the integer options of `command` and its subcommands read "010" as 10 and refuse "". CLI11 reads 8
+// and 0.
+void normalize_integer_options(CLI::App& command);
+
 // Values are written as in settings files: "64MiB", "30s". The help shows a nonzero `value` as the default.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,
                              const std::string& description);

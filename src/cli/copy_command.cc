@@ -51,8 +51,10 @@ Task<Status> copy_location(TreeCommand& command, const CopyOptions& options,
     SHOAL_CO_ASSIGN(source, tree::open_host_source(threads, std::get<tree::HostLocation>(source_location),
                                                    mount_devices));
   }
+  std::optional<InodeId> source_id;
   if (source_volume != nullptr && destination_volume != nullptr &&
       get_volume_id(*source_volume) == get_volume_id(*destination_volume)) {
+    source_id = source.entry.inode_id;
     SHOAL_CO_ASSIGN(const bool is_inside,
                     co_await tree::is_in_tree(*destination_volume, source.entry.inode_id));
     if (is_inside) {
@@ -61,10 +63,11 @@ Task<Status> copy_location(TreeCommand& command, const CopyOptions& options,
     }
   }
   const auto* host_destination = std::get_if<tree::HostLocation>(&destination_location);
-  SHOAL_CO_ASSIGN(tree::CopyDestination destination,
-                  host_destination != nullptr
-                      ? tree::open_host_destination(threads, *host_destination, command.progress)
-                      : tree::open_volume_destination(*destination_volume, command.progress));
+  SHOAL_CO_ASSIGN(
+      tree::CopyDestination destination,
+      host_destination != nullptr
+          ? tree::open_host_destination(threads, *host_destination, mount_devices, command.progress)
+          : tree::open_volume_destination(*destination_volume, source_id, command.progress));
   co_await tree::copy_tree(command.loop, std::move(source), std::move(destination), options.source,
                            options.get_policy(), command.progress);
   if (host_destination == nullptr) co_return {};

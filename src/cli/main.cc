@@ -1,6 +1,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <span>
+
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "common/version.h"
@@ -43,6 +45,14 @@ void add_commands(CLI::App& application) {
   add_manual_command(application);
 }
 
+// CLI11 would drop "++" as the terminator of a subcommand.
+void reject_subcommand_terminator(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument == "++") throw CLI::ValidationError("++", "write a path of this name as ./++");
+  }
+}
+
 int run_application(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("shoal"));
   CLI::App application("ShoalFS, a scale-out file system", "shoal");
@@ -50,7 +60,9 @@ int run_application(int argument_count, char** arguments) {
   application.require_subcommand(1);
   application.get_formatter()->column_width(34);
   add_commands(application);
+  normalize_integer_options(application);
   try {
+    reject_subcommand_terminator(std::span(arguments, argument_count));
     application.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
@@ -66,7 +78,9 @@ int run_application(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return application.exit(error) == 0 ? 0 : kUsageExitCode;
   }
-  return 0;
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return 0;
+  fmt::print(stderr, "shoal: cannot write to standard output\n");
+  return kFailureExitCode;
 }
 
 }  // namespace

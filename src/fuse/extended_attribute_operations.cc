@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "fuse/file_system.h"
+#include "fuse/volume_attribute.h"
 #include "posix/extended_attributes.h"
 
 namespace shoal {
@@ -23,6 +24,10 @@ void reply_value(Request& request, std::string_view value, std::size_t max_size)
 
 Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id, std::string name,
                                                 std::size_t max_size) {
+  if (name == kVolumeIdAttributeName) {
+    reply_value(request, std::to_string(client_.get_router().get_layout().get_volume_id()), max_size);
+    co_return {};
+  }
   SHOAL_CO_TRY(posix::check_attribute_name(name));
   request.enable_abandonment();
   const InodeId inode_id = nodes_.get_inode_id(node_id);

@@ -12,8 +12,9 @@
 namespace shoal::tree {
 
 struct FileStatus {
-  std::uint64_t file_system_id = 0;  // With the inode id, it identifies the inode on its side.
+  std::uint64_t file_system_id = 0;
   Attributes attributes;
+  std::int64_t generation = 0;  // Distinguishes the inodes of a file system that reuses inode ids.
 };
 
 // What a copy preserves of an inode, apart from its content.
@@ -62,10 +63,17 @@ class SourceDirectory {
 // A file of the destination, to which further hard links can be made.
 struct LinkTarget {
   InodeId inode_id = 0;
-  std::string path;  // Empty in a volume.
+  std::string path;  // From the parent of the copy's root. Empty in a volume.
 };
 
-// Invariant: a file gets its name only once it is complete and durable. Until then it has no name, or that of
+// A file that the destination has before its copy.
+struct ExistingFile {
+  SourceFile file;
+  bool supports_owner = false;  // A new copy would have the owner and the group of its source.
+  bool supports_user_attributes = true;
+};
+
+// Invariant: a file gets its name only once it is complete and durable. Until then it has no name, or one of
 // make_partial_name, which the next attempt removes.
 class DestinationDirectory {
  public:
@@ -73,6 +81,9 @@ class DestinationDirectory {
 
   virtual Task<Result<Attributes>> get_attributes(const std::string& name) = 0;
   virtual Task<Result<bool>> is_empty() = 0;
+  virtual Task<Result<ExistingFile>> open_file(const std::string& name, const Attributes& attributes) = 0;
+  // A concurrent copy that loses its partial file reports an error.
+  virtual Task<Status> remove_partial_files() = 0;
   [[nodiscard]] virtual LinkTarget make_link_target(const std::string& name, InodeId inode_id) const = 0;
 
   // For any type but a directory. Returns the new inode's id.
@@ -86,8 +97,10 @@ class DestinationDirectory {
   virtual Task<Status> set_metadata(const Metadata& metadata) = 0;
 };
 
-// Returns ".NAME._shoal", which has the slot of NAME. A hash stands for a name that is too long for that.
+// Returns ".NAME.CHECKSUM", which has the slot of NAME. A hash stands for a name that is too long for that.
+// The checksum of NAME distinguishes a partial file from a user's file.
 std::string make_partial_name(std::string_view name);
+bool is_partial_name(std::string_view name);
 
 // Returns the permissions of `source`, without setuid or setgid if the copy has another owner or group.
 std::uint32_t get_copied_permissions(const Attributes& source, std::uint32_t uid, std::uint32_t gid);

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
 #include <array>
@@ -51,19 +52,26 @@ Result<FileDescriptor> open_host_entry(int directory_descriptor, const std::stri
 }
 
 Result<FileStatus> get_host_status(const FileDescriptor& descriptor, const std::string& name) {
-  struct stat status = {};
+  struct statx status = {};
   SHOAL_TRY(check_system_call(
-      ::fstatat(descriptor.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH), "stat"));
-  return FileStatus{status.st_dev,
-                    {.inode_id = status.st_ino,
-                     .mode = status.st_mode,
-                     .uid = status.st_uid,
-                     .gid = status.st_gid,
-                     .link_count = static_cast<std::uint32_t>(status.st_nlink),
-                     .size = static_cast<std::uint64_t>(status.st_size),
-                     .access_time = to_nanoseconds(status.st_atim),
-                     .modification_time = to_nanoseconds(status.st_mtim),
-                     .device = status.st_rdev}};
+      ::statx(descriptor.get(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH | AT_NO_AUTOMOUNT,
+              STATX_BASIC_STATS | STATX_BTIME, &status),
+      "stat"));
+  const auto convert_time = [](const statx_timestamp& time) {
+    return to_nanoseconds(timespec{time.tv_sec, time.tv_nsec});
+  };
+  return FileStatus{
+      .file_system_id = makedev(status.stx_dev_major, status.stx_dev_minor),
+      .attributes = {.inode_id = status.stx_ino,
+                     .mode = status.stx_mode,
+                     .uid = status.stx_uid,
+                     .gid = status.stx_gid,
+                     .link_count = status.stx_nlink,
+                     .size = status.stx_size,
+                     .access_time = convert_time(status.stx_atime),
+                     .modification_time = convert_time(status.stx_mtime),
+                     .device = makedev(status.stx_rdev_major, status.stx_rdev_minor)},
+      .generation = convert_time((status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime)};
 }
 
 Result<std::vector<DirectoryEntry>> read_host_entries(const FileDescriptor& directory) {

@@ -79,8 +79,9 @@ class HostSource final : public SourceDirectory {
   }
 
   Task<Result<SourceFile>> open_file(const DirectoryEntry& entry, const FileStatus& status) override {
-    return threads_.run_function([&] { return read_file(entry.name, status.attributes); },
-                                 CallLength::kShort);
+    return threads_.run_function(
+        [&] { return open_host_file(threads_, directory_, entry.name, status.attributes); },
+        CallLength::kShort);
   }
 
   Task<Result<std::unique_ptr<SourceDirectory>>> open_directory(const DirectoryEntry& entry,
@@ -96,24 +97,6 @@ class HostSource final : public SourceDirectory {
   }
 
  private:
-  Result<SourceFile> read_file(const std::string& name, const Attributes& attributes) {
-    // O_NONBLOCK is for a file that has just been replaced by a FIFO.
-    const int flags = S_ISREG(attributes.mode) ? O_RDONLY | O_NONBLOCK | O_NOCTTY : O_PATH;
-    SHOAL_ASSIGN(FileDescriptor descriptor, open_host_entry(directory_.get(), name, flags));
-    SourceFile file;
-    SHOAL_ASSIGN(file.metadata, read_host_metadata(descriptor, attributes));
-    if (S_ISREG(attributes.mode) && attributes.size != 0) {
-      if (attributes.size > kChunkSize ||
-          std::cmp_less(::lseek(descriptor.get(), 0, SEEK_HOLE), attributes.size)) {
-        file.reader = std::make_unique<HostExtentReader>(threads_, std::move(descriptor), attributes);
-        return file;
-      }
-      SHOAL_ASSIGN(file.content, read_range(descriptor, 0, attributes.size));
-    }
-    SHOAL_TRY(check_unchanged(descriptor, attributes));
-    return file;
-  }
-
   HostThreads& threads_;
   const std::set<dev_t>& mount_devices_;
   FileDescriptor directory_;
@@ -121,9 +104,28 @@ class HostSource final : public SourceDirectory {
 
 }  // namespace
 
+Result<SourceFile> open_host_file(HostThreads& threads, const FileDescriptor& directory,
+                                  const std::string& name, const Attributes& attributes, int flags) {
+  // O_NONBLOCK is for a file that has just been replaced by a FIFO.
+  flags |= S_ISREG(attributes.mode) ? O_RDONLY | O_NONBLOCK | O_NOCTTY : O_PATH;
+  SHOAL_ASSIGN(FileDescriptor descriptor, open_host_entry(directory.get(), name, flags));
+  SourceFile file;
+  SHOAL_ASSIGN(file.metadata, read_host_metadata(descriptor, attributes));
+  if (S_ISREG(attributes.mode) && attributes.size != 0) {
+    if (attributes.size > kChunkSize ||
+        std::cmp_less(::lseek(descriptor.get(), 0, SEEK_HOLE), attributes.size)) {
+      file.reader = std::make_unique<HostExtentReader>(threads, std::move(descriptor), attributes);
+      return file;
+    }
+    SHOAL_ASSIGN(file.content, read_range(descriptor, 0, attributes.size));
+  }
+  SHOAL_TRY(check_unchanged(descriptor, attributes));
+  return file;
+}
+
 Result<CopySource> open_host_source(HostThreads& threads, const HostLocation& location,
                                     const std::set<dev_t>& mount_devices) {
-  SHOAL_ASSIGN(FileDescriptor parent, open_host_entry(AT_FDCWD, location.directory_path, O_PATH));
+  SHOAL_ASSIGN(FileDescriptor parent, open_host_entry(location.directory.get(), ".", O_PATH));
   SHOAL_ASSIGN(const FileStatus status, get_host_status(parent, location.name));
   return CopySource{std::make_unique<HostSource>(threads, mount_devices, std::move(parent)),
                     {location.name, status.attributes.inode_id, status.attributes.mode & S_IFMT}};

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "tree/file_comparison.h"
 #include "tree/semaphore.h"
 #include "tree/tree_walk.h"
 
@@ -22,13 +23,14 @@ struct LinkedInode {
   bool is_copying = false;
   Notifier finished;
   std::optional<LinkTarget> copy;
+  std::pair<std::uint64_t, std::int64_t> copied_size_and_time;
 };
 
 struct Copy {
   // Returns null for an inode with one link.
   std::shared_ptr<LinkedInode> record_link(const FileStatus& status) {
     if (status.attributes.link_count <= 1) return nullptr;
-    const std::pair key(status.file_system_id, status.attributes.inode_id);
+    const std::tuple key(status.file_system_id, status.attributes.inode_id, status.generation);
     std::shared_ptr<LinkedInode>& inode = linked_inodes[key];
     if (!inode) inode = std::make_shared<LinkedInode>(loop, status.attributes.link_count);
     return --inode->unvisited_count != 0 ? inode : std::move(linked_inodes.extract(key).mapped());
@@ -38,14 +40,9 @@ struct Copy {
   ExistingFilePolicy policy;
   Progress& progress;
   Semaphore buffer_permits{loop, kMaxBufferedBytes};
-  absl::flat_hash_map<std::pair<std::uint64_t, InodeId>, std::shared_ptr<LinkedInode>> linked_inodes;
+  absl::flat_hash_map<std::tuple<std::uint64_t, InodeId, std::int64_t>, std::shared_ptr<LinkedInode>>
+      linked_inodes;
 };
-
-bool matches_source(const Attributes& existing, const Attributes& source) {
-  return ((existing.mode ^ source.mode) & (S_ISLNK(source.mode) ? S_IFMT : S_IFMT | ACCESSPERMS)) == 0 &&
-         existing.size == source.size && existing.modification_time == source.modification_time &&
-         existing.device == source.device;
-}
 
 Error make_existing_destination_error() {
   return {ErrorCode::kExists,
@@ -65,16 +62,18 @@ class CopyVisitor final : public DirectoryVisitor {
   Task<Result<std::vector<DirectoryEntry>>> read_page() override { return source_->read_page(); }
 
   Task<Status> visit_file(const DirectoryEntry& entry) override {
+    if (is_partial_name(get_copy_name(entry)) || is_partial_name(entry.name))
+      co_return Error{ErrorCode::kInvalidArgument,
+                      "the name is that of a partial file of an unfinished copy"};
     SHOAL_CO_ASSIGN(const FileStatus status, co_await source_->get_status(entry));
     if (S_ISDIR(status.attributes.mode)) co_return make_changed_source_error();
     const std::shared_ptr<LinkedInode> inode = copy_.record_link(status);
     if (!inode) co_return to_status(co_await copy_file(entry, status, std::nullopt));
     while (std::exchange(inode->is_copying, true)) co_await inode->finished.wait();
-    const Result<InodeId> copy_id = co_await copy_file(entry, status, inode->copy);
-    if (copy_id && !inode->copy) inode->copy = destination_->make_link_target(get_copy_name(entry), *copy_id);
+    const Status copied = co_await copy_link(entry, status, *inode);
     inode->is_copying = false;
     inode->finished.notify_all();
-    co_return to_status(copy_id);
+    co_return copied;
   }
 
   Task<Result<std::unique_ptr<DirectoryVisitor>>> enter_directory(const DirectoryEntry& entry) override {
@@ -115,12 +114,12 @@ class CopyVisitor final : public DirectoryVisitor {
       if (!is_empty) co_return make_existing_destination_error();
     }
     SHOAL_CO_TRY(co_await directory->make_writable());
+    if (copy_.policy != ExistingFilePolicy::kRefuse) SHOAL_CO_TRY(co_await directory->remove_partial_files());
     co_return std::move(directory);
   }
 
   // Fails if the name exists and the policy allows neither keeping nor replacing its file.
-  Task<Result<std::optional<Attributes>>> find_existing_file(const std::string& name,
-                                                             const Attributes& source) {
+  Task<Result<std::optional<Attributes>>> find_existing_file(const std::string& name) {
     if (is_destination_new_) co_return std::nullopt;
     Result<Attributes> existing = co_await destination_->get_attributes(name);
     if (existing.code() == ErrorCode::kNotFound) co_return std::nullopt;
@@ -129,18 +128,48 @@ class CopyVisitor final : public DirectoryVisitor {
       co_return Error{ErrorCode::kIsDirectory, "the name of its copy is that of an existing directory"};
     if (copy_.policy == ExistingFilePolicy::kRefuse)
       co_return Error{ErrorCode::kExists, "the destination exists; --overwrite replaces it"};
-    if (copy_.policy == ExistingFilePolicy::kResume && !matches_source(*existing, source))
-      co_return Error{ErrorCode::kExists, "the destination has a different file; --overwrite replaces it"};
     co_return std::optional(*std::move(existing));
+  }
+
+  Task<Result<bool>> matches_source(const Attributes& existing, const DirectoryEntry& entry,
+                                    const FileStatus& status) {
+    if (!has_equal_status(existing, status.attributes)) co_return Result<bool>(false);
+    const Semaphore::Permit permit =
+        co_await copy_.buffer_permits.acquire_permit(2 * std::min(existing.size, kMaxBufferedBytesOfFile));
+    if (copy_.progress.is_stopping) co_return ErrorCode::kInterrupted;
+    Result<ExistingFile> existing_file = co_await destination_->open_file(get_copy_name(entry), existing);
+    if (existing_file.code() == ErrorCode::kAccessDenied && copy_.policy == ExistingFilePolicy::kOverwrite)
+      co_return Result<bool>(false);
+    if (!existing_file) {
+      co_return make_error(existing_file.code(), "cannot read the existing copy: {}",
+                           existing_file.error().to_string());
+    }
+    SHOAL_CO_ASSIGN(SourceFile file, co_await source_->open_file(entry, status));
+    co_return co_await is_equal_file(*existing_file, file, copy_.progress);
+  }
+
+  Task<Status> copy_link(const DirectoryEntry& entry, const FileStatus& status, LinkedInode& inode) {
+    const std::pair size_and_time(status.attributes.size, status.attributes.modification_time);
+    if (inode.copy && inode.copied_size_and_time != size_and_time) co_return make_changed_source_error();
+    SHOAL_CO_ASSIGN(const InodeId copy_id, co_await copy_file(entry, status, inode.copy));
+    if (!inode.copy) inode.copy = destination_->make_link_target(get_copy_name(entry), copy_id);
+    inode.copied_size_and_time = size_and_time;
+    co_return {};
   }
 
   // Returns the inode id of the copy. `target` is the copy of another link of the same inode.
   Task<Result<InodeId>> copy_file(const DirectoryEntry& entry, const FileStatus& status,
                                   std::optional<LinkTarget> target) {
     const std::string& name = get_copy_name(entry);
-    SHOAL_CO_ASSIGN(const auto existing, co_await find_existing_file(name, status.attributes));
-    if (existing &&
-        (target ? existing->inode_id == target->inode_id : matches_source(*existing, status.attributes))) {
+    SHOAL_CO_ASSIGN(const auto existing, co_await find_existing_file(name));
+    bool is_equal = existing && target && existing->inode_id == target->inode_id;
+    const bool needs_link = target && !is_equal;
+    if (existing && !is_equal) {
+      SHOAL_CO_ASSIGN(is_equal, co_await matches_source(*existing, entry, status));
+      if (!is_equal && copy_.policy == ExistingFilePolicy::kResume)
+        co_return Error{ErrorCode::kExists, "the destination has a different file; --overwrite replaces it"};
+    }
+    if (is_equal && !needs_link) {
       ++copy_.progress.skipped_file_count;
       co_return existing->inode_id;
     }

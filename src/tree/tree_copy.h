@@ -8,7 +8,7 @@
 
 namespace shoal::tree {
 
-// A file matches if it has the type, permission bits, size and modification time of its source.
+// A file matches if it has the metadata and the content of its source; see tree/file_comparison.h.
 enum class ExistingFilePolicy : std::uint8_t {
   kRefuse,     // The destination must be missing or an empty directory.
   kResume,     // A file that does not match is an error, and stays.

@@ -1,33 +1,42 @@
 #include "tree/tree_removal.h"
 
 #include "posix/permissions.h"
+#include "runtime/async.h"
 #include "tree/interleaved_pages.h"
 #include "tree/tree_walk.h"
 
 namespace shoal::tree {
 namespace {
 
+Status ignore_missing_entry(Status status) {
+  return status.code() == ErrorCode::kNotFound ? Status() : std::move(status);
+}
+
 Status count_removal(Status status, std::uint64_t& removed_count) {
   if (status) ++removed_count;
-  return status.code() == ErrorCode::kNotFound ? Status() : std::move(status);
+  return ignore_missing_entry(std::move(status));
 }
 
 class RemovalVisitor final : public DirectoryVisitor {
  public:
-  RemovalVisitor(const VolumeLocation& root, Progress& progress, Attributes directory, posix::Name own_name)
+  RemovalVisitor(const VolumeLocation& root, Progress& progress, RemovalVisitor* parent, Attributes directory,
+                 posix::Name own_name)
       : root_(root),
         progress_(progress),
+        parent_(parent),
         directory_(std::move(directory)),
         own_name_(std::move(own_name)),
         stream_(root.client.open_directory(directory_.inode_id)) {}
 
   Task<Result<std::vector<DirectoryEntry>>> read_page() override {
+    if (ancestry_status_.code() == ErrorCode::kNotFound) co_return std::vector<DirectoryEntry>();
     Result<std::vector<DirectoryEntry>> page = co_await read_authorized_page();
     if (page.code() == ErrorCode::kNotFound) co_return std::vector<DirectoryEntry>();
     co_return std::move(page);
   }
 
   Task<Status> visit_file(const DirectoryEntry& entry) override {
+    if (const Status status = co_await check_ancestry(); !status) co_return ignore_missing_entry(status);
     const posix::Name name{.directory = directory_, .name = entry.name};
     root_.client.add_hint(directory_.inode_id, entry);
     co_return count_removal(co_await posix::remove_file(root_.client, root_.caller, name),
@@ -39,7 +48,8 @@ class RemovalVisitor final : public DirectoryVisitor {
     Result<Attributes> directory = co_await authorize_subdirectory(entry);
     std::unique_ptr<DirectoryVisitor> visitor;
     if (directory) {
-      visitor = std::make_unique<RemovalVisitor>(root_, progress_, *std::move(directory), std::move(name));
+      visitor =
+          std::make_unique<RemovalVisitor>(root_, progress_, this, *std::move(directory), std::move(name));
     } else if (directory.code() == ErrorCode::kAccessDenied || directory.code() == ErrorCode::kCorruption) {
       // The removal of an empty directory needs no permission on it, and succeeds if its inode is missing.
       const Status removed = co_await remove_directory(name, entry.inode_id);
@@ -52,16 +62,47 @@ class RemovalVisitor final : public DirectoryVisitor {
 
   Task<Status> leave_directory(bool is_complete) override {
     stream_.reset();
-    return is_complete ? remove_directory(own_name_, directory_.inode_id) : make_ready_task(Status());
+    if (!is_complete) co_return {};
+    // The check for the last entry covers its directory too, which keeps the cost of a deep tree linear.
+    if (!has_read_page_ || !ancestry_status_) {
+      if (const Status status = co_await check_ancestry(); !status) co_return ignore_missing_entry(status);
+    }
+    co_return co_await remove_directory(own_name_, directory_.inode_id);
   }
 
  private:
-  // A listing can be minutes old. Fails with kNotFound if the directory no longer has the listed name.
-  Task<Result<Attributes>> authorize_subdirectory(const DirectoryEntry& entry) {
-    SHOAL_CO_ASSIGN(Resolved resolved, co_await root_.client.resolve({directory_.inode_id, entry.name}));
-    if (resolved.attributes.inode_id != entry.inode_id) co_return ErrorCode::kNotFound;
-    SHOAL_CO_TRY(check_access(root_.caller, resolved.attributes, R_OK | X_OK));
+  // Fails with kNotFound if the subdirectory `inode_id` no longer has `name`.
+  Task<Result<Attributes>> resolve_subdirectory(const std::string& name, InodeId inode_id) {
+    SHOAL_CO_ASSIGN(Resolved resolved, co_await root_.client.resolve({directory_.inode_id, name}));
+    if (resolved.attributes.inode_id != inode_id) co_return ErrorCode::kNotFound;
     co_return std::move(resolved.attributes);
+  }
+
+  // A listing can be minutes old.
+  Task<Result<Attributes>> authorize_subdirectory(const DirectoryEntry& entry) {
+    SHOAL_CO_ASSIGN(Attributes directory, co_await resolve_subdirectory(entry.name, entry.inode_id));
+    SHOAL_CO_TRY(check_access(root_.caller, directory, R_OK | X_OK));
+    co_return std::move(directory);
+  }
+
+  // Fails with kNotFound if this directory or an ancestor within the tree has been renamed or removed.
+  // Concurrent calls share a check that starts after all of them.
+  Task<Status> check_ancestry() {
+    if (parent_ == nullptr) co_return {};
+    const std::uint64_t required_count = started_check_count_ + 1;
+    while (finished_check_count_ < required_count) {
+      if (started_check_count_ != finished_check_count_) {
+        co_await check_finished_.wait();
+        continue;
+      }
+      ++started_check_count_;
+      Status status = to_status(co_await parent_->resolve_subdirectory(own_name_.name, directory_.inode_id));
+      if (status) status = co_await parent_->check_ancestry();
+      ancestry_status_ = std::move(status);
+      ++finished_check_count_;
+      check_finished_.notify_all();
+    }
+    co_return ancestry_status_;
   }
 
   // A chmod during the removal applies from the next page on.
@@ -82,10 +123,15 @@ class RemovalVisitor final : public DirectoryVisitor {
 
   const VolumeLocation& root_;
   Progress& progress_;
+  RemovalVisitor* parent_;  // Null for the parent of the tree's root.
   Attributes directory_;
   posix::Name own_name_;
   std::unique_ptr<DirectoryStream> stream_;
   bool has_read_page_ = false;
+  std::uint64_t started_check_count_ = 0;
+  std::uint64_t finished_check_count_ = 0;
+  Notifier check_finished_{root_.client.get_router().get_loop()};
+  Status ancestry_status_;  // Of the last finished check.
 };
 
 // Removes a name whose inode a revival has lost.
@@ -108,7 +154,7 @@ Task<Status> remove_tree(EventLoop& loop, VolumeLocation location, std::string p
   SHOAL_CO_ASSIGN(DirectoryEntry root, std::move(entry));
   if (S_ISDIR(root.file_type) && !is_recursive)
     co_return Error{ErrorCode::kIsDirectory, "is a directory; --recursive removes it with its content"};
-  RemovalVisitor parent(location, progress, location.directory, {});
+  RemovalVisitor parent(location, progress, nullptr, location.directory, {});
   co_await walk_tree(loop, parent, std::move(root), std::move(path), progress);
   co_return {};
 }

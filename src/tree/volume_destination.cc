@@ -10,8 +10,13 @@ namespace {
 
 class VolumeDestination final : public DestinationDirectory {
  public:
-  VolumeDestination(Client& client, const Caller& caller, Progress& progress, Attributes directory)
-      : client_(client), caller_(caller), progress_(progress), directory_(std::move(directory)) {}
+  VolumeDestination(Client& client, const Caller& caller, Progress& progress,
+                    std::optional<InodeId> source_id, Attributes directory)
+      : client_(client),
+        caller_(caller),
+        progress_(progress),
+        source_id_(source_id),
+        directory_(std::move(directory)) {}
 
   Task<Result<Attributes>> get_attributes(const std::string& name) override {
     return look_up_entry(client_, caller_, directory_, name);
@@ -22,6 +27,26 @@ class VolumeDestination final : public DestinationDirectory {
     const std::unique_ptr<DirectoryStream> stream = client_.open_directory(directory_.inode_id);
     SHOAL_CO_ASSIGN(const std::vector<DirectoryEntry> page, co_await stream->read_page());
     co_return Result<bool>(page.empty());
+  }
+
+  Task<Result<ExistingFile>> open_file(const std::string& /*name*/, const Attributes& attributes) override {
+    ExistingFile existing{.supports_owner = caller_.is_root()};
+    SHOAL_CO_ASSIGN(existing.file, co_await open_volume_file(client_, caller_, attributes));
+    co_return std::move(existing);
+  }
+
+  Task<Status> remove_partial_files() override {
+    const std::unique_ptr<DirectoryStream> stream = client_.open_directory(directory_.inode_id);
+    while (true) {
+      SHOAL_CO_ASSIGN(const std::vector<DirectoryEntry> page, co_await stream->read_page());
+      if (page.empty()) co_return {};
+      for (const DirectoryEntry& entry : page) {
+        if (!is_partial_name(entry.name)) continue;
+        const posix::Name partial = make_name(entry.name);
+        const Status removed = co_await posix::remove_file(client_, caller_, partial);
+        if (removed.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(removed);
+      }
+    }
   }
 
   [[nodiscard]] LinkTarget make_link_target(const std::string& /*name*/, InodeId inode_id) const override {
@@ -96,7 +121,9 @@ class VolumeDestination final : public DestinationDirectory {
   Result<std::unique_ptr<DestinationDirectory>> make_destination(Result<Attributes> inode) {
     SHOAL_TRY(inode);
     if (!S_ISDIR(inode->mode)) return ErrorCode::kNotDirectory;
-    return {std::make_unique<VolumeDestination>(client_, caller_, progress_, *std::move(inode))};
+    if (inode->inode_id == source_id_)
+      return Error{ErrorCode::kInvalidArgument, "it is SOURCE, which cannot be copied into itself"};
+    return {std::make_unique<VolumeDestination>(client_, caller_, progress_, source_id_, *std::move(inode))};
   }
 
   Task<Status> change_directory(AttributeChanges changes) {
@@ -209,13 +236,16 @@ class VolumeDestination final : public DestinationDirectory {
   Client& client_;
   const Caller& caller_;
   Progress& progress_;
+  std::optional<InodeId> source_id_;
   Attributes directory_;
 };
 
 }  // namespace
 
-CopyDestination open_volume_destination(const VolumeLocation& location, Progress& progress) {
-  return {std::make_unique<VolumeDestination>(location.client, location.caller, progress, location.directory),
+CopyDestination open_volume_destination(const VolumeLocation& location, std::optional<InodeId> source_id,
+                                        Progress& progress) {
+  return {std::make_unique<VolumeDestination>(location.client, location.caller, progress, source_id,
+                                              location.directory),
           location.name};
 }
 

@@ -7,7 +7,10 @@
 namespace shoal::tree {
 
 Task<Result<CopySource>> open_volume_source(VolumeLocation location);
+Task<Result<SourceFile>> open_volume_file(Client& client, const Caller& caller, const Attributes& attributes);
+// `source_id` is the root of a source in the same volume, which the destination refuses to enter.
 // `progress` gets the bytes of streamed files and the omitted attributes.
-CopyDestination open_volume_destination(const VolumeLocation& location, Progress& progress);
+CopyDestination open_volume_destination(const VolumeLocation& location, std::optional<InodeId> source_id,
+                                        Progress& progress);
 
 }  // namespace shoal::tree

@@ -54,6 +54,22 @@ class VolumeExtentReader final : public ExtentReader {
   std::uint64_t data_end_;  // There is no hole between offset_ and this.
 };
 
+// Checks the permission to read the inode's content too.
+Task<Result<Metadata>> read_metadata(Client& client, const Caller& caller, const Attributes& inode) {
+  Metadata metadata{.attributes = inode};
+  SHOAL_CO_ASSIGN(const Acl acl, get_access_acl(inode));
+  metadata.attributes.access_acl = encode_acl(acl);
+  if (S_ISLNK(inode.mode)) {
+    SHOAL_CO_ASSIGN(metadata.symlink_target, co_await client.read_symlink(inode.inode_id));
+  } else if (S_ISREG(inode.mode) || S_ISDIR(inode.mode)) {
+    SHOAL_CO_TRY(check_access(caller, inode, S_ISDIR(inode.mode) ? R_OK | X_OK : R_OK));
+    SHOAL_CO_ASSIGN(metadata.extended_attributes, co_await client.get_extended_attributes(inode.inode_id));
+    std::erase_if(metadata.extended_attributes,
+                  [](const auto& attribute) { return !posix::check_attribute_name(attribute.first); });
+  }
+  co_return std::move(metadata);
+}
+
 class VolumeSource final : public SourceDirectory {
  public:
   VolumeSource(Client& client, const Caller& caller, InodeId directory_id)
@@ -67,50 +83,38 @@ class VolumeSource final : public SourceDirectory {
   }
 
   Task<Result<SourceFile>> open_file(const DirectoryEntry& /*entry*/, const FileStatus& status) override {
-    const Attributes& attributes = status.attributes;
-    SourceFile file;
-    SHOAL_CO_ASSIGN(file.metadata, co_await read_metadata(attributes));
-    if (!S_ISREG(attributes.mode) || attributes.size == 0) co_return std::move(file);
-    file.reader = std::make_unique<VolumeExtentReader>(client_, attributes);
-    if (attributes.size > kChunkSize || attributes.hole_size != 0) co_return std::move(file);
-    const std::unique_ptr<ExtentReader> reader = std::move(file.reader);
-    SHOAL_CO_ASSIGN(DataExtent extent, co_await reader->read_extent());
-    SHOAL_CO_TRY(co_await check_unchanged(client_, attributes));
-    file.content = std::move(extent.content);
-    co_return std::move(file);
+    return open_volume_file(client_, caller_, status.attributes);
   }
 
   Task<Result<std::unique_ptr<SourceDirectory>>> open_directory(const DirectoryEntry& entry,
                                                                 Metadata& metadata) override {
     SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_.get_attributes(entry.inode_id));
-    SHOAL_CO_ASSIGN(metadata, co_await read_metadata(attributes));
+    SHOAL_CO_ASSIGN(metadata, co_await read_metadata(client_, caller_, attributes));
     co_return std::unique_ptr<SourceDirectory>(
         std::make_unique<VolumeSource>(client_, caller_, entry.inode_id));
   }
 
  private:
-  // Checks the permission to read the inode's content too.
-  Task<Result<Metadata>> read_metadata(const Attributes& inode) {
-    Metadata metadata{.attributes = inode};
-    SHOAL_CO_ASSIGN(const Acl acl, get_access_acl(inode));
-    metadata.attributes.access_acl = encode_acl(acl);
-    if (S_ISLNK(inode.mode)) {
-      SHOAL_CO_ASSIGN(metadata.symlink_target, co_await client_.read_symlink(inode.inode_id));
-    } else if (S_ISREG(inode.mode) || S_ISDIR(inode.mode)) {
-      SHOAL_CO_TRY(check_access(caller_, inode, S_ISDIR(inode.mode) ? R_OK | X_OK : R_OK));
-      SHOAL_CO_ASSIGN(metadata.extended_attributes, co_await client_.get_extended_attributes(inode.inode_id));
-      std::erase_if(metadata.extended_attributes,
-                    [](const auto& attribute) { return !posix::check_attribute_name(attribute.first); });
-    }
-    co_return std::move(metadata);
-  }
-
   Client& client_;
   const Caller& caller_;
   std::unique_ptr<DirectoryStream> stream_;
 };
 
 }  // namespace
+
+Task<Result<SourceFile>> open_volume_file(Client& client, const Caller& caller,
+                                          const Attributes& attributes) {
+  SourceFile file;
+  SHOAL_CO_ASSIGN(file.metadata, co_await read_metadata(client, caller, attributes));
+  if (!S_ISREG(attributes.mode) || attributes.size == 0) co_return std::move(file);
+  file.reader = std::make_unique<VolumeExtentReader>(client, attributes);
+  if (attributes.size > kChunkSize || attributes.hole_size != 0) co_return std::move(file);
+  const std::unique_ptr<ExtentReader> reader = std::move(file.reader);
+  SHOAL_CO_ASSIGN(DataExtent extent, co_await reader->read_extent());
+  SHOAL_CO_TRY(co_await check_unchanged(client, attributes));
+  file.content = std::move(extent.content);
+  co_return std::move(file);
+}
 
 Task<Result<CopySource>> open_volume_source(VolumeLocation location) {
   SHOAL_CO_ASSIGN(DirectoryEntry entry, co_await look_up_entry(location));

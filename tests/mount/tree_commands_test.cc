@@ -8,6 +8,7 @@
 #include "common/escape.h"
 #include "mount/permissions_test.h"
 #include "posix/acl.h"
+#include "tree/copy_endpoint.h"
 
 namespace shoal::mount_test {
 namespace {
@@ -138,7 +139,8 @@ TEST_F(TreeCommandsTest, ResumedCopyCompletesWhatIsMissing) {
   for (const auto& [source, copy] : {std::pair(source_, first_ / "copy"), {first_ / "copy", exported_}}) {
     const int file_count = query_json({"cp", source, copy})["file_count"];
     for (const char* name : {"sparse", "large", "a/large", "a/b/c"}) filesystem::remove_all(copy / name);
-    write_file(copy / ".sparse._shoal", "partial");
+    for (const char* name : {"sparse", "large", "zero"})
+      write_file(copy / tree::make_partial_name(name), "partial");
     EXPECT_THAT(run_shoal({"cp", source, copy}), FailsWith(1, "--resume continues"));
     const nlohmann::json result = query_json({"cp", "--resume", source, copy});
     EXPECT_GE(result["skipped_file_count"], file_count - 7);
@@ -176,6 +178,64 @@ TEST_F(TreeCommandsTest, CopyReplacesADifferentFileOnlyWithOverwrite) {
     EXPECT_EQ(query_json({"cp", "--overwrite", source, copy})["file_count"], 1);
     EXPECT_EQ(describe_tree(copy), describe_tree(source_));
   }
+}
+
+TEST_F(TreeCommandsTest, CopyDetectsDifferencesWithEqualSizeAndTime) {
+  create_files(source_, 3);
+  write_file(source_ / "large", generate_content(2 * kMiB, 1));
+  for (const char* name : {"sparse", "zeros"})
+    write_at(open_file(source_ / name, O_WRONLY | O_CREAT), 2 * kMiB, "data");
+  filesystem::create_symlink("a", source_ / "link");
+  const auto reset_times = [](const path& directory) {
+    for (const std::string& name : list_names(directory))
+      ASSERT_EQ(::utimensat(AT_FDCWD, (directory / name).c_str(), kOldTimes.data(), AT_SYMLINK_NOFOLLOW), 0);
+  };
+  reset_times(source_);
+  for (const auto& [source, copy] : {std::pair(source_, first_ / "copy"), {first_ / "copy", exported_}}) {
+    ASSERT_THAT(run_shoal({"cp", source, copy}), Succeeds());
+    write_file(copy / "0", "54321");
+    set_attribute(copy / "1", "user.sample", "added");
+    ASSERT_EQ(::chown((copy / "2").c_str(), kOwner.uid, kSharedGroupId), 0);
+    for (const char* name : {"large", "sparse"}) write_at(open_file(copy / name, O_WRONLY), kMiB, "edited");
+    write_at(open_file(copy / "zeros", O_WRONLY), kMiB, std::string(100, '\0'));
+    filesystem::remove(copy / "link");
+    filesystem::create_symlink("b", copy / "link");
+    reset_times(copy);
+    EXPECT_THAT(run_shoal({"cp", "--resume", source, copy}), FailsWith(1, "error_count=6"));
+    EXPECT_EQ(query_json({"cp", "--overwrite", source, copy})["skipped_file_count"], 1);
+    EXPECT_EQ(describe_tree(copy), describe_tree(source_));
+  }
+}
+
+TEST_F(TreeCommandsTest, CopyKeepsAFileWhoseNameResemblesAPartialName) {
+  create_files(source_, 1);
+  set_attribute(source_ / "0", "user.sample", "value");
+  for (const auto& [source, copy] : {std::pair(source_, first_ / "copy"), {first_ / "copy", exported_}}) {
+    filesystem::create_directory(copy);
+    write_file(copy / ".0._shoal", "kept");
+    ASSERT_THAT(run_shoal({"cp", source / "0", copy / "0"}), Succeeds());
+    EXPECT_THAT(list_names(copy), ElementsAre(".0._shoal", "0"));
+  }
+}
+
+TEST_F(TreeCommandsTest, CopyDoesNotEnterItsSourceFromTheDestination) {
+  create_files(first_ / "data/run/run", 1);
+  write_file(first_ / "data/run/0", "outer");
+  EXPECT_THAT(run_shoal({"cp", "--overwrite", first_ / "data/run", first_ / "data"}),
+              FailsWith(1, "into itself"));
+  EXPECT_EQ(read_file(first_ / "data/run/0"), "outer");
+  create_files(first_ / "tree" / first_.filename(), 1);
+  EXPECT_THAT(run_shoal({"cp", "--resume", first_ / "tree", first_.parent_path()}),
+              FailsWith(1, "ShoalFS mount inside the destination"));
+  EXPECT_THAT(list_names(first_), ElementsAre("data", "tree"));
+}
+
+TEST_F(TreeCommandsTest, ArgumentsAreNeitherDroppedNorReinterpreted) {
+  create_files(first_ / "1/2/3/4/5/6/7/8/9/10", 1);
+  EXPECT_EQ(query_json({"du", "-d", "010", first_})["paths"].size(), 11);
+  EXPECT_THAT(run_with_config({"drain-set", ""}), FailsWith(2, "expected a non-negative integer"));
+  EXPECT_THAT(run_shoal({"du", first_, "++"}), FailsWith(2, "./++"));
+  EXPECT_THAT(run_shoal({"du", "--", first_, "--"}), FailsWith(1, "--: is not on a ShoalFS mount"));
 }
 
 TEST_F(TreeCommandsTest, CopyDoesNotFollowASymbolicLinkAtTheDestination) {

@@ -8,8 +8,9 @@
 namespace shoal::simulation {
 namespace {
 
-// A subdirectory leaves the tree after its parent has been listed, and before the removal has entered it. By
-// the seed, its name is then missing, or that of a new directory or file.
+// A subdirectory leaves the tree while the removal lists its parent (ListedDepth 0), itself (1) or its child
+// (2). By the seed, its name is then missing, or that of a new directory or file.
+template <std::size_t ListedDepth>
 void run_rename_out_of_removed_tree(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 2, kNeverWideningThreshold), kNoWorkers);
   Client& client = test_bed.get_client();
@@ -19,7 +20,8 @@ void run_rename_out_of_removed_tree(Simulation& simulation) {
   };
   const InodeId parent_id = test_bed.create_unrecorded_directory();
   const Location source{create_inode({parent_id, "tree"}, S_IFDIR), "results"};
-  const Location file{create_inode(source, S_IFDIR), "file"};
+  const InodeId moved_id = create_inode(source, S_IFDIR);
+  const Location file{create_inode({moved_id, "inner"}, S_IFDIR), "file"};
   create_inode(file, S_IFREG);
 
   const ClientConnection remover = test_bed.connect_client("remover");
@@ -32,10 +34,12 @@ void run_rename_out_of_removed_tree(Simulation& simulation) {
     status = co_await tree::remove_tree(remover.client.get_router().get_loop(), location, location.name,
                                         /*is_recursive=*/true, progress);
   };
+  const InodeId listed_id = std::array{source.directory_id, moved_id, file.directory_id}.at(ListedDepth);
   // The held reply must be the leader's.
-  expect_value(simulation.run_task(remover.client.get_permissions(source.directory_id)), "stat");
-  PacketGate gate(simulation, [](const SetPacket& packet) {
-    return packet.is_reply(pb::SetRequest::kListNarrowDirectory);
+  expect_value(simulation.run_task(remover.client.get_permissions(listed_id)), "stat");
+  PacketGate gate(simulation, [&](const SetPacket& packet) {
+    return packet.is_reply(pb::SetRequest::kListNarrowDirectory) &&
+           packet.request.list_narrow_directory() == listed_id;
   });
   remover.machine.get_process().spawn(run_removal());
   gate.expect_packet();
@@ -51,7 +55,9 @@ void run_rename_out_of_removed_tree(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"rename-out-of-removed-tree", run_rename_out_of_removed_tree}};
+const DirectedScenarios kScenarios{{"rename-out-of-removed-tree", run_rename_out_of_removed_tree<0>},
+                                   {"rename-of-entered-directory", run_rename_out_of_removed_tree<1>},
+                                   {"rename-above-entered-directory", run_rename_out_of_removed_tree<2>}};
 
 }  // namespace
 }  // namespace shoal::simulation

@@ -15,13 +15,13 @@ namespace shoal {
 struct MountedPath {
   bool is_read_only = false;
   bool is_mount_point = false;
-  struct stat directory_status =
-      {};  // Of the directory in which VolumePath::path ends, as the mount shows it.
+  std::string volume_id;
+  InodeId directory_id = 0;  // The directory to which the kernel resolved the path.
 };
 
 struct VolumePath {
   std::filesystem::path config_path;
-  std::string path;
+  std::string path;  // From the root; with `mount`, a name in its directory.
   std::optional<MountedPath> mount;
 };
 

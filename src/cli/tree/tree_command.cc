@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/file_status.h"
 #include "common/escape.h"
 #include "posix/process_identity.h"
 #include "rpc/tcp_transport.h"
@@ -19,15 +18,14 @@ constexpr Duration kTerminalReportPeriod = 1s;
 constexpr Duration kLogReportPeriod = 10s;
 
 // --config may name another volume than the mount's, and the mount's own file may have been edited since.
-// Reading never changes an access time, so that identifies a directory even if it is the root.
-Task<Status> check_same_directory(const tree::VolumeLocation& location, const VolumePath& path) {
-  const struct stat& expected = path.mount->directory_status;
-  SHOAL_CO_ASSIGN(const Attributes directory,
-                  co_await location.client.get_attributes(location.directory.inode_id));
-  if (directory.inode_id == expected.st_ino && directory.access_time == to_nanoseconds(expected.st_atim))
-    co_return {};
-  co_return make_error(ErrorCode::kInvalidArgument, "its mount does not show the volume of {}",
-                       escape_name(path.config_path.string()));
+Task<Result<tree::VolumeLocation>> locate_mounted_path(Client& client, const Caller& caller,
+                                                       const VolumePath& path) {
+  if (std::to_string(client.get_router().get_layout().get_volume_id()) != path.mount->volume_id) {
+    co_return make_error(ErrorCode::kInvalidArgument, "its mount does not show the volume of {}",
+                         escape_name(path.config_path.string()));
+  }
+  SHOAL_CO_ASSIGN(Attributes directory, co_await client.get_permissions(path.mount->directory_id));
+  co_return tree::VolumeLocation{client, caller, std::move(directory), path.path};
 }
 
 }  // namespace
@@ -58,9 +56,10 @@ void add_tree_options(CLI::App& command, TreeOptions& options) {
 void add_path_arguments(CLI::App& command, std::vector<std::string>& paths) {
   const auto collect_paths = [&command, &paths](const std::string& first_path) {
     paths = {first_path};
+    bool has_separator = false;
     for (const std::string& argument : command.remaining()) {
-      if (argument == "--") continue;
-      if (argument.starts_with('-')) throw CLI::ExtrasError({argument});
+      if (argument == "--" && !std::exchange(has_separator, true)) continue;
+      if (!has_separator && argument.starts_with('-')) throw CLI::ExtrasError({argument});
       paths.push_back(argument);
     }
   };
@@ -103,10 +102,8 @@ Task<Result<tree::VolumeLocation>> TreeCommand::resolve_path(VolumePath path) {
   }
   Caller& caller = callers_.emplace_back((*connection)->identity);
   caller.is_read_only |= path.mount && path.mount->is_read_only;
-  SHOAL_CO_ASSIGN(tree::VolumeLocation location,
-                  co_await tree::resolve_volume_path((*connection)->client, caller, path.path));
-  if (path.mount) SHOAL_CO_TRY(co_await check_same_directory(location, path));
-  co_return std::move(location);
+  if (path.mount) co_return co_await locate_mounted_path((*connection)->client, caller, path);
+  co_return co_await tree::resolve_volume_path((*connection)->client, caller, path.path);
 }
 
 void TreeCommand::run_task(Task<> task) {

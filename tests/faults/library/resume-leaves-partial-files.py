@@ -34,7 +34,7 @@ def test_resume():
         while (
             process.poll() is None
             and time.monotonic() < deadline
-            and not any(path.endswith("._shoal") for path in list_paths(copy))
+            and not any("/.file-" in path for path in list_paths(copy))
         ):
             time.sleep(0.005)
         process.kill()

@@ -1,0 +1,15 @@
+// Decides whether an existing file equals the copy that would be made of a source.
+#pragma once
+
+#include "tree/copy_endpoint.h"
+#include "tree/progress.h"
+
+namespace shoal::tree {
+
+// Compares the type, the permission bits, the size, the modification time and the device.
+bool has_equal_status(const Attributes& existing, const Attributes& source);
+
+// Compares the remaining metadata and the content. Requires has_equal_status. A hole equals zeros.
+Task<Result<bool>> is_equal_file(ExistingFile& existing, SourceFile& source, const Progress& progress);
+
+}  // namespace shoal::tree
