@@ -1,5 +1,7 @@
 # Getting past the kernel's directory lock
 
+The commit in OPEN was removed, because it could give [a file two kernel inodes](bug-two-inodes-for-new-file.md).
+
 ## Problem
 
 The kernel holds a directory's lock across the LOOKUP and the CREATE, RENAME, UNLINK or MKDIR of one call. With 16

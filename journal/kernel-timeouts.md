@@ -1,5 +1,7 @@
 # Kernel timeouts for names and attributes
 
+These timeouts were removed, because they let [two mounts win one rename](bug-two-rename-winners.md).
+
 ## Problem
 
 Every FUSE timeout was 0. Once the kernel checked [permissions](permissions.md), a path component cost a LOOKUP, a GETATTR and, for
