@@ -4,6 +4,6 @@ Found by a model that tested the storage engine independently: `damaged-index-ne
 
 **Cause.** A missing file of the index counted as an I/O error, after which no generation is replaced.
 
-**Fix.** It counts as corruption. So does a missing `CURRENT`, for which RocksDB created a new database and deleted the old tables. There is no cost.
+**Fix.** It counts as corruption. So does a missing `CURRENT`, for which RocksDB created a new database, whose next opening deletes the old tables. There is no cost.
 
 **Tests.** `RestartsEmptyIfCurrentNamesAMissingManifest`, `KeepsTheTablesIfCurrentIsMissing`.
