@@ -54,8 +54,7 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   CachedFile& cache = *handle->inode->cache;
   if (!is_direct_io(info) && cache.allows_writable_mapping()) {
-    if (sync_barrier_.is_unavailable()) co_await sync_barrier_.try_arm(kArmTimeout);
-    if (sync_barrier_.is_unavailable())
+    if (!co_await sync_barrier_.try_arm(client_.get_router().get_request_timeout()))
       co_return make_error(ErrorCode::kIo, "syncfs could not wait for stores to inode {}",
                            handle->inode->permissions.inode_id);
     if (request.is_answered()) co_return {};

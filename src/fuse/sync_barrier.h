@@ -2,9 +2,11 @@
 //
 // The barrier is armed while the kernel has a dirty SentinelInode. Its writeback, whatever the cause, disarms
 // the barrier, and ends only after `save_writes`.
-// Invariant: the mount keeps it armed while a handle allows a shared writable mapping. While is_unavailable,
-// it gives the kernel no page of such a file. The sentinel's descriptor keeps the file system alive. So if an
-// unmount may be waiting for it, the barrier is disarmed once no writable handle remains.
+// Invariant: the mount keeps it armed while a handle allows a shared writable mapping, and fills a page of
+// such a file only while it is armed.
+//
+// The sentinel's descriptor keeps the file system alive. So if an unmount may be waiting for it, the barrier
+// is disarmed once no writable handle remains.
 #pragma once
 
 #include <atomic>

@@ -11,7 +11,7 @@ constexpr std::size_t kMaxConcurrentSyncCount = 16;
 
 Task<Status> FileSystem::write_back_mappings(std::shared_ptr<OpenInode> inode, NodeId node_id) {
   const std::optional<int> error_number = co_await sync_barrier_.sync_node(node_id);
-  if (!error_number || sync_barrier_.is_unavailable())
+  if (!error_number || !sync_barrier_.is_armed())
     co_await inode->cache->remove_pages(PageRanges(get_pages(0)));
   if (error_number.value_or(0) == 0) co_return {};
   const Status status = make_system_error(*error_number, "writing back a mapping");

@@ -143,32 +143,47 @@ TEST_P(SyncfsTest, NewMappingAfterALazyUnmountNeedsAnOpenDirectory) {
   }
 }
 
-TEST_P(SyncfsTest, ReportsLostWrites) {
-  const pid_t process_id = get_mount_process(first_);
-  const FileDescriptor root = open_file(first_, O_RDONLY);
+TEST_P(SyncfsTest, WritesSurviveAKillWithoutAnySync) {
   const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_WRONLY);
   write_records(file, content_);
-  ::kill(process_id, SIGSTOP);
-  write_file(second_ / "file", "written after the write lease has expired");
-  ::kill(process_id, SIGCONT);
+  kill_mount(get_mount_process(first_));
+  EXPECT_TRUE(read_file(second_ / "file") == content_);
+}
+
+TEST_P(SyncfsTest, ReportsLostStoresAfterTheLastClose) {
+  enable_shared_mappings();
+  const pid_t process_id = get_mount_process(first_);
+  const FileDescriptor root = open_file(first_, O_RDONLY);
+  write_file(second_ / "file", content_);
+  {
+    const FileDescriptor file = open_file(first_ / "file", O_RDWR);
+    const Mapping mapping(file, content_.size());
+    mapping.store_bytes(0, "lost");
+    ::kill(process_id, SIGSTOP);
+    write_at(open_file(second_ / "file", O_WRONLY), 0, "written after the page lease has expired");
+    ::kill(process_id, SIGCONT);
+  }
   EXPECT_EQ(get_errno(::syncfs(root.get())), EIO);
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
   EXPECT_EQ(get_errno(::fsync(file.get())), EIO);
+  EXPECT_EQ(get_errno(::fsync(file.get())), 0);
+  EXPECT_EQ(get_errno(::syncfs(root.get())), 0);
 }
 
 TEST_P(SyncfsTest, UnmountSucceedsJustAfterTheLastClose) {
   if (::geteuid() != 0) GTEST_SKIP() << "the test requires root";
-  write_records(open_file(first_ / "file", O_CREAT | O_WRONLY), content_);
+  write_records(open_file(first_ / "file", O_CREAT | O_RDWR), content_);
   ASSERT_EQ(get_errno(::umount(first_.c_str())), 0);
   wait_for_process_end(get_mount_process(first_));
 }
 
 TEST_P(SyncfsTest, SentinelCausesNoEventInTheRoot) {
   create_directory(first_ / "directory");
-  const FileDescriptor file = open_file(first_ / "directory/file", O_CREAT | O_WRONLY);
   const FileDescriptor events(::inotify_init1(IN_NONBLOCK));
   ASSERT_GE(
       ::inotify_add_watch(events.get(), first_.c_str(), IN_CREATE | IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE),
       0);
+  const FileDescriptor file = open_file(first_ / "directory/file", O_CREAT | O_RDWR);
   write_records(file, content_);
   ASSERT_EQ(get_errno(::syncfs(file.get())), 0);
   std::array<char, kPageSize> buffer{};

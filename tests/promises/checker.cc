@@ -60,8 +60,8 @@ bool is_error_allowed(const Call& call, const Call& fault) {
   if (fault.object != kClientIsolated) return false;
   if (call.operation == "lock" || call.operation == "locked-read")
     return fault.end_time - fault.start_time >= kMinLockLifetime;
-  return call.kind == CallKind::kBufferedUpdate || call.kind == CallKind::kSync ||
-         call.operation == "write" || call.operation == "append" || call.kind == CallKind::kIncrement;
+  return call.kind == CallKind::kBufferedUpdate || call.operation == "msync" ||
+         call.kind == CallKind::kIncrement;
 }
 
 // An unlinked or replaced file stays readable only while its client is never out of contact for this long.
@@ -108,23 +108,9 @@ bool reports_fenced_store(const Call& call, const Call& fault, const CallList& c
   return store != nullptr && !precedes(fault, *store);
 }
 
-// The kernel gives the error of a mapping's writeback to a direct read too, until an msync has reported it.
-// That msync must itself be allowed to fail.
-bool reports_writeback_error(const Call& call, const CallList& calls) {
-  if (!call.result.starts_with("pread:") || (call.error_number != ENOSPC && call.error_number != EIO))
-    return false;
-  return std::ranges::any_of(calls, [&](const Call* sync) {
-    if (sync->error_number != call.error_number || sync->client != call.client || sync->path != call.path ||
-        sync->result != make_system_error(call.error_number, "msync").message || precedes(*sync, call))
-      return false;
-    const Call* store = find_first_unsynced_store(*sync, calls);
-    return store != nullptr && !precedes(call, *store);
-  });
-}
-
 void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {
   for (const Call* call : calls) {
-    if (call->error_number == 0 || is_lost_claim(*call) || reports_writeback_error(*call, calls)) continue;
+    if (call->error_number == 0 || is_lost_claim(*call)) continue;
     if (find_call(faults, [&](const Call& fault) {
           return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls) ||
                  uses_mapping_of_killed_mount(*call, fault) || reports_fenced_store(*call, fault, calls);

@@ -120,31 +120,18 @@ TEST(MappingCheckTest, AllowsALateMsyncToFailOnlyForAStoreThatWasIsolated) {
               ElementsAre("application-error"));
 }
 
-TEST(MappingCheckTest, AllowsAReadToFailOnlyBetweenAStoreAndItsFailedMsync) {
+TEST(MappingCheckTest, AllowsNoReadToFailWithTheErrorOfAnMsync) {
   for (const int error_number : {ENOSPC, EIO}) {
     const Call fault = make_fault(10, 40, error_number == EIO ? kClientIsolated : kDiskFull);
     const Call store = make_call(CallKind::kBufferedUpdate, 15, 16, 1);
     Call sync = make_call(CallKind::kSync, 30, 31, 1, error_number);
     sync.operation = "msync";
     sync.result = make_system_error(error_number, "msync").message;
-    const auto make_read = [](int start_ms, int read_error_number) {
-      Call call = make_call(CallKind::kObservation, start_ms, start_ms + 1, 0, read_error_number);
-      call.operation = "read";
-      call.result = make_system_error(read_error_number, "pread").message;
-      return call;
-    };
-    const Call read = make_read(20, error_number);
-    EXPECT_THAT(find_violated_rules({fault, store, read, sync}), IsEmpty());
-    EXPECT_THAT(find_violated_rules({store, read, sync}), ElementsAre("application-error"));
-    EXPECT_THAT(find_violated_rules({fault, store, read, make_call(CallKind::kSync, 30, 31, 1)}),
-                ElementsAre("application-error"));
-
-    std::vector invalid_reads{make_read(12, error_number), make_read(35, error_number),
-                              make_read(20, error_number == EIO ? ENOSPC : EIO)};
-    for (const auto field : {&Call::client, &Call::path, &Call::result})
-      invalid_reads.emplace_back(read).*field = "other";
-    for (const Call& invalid_read : invalid_reads)
-      EXPECT_THAT(find_violated_rules({fault, store, invalid_read, sync}), ElementsAre("application-error"));
+    Call read = make_call(CallKind::kObservation, 20, 21, 0, error_number);
+    read.operation = "read";
+    read.result = make_system_error(error_number, "pread").message;
+    EXPECT_THAT(find_violated_rules({fault, store, sync}), IsEmpty());
+    EXPECT_THAT(find_violated_rules({fault, store, read, sync}), ElementsAre("application-error"));
   }
 }
 
@@ -198,8 +185,9 @@ TEST(VersionCheckTest, AllowsTheLossOfABufferedWriteOnlyIfItWasNotSynced) {
   const Call old_content = make_observation(72, 73, {{2}});
   EXPECT_THAT(check_after_updates({write, old_content, make_call(CallKind::kSync, 80, 81, 3)}),
               ElementsAre("stale-or-lost"));
-  EXPECT_THAT(check_after_updates({write, old_content, make_call(CallKind::kSync, 80, 81, 3, EIO),
-                                   make_fault(71, 90, kClientIsolated)}),
+  Call failed_sync = make_call(CallKind::kSync, 80, 81, 3, EIO);
+  failed_sync.operation = "msync";
+  EXPECT_THAT(check_after_updates({write, old_content, failed_sync, make_fault(71, 90, kClientIsolated)}),
               IsEmpty());
 }
 

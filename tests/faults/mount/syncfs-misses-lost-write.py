@@ -2,6 +2,7 @@
 # Properties: seconds=20 timeout=170
 import ctypes
 import errno
+import mmap
 import os
 import time
 
@@ -23,10 +24,12 @@ def get_call_result(function, descriptor):
 
 
 def run_writer(path, commands, replies):
-    """Writes one record for each byte of `commands`. At its end, it exits without calling close."""
-    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY, 0o644)
+    """Stores one record in a mapping for each byte of `commands`. At its end, it exits without calling close."""
+    descriptor = os.open(path, os.O_CREAT | os.O_RDWR, 0o644)
+    os.ftruncate(descriptor, 10 * len(RECORD))
+    mapping = mmap.mmap(descriptor, 0)
     while os.read(commands, 1):
-        os.write(replies, b"x" if os.write(descriptor, RECORD) == len(RECORD) else b"-")
+        os.write(replies, b"x" if mapping.write(RECORD) == len(RECORD) else b"-")
     os._exit(0)
 
 
@@ -45,10 +48,9 @@ def check_promise(cluster):
             os.write(command_writer, b"x")
             assert os.read(reply_reader, 1) == b"x"
 
-    write_records(5)
+    write_records(10)
     first.start_partition()
-    write_records(5)
-    os.stat(second.path + "/output")  # Returns after 12 s, when the writer is fenced.
+    open(second.path + "/output", "rb").read()  # Returns after 12 s, when the writer is fenced.
     first.end_partition()
     os.stat(first.path + "/output")  # Returns when the first mount has reconnected.
     # The control keeps the writer's descriptor open during syncfs.
@@ -58,12 +60,12 @@ def check_promise(cluster):
         time.sleep(0.5)
     syncfs_result = get_call_result(libc.syncfs, root)
     fsync_result = get_call_result(libc.fsync, os.open(first.path + "/output", os.O_WRONLY))
-    size = os.stat(second.path + "/output").st_size
+    size = open(second.path + "/output", "rb").read().count(RECORD[:1])
     log(
         f"written: {10 * len(RECORD)} bytes, saved: {size}, syncfs: {syncfs_result}, "
         f"fsync of a new descriptor: {fsync_result}"
     )
-    return size != 10 * len(RECORD) and syncfs_result == "success"
+    return size != 10 * len(RECORD) and "success" in (syncfs_result, fsync_result)
 
 
 run_test(check_promise, start_cluster())
