@@ -4,8 +4,7 @@
  *   unspecified.
  * - Paths are relative to the root of the volume, with or without a leading '/'. Symbolic links are followed
  *   where the POSIX call of the same name follows them. An absolute link target starts at that root.
- * - Durability: every change is durable and visible to all clients when its call returns, except that
- *   shoal_pwrite and shoal_append are durable only after shoal_fsync or shoal_close.
+ * - Durability: every change is durable and visible to all clients when its call returns.
  * - Failures: calls block during a failover. After request_timeout they return -ETIMEDOUT, and a change may
  *   or may not have taken effect.
  * - Threads: any number may use one client or file at once. A directory stream is for one thread at a time.

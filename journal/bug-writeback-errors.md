@@ -1,0 +1,28 @@
+# The kernel gave the error of a mapping's writeback to the wrong call
+
+Models that tested the mount independently found `close-misses-lost-mapped-stores`, `failed-close-keeps-lock` and
+`syncfs-returns-while-barrier-is-arming`. This also covers K111 and the first half of K67.
+
+## Cause
+
+A failed WRITE sets a flag that the first read, write or `close` of any process takes. A `close` that takes it sends no FLUSH, and so keeps its locks.
+Separately, an `open` waited only 2 s or 50 ms for the `syncfs` barrier, and pages were filled although it was not armed.
+
+## Fix
+
+The mount acknowledges the WRITE and keeps the error in `WritebackErrors`, with the rules of Linux's `errseq_t`. It gives the error to the kernel's
+record for `syncfs` at once, so that a later kill does not hide it. A page of a file with an `O_RDWR` handle is filled only while the barrier is armed.
+
+## Cost
+
+`sync_file_range` does not report the loss. A page fault can wait for the lock of the mount's root.
+
+## Open
+
+- K67, second half: the flusher can use up its budget before it reaches the barrier's inode. Not reproduced.
+- K68: `sync` does not wait for stores to mappings.
+- A `syncfs` that overlaps the kill of the mount can succeed although stores to mappings are lost. `bug-buffered-writes.md` has the failed attempt.
+
+## Tests
+
+The scripts, `WritebackErrorsTest`, and `SyncfsTest.ReportsLostStoresAfterTheLastClose`. The promise checker no longer excuses a read that fails with an `msync`.
