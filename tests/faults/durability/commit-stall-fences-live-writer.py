@@ -1,4 +1,4 @@
-"""A set commits nothing for 20 s while a connected writer has buffered writes, and a second client writes to the same
+"""A set commits nothing for 20 s while a connected writer writes, and a second client writes to the same
 file. A third client's publish of another file times out. With --control, that client has the default
 request_timeout.
 """
@@ -18,16 +18,20 @@ def check_promise():
     file, other_file = writer.open_file("/file", os.O_RDWR), other_writer.open_file("/file", os.O_RDWR)
     leader, *followers = cluster.list_members()
     time.sleep(2)
-    for _ in range(2):  # The second write acquires the write lease.
+    for _ in range(2):
         writer.library.write_range(file, b"A", 0)
     cluster.drop_large_packets(leader, followers)
-    for content in (b"B", b"C"):
-        writer.library.write_range(file, content * 4096, 0)
-    threading.excepthook = lambda failure: log("other client:", failure.exc_value)
+    writes = threading.Thread(
+        target=lambda: [writer.library.write_range(file, byte * 4096, 0) for byte in (b"B", b"C")]
+    )
+    writes.start()
+    writes.join(0.5)
+    threading.excepthook = lambda failure: log("a call failed:", failure.exc_value)
     threading.Thread(target=publisher.publish_file, args=("/other", bytes(4096))).start()
     threading.Thread(target=other_writer.library.write_range, args=(other_file, b"D", 8192)).start()
     time.sleep(20)
     cluster.set_drop_rules()
+    writes.join()
     try:
         writer.library.fsync(file)
     except OSError as error:

@@ -25,7 +25,7 @@ def check_promise():
     appender = cluster.connect_client(raises_errors=True)
     appender.library.write_range(appender.open_file("/file", os.O_CREAT | os.O_RDWR), b"A" * (2 << 20), 0)
     prefix = cluster.get_command_prefix("l0")
-    cluster.add_delay("l0", 300, 300)
+    cluster.add_delay("l0", 300)
     writer = subprocess.Popen(
         prefix + [sys.executable, __file__, "--writer", cluster.client_config], stdout=subprocess.PIPE, text=True
     )

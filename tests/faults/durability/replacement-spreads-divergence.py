@@ -15,7 +15,6 @@ from harness import (
     flip_bit_in_memory,
     log,
     read_file,
-    require,
     require_timing,
     require_within,
     run_test,
@@ -37,6 +36,10 @@ def get_member_id(name):
     )
 
 
+def list_diverged_servers(cluster):
+    return [name for name in cluster.server_names if "raft: diverged" in cluster[name].read_log()]
+
+
 def check_promise():
     cluster = BridgedCluster(3)
     client = cluster.connect_client(raises_errors=True)
@@ -52,13 +55,13 @@ def check_promise():
     time.sleep(4)
     if not IS_CONTROL:
         cluster.run_checked("replace-server", replaced_name)
-        require_within(lambda: replaced_name not in cluster.list_members(), 30, "replacement")
-        require(cluster.wait_until_healthy(90), "the cluster is not healthy")
+        is_replaced = lambda: replaced_name not in cluster.list_members() and cluster.wait_until_healthy(0)
+        require_within(lambda: is_replaced() or list_diverged_servers(cluster), 120, "replacement or divergence")
     require_timing(get_attribute(client) == VALUE, "the damaged member has become the leader")
     log(f"leader={leader} damaged={damaged_name} replaced={None if IS_CONTROL else replaced_name}")
     log("fsck:", json.loads(cluster.run_admin("fsck", "--json", is_quiet=True).stdout)["faults"])
     time.sleep(3)
-    diverged_names = [name for name in cluster.server_names if "raft: diverged" in cluster[name].read_log()]
+    diverged_names = list_diverged_servers(cluster)
     log(f"out of service: {diverged_names}; value={(value := get_attribute(client))}")
     return value != VALUE or leader in diverged_names
 

@@ -21,7 +21,9 @@ def write_with_free_descriptors(config, free_count):
     except OSError:
         for descriptor in descriptors[:free_count]:
             os.close(descriptor)
-    accepted_count = sum(library.pwrite(file, content, len(content), index * len(content)) > 0 for index in range(128))
+    accepted_count = 0
+    while accepted_count < 128 and library.write_range(file, content, accepted_count * len(content)) > 0:
+        accepted_count += 1
     result = library.fsync(file)
     os.write(
         1,
@@ -41,7 +43,7 @@ def test_descriptors():
     exit_codes = {count: os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) for count, child in children.items()}
     assert set(exit_codes.values()) <= {0, 1}, exit_codes
     failed_counts = [count for count, code in exit_codes.items() if code]
-    return failed_counts and f"writes were lost beside an open connection to the leader: free_counts={failed_counts}"
+    return failed_counts and f"writes failed beside an open connection to the leader: free_counts={failed_counts}"
 
 
 run_test(test_descriptors)

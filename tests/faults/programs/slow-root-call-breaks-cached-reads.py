@@ -1,12 +1,12 @@
 """A file is rewritten while a call in the mount's root is slow. Long afterwards, programs copy the file."""
 # Properties: seconds=40 timeout=170
-import os
 import pathlib
-import signal
 import subprocess
 import time
 
-from harness import IS_CONTROL, LocalCluster, become_user, log, make_user_directory, run_test
+from slow_root_call import start_slow_removal
+
+from harness import LocalCluster, become_user, log, make_user_directory, run_test
 
 CONTENT = b"n" * 200_000
 # The job keeps its input open, reads its size once, and computes for 40 s.
@@ -29,7 +29,7 @@ def test_copies():
     first, second = make_user_directory(cluster.mount_volume("first")), make_user_directory(
         cluster.mount_volume("second")
     )
-    third = make_user_directory(cluster.mount_volume("third"))
+    cluster.mount_volume("third")
     pathlib.Path(second, "data").write_bytes(b"o" * 100_000)
     job = subprocess.Popen(
         ["/usr/bin/python3", "-c", JOB],
@@ -41,15 +41,8 @@ def test_copies():
     )
     job.stdout.readline()
 
-    # A host fails while it writes a log in the volume's root. Removing that log waits for its write lease.
-    script = "for ((line = 0; line < 600; ++line)); do echo $line; read -t 0.1; done > unrelated.log 2> /dev/null"
-    subprocess.Popen(["bash", "-c", script], cwd=os.path.dirname(third), stdin=subprocess.PIPE)
-    time.sleep(2)
-    if not IS_CONTROL:
-        cluster.get_mount("third").process.send_signal(signal.SIGKILL)
     start_time = time.monotonic()
-    removal = subprocess.Popen(["unlink", "unrelated.log"], cwd=os.path.dirname(first))
-    time.sleep(0.5)
+    removal = start_slow_removal(cluster, first)
     with open(second + "/data", "wb") as writer:
         removal.wait(40)
         log(f"the unrelated unlink returned within {time.monotonic() - start_time:.1f} s")

@@ -2,27 +2,21 @@
 # Properties: seconds=20 timeout=170
 import os
 import pathlib
-import signal
 import subprocess
 import time
 
-from harness import IS_CONTROL, LocalCluster, become_user, make_user_directory, run_test
+from slow_root_call import start_slow_removal
+
+from harness import LocalCluster, become_user, make_user_directory, run_test
 
 
 def test_read():
     cluster = LocalCluster(3, mount_options="allow_other")
-    first, second, third = (make_user_directory(cluster.mount_volume(name)) for name in ("first", "second", "third"))
+    first, second, _ = (make_user_directory(cluster.mount_volume(name)) for name in ("first", "second", "third"))
     pathlib.Path(first, "data").write_text("content")
     os.chmod(first + "/data", 0o644)
 
-    # A host fails while it writes a log in the volume's root. Removing that log waits for its write lease.
-    script = "for ((line = 0; line < 600; ++line)); do echo $line; read -t 0.1; done > unrelated.log 2> /dev/null"
-    subprocess.Popen(["bash", "-c", script], cwd=os.path.dirname(third), stdin=subprocess.PIPE)
-    time.sleep(2.3)
-    if not IS_CONTROL:
-        cluster.get_mount("third").process.send_signal(signal.SIGKILL)
-    removal = subprocess.Popen(["unlink", "unrelated.log"], cwd=os.path.dirname(first))
-    time.sleep(0.3)
+    removal = start_slow_removal(cluster, first)
 
     os.chmod(second + "/data", 0o664)
     start_time = time.monotonic()
