@@ -22,8 +22,9 @@ def configure_device(device, host_number, prefix=()):
         f"link set {device} up",
     ]
     # Permanent entries do not count towards the ARP table's limit, which all namespaces share.
+    # A packet from a running server may already have created an entry.
     for number in range(1, 140):
-        commands.append(f"neigh add 10.77.0.{number} lladdr 02:00:00:00:00:{number:02x} dev {device} nud permanent")
+        commands.append(f"neigh replace 10.77.0.{number} lladdr 02:00:00:00:00:{number:02x} dev {device} nud permanent")
     run_command(*prefix, "ip", "-batch", "-", input="\n".join(commands) + "\n")
 
 
