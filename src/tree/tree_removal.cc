@@ -63,7 +63,7 @@ class RemovalVisitor final : public DirectoryVisitor {
   Task<Status> leave_directory(bool is_complete) override {
     stream_.reset();
     if (!is_complete) co_return {};
-    // The check for the last entry covers its directory too, which keeps the cost of a deep tree linear.
+    // The check for the last entry covers its directory too.
     if (!has_read_page_ || !ancestry_status_) {
       if (const Status status = co_await check_ancestry(); !status) co_return ignore_missing_entry(status);
     }
