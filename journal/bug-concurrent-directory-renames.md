@@ -1,4 +1,4 @@
-# Concurrent directory renames return before getcwd follows (open)
+# Concurrent directory renames returned before getcwd followed
 
 Found by a model that tested histories independently: `history/concurrent-renames-leave-getcwd-stale`, which also shows K51 and K117.
 With 64 renames on two mounts, 62 returned before the working directory had moved, and the longest took 15 s.
@@ -6,8 +6,15 @@ With 64 renames on two mounts, 62 returned before the working directory had move
 **Cause.** A rename between directories holds its kernel's rename mutex while it waits for the other mounts, and their moves need their own mutex.
 Two such renames wait for each other until the announcement's timeout of 1 s, and the others queue behind them.
 
-**Attempts.** Following every announcement, and acknowledging early for directories without a working directory, did not change the result.
-Once both renames have committed, one must return first, so a fix has to order them before the commit. The loser must release its mutex through
-`ESTALE`, which uses up the kernel's only retry. That is not built.
+**Fix.** Once both renames have committed, one must return first, so `RenameArbiter` orders them before the commit. A rename announces its intent
+to the mounts that watch the directory. The loser of a conflict replies `ESTALE`, which releases its mutex, and waits in the first GETATTR of its second attempt.
+In one run, none of the 64 was stale, and the longest took 8 s, as the last of the queue.
 
-`..` stays right throughout. **Test.** The script, as an expected failure.
+**Rejected.** Following every announcement alone did not change the result. A lock for the whole volume would serialize mounts that share nothing.
+
+**Cost.** Two more announcements for each such rename, and a scan of `/proc` on each watching mount. A loser has used the kernel's only retry.
+
+**Open.** Renames within one parent, and those of callers without a thread id, are not ordered. K51 and K117 are a limit: one mount's renames between
+directories queue on its mutex, so many at once take longer than the wait of one.
+
+**Test.** The script, in `tests/faults`.

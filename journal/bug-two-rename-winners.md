@@ -15,7 +15,7 @@ thread's lookup provides that request. If it is blocked, the caller gets an alia
 
 **Cost.** In the prototype, `stat` at depth 4 fell from 157,000 to 7,100 a second, in one run on a loaded machine.
 
-**Tests.** `RenameRaceTest`, `NameCoherenceTest`, and the promise checker's `contended-rename`. `NameCoherenceTest` is the former
+**Tests.** `RenameRaceTest`, `NameCoherenceTest`, and the promise checker's `contended-rename`, which found 3 second winners in one run on three mounts of 7691dfe. `NameCoherenceTest` is the former
 `KernelTimeoutTest`, without its waits for a call that sends no request, and without `RequestCountsDoNotDependOnTheDepth`.
 
 | Row | Verdict |

@@ -28,6 +28,9 @@ class DirectoryMoveListener {
   ~DirectoryMoveListener();
 
   void handle_announcement(const pb::Recall& announcement) { tasks_.spawn(run_hook(announcement)); }
+  Task<> announce_move(InodeId directory_id, Location destination) {
+    return announce_directory_move(session_, directory_id, std::move(destination));
+  }
 
  private:
   Task<> run_hook(pb::Recall announcement);

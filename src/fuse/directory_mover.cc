@@ -34,6 +34,12 @@ DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& ke
       scanner_(loop, kernel, nodes),
       pending_moves_(loop),
       plan_finished_(loop),
+      arbiter_(
+          loop,
+          [this](InodeId directory_id, Location destination) {
+            return listener_->announce_move(directory_id, std::move(destination));
+          },
+          std::bind_front(&DirectoryMover::scan_for_use, this)),
       listener_(client.watch_directory_moves(std::bind_front(&DirectoryMover::handle_announcement, this))) {
   tasks_.spawn(check_used_directories());
 }
@@ -47,7 +53,15 @@ bool DirectoryMover::may_be_used(const DirectoryUses& uses, NodeId node_id) {
   return uses.used_nodes.contains(node_id) || may_have_invisible_mount(node_id);
 }
 
+Task<bool> DirectoryMover::scan_for_use(InodeId directory_id) {
+  if (nodes_.find_node(directory_id) == 0) co_return false;
+  const DirectoryUses uses = co_await scanner_.scan_uses();
+  co_return may_be_used(uses, nodes_.find_node(directory_id));
+}
+
 Task<> DirectoryMover::handle_announcement(InodeId directory_id, Location destination) {
+  if (destination.directory_id == 0)
+    co_return co_await arbiter_.handle_intent(directory_id, destination.name);
   const NodeId node_id = nodes_.find_node(directory_id);
   if (node_id == 0) co_return;
   if (destination.name.empty()) {
@@ -179,6 +193,7 @@ Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const A
   });
   tasks_.spawn(move_directory(node_id, kMoveTimeout));
   pause_until_moved(thread_id, node_id);
+  if (!call || may_be_rename(*call)) arbiter_.record_stale_reply(thread_id);
   co_return node_id;
 }
 
@@ -301,6 +316,7 @@ void DirectoryMover::pause_until_moved(pid_t thread_id, NodeId node_id) {
 }
 
 Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
+  co_await arbiter_.wait_if_refused(thread_id, client_.get_router().get_request_timeout());
   const auto pause = paused_threads_.extract(thread_id);
   if (pause.empty()) co_return;
   if (moves_.contains(pause.mapped())) {

@@ -22,6 +22,7 @@
 #include "fuse/directory_uses.h"
 #include "fuse/own_request_clock.h"
 #include "fuse/pending_moves.h"
+#include "fuse/rename_arbiter.h"
 #include "posix/directory_path.h"
 
 namespace shoal {
@@ -35,6 +36,7 @@ class DirectoryMover {
                  NodeTable& nodes);
 
   PendingMoves& get_pending_moves() { return pending_moves_; }
+  RenameArbiter& get_arbiter() { return arbiter_; }
 
   // True if the directory's dentry is known to be in the directory inode `parent_id`.
   bool has_parent(NodeId node_id, InodeId parent_id);
@@ -93,6 +95,7 @@ class DirectoryMover {
   Task<bool> wait_for_move(std::shared_ptr<Move> move, Duration timeout);
   Task<> wait_for_running_moves();
   Task<> handle_announcement(InodeId directory_id, Location destination);
+  Task<bool> scan_for_use(InodeId directory_id);
   Task<> check_used_directories();
   Task<> check_location(NodeId node_id);
   // Starts a move that fetches the path at least `delay` from now, or makes the running one repeat.
@@ -137,6 +140,7 @@ class DirectoryMover {
   bool is_applying_plan_ = false;
   bool may_have_new_uses_ = false;
   Notifier plan_finished_;
+  RenameArbiter arbiter_;
   TaskScope tasks_;
   std::unique_ptr<DirectoryMoveListener> listener_;
 };

@@ -37,6 +37,8 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     if (nodes_.find_directory(location) == revalidated_id) nodes_.drop_entry(location);
   }
   if (!resolved) {
+    // Only a rename's destination may be missing.
+    if (source_id == 0 && thread.thread_id != 0) mover_.get_arbiter().finish_rename(thread.thread_id);
     lookup_history_.record_lookup(thread, location, 0, loop_.now());
     co_return resolved.error();
   }

@@ -79,7 +79,13 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   SHOAL_CO_ASSIGN(const posix::Name new_name,
                   co_await make_checked_name(request, destination, destination_id));
   const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
+  if (source.parent != destination.parent && nodes_.find_attributes(moved_id)) {
+    const bool may_proceed =
+        co_await mover_.get_arbiter().begin_rename(thread.thread_id, nodes_.get_inode_id(moved_id));
+    if (!may_proceed) co_return ErrorCode::kStaleHandle;
+  }
   const Status status = co_await posix::rename_entry(client_, request.get_caller(), old_name, new_name, mode);
+  mover_.get_arbiter().finish_rename(thread.thread_id);
   mover_.pause_after_rename(thread.thread_id);
   SHOAL_CO_TRY(status);
   nodes_.retire_directory(replaced_id);

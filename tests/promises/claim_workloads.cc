@@ -185,7 +185,7 @@ class ContendedRemovalObject final : public RemovalObject {
 };
 
 // All claimants rename the file N to N + kFileCount. A kernel that finds one inode under both names reports
-// success without a request. The lookups before each rename fill the caches.
+// success without a request. Most attempts only look up both names, which fills the caches.
 class ContendedRenameObject final : public TestObject {
  public:
   ContendedRenameObject(std::string directory, const ClientList& clients)
@@ -194,7 +194,7 @@ class ContendedRenameObject final : public TestObject {
   Status update(const RecordingClient& first_client, Version version) override {
     for (Version number = 0; version == 1 && number < kFileCount; ++number)
       SHOAL_TRY(create_file(first_client, CallKind::kStep, get_path(number), 0, "job"));
-    run_concurrently(clients_, 2 * clients_.size(),
+    run_concurrently(clients_, 3 * clients_.size(),
                      [&](const RecordingClient& client, std::size_t /*index*/) {
                        for (int attempt = 0; attempt < kAttemptsPerRound; ++attempt)
                          claim_listed_file(client);
@@ -216,7 +216,7 @@ class ContendedRenameObject final : public TestObject {
 
  private:
   static constexpr Version kFileCount = 4;
-  static constexpr int kAttemptsPerRound = 8;
+  static constexpr int kAttemptsPerRound = 20;
 
   [[nodiscard]] std::string get_path(Version number) const {
     return fmt::format("{}/{}", get_directory(), number);
@@ -227,11 +227,13 @@ class ContendedRenameObject final : public TestObject {
     const auto find_file = [&](FileSystem& file_system) -> Status {
       SHOAL_ASSIGN(const std::vector<std::string> names, file_system.list_directory(get_directory()));
       if (names.empty()) return {};
-      number = std::stoull(names[generate_random(names.size())]);
-      SHOAL_TRY(check_existence(file_system, get_path(*number)));
-      return generate_random(2) == 0
-                 ? Status()
-                 : to_status(check_existence(file_system, get_path(*number + kFileCount)));
+      const Version listed_number = std::stoull(names[generate_random(names.size())]);
+      if (generate_random(5) < 2) {
+        number = listed_number;
+        return {};
+      }
+      SHOAL_TRY(check_existence(file_system, get_path(listed_number)));
+      return to_status(check_existence(file_system, get_path(listed_number + kFileCount)));
     };
     if (!client.record_change(describe_call(CallKind::kStep, "list", get_directory()), find_file) || !number)
       return;
