@@ -6,7 +6,7 @@
 #include "client/page_lease.h"
 #include "client/session.h"
 #include "layout/file_lock_rules.h"
-#include "layout/inode_version.h"
+#include "layout/omitted_acl.h"
 #include "layout/protocol_limits.h"
 #include "routing/chunk_content.h"
 
@@ -16,14 +16,12 @@ namespace {
 constexpr Duration kListingAge = 2s;
 // After this many grants that have expired on arrival, a watch is listed at once.
 constexpr int kMaxLateGrantCount = 2;
-constexpr std::size_t kCreatedIdCapacity = 256;
 constexpr std::size_t kUnusedGrantCapacity = 1024;
 
 }  // namespace
 
 FileWatches::FileWatches(Session& session)
     : session_(session),
-      created_versions_(kCreatedIdCapacity),
       unused_grants_(kUnusedGrantCapacity),
       recalls_(session.leases.recall_hooks, std::bind_front(&FileWatches::replace_lease_with_watch, this)) {}
 
@@ -31,8 +29,6 @@ void FileWatches::add_interest(pb::SetRequest& mutation) {
   const InodeId inode_id = find_written_inode(mutation);
   // No server notifies a session of its own change.
   if (watches_creations_ && inode_id != 0) unused_grants_[inode_id].reset();
-  if (const Timestamp* version = created_versions_.find(inode_id))
-    mutation.mutable_watch_interest()->set_created_version(*version);
   if (!watches_creations_ || !mutation.has_execute()) return;
   mutation.mutable_watch_interest();
   mutation.set_session_id(session_.id);
@@ -43,9 +39,8 @@ void FileWatches::record_creation(const pb::Outcome& outcome, MonotonicTime send
   if (outcome.has_deferred_watchers() && session_.page_leases.contains(inode_id))
     session_.page_leases.at(inode_id).lock()->count_deferred_notification();
   if (!outcome.is_watched()) return;
-  created_versions_[inode_id] = get_inode_version(outcome.attributes());
   // A notification can overtake the grant, and has then ended it.
-  if (watches_creations_ && unused_grants_.find(inode_id) == nullptr)
+  if (watches_creations_ && send_time > unwatched_change_time_ && unused_grants_.find(inode_id) == nullptr)
     record_grant(outcome.attributes(), send_time);
 }
 
@@ -83,10 +78,8 @@ Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache>
       co_return make_error(ErrorCode::kTimeout, "each watch of inode {} expired before its grant arrived",
                            inode_id);
     if (index == kMaxLateGrantCount && !watch->is_listed) co_await set_listed(watch, true);
-    const MonotonicTime previous_expiry_time = watch->expiry_time;
     SHOAL_CO_TRY(co_await request_watch(watch, options.reads_content));
-    // The watch was refused or stopped.
-    if (watch->expiry_time == previous_expiry_time || watch->cache.expired()) break;
+    if (watch->cache.expired()) break;  // The watch was stopped.
   }
   co_return {};
 }
@@ -125,14 +118,9 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
   request.mutable_watch_interest()->set_is_long(is_long);
   const SetReply reply = co_await session_.router.call_slot(get_slot(watch->inode_id), std::move(request));
   const MonotonicTime send_time = reply.send_time;
-  // A new file's watchers must be listed at once.
-  if (reply.response.is_watch_refused() && !watch->is_long && !watch->cache.expired()) {
-    co_await set_listed(watch, true);
-    if (watch->is_long) co_return co_await request_watch(watch, reads_content);
-  }
-  if (!reply.get_status() || reply.response.is_watch_refused()) {
+  if (!reply.get_status()) {
     watch->start_time = watch->renewal_time = session_.get_loop().now() + kLongWatchTerm;
-    SHOAL_CO_TRY(reply.get_status());
+    co_return reply.get_status();
   }
   const pb::Attributes& attributes = reply.response.outcome().attributes();
   watch->is_long |= attributes.has_unlisted_watchers();
@@ -143,11 +131,7 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
     cache->add_content(session_.import_attributes(attributes).version,
                        assemble_chunk_content(reply, {0, static_cast<std::uint32_t>(attributes.size())}));
   }
-  if (!reply.response.is_watch_refused()) {
-    apply_grant(watch, session_.import_attributes(attributes), send_time, is_long);
-  } else {
-    cache->add_attributes(session_.import_attributes(attributes));
-  }
+  apply_grant(watch, session_.import_attributes(attributes), send_time, is_long);
   co_return {};
 }
 
@@ -164,7 +148,10 @@ void FileWatches::apply_grant(const std::shared_ptr<Watch>& watch,
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
   if (!cache) return;
   cache->extend_watch(watch->get_expiry_time());
-  if (attributes) cache->add_attributes(*attributes);
+  if (!attributes) return;
+  watch->access_acl = attributes->access_acl;
+  watch->acl_version = attributes->version;
+  cache->add_attributes(*attributes);
 }
 
 Task<> FileWatches::renew_watch(std::shared_ptr<Watch> watch) {
@@ -193,11 +180,14 @@ Task<> FileWatches::renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batc
   }
   // The replies omit the inodes that are locked.
   for (const auto& [slot, watch] : batch) {
-    if (granted.contains(watch->inode_id)) {
-      apply_grant(watch, granted[watch->inode_id], send_time, /*is_long=*/true);
-    } else {
+    const auto grant = granted.find(watch->inode_id);
+    const bool is_acl_omitted = grant != granted.end() && grant->second.access_acl == kOmittedAcl;
+    if (grant == granted.end() || (is_acl_omitted && grant->second.version != watch->acl_version)) {
       tasks_.spawn(renew_watch(watch));
+      continue;
     }
+    if (is_acl_omitted) grant->second.access_acl = watch->access_acl;
+    apply_grant(watch, grant->second, send_time, /*is_long=*/true);
   }
 }
 
@@ -230,7 +220,10 @@ Task<> FileWatches::renew_periodically() {
 }
 
 void FileWatches::handle_change(const pb::Recall& change) {
-  if (!abandoned_ids_.contains(change.inode_id())) tasks_.spawn(apply_change(change));
+  // The leader repeats a notification for as long as the cache takes to apply it.
+  if (!abandoned_ids_.contains(change.inode_id()) &&
+      running_notification_ids_.insert(change.acknowledgement().recall_id()).second)
+    tasks_.spawn(apply_change(change));
 }
 
 Task<> FileWatches::apply_change(pb::Recall change) {
@@ -243,7 +236,9 @@ Task<> FileWatches::apply_change(pb::Recall change) {
     change.mutable_acknowledgement()->set_is_deferred(!is_applied);
   } else {
     unused_grants_[change.inode_id()].reset();
+    unwatched_change_time_ = session_.get_loop().now();
   }
+  running_notification_ids_.erase(change.acknowledgement().recall_id());
   pb::SetRequest request;
   request.set_session_id(session_.id);
   *request.mutable_acknowledge_recall() = change.acknowledgement();

@@ -69,6 +69,8 @@ class FileWatches {
     MonotonicTime lease_expiry_time;  // The cache relies on `lease` until then.
     MonotonicTime lease_request_time = MonotonicTime::max();
     Duration lease_retry_delay{};
+    std::string access_acl;  // As of the inode version `acl_version`. A renewal omits a large one.
+    std::uint64_t acl_version = 0;
     bool is_listed = false;  // Or may be.
     bool is_long = false;
     bool is_renewing = false;
@@ -97,10 +99,12 @@ class FileWatches {
 
   Session& session_;
   bool watches_creations_ = false;
-  GenerationCache<InodeId, Timestamp> created_versions_;
   // The short watches of files that were just created or closed.
   // No value if another session has changed the file, and the server has been told that it is not watched.
   GenerationCache<InodeId, std::optional<Grant>> unused_grants_;
+  // Of the last notification of a file without a watch. unused_grants_ can evict its entry.
+  MonotonicTime unwatched_change_time_;
+  std::set<std::uint64_t> running_notification_ids_;
   std::map<InodeId, std::shared_ptr<Watch>> watches_;
   std::set<InodeId> abandoned_ids_;
   TaskScope tasks_;

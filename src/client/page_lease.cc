@@ -13,6 +13,9 @@ constexpr Duration kMinFillLifetime = 1ms;
 constexpr Duration kMaxFillLifetime = 50ms;
 // It outlasts the wait for a silent holder.
 constexpr Duration kDeadlockTimeout = (kMaxMissedPageRenewalCount + 3) * kPageRenewalPeriod;
+// The end of a fragmented lease writes back every page. A writable lease therefore releases its smallest
+// ranges beyond this count. Each range has two bounds.
+constexpr std::size_t kMaxKeptRangeCount = kMaxPageBoundCount / 4;
 
 bool is_fill(PageLease::Purpose purpose) {
   return purpose == PageLease::Purpose::kCleanFill || purpose == PageLease::Purpose::kWritableFill;
@@ -72,6 +75,8 @@ Task<Result<PageLease::Pin>> PageLease::pin_pages(PageRange pages, Purpose purpo
     const bool can_deadlock =
         purpose == Purpose::kTruncation || (purpose == Purpose::kAccess && is_unusable());
     if (!can_deadlock || cache_removal_count_ == 0) unblocked_time = loop.now();
+    // Each writeback of a removal pins its page, so a slow removal is not taken for a deadlock.
+    if (purpose == Purpose::kAccess) unblocked_time = std::max(unblocked_time, last_pin_time_);
     if (loop.now() - std::max(unblocked_time, last_removal_time_) >= kDeadlockTimeout)
       co_return make_error(ErrorCode::kBusy,
                            "a change of inode {} and a recall of its pages wait for each other", inode_id_);
@@ -154,7 +159,10 @@ Task<Status> PageLease::send_change(pb::ChangePageLease::Action action, PageRang
   const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
   update_lease(reply.response.outcome().page_lease());
   if (reply.get_status() || reply.get_code() == ErrorCode::kWouldBlock) co_return {};
-  if (lease_id == get_id()) handle_loss();
+  // After a timeout the lease may still be valid, and the server decides on each writeback. An unconfirmed
+  // acquisition only adds pages that this session does not use.
+  if (lease_id == get_id() && reply.get_code() != ErrorCode::kTimeout) handle_loss();
+  if (lease_id == get_id() && action != pb::ChangePageLease::ACQUIRE) request_end();
   co_return reply.get_code() == ErrorCode::kLockExpired ? Status() : reply.get_status();
 }
 
@@ -181,6 +189,11 @@ void PageLease::update_lease(const pb::PageLease& lease) {
   if (lease.lease_id() != get_id() || lease.version() <= lease_.version()) return;
   lease_ = lease;
   if (is_fragmented(lease_)) request_end();
+  if (const PageRanges kept_pages = get_held_pages() - recalled_pages_;
+      is_writable() && !is_ending_ && kept_pages.iterative_size() > kMaxKeptRangeCount) {
+    const auto get_length = [](const PageRange& range) { return length(range); };
+    releases_.spawn(release_pages(PageRanges(*std::ranges::min_element(kept_pages, {}, get_length))));
+  }
   changed_.notify_all();
 }
 
@@ -226,9 +239,10 @@ Task<> PageLease::release_pages(PageRanges pages) {
   recalled_pages_ += pages;
   co_await vacate_pages(pages);
   const MonotonicTime send_time = session_.get_loop().now();
-  static_cast<void>(co_await send_change(pb::ChangePageLease::RELEASE, pages));
+  const Status status = co_await send_change(pb::ChangePageLease::RELEASE, pages);
   release_duration_ = session_.get_loop().now() - send_time;
-  vacated_pages_.remove(pages);
+  // An unconfirmed release may have taken effect, so its pages stay vacated until the lease has ended.
+  if (status) vacated_pages_.remove(pages);
   recalled_pages_ -= pages;
   changed_.notify_all();
 }

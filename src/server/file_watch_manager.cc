@@ -7,6 +7,7 @@
 #include "namespace/inodes.h"
 #include "rpc/message_codec.h"
 #include "server/clock_error.h"
+#include "server/request_deadlines.h"
 
 namespace shoal {
 namespace {
@@ -18,7 +19,6 @@ constexpr Duration kPushRepeatPeriod = 100ms;
 // pushes for a log that many mounts write.
 constexpr Duration kBatchPeriodPerWatcher = 50us;
 constexpr std::size_t kMinBatchedWatcherCount = 4;
-constexpr Duration kMaxNewFileAge = 1s;
 
 bool creates_file(const pb::SetRequest& request) {
   return std::ranges::any_of(request.execute().steps(), [](const pb::Step& step) {
@@ -31,12 +31,6 @@ bool changes_content(const pb::SetRequest& request) {
   return request.change_page_lease().action() == pb::ChangePageLease::START_WRITABLE ||
          request.change_page_lease().action() == pb::ChangePageLease::NOTIFY_WATCHERS ||
          (find_written_inode(request) != 0 && !request.has_reserve_chunks());
-}
-
-// True for a file that was created moments ago and has not changed.
-bool is_new_file(const SetState& state, const pb::Attributes& attributes) {
-  return attributes.size() == 0 && attributes.access_time() == attributes.change_time() &&
-         state.get_clock() < get_inode_version(attributes) + kMaxNewFileAge.count();
 }
 
 }  // namespace
@@ -56,8 +50,9 @@ void FileWatchManager::handle_applied_command() {
     foreign_slots.add({std::exchange(begin, interval.end), interval.begin});
   foreign_slots.add({begin, kSlotCount});
   takeovers_.push_front({slots.intersect(foreign_slots), context_.loop.now()});
-  std::erase_if(created_ids_, [&](const auto& created) { return !slots.contains(get_slot(created.first)); });
-  extensions_.remove_files_if([&](InodeId inode_id) { return !slots.contains(get_slot(inode_id)); });
+  const auto is_foreign = [&](InodeId inode_id) { return !slots.contains(get_slot(inode_id)); };
+  std::erase_if(created_ids_, is_foreign);
+  extensions_.remove_files_if(is_foreign);
   owned_slots_ = slots;
 }
 
@@ -70,27 +65,20 @@ void FileWatchManager::add_watch(InodeId inode_id, const pb::SetRequest& request
                    ++last_grant_id_};
 }
 
-void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId connection_id,
-                                     pb::SetResponse& response) {
+void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId connection_id) {
   for (const InodeId inode_id : request.get_many_attributes().inode_ids())
     add_watch(inode_id, request, connection_id);
   if (!request.has_read_chunk()) return;
   const InodeId inode_id = request.read_chunk().inode_id();
-  const Result<pb::Inode> inode = get_inode(context_.state, inode_id);
-  const bool needs_listing = inode && is_new_file(context_.state, inode->attributes()) &&
-                             !request.watch_interest().is_long() &&
-                             !watches_.contains(std::pair(inode_id, request.session_id()));
-  response.set_is_watch_refused(needs_listing);
-  if (!needs_listing) add_watch(inode_id, request, connection_id);
-  if (inode) track_extensions(inode->attributes(), request.session_id());
+  add_watch(inode_id, request, connection_id);
+  if (const Result<pb::Inode> inode = get_inode(context_.state, inode_id))
+    track_extensions(inode->attributes(), request.session_id());
 }
 
-bool FileWatchManager::try_grant_watch(const pb::Attributes& attributes, const pb::SetRequest& request,
-                                       ConnectionId connection_id) {
-  if (is_new_file(context_.state, attributes)) return false;
+void FileWatchManager::grant_watch(const pb::Attributes& attributes, const pb::SetRequest& request,
+                                   ConnectionId connection_id) {
   add_watch(attributes.inode_id(), request, connection_id);
   track_extensions(attributes, request.session_id());
-  return true;
 }
 
 // Another watcher's write may have passed prepare_mutation already.
@@ -106,15 +94,6 @@ bool FileWatchManager::may_have_inherited_short_watches() const {
 }
 
 void FileWatchManager::prepare_mutation(pb::SetRequest& request) {
-  // Only its creator can have a short watch on a new file, so a publish does not wait for a takeover.
-  if (request.has_watch_interest() && may_have_inherited_short_watches() &&
-      context_.state.check_ownership(request)) {
-    const Result<pb::Inode> inode = get_inode(context_.state, find_written_inode(request));
-    if (inode && is_new_file(context_.state, inode->attributes()) &&
-        get_inode_version(inode->attributes()) == request.watch_interest().created_version()) {
-      created_ids_.emplace(find_written_inode(request), request.retry_id().session_id());
-    }
-  }
   const InodeId inode_id = find_written_inode(request);
   if (inode_id == 0 || extensions_.has_file(inode_id) ||
       find_watches(inode_id, request.retry_id().session_id(), 1).empty() ||
@@ -136,7 +115,7 @@ bool FileWatchManager::finish_mutation(const pb::SetRequest& request, Connection
     if (outcome.is_repeated()) return false;
     if (request.has_watch_interest()) add_watch(inode_id, request, connection_id);
     outcome.set_is_watched(true);
-    if (may_have_inherited_short_watches()) created_ids_[inode_id] = 0;
+    if (may_have_inherited_short_watches()) created_ids_.insert(inode_id);
   }
   return changes_content(request) && !find_watches(inode_id, request.retry_id().session_id(), 1).empty();
 }
@@ -165,11 +144,7 @@ FileWatchManager::ExpiryTimes FileWatchManager::find_watches(InodeId inode_id,
     if (watcher_id != session_id && expiry_time > context_.loop.now())
       watchers[watcher_id] = std::max(watchers[watcher_id], expiry_time);
   };
-  if (const auto created = created_ids_.find(inode_id); created == created_ids_.end()) {
-    add_inherited_watch(0, kInheritedShortWatchTerm);
-  } else if (created->second != 0) {
-    add_inherited_watch(created->second, kInheritedShortWatchTerm);
-  }
+  if (!created_ids_.contains(inode_id)) add_inherited_watch(0, kInheritedShortWatchTerm);
   if (const Result<pb::Inode> inode = get_inode(context_.state, inode_id)) {
     if (inode->attributes().has_unlisted_watchers()) add_inherited_watch(0, kLongWatchTerm);
     for (const pb::Watcher& watcher : inode->watchers())
@@ -195,8 +170,20 @@ void FileWatchManager::push_change(const pb::Attributes& attributes, std::uint64
   }
 }
 
-// A watch that is granted or renewed after the change returns the new attributes, so it does not extend the
-// wait.
+// A renewal delivers the new attributes, but also keeps the watcher's old pages in use until it has applied
+// them. A session that was not known at the change may be renewing a former leader's watch.
+void FileWatchManager::update_pending_watchers(Notification& notification) {
+  ExpiryTimes& pending = notification.pending;
+  for (const auto& [session_id, expiry_time] :
+       find_granted_watches(notification.attributes.inode_id(), notification.writer_id)) {
+    if (pending.contains(session_id) ||
+        (pending.contains(0) && !notification.acknowledged_ids.contains(session_id)))
+      pending[session_id] = std::max(pending[session_id], expiry_time);
+  }
+  const MonotonicTime now = context_.loop.now();
+  std::erase_if(pending, [&](const auto& watcher) { return watcher.second <= now; });
+}
+
 Task<> FileWatchManager::send_notification(std::shared_ptr<Notification> notification) {
   const std::uint64_t notification_id = context_.loop.generate_random();
   notifications_[notification_id] = notification;
@@ -205,9 +192,9 @@ Task<> FileWatchManager::send_notification(std::shared_ptr<Notification> notific
   notification->is_sent = true;
   for (MonotonicTime push_time = context_.loop.now();;) {
     const MonotonicTime now = context_.loop.now();
-    std::erase_if(pending, [&](const auto& watcher) { return watcher.second <= now; });
+    update_pending_watchers(*notification);
     notification->changed.notify_all();
-    if (pending.empty()) break;
+    if (pending.empty() || now >= notification->deadline) break;
     if (now >= push_time) {
       push_change(notification->attributes, notification_id, pending);
       push_time = now + kPushRepeatPeriod;
@@ -234,11 +221,13 @@ std::shared_ptr<FileWatchManager::Notification> FileWatchManager::start_notifica
     Notification& shared = *batch->second;
     if (get_inode_version(attributes) >= get_inode_version(shared.attributes)) shared.attributes = attributes;
     if (shared.writer_id != session_id) shared.writer_id.reset();
+    shared.deadline = std::max(shared.deadline, get_deadline(request));
     return batch->second;
   }
   auto notification = std::make_shared<Notification>(context_.loop);
   notification->attributes = attributes;
   notification->writer_id = session_id;
+  notification->deadline = get_deadline(request);
   if (request.has_append() && find_granted_watches(key.first, session_id, kMinBatchedWatcherCount).size() ==
                                   kMinBatchedWatcherCount) {
     unsent_batches_[key] = notification;
@@ -252,15 +241,19 @@ std::shared_ptr<FileWatchManager::Notification> FileWatchManager::start_notifica
 Task<> FileWatchManager::notify_watchers(const pb::SetRequest& request, pb::Outcome& outcome) {
   const std::uint64_t session_id = request.retry_id().session_id();
   const std::shared_ptr<Notification> notification = start_notification(request, outcome.attributes());
-  Status ownership;
-  while (ownership && !notification->is_finished_for(session_id)) {
+  Status status;
+  while (status && !notification->is_finished_for(session_id)) {
+    if (context_.loop.now() >= get_deadline(request)) {
+      status = ErrorCode::kTimeout;
+      break;
+    }
     co_await notification->changed.wait();
-    ownership = context_.state.check_ownership(request);
+    status = context_.state.check_ownership(request);
   }
   outcome.set_has_deferred_watchers(notification->has_deferred_watchers);
-  if (ownership) co_return;
+  if (status) co_return;
   outcome.Clear();
-  set_status(outcome, ownership);
+  set_status(outcome, status);
 }
 
 void FileWatchManager::acknowledge_change(const pb::SetRequest& request) {
@@ -270,6 +263,7 @@ void FileWatchManager::acknowledge_change(const pb::SetRequest& request) {
     watches_.erase(watch);
   const auto notification = notifications_.find(acknowledgement.recall_id());
   if (notification == notifications_.end()) return;
+  notification->second->acknowledged_ids.insert(request.session_id());
   if (notification->second->pending.erase(request.session_id()) != 0)
     notification->second->has_deferred_watchers |= acknowledgement.is_deferred();
   // The last watcher may be a writer of the batch, which does not wait for itself.

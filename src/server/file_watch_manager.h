@@ -2,9 +2,9 @@
 // asking.
 //
 // Invariant: a change of a file's content is acknowledged only after every other watcher has applied it, or
-// its watch has expired. Watches live in the leader's memory. A new leader or owner waits out the short term,
-// and the long term for the watchers that the inode lists, unless they renew with it first.
-// If a watcher defers the change, the reply says so, and the writer asks again; see client/page_lease.h.
+// its latest renewal has expired. Watches live in the leader's memory. A new leader or owner waits out the
+// short term, and the long term for the watchers that the inode lists, unless they renew with it first. If a
+// watcher defers the change, the reply says so, and the writer asks again; see client/page_lease.h.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -12,6 +12,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "server/file_extensions.h"
 #include "server/leader_context.h"
@@ -26,15 +27,15 @@ class FileWatchManager {
 
   // For a read with a watch_interest. The caller must not suspend between this call and reading the
   // attributes.
-  void grant_watches(const pb::SetRequest& request, ConnectionId connection_id, pb::SetResponse& response);
-  // For read_batch: starts a short watch, unless the file is so new that its watchers must be listed.
-  bool try_grant_watch(const pb::Attributes& attributes, const pb::SetRequest& request,
-                       ConnectionId connection_id);
+  void grant_watches(const pb::SetRequest& request, ConnectionId connection_id);
+  // For read_batch: starts a short watch.
+  void grant_watch(const pb::Attributes& attributes, const pb::SetRequest& request,
+                   ConnectionId connection_id);
   void prepare_mutation(pb::SetRequest& request);
   // Returns true if the reply must wait for notify_watchers.
   bool finish_mutation(const pb::SetRequest& request, ConnectionId connection_id, pb::Outcome& outcome);
   // Makes `outcome` a refusal if the slot has moved. The client then repeats the request, and the new owner
-  // notifies.
+  // notifies. At the deadline of `request`, `outcome` becomes kTimeout.
   Task<> notify_watchers(const pb::SetRequest& request, pb::Outcome& outcome);
   void acknowledge_change(const pb::SetRequest& request);
 
@@ -64,7 +65,9 @@ class FileWatchManager {
     std::optional<std::uint64_t> writer_id;  // No value if several sessions have made the changes.
     bool is_sent = false;
     bool has_deferred_watchers = false;
+    MonotonicTime deadline;  // The latest of the requests that wait.
     ExpiryTimes pending;
+    std::set<std::uint64_t> acknowledged_ids;
     Notifier changed;
   };
 
@@ -83,6 +86,7 @@ class FileWatchManager {
   std::shared_ptr<Notification> start_notification(const pb::SetRequest& request,
                                                    const pb::Attributes& attributes);
   Task<> send_batch(BatchKey key);
+  void update_pending_watchers(Notification& notification);
   Task<> send_notification(std::shared_ptr<Notification> notification);
   void push_change(const pb::Attributes& attributes, std::uint64_t notification_id,
                    const ExpiryTimes& watchers);
@@ -92,8 +96,7 @@ class FileWatchManager {
   Transport& transport_;
   SlotSet owned_slots_;
   std::deque<Takeover> takeovers_;  // The recent ones, newest first.
-  // New files, with the only session that can have a short watch from before a takeover, or 0.
-  std::map<InodeId, std::uint64_t> created_ids_;
+  std::set<InodeId> created_ids_;   // Created since a takeover, so they have no inherited watch.
   absl::btree_map<std::pair<InodeId, std::uint64_t /*session_id*/>, Watch> watches_;
   std::uint64_t last_grant_id_;
   std::map<BatchKey, std::shared_ptr<Notification>> unsent_batches_;

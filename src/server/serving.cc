@@ -60,8 +60,7 @@ Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_f
 
 Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
-  if (call.request.has_watch_interest())
-    leader.file_watches.grant_watches(call.request, call.connection_id, call.reply.response);
+  if (call.request.has_watch_interest()) leader.file_watches.grant_watches(call.request, call.connection_id);
   co_return {};
 }
 

@@ -1,7 +1,11 @@
 // Watches and page leases, with a model of a kernel's cache.
+#include <linux/posix_acl.h>
+#include <unistd.h>
+
 #include "client/page_lease.h"
 #include "layout/file_cache_rules.h"
 #include "layout/protocol_limits.h"
+#include "posix/acl.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -34,6 +38,8 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
   [[nodiscard]] const Status& get_writeback_status() const { return writeback_status_; }
   Task<Status> start_watch() { return client_.get_watches().start_watch(inode_id_, weak_from_this(), {}); }
   void stop_watch() { client_.get_watches().stop_watch(inode_id_); }
+  [[nodiscard]] const std::string& get_access_acl() const { return attributes_.access_acl; }
+  [[nodiscard]] bool has_watch_lapsed() const { return has_watch_lapsed_; }
   void close_file() { file_.reset(); }
   [[nodiscard]] std::optional<std::uint64_t> find_cached_size() const {
     return loop_.now() < expiry_time_ ? std::optional(attributes_.size) : std::nullopt;
@@ -42,21 +48,32 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
   // From now on a greater size is applied only after a page fault, as during a lowering of a kernel's size.
   void defer_growth() { defers_growth_ = true; }
 
+  // From now on a greater size is applied after `delay`, as behind a slow removal of pages.
+  void delay_growth(Duration delay) { growth_delay_ = delay; }
+
   void add_attributes(const Attributes& attributes) override {
-    if (defers_growth_ && attributes.size > attributes_.size) {
+    announced_size_ = std::max(announced_size_, attributes.size);
+    if ((defers_growth_ || growth_delay_ != 0s) && attributes.size > attributes_.size) {
       growths_.spawn(apply_growth(attributes));
     } else if (attributes.version >= attributes_.version) {
       attributes_ = attributes;
     }
   }
   Task<bool> try_wait_until_applied() override {
+    if (growth_delay_ != 0s) {
+      while (attributes_.size < announced_size_) co_await sleep_for(loop_, 10ms);
+      co_return true;
+    }
     if (!growths_.empty()) co_await sleep_for(loop_, 1ms);
     const bool is_applied = growths_.empty();
     co_return is_applied;
   }
   Task<> wait_until_applied() override { co_return; }
   void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
-  void extend_watch(MonotonicTime expiry_time) override { expiry_time_ = expiry_time + kSizeGracePeriod; }
+  void extend_watch(MonotonicTime expiry_time) override {
+    has_watch_lapsed_ |= expiry_time_ != MonotonicTime() && loop_.now() >= expiry_time_;
+    expiry_time_ = expiry_time + kSizeGracePeriod;
+  }
 
   Task<> remove_pages(PageRanges pages) override {
     std::map<std::uint64_t, std::string> removed;
@@ -82,7 +99,8 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
 
  private:
   Task<> apply_growth(Attributes attributes) {
-    expect_value(co_await file_->read(0, kCachedLength), "read");
+    if (growth_delay_ != 0s) co_await sleep_for(loop_, growth_delay_);
+    if (defers_growth_) expect_value(co_await file_->read(0, kCachedLength), "read");
     if (attributes.version >= attributes_.version) attributes_ = attributes;
   }
 
@@ -95,7 +113,10 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
   MonotonicTime expiry_time_;
   std::map<std::uint64_t, std::string> pages_;
   Status writeback_status_;
+  bool has_watch_lapsed_ = false;
   bool defers_growth_ = false;
+  Duration growth_delay_{};
+  std::uint64_t announced_size_ = 0;
   TaskScope growths_;
 };
 
@@ -117,6 +138,13 @@ InodeId create_sparse_file(TestBed& test_bed) {
                    test_bed.get_client().set_attributes(inode_id, {.size = 3 * kChunkSize})),
                "truncate");
   return inode_id;
+}
+
+std::string make_large_acl(std::uint32_t user_count) {
+  Acl acl{{ACL_USER_OBJ, R_OK}};
+  for (std::uint32_t uid = 1; uid <= user_count; ++uid) acl.push_back({ACL_USER, R_OK, uid});
+  acl.insert(acl.end(), {{ACL_GROUP_OBJ, R_OK}, {ACL_MASK, R_OK}, {ACL_OTHER, R_OK}});
+  return encode_acl(acl);
 }
 
 // By the seed: nothing, a crash of the file's leader, its planned stop, or a handoff of every slot.
@@ -145,7 +173,6 @@ void move_file_authority(TestBed& test_bed, InodeId inode_id) {
 void run_cut_off_watcher(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
   const InodeId inode_id = test_bed.create_unrecorded_file();
-  // The watchers of an unchanged file are listed at once.
   if (simulation.get_seed() / 4 % 2 == 0)
     expect_value(simulation.run_task(test_bed.get_client().set_attributes(inode_id, {.size = 0})),
                  "truncate");
@@ -239,28 +266,131 @@ void run_leased_watchers(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-// A leader that takes over between a create and its first write waits for no watch.
+// A leader that takes over between a create and its first write waits for the watchers of the new file.
 void run_handover_during_publish(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
   Cluster& cluster = test_bed.get_cluster();
-  const std::array inode_ids{create_sparse_file(test_bed), test_bed.create_unrecorded_file()};
+  const ClientConnection watcher = test_bed.connect_client("watcher");
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  ModelCache& cache = ModelCache::create(watcher, inode_id);
+  expect_value(simulation.run_task(cache.start_watch()), "first watch");
+  cache.stop_watch();
+  expect_value(simulation.run_task(cache.start_watch()), "second watch");
+  simulation.run_for(50ms);
+  simulation.get_network().isolate("watcher");
   Node& leader = *cluster.find_leader(1);
   Cluster::stop_node(leader, [] {});
   simulation.run_until([&] { return cluster.find_leader(1) != nullptr && cluster.find_leader(1) != &leader; },
                        1min);
-  std::array<Duration, 2> return_times{};
-  const auto write_file = [&](std::size_t index) -> Task<> {
-    const std::unique_ptr<OpenFile> file = test_bed.get_client().open_file(inode_ids[index]);
-    const Status status = co_await file->write(0, Bytes("x"));
-    if (status) return_times[index] = simulation.now();
-  };
-  TaskScope writes;
-  for (const std::size_t index : {0, 1}) writes.spawn(write_file(index));
-  simulation.run_until([&] { return writes.empty() && !leader.machine.is_running(); }, 1min);
-  expect_true(return_times[1] != 0s && return_times[1] + kShortWatchTerm / 4 < return_times[0],
-              "the write to a new file waited as long as that to an old one");
+  write_content(test_bed, *test_bed.get_client().open_file(inode_id), 0, "x");
+  expect_true(cache.find_cached_size().value_or(1) == 1, "a watcher has an outdated size of a new file");
+  simulation.get_network().heal();
+  simulation.run_until([&] { return !leader.machine.is_running(); }, 1min);
   cluster.start_all_nodes();
+  cache.stop_watch();
+  cache.close_file();
   test_bed.verify_convergence();
+}
+
+// A watcher that keeps renewing takes several terms to apply a change, and the write waits for it.
+void run_slow_watcher(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  std::unique_ptr<OpenFile> file = test_bed.get_client().open_file(inode_id);
+  write_content(test_bed, *file, 0, "x");
+  ModelCache& cache = ModelCache::create(test_bed.connect_client("watcher"), inode_id);
+  expect_value(simulation.run_task(cache.start_watch()), "watch");
+  cache.delay_growth(3 * kLongWatchTerm);
+  simulation.run_for(simulation.get_seed() / 4 % 2 == 0 ? 0s : 5s);
+  move_file_authority(test_bed, inode_id);
+  for (const std::uint64_t size : {2, 3}) {
+    write_content(test_bed, *file, size - 1, "x");
+    // A watch that has lapsed during the move leaves the cache empty, which the model does not represent.
+    expect_true(cache.find_cached_size().value_or(size) == size || (size == 2 && cache.has_watch_lapsed()),
+                "a watcher has an outdated size after write {}", size);
+    simulation.run_for(4 * kLongWatchTerm);
+  }
+  cache.stop_watch();
+  cache.close_file();
+  file.reset();
+  test_bed.verify_convergence();
+}
+
+// A large ACL causes no separate renewal, and the cache still gets it with all attributes.
+void run_watch_with_large_acl(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  ModelCache& cache = ModelCache::create(test_bed.connect_client("watcher"), inode_id);
+  expect_value(simulation.run_task(cache.start_watch()), "watch");
+  for (const std::uint32_t user_count : {100, 200}) {
+    const std::string acl = make_large_acl(user_count);
+    expect_value(simulation.run_task(test_bed.get_client().set_attributes(inode_id, {.access_acl = acl})),
+                 "setting the ACL");
+    simulation.run_for(10s);
+    const SetTraffic traffic(simulation, [](const SetPacket& packet) {
+      expect_true(!packet.is_request(pb::SetRequest::kReadChunk), "a watch was renewed separately");
+      return 0s;
+    });
+    simulation.run_for(10s);
+    expect_true(cache.find_cached_size() && cache.get_access_acl() == acl, "the cache lacks the current ACL");
+  }
+}
+
+// Scattered reads by another client never end the lease of a mapping, which would write back all its pages.
+void run_scattered_recalls(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = create_sparse_file(test_bed);
+  ModelCache& cache = ModelCache::create(test_bed.connect_client("mapper"), inode_id);
+  expect_value(simulation.run_task(cache.increment_byte(0)), "store");
+  const std::uint64_t lease_id = cache.get_lease().get_id();
+  const std::unique_ptr<OpenFile> file = test_bed.get_client().open_file(inode_id);
+  for (int index = 1; index < kMaxPageBoundCount + 64; index += 2)
+    expect_value(simulation.run_task(file->read(index * kLeasedPageSize, 1)), "read");
+  expect_true(cache.get_lease().get_id() == lease_id, "the mapper's page lease has ended");
+  expect_true(read_content(test_bed, inode_id, 0, 1) == "\1", "a store was lost");
+}
+
+// A request for more pages times out. The modified pages that the lease holds are still saved.
+void run_page_request_timeout(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = create_sparse_file(test_bed);
+  ModelCache& cache = ModelCache::create(test_bed.connect_client("mapper"), inode_id);
+  expect_value(simulation.run_task(cache.increment_byte(0)), "store");
+  read_content(test_bed, inode_id, kPageOffsets[1], 1);
+  simulation.run_for(5s);
+  simulation.get_network().isolate("mapper");
+  expect_code(simulation.run_task(cache.increment_byte(kPageOffsets[1]), 1h), ErrorCode::kTimeout, "store");
+  expect_true(contains(cache.get_lease().get_held_pages(), get_pages(0, 1)),
+              "a timeout has discarded a modified page");
+  simulation.get_network().heal();
+  simulation.run_for(30s);
+  expect_true(read_content(test_bed, inode_id, 0, 1) == "\1", "a store was lost");
+}
+
+// A notification overtakes the reply to a create, and many other writes follow before that reply.
+void run_overtaken_creation_watch(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = create_sparse_file(test_bed);
+  const ClientConnection creator = test_bed.connect_client("creator");
+  ModelCache& cache = ModelCache::create(creator, inode_id);
+  FileWatches& watches = creator.client.get_watches();
+  watches.enable_creation_watches();
+  const MonotonicTime send_time = cache.get_loop().now();
+  pb::Recall change;
+  change.set_inode_id(inode_id);
+  change.mutable_acknowledgement()->set_watched_inode_id(inode_id);
+  watches.handle_change(change);
+  for (InodeId other_id = inode_id + 1; other_id < inode_id + 100'000; ++other_id) {
+    pb::SetRequest write;
+    write.mutable_write_inode()->set_inode_id(other_id);
+    watches.add_interest(write);
+  }
+  pb::Outcome creation;
+  creation.set_is_watched(true);
+  creation.mutable_attributes()->set_inode_id(inode_id);
+  watches.record_creation(creation, send_time);
+  expect_value(simulation.run_task(cache.start_watch()), "watch");
+  expect_true(cache.find_cached_size() == 3 * kChunkSize, "the creator uses a watch that has ended");
 }
 
 // Three clients store to the same bytes. A fourth writes beside them and appends, without a cache.
@@ -423,6 +553,11 @@ const DirectedScenarios kScenarios{{"concurrent-opens", run_concurrent_opens},
                                    {"leased-watchers", run_leased_watchers},
                                    {"deferred-watcher", run_deferred_watcher},
                                    {"handover-during-publish", run_handover_during_publish},
+                                   {"slow-watcher", run_slow_watcher},
+                                   {"watch-with-large-acl", run_watch_with_large_acl},
+                                   {"scattered-recalls", run_scattered_recalls},
+                                   {"page-request-timeout", run_page_request_timeout},
+                                   {"overtaken-creation-watch", run_overtaken_creation_watch},
                                    {"conditional-appends", run_conditional_appends},
                                    {"contended-pages", run_contended_pages},
                                    {"cut-off-mapper", run_cut_off_mapper}};

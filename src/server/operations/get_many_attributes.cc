@@ -1,4 +1,5 @@
 // Returns the attributes of those inodes that can be read without waiting.
+#include "layout/omitted_acl.h"
 #include "layout/protocol_limits.h"
 #include "server/field_validation.h"
 #include "server/operation_list.h"
@@ -12,10 +13,12 @@ constexpr std::size_t kMaxReplyBytes = 4 * kMiB;
 constexpr std::size_t kMaxBatchedAclSize = 128;
 
 // The attributes of a striped file can take kilobytes. A client asks separately for those that are omitted.
-Status read_many_attributes(SetState& state, const pb::InodeList& inodes, pb::SetResponse& response) {
+Status read_many_attributes(SetState& state, const pb::SetRequest& request, pb::SetResponse& response) {
   std::size_t byte_count = 0;
-  for (const InodeId inode_id : inodes.inode_ids()) {
+  for (const InodeId inode_id : request.get_many_attributes().inode_ids()) {
     SHOAL_ASSIGN(std::optional<pb::Attributes> attributes, find_settled_attributes(state, inode_id));
+    if (attributes && request.has_watch_interest() && attributes->access_acl().size() > kMaxBatchedAclSize)
+      attributes->set_access_acl(std::string(kOmittedAcl));
     if (!attributes ||
         attributes->access_acl().size() + attributes->default_acl().size() > kMaxBatchedAclSize)
       continue;
@@ -35,7 +38,7 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
-  return read_many_attributes(context.state, request.get_many_attributes(), context.response);
+  return read_many_attributes(context.state, request, context.response);
 }
 
 }  // namespace

@@ -73,10 +73,10 @@ class BatchReader {
     const std::uint64_t size = file.attributes().size();
     const auto& extents = file.first_chunk().extents();
     if (batch_.max_content_size() == 0 || size > std::min(kMaxBatchedFileSize, remaining_content_size_) ||
-        (size != 0 && (extents.empty() || extents[0].offset() != 0 || extents[0].length() != size)) ||
-        !leader_.file_watches.try_grant_watch(file.attributes(), call_.request, call_.connection_id)) {
+        (size != 0 && (extents.empty() || extents[0].offset() != 0 || extents[0].length() != size))) {
       return;
     }
+    leader_.file_watches.grant_watch(file.attributes(), call_.request, call_.connection_id);
     details.set_has_content(true);
     if (size == 0) return;
     remaining_content_size_ -= size;
