@@ -23,7 +23,7 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
       lease_(client.get_page_lease(inode_id)),
       kernel_file_(kernel, inode_id),
       opener_(kernel.loop, kernel.caller, inode_id),
-      lowerer_(kernel.loop, opener_, [this] { request_lowering(); }),
+      lowerer_(kernel.loop, opener_, kernel.caller.get_lowering_permits(), [this] { request_lowering(); }),
       unapplied_sizes_(kernel.loop, kernel.caller, opener_,
                        [this](std::uint64_t size, bool /*has_acquired_lock*/) { add_greater_size(size); }),
       greater_sizes_(history.other_sizes.begin(), history.other_sizes.end()),

@@ -20,7 +20,8 @@
 namespace shoal {
 namespace {
 
-constexpr std::size_t kMaxThreadCount = 4096;
+constexpr std::size_t kMaxReplyThreadCount = 4096;
+constexpr std::uint64_t kMaxLoweringCount = 16;
 constexpr Duration kPollInterval = 1ms;
 
 // The threads that are in call_as_application.
@@ -32,11 +33,6 @@ struct ApplicationThreads {
 ApplicationThreads& get_application_threads() {
   static ApplicationThreads threads;
   return threads;
-}
-
-void close_other_descriptors(int device) {
-  if (::close_range(device + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0)
-    ::close_range(STDERR_FILENO + 1, device - 1, 0);
 }
 
 // The body is followed by `unreadable_size` bytes at a null address, which a sanitizer's writev would refuse.
@@ -64,7 +60,10 @@ std::function<int()> make_invalidation(int device, std::uint64_t node_id,
 }  // namespace
 
 KernelCaller::KernelCaller(AsioEventLoop& loop)
-    : loop_(loop), threads_(loop, "kernel-caller", kMaxThreadCount) {}
+    : loop_(loop),
+      lowering_permits_(loop, kMaxLoweringCount),
+      reply_threads_(loop, "reply-writer", kMaxReplyThreadCount),
+      threads_(loop) {}
 
 Status KernelCaller::attach_device(int descriptor, std::filesystem::path mount_point) {
   mount_point_.device = get_file_id(AT_FDCWD, mount_point).first;
@@ -72,7 +71,7 @@ Status KernelCaller::attach_device(int descriptor, std::filesystem::path mount_p
   device_ = FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
   if (device_.get() < 0 || ::ioctl(device_.get(), FUSE_DEV_IOC_CLONE, &descriptor) != 0)
     return make_system_error(errno, "cloning /dev/fuse");
-  return {};
+  return threads_.attach_device(device_.get());
 }
 
 bool KernelCaller::is_own_thread(pid_t thread_id) {
@@ -95,26 +94,36 @@ Task<int> KernelCaller::call_as_application(std::function<int()> function) {
 }
 
 Task<int> KernelCaller::call(std::function<int()> function) {
+  return run_job(std::move(function), /*ends_thread=*/true);
+}
+
+Task<int> KernelCaller::run_job(std::function<int()> function, bool ends_thread, Callback on_start) {
   const Promise<int> finished(loop_);
   const auto result = std::make_shared<int>();
   ++running_count_;
-  threads_.submit(
-      [result, device = device_.get(), function = std::move(function)] {
-        // The pool's thread needs the event loop's descriptors, so it only waits.
-        const std::jthread thread([&] {
-          close_other_descriptors(device);
-          *result = function();
-        });
-      },
-      [this, result, finished] {
-        --running_count_;
-        finished.set_value(*result);
-      });
+  threads_.submit_job({.work = [result, function = std::move(function)] { *result = function(); },
+                       .on_start = std::move(on_start),
+                       .on_complete =
+                           [this, result, finished] {
+                             --running_count_;
+                             finished.set_value(*result);
+                           },
+                       .ends_thread = ends_thread});
   co_return co_await finished.get_future();
 }
 
 Task<std::optional<int>> KernelCaller::call_until_blocked(std::function<int()> function,
                                                           std::function<bool()> has_taken_effect) {
+  return run_until_blocked(std::move(function), std::move(has_taken_effect), /*ends_thread=*/true);
+}
+
+Task<std::optional<int>> KernelCaller::notify_until_blocked(std::function<int()> notify) {
+  return run_until_blocked(std::move(notify), [] { return true; }, /*ends_thread=*/false);
+}
+
+Task<std::optional<int>> KernelCaller::run_until_blocked(std::function<int()> function,
+                                                         std::function<bool()> has_taken_effect,
+                                                         bool ends_thread) {
   const auto thread_id = std::make_shared<std::atomic<pid_t>>();
   const std::function<int()> publishing_function = [thread_id, function = std::move(function)] {
     *thread_id = ::gettid();
@@ -123,15 +132,17 @@ Task<std::optional<int>> KernelCaller::call_until_blocked(std::function<int()> f
     return value;
   };
   std::optional<int> result;
-  Notifier finished(loop_);
+  const auto changed = std::make_shared<Notifier>(loop_);
   const auto run_call = [&]() -> Task<> {
-    result = co_await call(publishing_function);
-    finished.notify_all();
+    Task<int> job = run_job(publishing_function, ends_thread, [changed] { changed->notify_all(); });
+    result = co_await job;
+    changed->notify_all();
   };
   TaskScope scope;
   scope.spawn(run_call());
+  co_await changed->wait();
   while (!result) {
-    co_await finished.wait_for(kPollInterval);
+    co_await changed->wait_for(kPollInterval);
     if (const pid_t id = *thread_id; id != 0 && has_taken_effect() && !is_runnable(id) && *thread_id == id)
       break;
   }
@@ -143,13 +154,14 @@ void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
 }
 
 Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges) {
-  co_await call(make_invalidation(device_.get(), node_id, std::move(ranges)));
+  Task<int> job =
+      run_job(make_invalidation(device_.get(), node_id, std::move(ranges)), /*ends_thread=*/false);
+  co_await job;
 }
 
 Task<bool> KernelCaller::try_invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges) {
   const std::function<int()> notify = make_invalidation(device_.get(), node_id, std::move(ranges));
-  const std::function<bool()> has_taken_effect = [] { return true; };
-  const std::optional<int> result = co_await call_until_blocked(notify, has_taken_effect);
+  const std::optional<int> result = co_await notify_until_blocked(notify);
   co_return result.has_value();
 }
 
@@ -190,8 +202,7 @@ Task<> KernelCaller::raise_size(std::uint64_t node_id, std::uint64_t size) {
   const std::function<int()> notify = [device = device_.get(), body] {
     return write_notification(device, FUSE_NOTIFY_STORE, body, body.size);
   };
-  const std::function<bool()> has_taken_effect = [] { return true; };
-  co_await call_until_blocked(notify, has_taken_effect);
+  co_await notify_until_blocked(notify);
 }
 
 }  // namespace shoal

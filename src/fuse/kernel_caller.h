@@ -1,5 +1,5 @@
 // Makes the calls into the kernel that can wait for a reply of this mount, and would deadlock its event loop.
-// Each runs on its own thread, so one that is blocked delays no other.
+// One that is blocked delays no other, unless no more threads can start.
 //
 // A blocked thread cannot be killed. It therefore keeps no descriptor of the process open except a clone of
 // the FUSE device, and `function` must use no descriptor that it has not opened. See also fuse/watchdog.h.
@@ -16,9 +16,11 @@
 #include <vector>
 
 #include "common/result.h"
+#include "fuse/kernel_thread_pool.h"
 #include "fuse/mount_point.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/future.h"
+#include "runtime/semaphore.h"
 #include "runtime/worker_pool.h"
 
 namespace shoal {
@@ -44,8 +46,10 @@ class KernelCaller {
   [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }
   [[nodiscard]] std::size_t get_running_call_count() const { return running_count_; }
   [[nodiscard]] static bool is_own_thread(pid_t thread_id);
+  // The expiry of many watches must not start the threads of all their lowerings at once; see size_lowerer.h.
+  Semaphore& get_lowering_permits() { return lowering_permits_; }
   // For blocking work that needs the descriptors of the process.
-  WorkerPool& get_thread_pool() { return threads_; }
+  WorkerPool& get_thread_pool() { return reply_threads_; }
 
   // `function` must own its data, because it continues if the task is cancelled.
   Task<int> call(std::function<int()> function);
@@ -77,6 +81,11 @@ class KernelCaller {
   void cancel_retrievals();
 
  private:
+  Task<int> run_job(std::function<int()> function, bool ends_thread, Callback on_start = nullptr);
+  Task<std::optional<int>> run_until_blocked(std::function<int()> function,
+                                             std::function<bool()> has_taken_effect, bool ends_thread);
+  Task<std::optional<int>> notify_until_blocked(std::function<int()> notify);
+
   AsioEventLoop& loop_;
   FileDescriptor device_;
   MountPoint mount_point_;
@@ -85,7 +94,9 @@ class KernelCaller {
   bool is_detached_ = false;
   std::uint64_t last_retrieval_id_ = 0;
   std::map<std::uint64_t, Promise<std::string>> retrievals_;
-  WorkerPool threads_;
+  Semaphore lowering_permits_;
+  WorkerPool reply_threads_;
+  KernelThreadPool threads_;
 };
 
 }  // namespace shoal

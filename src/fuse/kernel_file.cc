@@ -6,11 +6,6 @@
 #include "runtime/async.h"
 
 namespace shoal {
-namespace {
-
-constexpr Duration kWatchdogTimeout = 5s;
-
-}  // namespace
 
 PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length) {
   static const auto page_size = static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
@@ -70,11 +65,9 @@ bool KernelFile::is_marker_queued() const { return watchdog_entry_ && watchdog_e
 
 Task<bool> KernelFile::take_watchdog_raise() {
   using enum WatchdogEntry::SizeState;
-  const MonotonicTime deadline = kernel_.loop.now() + kWatchdogTimeout;
   const std::shared_ptr<WatchdogEntry> entry = watchdog_entry_;
   if (!entry) co_return false;
-  while (entry->size_state == kRaising && kernel_.loop.now() < deadline)
-    co_await sleep_for(kernel_.loop, 1ms);
+  while (entry->size_state == kRaising) co_await sleep_for(kernel_.loop, 1ms);
   co_return entry->size_state.exchange(kCurrent) >= kRaising;
 }
 

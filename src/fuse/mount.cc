@@ -71,7 +71,8 @@ class Shutdown {
   Shutdown(EventLoop& loop, FileSystem& file_system) : loop_(loop), file_system_(file_system) {}
 
   // Saves the stores to mappings, and then ends the session.
-  void start_termination(KernelSession& session) {
+  void start_termination(KernelSession& session, const Status& cause = {}) {
+    if (!cause) status_ = cause;
     if (!start_time_) termination_.spawn(terminate_session(session));
   }
 
@@ -136,6 +137,13 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
       co_await session.mount_file_system(file_system, options.mount_point, make_fuse_options(options));
   if (status) {
     loop.get_logger().info("process {} serves {}", ::getpid(), options.mount_point.string());
+    const auto supervise_watchdog = [&]() -> Task<> {
+      const Status failure = co_await watchdog.supervise_process(loop);
+      loop.get_logger().error("the mount ends without a watchdog: {}", failure.error().to_string());
+      shutdown.start_termination(session, failure);
+    };
+    TaskScope supervisor;
+    supervisor.spawn(supervise_watchdog());
     report_ready();
     co_await session.wait_until_ended();
     // The next mount may need the port before the remaining operations have finished.

@@ -12,6 +12,7 @@
 
 #include "fuse/kernel_caller.h"
 #include "fuse/node_paths.h"
+#include "fuse/thread_start.h"
 
 namespace shoal {
 namespace {
@@ -70,7 +71,7 @@ int SentinelFile::run_steps(const FileDescriptor& file, bool skips_fsync) {
   if (!file) return errno;
   const off_t page_size = get_page_size();
   int write_error_number = 0;
-  std::jthread writer([&] {
+  std::jthread writer = start_thread([&] {
     write_error_number = skips_fsync ? writer_process_.write_in_process(file_, file) : write_sentinel(file);
     if (write_error_number != 0) ::ioctl(file.get(), kFinishSteps, nullptr);
   });

@@ -32,10 +32,13 @@ std::optional<PageRead> parse_page_read(const char* request) {
 
 std::vector<PageRead> list_unanswered_reads(SharedRequests& shared, int device) {
   while (shared.forwarded_size - shared.consumed_size + kRequestBufferSize <= SharedRequests::kRingSize) {
+    char* request = &shared.ring[shared.forwarded_size % SharedRequests::kRingSize];
     shared.drain_deadline = read_monotonic_clock() + 1s;
-    const ssize_t size =
-        ::read(device, &shared.ring[shared.forwarded_size % SharedRequests::kRingSize], kRequestBufferSize);
+    const ssize_t size = ::read(device, request, kRequestBufferSize);
     if (size <= 0) break;
+    // An empty header follows the last forwarded request, for finish_interrupted_drain.
+    std::memset(&shared.ring[(shared.forwarded_size + size) % SharedRequests::kRingSize], 0,
+                sizeof(fuse_in_header));
     shared.forwarded_size += size;
   }
   shared.drain_deadline = MonotonicTime();
@@ -51,6 +54,17 @@ std::vector<PageRead> list_unanswered_reads(SharedRequests& shared, int device) 
     if (request_id != 0 && slot.request_id == request_id) reads.push_back(read);
   }
   return reads;
+}
+
+void finish_interrupted_drain(SharedRequests& shared, int device) {
+  char* request = &shared.ring[shared.forwarded_size % SharedRequests::kRingSize];
+  const auto header = load_unaligned<fuse_in_header>(request);
+  if (header.unique != 0 && header.opcode != FUSE_NOTIFY_REPLY) {
+    const fuse_out_header reply{sizeof(reply), -EIO, header.unique};
+    std::ignore = ::write(device, &reply, sizeof(reply));
+  }
+  std::memset(request, 0, sizeof(header));
+  shared.drain_deadline = MonotonicTime();
 }
 
 bool RequestReader::is_draining() const {

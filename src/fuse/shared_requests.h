@@ -50,6 +50,9 @@ struct SharedRequests {
 
 // For the watchdog. The caller must then queue a request, which wakes the mount.
 std::vector<PageRead> list_unanswered_reads(SharedRequests& shared, int device);
+// For the mount, once the watchdog has ended. A request that it has read but not forwarded may be incomplete,
+// and fails with EIO.
+void finish_interrupted_drain(SharedRequests& shared, int device);
 
 // For the mount.
 class RequestReader {

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cerrno>
 #include <thread>
+#include "fuse/thread_start.h"
 
 namespace shoal {
 namespace {
@@ -30,7 +31,7 @@ struct SizeLowerer::Lowering {
       return status.stx_size > size;
     };
     if (!needs_getattr()) return;
-    const std::jthread thread([&] {
+    const std::jthread thread = start_thread([&] {
       thread_id = ::gettid();
       // The kernel discards the reply if an invalidation or another reply overtakes it.
       for (bool is_needed = true; is_needed;) {
@@ -67,6 +68,8 @@ Task<> SizeLowerer::run_lowering(std::uint64_t size, std::shared_ptr<Lowering> l
 }
 
 Task<bool> SizeLowerer::lower_size(std::uint64_t size, std::function<bool()> is_cancelled) {
+  const Semaphore::Permit permit = co_await permits_.acquire_permit();
+  if (is_cancelled()) co_return false;
   const auto lowering = std::make_shared<Lowering>();
   lowerings_.push_back(lowering);
   tasks_.spawn(run_lowering(size, lowering));

@@ -16,8 +16,9 @@ namespace shoal {
 class SizeLowerer {
  public:
   // Calls `handle_late_return` when a thread returns whose LOOKUP has outlasted lower_size.
-  SizeLowerer(EventLoop& loop, NodeOpener& opener, std::function<void()> handle_late_return)
-      : loop_(loop), opener_(opener), handle_late_return_(std::move(handle_late_return)) {}
+  SizeLowerer(EventLoop& loop, NodeOpener& opener, Semaphore& permits,
+              std::function<void()> handle_late_return)
+      : loop_(loop), opener_(opener), permits_(permits), handle_late_return_(std::move(handle_late_return)) {}
 
   // Returns once the kernel has at most `size`, or `is_cancelled` returns true, or after a timeout. It waits
   // for no page. The GETATTR can still arrive afterwards. Returns true if it has confirmed the size.
@@ -37,6 +38,7 @@ class SizeLowerer {
 
   EventLoop& loop_;
   NodeOpener& opener_;
+  Semaphore& permits_;
   std::function<void()> handle_late_return_;
   std::vector<std::shared_ptr<Lowering>> lowerings_;
   TaskScope tasks_;

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -38,6 +39,11 @@ constexpr int kMemoryDescriptor = 1;
 constexpr int kDeviceDescriptor = 2;
 constexpr Duration kMaxCheckPeriod = 100ms;
 constexpr Duration kMinCheckPeriod = 10ms;
+// The mount ends after this many consecutive watchdogs have not started, or have not reached kMinLifetime.
+constexpr int kMaxFailedStartCount = 20;
+constexpr Duration kMinLifetime = 1s;
+constexpr Duration kRestartDelay = 10ms;
+constexpr Duration kReapPeriod = 100ms;
 
 Watchdog::SharedMemory* map_memory(int descriptor) {
   void* address =
@@ -49,11 +55,15 @@ Task<> remove_pages(KernelCaller& kernel, std::uint64_t node_id) {
   return kernel.invalidate_pages(node_id, {{0, kUnknownFileSize}});
 }
 
+void queue_expiry_marker(const KernelCaller& kernel, WatchdogEntry& entry, std::size_t index) {
+  if (!kernel.queue_marker(entry.node_id, kFirstMarkerId + index)) entry.is_marker_queued = false;
+}
+
 void mark_size_expired(const KernelCaller& kernel, WatchdogEntry& entry, std::size_t index) {
   auto state = WatchdogEntry::SizeState::kCurrent;
   if (!entry.size_state.compare_exchange_strong(state, WatchdogEntry::SizeState::kExpired)) return;
   entry.is_marker_queued = true;
-  if (!kernel.queue_marker(entry.node_id, kFirstMarkerId + index)) entry.is_marker_queued = false;
+  queue_expiry_marker(kernel, entry, index);
 }
 
 Task<> raise_expired_size(KernelCaller& kernel, WatchdogEntry& entry, MonotonicTime expiry_time) {
@@ -63,6 +73,21 @@ Task<> raise_expired_size(KernelCaller& kernel, WatchdogEntry& entry, MonotonicT
   const bool is_raised = entry.expiry_time.load() == expiry_time;
   if (is_raised) co_await kernel.raise_size(node_id, kUnknownFileSize);
   entry.size_state = is_raised ? kRaised : kExpired;
+}
+
+// A former watchdog may have ended between publishing a step and making it.
+Task<> repeat_interrupted_steps(KernelCaller& kernel, WatchdogEntry& entry, std::size_t index) {
+  if (entry.is_marker_queued) queue_expiry_marker(kernel, entry, index);
+  if (entry.size_state != WatchdogEntry::SizeState::kRaising) co_return;
+  co_await kernel.raise_size(entry.node_id, kUnknownFileSize);
+  entry.size_state = WatchdogEntry::SizeState::kRaised;
+}
+
+// The mount then reads the requests that a former watchdog has forwarded.
+void wake_mount(const KernelCaller& kernel, const Watchdog::SharedMemory& memory) {
+  for (const WatchdogEntry& entry : std::span(memory.entries).first(memory.entry_count)) {
+    if (kernel.queue_marker(entry.node_id, kFirstMarkerId - 1)) return;
+  }
 }
 
 // The latest expiry of an entry for which the removal of its pages has reached each step.
@@ -103,6 +128,9 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
   };
   AppendBlocker blocker(loop, kernel, memory.file_system_device);
   TaskScope tasks;
+  wake_mount(kernel, memory);
+  for (std::size_t index = 0; index < memory.entry_count; ++index)
+    tasks.spawn(repeat_interrupted_steps(kernel, memory.entries[index], index));
   const auto handle_expiry = [&](std::size_t index, MonotonicTime expiry_time, Duration age) {
     WatchdogEntry& entry = memory.entries[index];
     const RemovalProgress& removal = removals[index];
@@ -178,6 +206,11 @@ Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMe
     co_await sleep_for(loop, 1ms);
 }
 
+// The process cannot be reaped while one of its threads waits for a reply of the mount.
+Task<> reap_process(EventLoop& loop, pid_t process_id) {
+  while (::waitpid(process_id, nullptr, WNOHANG) == 0) co_await sleep_for(loop, kReapPeriod);
+}
+
 }  // namespace
 
 int Watchdog::run_process() {
@@ -200,21 +233,53 @@ Watchdog::~Watchdog() {
 }
 
 Status Watchdog::start_process(int device, dev_t file_system_device) {
-  const FileDescriptor memory_file(::memfd_create("watchdog", MFD_CLOEXEC));
-  std::array<int, 2> socket_ends{};
-  if (!memory_file || ::ftruncate(memory_file.get(), sizeof(SharedMemory)) != 0 ||
-      ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, socket_ends.data()) != 0)
-    return make_system_error(errno, "creating the watchdog's descriptors");
-  const FileDescriptor watchdog_end(socket_ends[0]);
-  socket_ = FileDescriptor(socket_ends[1]);
-  memory_ = map_memory(memory_file.get());
+  memory_file_ = FileDescriptor(::memfd_create("watchdog", MFD_CLOEXEC));
+  if (!memory_file_ || ::ftruncate(memory_file_.get(), sizeof(SharedMemory)) != 0)
+    return make_system_error(errno, "creating the watchdog's memory");
+  memory_ = map_memory(memory_file_.get());
   if (memory_ == nullptr) return make_system_error(errno, "mapping the watchdog's memory");
   memory_->mount_process_id = ::getpid();
   memory_->file_system_device = file_system_device;
+  device_ = device;
+  return spawn_process();
+}
 
+Status Watchdog::spawn_process() {
+  std::array<int, 2> socket_ends{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, socket_ends.data()) != 0)
+    return make_system_error(errno, "creating the watchdog's socket");
+  const FileDescriptor watchdog_end(socket_ends[0]);
+  socket_ = FileDescriptor(socket_ends[1]);
   const int error_number =
-      spawn_child_process(kProcessName, {watchdog_end.get(), memory_file.get(), device}, nullptr);
+      spawn_child_process(kProcessName, {watchdog_end.get(), memory_file_.get(), device_}, &process_id_);
   return error_number == 0 ? Status() : make_system_error(error_number, "starting the watchdog");
+}
+
+// Unlike a pidfd, the socket does not wait for the blocked threads of the process.
+Task<> Watchdog::wait_for_process_end(AsioEventLoop& loop) {
+  const Promise<bool> ended(loop);
+  const auto socket_watch = loop.watch_descriptor(socket_.get(), [&] { ended.set_value(true); });
+  co_await ended.get_future();
+}
+
+Task<Status> Watchdog::supervise_process(AsioEventLoop& loop) {
+  TaskScope reapers;
+  Status status;
+  for (int failed_start_count = 0; failed_start_count < kMaxFailedStartCount; ++failed_start_count) {
+    if (status) {
+      const MonotonicTime start_time = loop.now();
+      co_await wait_for_process_end(loop);
+      loop.get_logger().warn("watchdog process {} has ended; starting another", process_id_);
+      reapers.spawn(reap_process(loop, process_id_));
+      finish_interrupted_drain(memory_->requests, device_);
+      if (loop.now() - start_time >= kMinLifetime) failed_start_count = 0;
+    } else {
+      co_await sleep_for(loop, kRestartDelay);
+    }
+    status = spawn_process();
+  }
+  SHOAL_CO_TRY(status);
+  co_return make_error(ErrorCode::kIo, "the watchdog has ended {} times in a row", kMaxFailedStartCount);
 }
 
 void Watchdog::wake_process() const { ::send(socket_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }

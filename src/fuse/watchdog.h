@@ -5,6 +5,7 @@
 // the size to kUnknownFileSize. Those calls then send a request, and wait for the mount. When the mount's
 // process ends, the watchdog fails the remaining requests, for which threads of a KernelCaller may be
 // waiting. Otherwise that process could never exit, and every call on the mount would hang.
+// The mount serves only while it has a watchdog, and replaces one that has ended.
 #pragma once
 
 #include <atomic>
@@ -17,6 +18,7 @@
 #include "common/units.h"
 #include "layout/placement.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/task.h"
 
 namespace shoal {
 
@@ -51,6 +53,7 @@ struct WatchdogEntry {
   std::atomic<std::uint64_t> cached_end;
 };
 
+class AsioEventLoop;
 struct SharedRequests;
 
 class Watchdog {
@@ -67,6 +70,8 @@ class Watchdog {
 
   // `device` is the descriptor from which the mount reads requests.
   Status start_process(int device, dev_t file_system_device);
+  // Replaces the process whenever it ends. Returns only if that fails, and the mount must then end.
+  Task<Status> supervise_process(AsioEventLoop& loop);
   [[nodiscard]] SharedRequests& get_shared_requests() const;
   // If millions of files are open, the watchdog does not see the entry.
   std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);
@@ -80,13 +85,19 @@ class Watchdog {
   struct SharedMemory;
 
  private:
+  Status spawn_process();
+  Task<> wait_for_process_end(AsioEventLoop& loop);
   void wake_process() const;
 
   SharedMemory* memory_ = nullptr;
   std::vector<WatchdogEntry*> free_entries_;
   std::map<std::uint64_t, WatchdogEntry*> newest_entries_;  // By node id.
   bool keeps_entries_ = false;
-  FileDescriptor socket_;  // A byte wakes the watchdog. Closing tells it that the mount has ended.
+  int device_ = -1;
+  pid_t process_id_ = 0;
+  FileDescriptor memory_file_;
+  FileDescriptor
+      socket_;  // A byte wakes the watchdog. Closing tells either process that the other has ended.
 };
 
 }  // namespace shoal

@@ -4,8 +4,8 @@
 
 #include <optional>
 
+#include "runtime/semaphore.h"
 #include "tree/file_comparison.h"
-#include "tree/semaphore.h"
 #include "tree/tree_walk.h"
 
 namespace shoal::tree {

@@ -1,6 +1,6 @@
 #include "tree/tree_walk.h"
 
-#include "tree/semaphore.h"
+#include "runtime/semaphore.h"
 
 namespace shoal::tree {
 namespace {

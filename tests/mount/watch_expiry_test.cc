@@ -9,7 +9,9 @@
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <regex>
+#include <sstream>
 
 #include "mount/page_cache_test.h"
 
@@ -55,6 +57,20 @@ void run_until_reply(pid_t process_id) {
     ASSERT_EQ(::waitpid(process_id, nullptr, __WALL), process_id);
     ASSERT_GT(::ptrace(PTRACE_GET_SYSCALL_INFO, process_id, sizeof(call), &call), 0);
   }
+}
+
+// Returns the mount's watchdog other than `former_id` once it has started a thread, or 0 after a timeout.
+pid_t wait_for_watchdog(pid_t mount_process_id, pid_t former_id = 0) {
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(10ms)) {
+    const pid_t child_id = find_child_process(mount_process_id);
+    std::ostringstream status;
+    status << std::ifstream(path("/proc") / std::to_string(child_id) / "status").rdbuf();
+    if (child_id != former_id && status.view().starts_with("Name:\tfuse-watchdog") &&
+        status.view().find("Threads:\t1\n") == std::string_view::npos)
+      return child_id;
+  }
+  return 0;
 }
 
 class WatchExpiryTest : public PageCacheTest {
@@ -248,6 +264,16 @@ TEST_P(WatchExpiryTest, NeitherRepliesNorTimeoutsKeepTheSizeOfACutOffMount) {
   is_cut_off = false;
   cluster_.signal_nodes(cluster_.list_nodes(), SIGCONT);
   threads.clear();
+}
+
+TEST_P(WatchExpiryTest, AKilledWatchdogIsReplaced) {
+  const pid_t process_id = get_mount_process(first_);
+  const pid_t watchdog_id = wait_for_watchdog(process_id);
+  ASSERT_NE(watchdog_id, 0);
+  ASSERT_EQ(::kill(watchdog_id, SIGKILL), 0);
+  wait_for_process_end(watchdog_id);
+  ASSERT_NE(wait_for_watchdog(process_id, watchdog_id), 0);
+  verify_stopped_mount(first_, {{O_RDONLY, check_sendfile}});
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // Limits the concurrent work of coroutines on one event loop. Waiters are served in order.
-// The Semaphore outlives its permits, and a wait must not be cancelled.
+// The Semaphore outlives its permits.
 #pragma once
 
 #include <deque>
@@ -7,7 +7,7 @@
 
 #include "runtime/async.h"
 
-namespace shoal::tree {
+namespace shoal {
 
 class Semaphore {
  public:
@@ -29,22 +29,24 @@ class Semaphore {
   // Requires that `unit_count` is at most the capacity.
   Task<Permit> acquire_permit(std::uint64_t unit_count = 1) {
     if (Permit permit = try_acquire_permit(unit_count)) co_return std::move(permit);
-    co_await waiters_.emplace_back(unit_count, Promise<bool>(loop_)).second.get_future();
-    co_return Permit(this, Releaser{unit_count});
+    co_return co_await waiters_.emplace_back(unit_count, Promise<Permit>(loop_)).second.get_future();
   }
 
  private:
   void release_units(std::uint64_t unit_count) {
     free_count_ += unit_count;
-    for (; !waiters_.empty() && waiters_.front().first <= free_count_; waiters_.pop_front()) {
-      free_count_ -= waiters_.front().first;
-      waiters_.front().second.set_value(true);
+    while (!waiters_.empty() && waiters_.front().first <= free_count_) {
+      // The permit of a cancelled wait is released with its promise.
+      const auto [waiter_unit_count, promise] = std::move(waiters_.front());
+      waiters_.pop_front();
+      free_count_ -= waiter_unit_count;
+      promise.set_value(Permit(this, Releaser{waiter_unit_count}));
     }
   }
 
   EventLoop& loop_;
   std::uint64_t free_count_;
-  std::deque<std::pair<std::uint64_t /*unit_count*/, Promise<bool>>> waiters_;
+  std::deque<std::pair<std::uint64_t /*unit_count*/, Promise<Permit>>> waiters_;
 };
 
-}  // namespace shoal::tree
+}  // namespace shoal
