@@ -1,5 +1,5 @@
 """With 2 CPUs, a mount whose 6,000 open files have large ACLs does not recover from an outage of 3 s."""
-# Properties: seconds=120 cores=2 timeout=170 lock=process_ids
+# Properties: seconds=120 cores=2 timeout=170 lock=process_ids_1
 import concurrent.futures
 import multiprocessing
 import os

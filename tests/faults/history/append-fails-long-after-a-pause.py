@@ -1,5 +1,5 @@
 """A plain O_APPEND write on a healthy mount must succeed. With --control, the mount was not paused earlier."""
-# Properties: seconds=150 cores=2 timeout=170
+# Properties: seconds=150 cores=6 lock=process_ids_2 timeout=170
 import collections
 import errno
 import os

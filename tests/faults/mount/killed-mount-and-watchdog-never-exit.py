@@ -9,7 +9,7 @@ import signal
 import subprocess
 import time
 
-# Properties: seconds=30 lock=process_ids timeout=170
+# Properties: seconds=30 lock=process_ids_2 timeout=170
 from harness import IS_CONTROL, LocalCluster, list_children, log, run_test
 
 

@@ -9,7 +9,7 @@ import os
 import threading
 import time
 
-# Properties: seconds=110 cores=8 lock=process_ids
+# Properties: seconds=110 cores=8 lock=process_ids_2
 from harness import IS_CONTROL, LocalCluster, log, run_test
 
 HOLDER_COUNT = 4000
