@@ -51,5 +51,6 @@ The scripts above, `SyncfsTest.WritesSurviveAKillWithoutAnySync`, and the scenar
 | `late-buffered-write` | `late-fenced-write`, which still fails without `FenceChunkBeforeRead` |
 | `evicted-holder` without `WaitOutEvictedCaches` | Deleted; `evicted-reader` tests that rule |
 | `eviction-of-waiting-write` | The write waits for a read lease. It still fails without `RefuseEvictedMutation` |
-| `SyncfsTest.ReportsLostWrites`, `syncfs-misses-lost-write` | They lose stores to a mapping. The original script's write now waits for the end of its partition |
+| `SyncfsTest.ReportsLostWrites` | It loses stores to a mapping |
+| `syncfs-misses-lost-write`, `commit-stall-fences-live-writer` | The writes during the fault run on a thread, because they now wait for its end. A version of the first with a mapping passed on 7691dfe, and was dropped |
 | `StreamingTest` | It sends 24 writes at once |

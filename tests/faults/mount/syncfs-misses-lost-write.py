@@ -2,8 +2,8 @@
 # Properties: seconds=20 timeout=170
 import ctypes
 import errno
-import mmap
 import os
+import threading
 import time
 
 from harness import IS_CONTROL, LocalCluster, log, run_test
@@ -24,12 +24,10 @@ def get_call_result(function, descriptor):
 
 
 def run_writer(path, commands, replies):
-    """Stores one record in a mapping for each byte of `commands`. At its end, it exits without calling close."""
-    descriptor = os.open(path, os.O_CREAT | os.O_RDWR, 0o644)
-    os.ftruncate(descriptor, 10 * len(RECORD))
-    mapping = mmap.mmap(descriptor, 0)
+    """Writes one record for each byte of `commands`. At its end, it exits without calling close."""
+    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY, 0o644)
     while os.read(commands, 1):
-        os.write(replies, b"x" if mapping.write(RECORD) == len(RECORD) else b"-")
+        os.write(replies, b"x" if os.write(descriptor, RECORD) == len(RECORD) else b"-")
     os._exit(0)
 
 
@@ -48,10 +46,15 @@ def check_promise(cluster):
             os.write(command_writer, b"x")
             assert os.read(reply_reader, 1) == b"x"
 
-    write_records(10)
+    write_records(5)
     first.start_partition()
-    open(second.path + "/output", "rb").read()  # Returns after 12 s, when the writer is fenced.
+    # These writes may wait for the end of the partition.
+    late_writes = threading.Thread(target=write_records, args=[5])
+    late_writes.start()
+    late_writes.join(1)
+    os.stat(second.path + "/output")  # This would fence a writer with unsaved writes.
     first.end_partition()
+    late_writes.join()
     os.stat(first.path + "/output")  # Returns when the first mount has reconnected.
     # The control keeps the writer's descriptor open during syncfs.
     if not IS_CONTROL:
@@ -60,12 +63,12 @@ def check_promise(cluster):
         time.sleep(0.5)
     syncfs_result = get_call_result(libc.syncfs, root)
     fsync_result = get_call_result(libc.fsync, os.open(first.path + "/output", os.O_WRONLY))
-    size = open(second.path + "/output", "rb").read().count(RECORD[:1])
+    size = os.stat(second.path + "/output").st_size
     log(
         f"written: {10 * len(RECORD)} bytes, saved: {size}, syncfs: {syncfs_result}, "
         f"fsync of a new descriptor: {fsync_result}"
     )
-    return size != 10 * len(RECORD) and "success" in (syncfs_result, fsync_result)
+    return size != 10 * len(RECORD) and syncfs_result == "success"
 
 
 run_test(check_promise, start_cluster())
