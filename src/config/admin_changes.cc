@@ -6,6 +6,7 @@
 #include "config/restored_sets.h"
 #include "config/set_formation.h"
 #include "config/set_revival.h"
+#include "config/space_planner.h"
 #include "config/spare_capacity.h"
 #include "config/stop_check.h"
 
@@ -190,25 +191,17 @@ class AdminPlanner {
   }
 
   Status check_room_without(SetId drained_id) const {
-    bool has_remaining_set = false;
-    std::uint64_t stored_bytes = 0;
-    std::uint64_t available_bytes = 0;
-    for (const auto& [set_id, set] : configuration_.get_sets()) {
-      if (set_id == drained_id || set.is_draining()) {
-        if (const pb::Heartbeat* leader = monitor_.find_leader(set_id))
-          stored_bytes += leader->stored_bytes();
-      } else if (!is_removed(set)) {
-        has_remaining_set = true;
-        available_bytes += monitor_.get_set_usage(set).available_bytes();
-      }
-    }
-    if (!has_remaining_set) {
+    std::vector<SetShare> shares = configuration_.compute_shares();
+    std::ranges::find(shares, drained_id, &SetShare::set_id)->weight = 0;
+    if (std::ranges::none_of(shares, [](const SetShare& share) { return share.weight != 0; })) {
       return make_error(ErrorCode::kNotPermitted, "set {} is the last set that can own slots", drained_id);
     }
-    if (stored_bytes <= available_bytes) return {};
-    return make_error(ErrorCode::kNoSpace,
-                      "the other sets cannot hold the data of set {}: stored_bytes={} available_bytes={}",
-                      drained_id, stored_bytes, available_bytes);
+    std::vector<pb::PlannedMove> moves = plan_moves(shares);
+    std::erase_if(moves, [&](const pb::PlannedMove& move) {
+      return move.source_set_id() != drained_id &&
+             !configuration_.find_set(move.source_set_id())->is_draining();
+    });
+    return SpacePlanner(monitor_).check_moves_fit(moves);
   }
 
   Status replace_in_set(const pb::SetRecord& set, const std::string& name, const std::string& spare_name,

@@ -1,7 +1,9 @@
 #include "config/cluster_status.h"
 
 #include <algorithm>
+#include <set>
 
+#include "config/space_planner.h"
 #include "config/spare_capacity.h"
 #include "layout/member_status.h"
 
@@ -125,6 +127,28 @@ void add_loss_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) 
   }
 }
 
+void add_move_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) {
+  for (const pb::MoveProgress& move : status.moves()) {
+    if (move.is_handoff_stalled()) {
+      status.add_warnings(fmt::format(
+          "{} slots have no owner: set {} has handed them off, and set {} has not received the last changes",
+          move.slot_count(), move.source_set_id(), move.destination_set_id()));
+    }
+    if (move.error().empty()) continue;
+    status.add_warnings(fmt::format("the move from set {} to set {} makes no progress: {}",
+                                    move.source_set_id(), move.destination_set_id(), move.error()));
+  }
+  const SpacePlanner space(monitor);
+  std::set<SetId> destination_ids;
+  for (const pb::PlannedMove& move : monitor.get_configuration().plan_remaining_moves())
+    destination_ids.insert(move.destination_set_id());
+  for (const SetId set_id : destination_ids) {
+    if (monitor.find_leader(set_id) == nullptr || !space.is_full(set_id)) continue;
+    status.add_warnings(fmt::format(
+        "set {} is too full to receive its share of the slots. Add servers or remove files", set_id));
+  }
+}
+
 bool has_owner_with_health(const pb::ClusterStatus& status, pb::SetStatus::Health health) {
   return std::ranges::any_of(status.sets(), [&](const pb::SetStatus& set) {
     return set.slot_count() > 0 && set.health() == health;
@@ -151,10 +175,12 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   status.mutable_moves()->Add(moves.begin(), moves.end());
   add_set_statuses(monitor, status);
   add_loss_warnings(monitor, status);
+  add_move_warnings(monitor, status);
   add_remaining_work(configuration, status);
   status.set_is_initialized(!configuration.get_volume().is_reconciling() &&
                             !has_owner_with_health(status, pb::SetStatus::INITIALIZING));
   status.set_is_serving(status.is_initialized() &&
+                        std::ranges::none_of(moves, &pb::MoveProgress::is_handoff_stalled) &&
                         !has_owner_with_health(status, pb::SetStatus::UNAVAILABLE));
   status.set_is_balanced(status.is_initialized() && status.remaining_slot_count() == 0 &&
                          std::ranges::none_of(status.sets(), &pb::SetStatus::is_draining));

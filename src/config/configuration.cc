@@ -72,6 +72,7 @@ pb::ConfigurationChange Configuration::to_change() const {
   for (const auto& [name, server] : servers_) *change.add_servers() = server;
   for (const auto& [set_id, set] : sets_) *change.add_sets() = set;
   for (const auto& [source_id, move] : moves_) *change.add_moves() = move;
+  change.mutable_cancelled_moves()->Add(cancelled_moves_.begin(), cancelled_moves_.end());
   change.mutable_applied_requests()->Add(applied_requests_.begin(), applied_requests_.end());
   return change;
 }
@@ -99,6 +100,12 @@ Status Configuration::apply_change(const pb::ConfigurationChange& change) {
   }
   for (const SetId source_id : change.finished_move_source_ids()) moves_.erase(source_id);
   for (const pb::Move& move : change.moves()) moves_[move.source_set_id()] = move;
+  for (const pb::Move& move : change.cancelled_moves()) cancelled_moves_.push_back(move);
+  for (const pb::Move& discarded : change.discarded_moves()) {
+    std::erase_if(cancelled_moves_, [&](const pb::Move& move) {
+      return move.epoch() == discarded.epoch() && move.source_set_id() == discarded.source_set_id();
+    });
+  }
   for (const pb::AppliedRequest& request : change.applied_requests()) applied_requests_.push_back(request);
   while (applied_requests_.size() > kMaxAppliedRequestCount) applied_requests_.pop_front();
   apply_layout_change(change);
@@ -134,6 +141,12 @@ void Configuration::index_members() {
 const pb::ServerRecord* Configuration::find_server(const std::string& name) const {
   const auto position = servers_.find(name);
   return position == servers_.end() ? nullptr : &position->second;
+}
+
+const pb::Move* Configuration::find_cancelled_move(SetId destination_id) const {
+  const auto position = std::ranges::find(cancelled_moves_, destination_id,
+                                          [](const pb::Move& move) { return move.destination().id(); });
+  return position == cancelled_moves_.end() ? nullptr : &*position;
 }
 
 const pb::SetRecord* Configuration::find_set(SetId set_id) const {

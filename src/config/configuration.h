@@ -57,6 +57,9 @@ class Configuration {
   [[nodiscard]] const std::map<SetId, pb::SetRecord>& get_sets() const { return sets_; }
   // By source set.
   [[nodiscard]] const std::map<SetId, pb::Move>& get_moves() const { return moves_; }
+  // The moves that their sources have cancelled, and whose destinations have yet to discard their copies.
+  [[nodiscard]] const std::vector<pb::Move>& get_cancelled_moves() const { return cancelled_moves_; }
+  [[nodiscard]] const pb::Move* find_cancelled_move(SetId destination_id) const;
 
   [[nodiscard]] const pb::ServerRecord* find_server(const std::string& name) const;
   [[nodiscard]] const pb::SetRecord* find_set(SetId set_id) const;
@@ -85,6 +88,7 @@ class Configuration {
   std::map<std::string, pb::ServerRecord> servers_;
   std::map<SetId, pb::SetRecord> sets_;
   std::map<SetId, pb::Move> moves_;
+  std::vector<pb::Move> cancelled_moves_;
   std::deque<pb::AppliedRequest> applied_requests_;
   absl::flat_hash_map<std::uint64_t, SetId> set_id_by_member_id_;
 };

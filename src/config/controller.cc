@@ -48,7 +48,7 @@ Controller::Controller(Transport& transport, Replica& replica, ConfigStore& stor
       monitor_(loop_, configuration_, options.liveness_timeout),
       clock_(loop_, monitor_),
       updater_(transport, store, monitor_),
-      rebalancer_(transport, store, monitor_, options.leveling_delay, [this] { request_pass(); }),
+      rebalancer_(transport, store, monitor_, options, [this] { request_pass(); }),
       leader_balancer_(loop_, monitor_),
       store_membership_(transport, replica),
       pass_requested_(loop_) {
@@ -75,6 +75,7 @@ std::optional<pb::ClusterStatus> Controller::get_cluster_status() const {
 pb::ClusterStatus Controller::build_status() const {
   pb::ClusterStatus status = build_cluster_status(monitor_, rebalancer_.get_move_progress());
   clock_.add_clock_offsets(status);
+  rebalancer_.add_warnings(status);
   store_membership_.add_warnings(status);
   if (const Status checked = store_.get_rollback_detector().check_no_rollback(); !checked) {
     status.set_is_store_rolled_back(true);

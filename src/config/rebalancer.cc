@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "config/space_planner.h"
+
 namespace shoal {
 namespace {
 
@@ -11,22 +13,6 @@ constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kRetryDelay = 50ms;
 // The batches of concurrent moves queue ahead of the destination's own commits.
 constexpr int kMaxMoveCountPerDestination = 2;
-
-// Each move adds an interval to the layout, so it takes at least this part of its source's capacity.
-constexpr std::uint64_t kTotalBytesPerMinMoveByte = 256;
-
-// A source frees space only when a move ends. It therefore moves no more bytes than it has available, so the
-// moves of a full set start small and double.
-std::uint32_t compute_max_slot_count(const ServerMonitor& monitor, const pb::SetRecord& source,
-                                     const SlotSet& owned_slots) {
-  const pb::Heartbeat* leader = monitor.find_leader(source.id());
-  if (leader == nullptr) return kSlotCount;
-  const pb::VolumeUsage usage = monitor.get_set_usage(source);
-  const std::uint64_t max_bytes =
-      std::max(usage.available_bytes(), usage.total_bytes() / kTotalBytesPerMinMoveByte);
-  const std::uint64_t slot_bytes = leader->stored_bytes() / owned_slots.count_values() + 1;
-  return std::clamp<std::uint64_t>(max_bytes / slot_bytes, 1, kSlotCount);
-}
 
 // A revival of such a set can lose what is moved to it. Requires that it has a leader.
 bool is_degraded(const ServerMonitor& monitor, SetId set_id) {
@@ -46,7 +32,7 @@ void plan_move_completion(const pb::Move& move, pb::ConfigurationChange& change)
 }  // namespace
 
 Rebalancer::Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor,
-                       Duration leveling_delay, std::function<void()> on_progress)
+                       const ControllerOptions& options, std::function<void()> on_progress)
     : loop_(transport.get_loop()),
       store_(store),
       configuration_(store.get_configuration()),
@@ -54,9 +40,10 @@ Rebalancer::Rebalancer(Transport& transport, ConfigStore& store, const ServerMon
       on_progress_(std::move(on_progress)),
       router_(transport, routing_layout_, {.request_timeout = kRequestTimeout}),
       survey_(
-          loop_, monitor, leveling_delay,
+          loop_, monitor, options.leveling_delay,
           [this](SetId set_id, pb::SetRequest request) { return call_set(set_id, std::move(request)); },
-          on_progress_) {}
+          on_progress_),
+      move_monitor_(loop_, configuration_, options.replacement_delay) {}
 
 Task<Status> Rebalancer::run_pass() {
   const std::vector<SetId> finished_set_ids = std::exchange(finished_set_ids_, {});
@@ -103,7 +90,14 @@ void Rebalancer::plan_completion(SetId set_id, pb::ConfigurationChange& change) 
       (*change.add_sets() = *configuration_.find_set(set_id)).set_is_initialized(true);
       break;
     case OperationKind::kMove:
-      plan_move_completion(configuration_.get_moves().at(set_id), change);
+      if (const pb::Move& move = configuration_.get_moves().at(set_id); operation.is_cancelled) {
+        (*change.add_cancelled_moves() = move_monitor_.make_order(move))
+            .mutable_cancellation()
+            ->set_version(change.version());
+        change.add_finished_move_source_ids(set_id);
+      } else {
+        plan_move_completion(move, change);
+      }
       break;
     case OperationKind::kVerifyEmpty:
       *change.add_sets() = make_removed_set(set_id, change.version());
@@ -115,6 +109,7 @@ void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) {
   if (configuration_.get_volume().rebalance().is_paused()) return;
   const std::vector<pb::PlannedMove> planned_moves = configuration_.plan_remaining_moves();
   const bool is_rebalancing = !planned_moves.empty() || !configuration_.get_moves().empty();
+  if (!is_rebalancing && !survey_.is_leveling()) move_monitor_.clear_failures();
   survey_.update(is_rebalancing);
   if (survey_.delays_moves()) return;
   if (is_rebalancing) {
@@ -126,11 +121,13 @@ void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) {
 
 void Rebalancer::plan_balancing_moves(std::span<const pb::PlannedMove> planned_moves,
                                       pb::ConfigurationChange& change) const {
-  // A set that is receiving slots cannot pass them on yet.
+  // A set that is receiving slots cannot pass them on yet. If it cannot finish a handoff, it must make space.
   std::set<SetId> busy_source_ids;
   std::map<SetId, int> incoming_move_counts;
   for (const auto& [source_id, move] : configuration_.get_moves()) {
-    busy_source_ids.insert({source_id, move.destination().id()});
+    busy_source_ids.insert(source_id);
+    if (!move_monitor_.get_progress(move).is_handoff_stalled())
+      busy_source_ids.insert(move.destination().id());
     ++incoming_move_counts[move.destination().id()];
   }
   const SlotMap& slot_map = configuration_.get_layout().get_slot_map();
@@ -139,35 +136,55 @@ void Rebalancer::plan_balancing_moves(std::span<const pb::PlannedMove> planned_m
   if (const SlotUsage* usage = survey_.find_usage()) {
     usage_planner.emplace(*usage, configuration_.compute_future_slot_map(), configuration_.compute_shares());
   }
+  SpacePlanner space(monitor_, survey_.find_usage());
+  const auto plan_move = [&](const pb::PlannedMove& planned, bool is_exchange) {
+    const SetId source_id = planned.source_set_id();
+    const SetId destination_id = planned.destination_set_id();
+    int& incoming_move_count = incoming_move_counts[destination_id];
+    std::uint32_t slot_count = std::min({planned.slot_count(), space.compute_max_slot_count(source_id),
+                                         move_monitor_.get_max_slot_count(destination_id)});
+    if (slot_count == 0 || space.is_full(destination_id) ||
+        incoming_move_count >= kMaxMoveCountPerDestination || !can_start_move(source_id) ||
+        !can_start_move(destination_id) || busy_source_ids.contains(source_id) ||
+        !slots_by_owner.contains(source_id)) {
+      return;
+    }
+    SlotSet candidates = slots_by_owner.at(source_id);
+    if (usage_planner && !is_exchange)
+      candidates = candidates.intersect(usage_planner->assign_slots(planned));
+    busy_source_ids.insert(source_id);
+    SlotSet slots = select_slots(slot_map, candidates, slot_count);
+    while (slot_count > 1 && !space.can_receive(source_id, destination_id, slots))
+      slots = select_slots(slot_map, candidates, slot_count /= 2);
+    // An estimate alone never stops a rebalance: one slot is tried once the destination receives no others.
+    if (slots.empty() || (incoming_move_count > 0 && !space.can_receive(source_id, destination_id, slots)))
+      return;
+    ++incoming_move_count;
+    space.reserve_space(source_id, destination_id, slots);
+    add_move(source_id, destination_id, slots, change);
+    // The set has to make space first.
+    if (is_exchange) incoming_move_counts[source_id] = kMaxMoveCountPerDestination;
+  };
+  for (const pb::PlannedMove& exchange : space.plan_exchanges(planned_moves))
+    plan_move(exchange, /*is_exchange=*/true);
   // The shortened moves come first, so that no full set waits for another set's whole share.
   std::multimap<std::uint32_t, pb::PlannedMove> moves_by_slot_limit;
   for (const pb::PlannedMove& planned : planned_moves) {
-    if (busy_source_ids.contains(planned.source_set_id())) continue;
-    const std::uint32_t slot_limit =
-        compute_max_slot_count(monitor_, *configuration_.find_set(planned.source_set_id()),
-                               slots_by_owner.at(planned.source_set_id()));
+    const std::uint32_t slot_limit = space.compute_max_slot_count(planned.source_set_id());
     moves_by_slot_limit.emplace(slot_limit < planned.slot_count() ? slot_limit : kSlotCount, planned);
   }
-  for (const auto& [slot_limit, planned] : moves_by_slot_limit) {
-    const SetId source_id = planned.source_set_id();
-    int& incoming_move_count = incoming_move_counts[planned.destination_set_id()];
-    if (incoming_move_count >= kMaxMoveCountPerDestination || !can_start_move(source_id) ||
-        !can_start_move(planned.destination_set_id()) || !busy_source_ids.insert(source_id).second) {
-      continue;
-    }
-    ++incoming_move_count;
-    const SlotSet slots = usage_planner ? usage_planner->assign_slots(planned) : slots_by_owner.at(source_id);
-    add_move(source_id, planned.destination_set_id(),
-             select_slots(slot_map, slots, std::min(slot_limit, planned.slot_count())), change);
-  }
+  for (const auto& [slot_limit, planned] : moves_by_slot_limit) plan_move(planned, /*is_exchange=*/false);
 }
 
 void Rebalancer::plan_leveling_moves(pb::ConfigurationChange& change) {
   const UsagePlanner planner(*survey_.find_usage(), configuration_.compute_future_slot_map(),
                              configuration_.compute_shares());
+  const SpacePlanner space(monitor_, survey_.find_usage());
   for (const LevelingMove& move : planner.plan_leveling_moves()) {
     if (can_start_move(move.source_set_id) && can_start_move(move.destination_set_id) &&
-        !is_degraded(monitor_, move.destination_set_id)) {
+        !is_degraded(monitor_, move.source_set_id) && !is_degraded(monitor_, move.destination_set_id) &&
+        move.slots.count_values() <= move_monitor_.get_max_slot_count(move.destination_set_id) &&
+        space.can_receive(move.source_set_id, move.destination_set_id, move.slots)) {
       add_move(move.source_set_id, move.destination_set_id, move.slots, change);
     }
   }
@@ -184,6 +201,9 @@ void Rebalancer::add_move(SetId source_id, SetId destination_id, const SlotSet& 
 }
 
 void Rebalancer::start_operations() {
+  for (const pb::Move& move : std::vector(configuration_.get_cancelled_moves())) {
+    if (discarding_set_ids_.insert(move.destination().id()).second) tasks_.spawn(discard_copy(move));
+  }
   for (const auto& [set_id, set] : configuration_.get_sets()) {
     if (is_removed(set) || operations_.contains(set_id)) continue;
     const auto move = configuration_.get_moves().find(set_id);
@@ -213,6 +233,23 @@ Task<> Rebalancer::run_operation(SetId set_id, Operation operation) {
   operations_.erase(set_id);
 }
 
+Task<> Rebalancer::discard_copy(pb::Move move) {
+  const SetId set_id = move.destination().id();
+  pb::SetRequest request;
+  *request.mutable_import_batch()->mutable_move() = move;
+  while (!is_removed(*configuration_.find_set(set_id))) {
+    const SetReply reply = co_await call_set(set_id, request);
+    if (reply.response.move_status().is_cancelled()) break;
+    if (!reply.get_status()) co_await sleep_for(loop_, kRetryDelay);
+  }
+  // The next pass repeats a failed attempt.
+  static_cast<void>(co_await store_.commit_change([&](pb::ConfigurationChange& change) {
+    *change.add_discarded_moves() = move;
+    return Status();
+  }));
+  discarding_set_ids_.erase(set_id);
+}
+
 Task<bool> Rebalancer::initialize_set(SetId set_id) {
   pb::SetRequest request;
   pb::InitializeSet& initialize = *request.mutable_initialize_set();
@@ -229,15 +266,23 @@ Task<bool> Rebalancer::initialize_set(SetId set_id) {
 Task<bool> Rebalancer::poll_move(SetId source_id) {
   pb::SetRequest request;
   pb::RunMove& run_move = *request.mutable_run_move();
-  *run_move.mutable_move() = configuration_.get_moves().at(source_id);
+  const pb::Move move = configuration_.get_moves().at(source_id);
+  *run_move.mutable_move() = move_monitor_.make_order(move);
   run_move.set_paused(is_paused(run_move.move()));
   if (const std::uint64_t rate = configuration_.get_volume().rebalance().max_bytes_per_second()) {
     run_move.set_max_bytes_per_second(std::max<std::uint64_t>(1, rate / configuration_.get_moves().size()));
   }
   const SetReply reply = co_await call_set(source_id, std::move(request));
   if (reply.get_code() != ErrorCode::kOk) co_return false;
-  operations_.at(source_id).copied_bytes = reply.response.move_status().copied_bytes();
-  co_return reply.response.move_status().transferred();
+  const pb::MoveStatus& status = reply.response.move_status();
+  move_monitor_.record_status(move, status);
+  operations_.at(source_id).is_cancelled = status.is_cancelled();
+  if (status.is_cancelled()) {
+    survey_.expire_result();
+    loop_.get_logger().warn("cancelled a move: source_set_id={} destination_set_id={} reason={}", source_id,
+                            move.destination().id(), move_monitor_.make_order(move).cancellation().reason());
+  }
+  co_return status.transferred() || status.is_cancelled();
 }
 
 Task<bool> Rebalancer::verify_empty(SetId set_id) {
@@ -312,14 +357,7 @@ SlotSet Rebalancer::get_owned_slots(SetId set_id) const {
 std::vector<pb::MoveProgress> Rebalancer::get_move_progress() const {
   std::vector<pb::MoveProgress> moves;
   for (const auto& [source_id, move] : configuration_.get_moves()) {
-    pb::MoveProgress& progress = moves.emplace_back();
-    progress.set_epoch(move.epoch());
-    progress.set_source_set_id(source_id);
-    progress.set_destination_set_id(move.destination().id());
-    progress.set_slot_count(SlotSet(move.slots()).count_values());
-    progress.set_is_paused(is_paused(move));
-    const auto operation = operations_.find(source_id);
-    if (operation != operations_.end()) progress.set_copied_bytes(operation->second.copied_bytes);
+    moves.emplace_back(move_monitor_.get_progress(move)).set_is_paused(is_paused(move));
   }
   return moves;
 }

@@ -4,9 +4,12 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "config/config_store.h"
+#include "config/controller_options.h"
+#include "config/move_monitor.h"
 #include "config/server_monitor.h"
 #include "config/usage_survey.h"
 #include "routing/router.h"
@@ -16,8 +19,8 @@ namespace shoal {
 class Rebalancer {
  public:
   // `on_progress` asks for a call of run_pass.
-  Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor, Duration leveling_delay,
-             std::function<void()> on_progress);
+  Rebalancer(Transport& transport, ConfigStore& store, const ServerMonitor& monitor,
+             const ControllerOptions& options, std::function<void()> on_progress);
 
   // Records what has finished, records the next moves, and starts what is due. One call at a time.
   Task<Status> run_pass();
@@ -26,6 +29,7 @@ class Rebalancer {
   Task<Status> record_transfer(SetId source_id);
 
   [[nodiscard]] std::vector<pb::MoveProgress> get_move_progress() const;
+  void add_warnings(pb::ClusterStatus& status) const { move_monitor_.add_warnings(status); }
 
  private:
   enum class OperationKind : std::uint8_t { kInitialize, kMove, kVerifyEmpty };
@@ -34,7 +38,7 @@ class Rebalancer {
   struct Operation {
     OperationKind kind = OperationKind::kInitialize;
     std::uint64_t move_epoch = 0;
-    std::uint64_t copied_bytes = 0;
+    bool is_cancelled = false;
   };
 
   void plan_completion(SetId set_id, pb::ConfigurationChange& change) const;
@@ -46,6 +50,8 @@ class Rebalancer {
                 pb::ConfigurationChange& change) const;
   void start_operations();
   Task<> run_operation(SetId set_id, Operation operation);
+  // Makes the destination of a cancelled move remove its copy, and records that.
+  Task<> discard_copy(pb::Move move);
   // Each makes one attempt, and returns true if the operation has succeeded.
   Task<bool> initialize_set(SetId set_id);
   Task<bool> poll_move(SetId source_id);
@@ -67,6 +73,8 @@ class Rebalancer {
   VolumeLayout routing_layout_;  // A copy, because the router merges replies into it.
   Router router_;
   UsageSurvey survey_;
+  MoveMonitor move_monitor_;
+  std::set<SetId> discarding_set_ids_;
   std::map<SetId, Operation> operations_;
   std::vector<SetId> finished_set_ids_;
   TaskScope tasks_;

@@ -22,6 +22,10 @@ class UsageSurvey {
   // Starts a survey, or discards the last one, if that is due.
   // `is_rebalancing` is true while moves are recorded or planned.
   void update(bool is_rebalancing);
+  // Makes the next update measure again, unless a survey is running.
+  void expire_result() {
+    if (tasks_.empty()) start_time_.reset();
+  }
 
   // True in the first seconds of a survey. Moves do not wait longer for the survey of a large volume.
   [[nodiscard]] bool delays_moves() const;

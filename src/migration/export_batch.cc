@@ -87,16 +87,18 @@ Result<ExportBatch> build_export_batch(SetState& state, const MoveState& moves, 
   *output.batch.mutable_previous() = progress;
   *output.batch.mutable_next() = progress;
   output.batch.set_source_revival_version(state.get_counters().revival_version());
+  output.batch.set_is_handed_off(outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF);
   if (progress.has_discard_cursor()) return output;
   if (!progress.scan_finished()) {
     SHOAL_TRY(add_scanned_records(state.store, max_bytes, output));
     return output;
   }
   SHOAL_TRY(add_changed_records(state.store, history, max_bytes, output));
-  if (outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF &&
-      output.batch.next().change_id() == moves.get_last_change_id()) {
-    add_handoff(state, output.batch);
-  }
+  if (!output.batch.is_handed_off()) return output;
+  // The backlog is larger if a revival of the destination has lost batches.
+  SHOAL_ASSIGN(const bool is_bounded, moves.is_backlog_within(progress.change_id(), kMaxHandoffBacklogBytes));
+  output.batch.set_uses_reserve(is_bounded);
+  if (output.batch.next().change_id() == moves.get_last_change_id()) add_handoff(state, output.batch);
   return output;
 }
 

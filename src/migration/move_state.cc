@@ -10,6 +10,12 @@ namespace shoal {
 namespace {
 
 constexpr std::size_t kPurgeBatchKeyCount = 512;
+// Makes a limit of the backlog's bytes also limit its number of changes.
+constexpr std::uint64_t kChangeOverheadBytes = 64;
+
+std::string make_import_key(const pb::Move& move) {
+  return make_key(Table::kImport, move.epoch(), move.source_set_id());
+}
 
 // A scan that stops between two tables returns the start of the second. Disk format 2 lacks these two.
 std::string skip_tables_of_format_3(const std::string& cursor) {
@@ -30,6 +36,11 @@ Status restore_root_directory(SetState& state) {
 
 }  // namespace
 
+// No move has epoch 0.
+std::string make_cancelled_epoch_key(SetId source_id) {
+  return make_key(Table::kImport, std::uint64_t{0}, source_id);
+}
+
 Status MoveState::load() {
   SHOAL_ASSIGN(outgoing_, get_record<pb::OutgoingMove>(store_, make_key(Table::kOutgoingMove)));
   const bool is_copying = outgoing_ && outgoing_->phase() == pb::MOVE_PHASE_COPYING;
@@ -49,14 +60,35 @@ bool MoveState::has_passed(const pb::Move& move) const {
   return state_.get_slot_map().get_max_epoch(SlotSet(move.slots())) >= move.epoch();
 }
 
+Result<bool> MoveState::is_cancelled(const pb::Move& move) const {
+  SHOAL_ASSIGN(const std::uint64_t epoch,
+               get_integer_record(store_, make_cancelled_epoch_key(move.source_set_id())));
+  return move.epoch() <= epoch;
+}
+
+Result<bool> MoveState::is_backlog_within(std::uint64_t sent_change_id, std::uint64_t max_bytes) const {
+  std::uint64_t byte_count = 0;
+  for (std::uint64_t id = get_last_change_id(); id > sent_change_id && byte_count <= max_bytes; --id) {
+    SHOAL_ASSIGN(const std::optional<std::string> key, store_.get(make_key(Table::kChangeLog, id)));
+    byte_count += kChangeOverheadBytes;
+    if (!key) continue;
+    SHOAL_ASSIGN(const std::optional<std::string_view> value, store_.find(*key));
+    byte_count += key->size();
+    if (value) byte_count += is_blob_key(*key) ? store_.get_blob_size(*value) : value->size();
+  }
+  return byte_count <= max_bytes;
+}
+
 Status MoveState::begin(const pb::Move& move) {
   if (has_passed(move) || (outgoing_ && outgoing_->move().epoch() == move.epoch())) return {};
-  if (outgoing_ || move.epoch() < state_.get_counters().min_move_epoch()) return ErrorCode::kConflict;
+  SHOAL_ASSIGN(const bool was_cancelled, is_cancelled(move));
+  if (outgoing_ || was_cancelled || move.epoch() < state_.get_counters().min_move_epoch())
+    return ErrorCode::kConflict;
   if (!state_.get_owned_slots().contains(SlotSet(move.slots()))) {
     return make_error(ErrorCode::kInvalidArgument, "replica set {} does not own the slots of move {}",
                       state_.get_set_id(), move.epoch());
   }
-  *outgoing_.emplace().mutable_move() = move;
+  (*outgoing_.emplace().mutable_move() = move).clear_cancellation();
   SHOAL_TRY(save());
   return {};
 }
@@ -64,9 +96,18 @@ Status MoveState::begin(const pb::Move& move) {
 Status MoveState::advance(const pb::AdvanceMove& request) {
   if (!outgoing_ || outgoing_->move().epoch() != request.epoch()) return {};
   const pb::Move& move = outgoing_->move();
-  if (outgoing_->phase() == pb::MOVE_PHASE_TRANSFERRED) {
-    if (request.phase() == pb::MOVE_PHASE_TRANSFERRED) SHOAL_TRY(purge_batch());
+  if (outgoing_->phase() >= pb::MOVE_PHASE_TRANSFERRED) {
+    if (request.phase() == outgoing_->phase()) SHOAL_TRY(purge_batch());
+  } else if (request.phase() == pb::MOVE_PHASE_CANCELLED) {
+    if (outgoing_->phase() != pb::MOVE_PHASE_COPYING) return {};
+    outgoing_->set_phase(pb::MOVE_PHASE_CANCELLED);
+    store_.put(make_cancelled_epoch_key(move.source_set_id()), encode_integer(move.epoch()));
   } else if (request.phase() == outgoing_->phase() + 1) {
+    if (request.has_max_backlog_bytes()) {
+      SHOAL_ASSIGN(const bool is_bounded,
+                   is_backlog_within(request.sent_change_id(), request.max_backlog_bytes()));
+      if (!is_bounded) return {};
+    }
     outgoing_->set_phase(request.phase());
     const pb::MovePhase last_serving_phase = is_enforced(SafetyRule::kStopServingAtHandoff)
                                                  ? pb::MOVE_PHASE_HANDED_OFF
@@ -88,7 +129,10 @@ Status MoveState::adopt_moves(const pb::AdoptMoves& request) {
   }
   SHOAL_TRY(restore_root_directory(state_));
   // No later move can have left this set before the outgoing one.
-  if (outgoing_ && outgoing_->phase() != pb::MOVE_PHASE_TRANSFERRED && departure == nullptr) return {};
+  if (outgoing_ && outgoing_->phase() != pb::MOVE_PHASE_TRANSFERRED && departure == nullptr &&
+      !has_passed(outgoing_->move())) {
+    return {};
+  }
   SlotSet candidate_slots = previous_slots;
   if (outgoing_) candidate_slots.add(SlotSet(outgoing_->move().slots()));
   SlotSet purged_slots;
@@ -99,6 +143,10 @@ Status MoveState::adopt_moves(const pb::AdoptMoves& request) {
   if (!outgoing_) return {};
   outgoing_->set_phase(pb::MOVE_PHASE_TRANSFERRED);
   *outgoing_->mutable_move()->mutable_slots() = purged_slots.to_slot_list();
+  // The purge waits until the layout has at least this epoch for every slot.
+  state_.get_slot_map().visit(purged_slots, [this](Interval /*slots*/, const SlotOwner& owner) {
+    outgoing_->mutable_move()->set_epoch(std::min(outgoing_->move().epoch(), owner.epoch));
+  });
   state_.pins.retain_slots(state_.get_owned_slots());
   return save();
 }
@@ -130,6 +178,10 @@ Status MoveState::purge_batch() {
     store.put(make_key(Table::kChangeLog), encode_integer(remaining_count));
     return {};
   }
+  if (outgoing_->phase() == pb::MOVE_PHASE_CANCELLED) {
+    outgoing_.reset();
+    return {};
+  }
   SHOAL_ASSIGN(const std::optional<std::string> cursor,
                remove_records(SlotSet(outgoing_->move().slots()), outgoing_->purge_cursor()));
   if (cursor) {
@@ -140,8 +192,44 @@ Status MoveState::purge_batch() {
   return {};
 }
 
+Status MoveState::discard_records(const pb::Move& move, pb::ImportProgress& progress) {
+  if (!state_.get_owned_slots().intersect(SlotSet(move.slots())).empty()) return ErrorCode::kConflict;
+  SHOAL_ASSIGN(const auto cursor, remove_records(SlotSet(move.slots()), progress.discard_cursor()));
+  progress.clear_discard_cursor();
+  if (cursor) progress.set_discard_cursor(*cursor);
+  put_record(store_, make_import_key(move), progress);
+  return {};
+}
+
+Result<pb::MoveStatus> MoveState::discard_import(const pb::Move& move) {
+  SHOAL_ASSIGN(const bool was_cancelled, is_cancelled(move));
+  if (!was_cancelled)
+    store_.put(make_cancelled_epoch_key(move.source_set_id()), encode_integer(move.epoch()));
+  // A move that was recorded after the cancellation may own the records, if a restore has repeated this
+  // order.
+  bool has_later_import = has_passed(move);
+  SHOAL_TRY(store_.scan(make_key(Table::kImport, move.cancellation().version()),
+                        get_prefix_end(make_key(Table::kImport)),
+                        [&](std::string_view /*key*/, std::string_view /*value*/) {
+                          has_later_import = true;
+                          return false;
+                        }));
+  SHOAL_ASSIGN(const auto stored_progress, get_record<pb::ImportProgress>(store_, make_import_key(move)));
+  pb::ImportProgress progress;
+  if (stored_progress && !has_later_import) {
+    progress.set_source_revival_version(stored_progress->source_revival_version());
+    progress.set_discard_cursor(stored_progress->discard_cursor());
+    SHOAL_TRY(discard_records(move, progress));
+  }
+  pb::MoveStatus status;
+  status.set_is_cancelled(!progress.has_discard_cursor());
+  if (status.is_cancelled()) store_.remove(make_import_key(move));
+  return status;
+}
+
 Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
   const pb::Move& move = batch.move();
+  if (move.has_cancellation()) return discard_import(move);
   const bool is_guarded = is_enforced(SafetyRule::kRefuseDuplicateImport);
   pb::MoveStatus status;
   status.set_transferred(has_passed(move));
@@ -149,11 +237,15 @@ Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
     if (!is_guarded) SHOAL_TRY(import_records(batch));
     return status;
   }
+  // A revived source may have a handoff that its group had replaced with a cancellation.
+  SHOAL_ASSIGN(const bool was_cancelled, is_cancelled(move));
+  status.set_is_cancelled(was_cancelled && !batch.is_handed_off());
+  if (status.is_cancelled()) return status;
   // The slots may be coming back while their former copy is still being removed.
   if (outgoing_ && !SlotSet(outgoing_->move().slots()).intersect(SlotSet(move.slots())).empty()) {
     return ErrorCode::kConflict;
   }
-  const std::string key = make_key(Table::kImport, move.epoch(), move.source_set_id());
+  const std::string key = make_import_key(move);
   SHOAL_ASSIGN(const std::optional<std::string> stored_progress, store_.get(key));
   auto progress = parse_record<pb::ImportProgress>(stored_progress.value_or(""));
   const std::uint64_t revival_version = batch.source_revival_version();
@@ -168,12 +260,8 @@ Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
   if (revival_version < progress.source_revival_version()) {
     is_next = false;
   } else if (progress.has_discard_cursor()) {
-    if (!state_.get_owned_slots().intersect(SlotSet(move.slots())).empty()) return ErrorCode::kConflict;
-    SHOAL_ASSIGN(const auto cursor, remove_records(SlotSet(move.slots()), progress.discard_cursor()));
-    progress.clear_discard_cursor();
-    if (cursor) progress.set_discard_cursor(*cursor);
-    put_record(store_, key, progress);
-    is_next = !cursor && batch.previous().ByteSizeLong() == 0;
+    SHOAL_TRY(discard_records(move, progress));
+    is_next = !progress.has_discard_cursor() && batch.previous().ByteSizeLong() == 0;
   }
   if (!is_next) {
     if (!is_guarded) SHOAL_TRY(import_records(batch));
@@ -200,6 +288,8 @@ Status MoveState::import_records(const pb::ImportBatch& batch) {
       store.remove(record.key());
     } else if (is_blob_key(record.key())) {
       store.put_blob(record.key(), payload_index++);
+      for (const std::uint32_t offset : record.damaged_block_offsets())
+        store.invalidate_blob_block(record.key(), offset);
     } else if (get_table(record.key()) == Table::kRetry) {
       SHOAL_TRY(import_retry_record(state_, record.key(), record.value()));
     } else {

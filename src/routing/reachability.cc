@@ -7,6 +7,10 @@ constexpr Duration kPollPeriod = 50ms;
 // A loop over a backlog of failing work must not occupy the event loop.
 constexpr Duration kMinFailureDelay = 10ms;
 
+bool is_unreachable(Router& router, const SlotOwner& owner) {
+  return router.is_unreachable(owner.set_id) || router.is_handoff_stalled(owner);
+}
+
 Task<> forward_result(Task<Status> task, Promise<Status> result) { result.set_value(co_await task); }
 
 Task<> fail_when_unreachable(Router& router, const SlotSet& slots, Promise<Status> result) {
@@ -19,13 +23,13 @@ Task<> fail_when_unreachable(Router& router, const SlotSet& slots, Promise<Statu
 }  // namespace
 
 bool has_unreachable_owner(Router& router, Slot slot) {
-  return router.is_unreachable(router.find_owner(slot));
+  return is_unreachable(router, router.get_layout().get_slot_map().find_owner(slot));
 }
 
 bool has_unreachable_owner(Router& router, const SlotSet& slots) {
   bool is_found = false;
   router.get_layout().get_slot_map().visit(slots, [&](Interval /*interval*/, const SlotOwner& owner) {
-    is_found = is_found || router.is_unreachable(owner.set_id);
+    is_found = is_found || is_unreachable(router, owner);
   });
   return is_found;
 }

@@ -1,4 +1,5 @@
-// Keeps work that can be postponed, or sent elsewhere, from waiting for a replica set that is down.
+// Keeps work that can be postponed, or sent elsewhere, from waiting for a replica set that is down, or
+// for a stalled handoff.
 #pragma once
 
 #include "routing/router.h"

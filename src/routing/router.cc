@@ -144,6 +144,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
         co_return make_reply(access);
     }
     observe_clock(reply.response.clock());
+    if (delivery) stalled_handoffs_.record_reply(request, reply.get_code(), loop_.now());
     description_sender_.record_attempt(request, reply.response, reply.send_time);
     leader_tokens_[request.set_id()] = reply.response.leader_token();
     if (reply.response.has_leader_time())

@@ -17,6 +17,7 @@
 #include "routing/description_sender.h"
 #include "routing/leader_clocks.h"
 #include "routing/leader_locator.h"
+#include "routing/stalled_handoffs.h"
 #include "rpc/transport.h"
 #include "runtime/task.h"
 
@@ -93,6 +94,9 @@ class Router {
 
   // See LeaderLocator. routing/reachability.h builds on these.
   bool is_unreachable(SetId set_id) { return locator_.is_unreachable(set_id); }
+  [[nodiscard]] bool is_handoff_stalled(const SlotOwner& owner) const {
+    return stalled_handoffs_.is_stalled(owner, loop_.now());
+  }
   bool has_recent_answer(SetId set_id) { return locator_.has_recent_answer(set_id); }
   [[nodiscard]] std::vector<SetId> list_answering_sets(Duration max_age) const {
     return locator_.list_answering_sets(max_age);
@@ -139,6 +143,7 @@ class Router {
   std::optional<Error> eviction_;
   absl::flat_hash_map<SetId, std::uint64_t> leader_tokens_;  // Of each set's last reply.
   LeaderClocks leader_clocks_;
+  StalledHandoffs stalled_handoffs_;
   LeaderLocator locator_;
 };
 

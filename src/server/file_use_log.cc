@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration kUseDuration = 1s;
 constexpr Duration kExpiryPeriod = 1s;
-// After a longer pause of the leader, renewals have not been received.
+// After a longer pause of the leader, renewals have not been received. An overdue proposal blocks them too.
 constexpr Duration kMaxPause = 5s;
 constexpr std::size_t kMaxUseCount = 262144;
 // Of all gaps together. With kMaxUseCount, it keeps an export below 8 MiB.
@@ -194,7 +194,8 @@ Task<> FileUseLog::expire_uses() {
   while (true) {
     co_await sleep_for(context_.loop, kExpiryPeriod);
     const MonotonicTime now = context_.loop.now();
-    if (now - std::exchange(expired_at_, now) > kMaxPause) mark_loss();
+    if (now - std::exchange(expired_at_, now) > kMaxPause || context_.deadlines.has_overdue_proposal())
+      mark_loss();
     while (!uses_.empty() && now - uses_.front().end_time > kUseRetention) uses_.pop_front();
     std::erase_if(gaps_, [&](const Gap& gap) { return now - gap.time > kUseRetention; });
     absl::erase_if(reports_, [&](const auto& report) {

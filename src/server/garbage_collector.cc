@@ -53,6 +53,7 @@ Task<Status> GarbageCollector::sample_clock() {
   const MonotonicTime now = context_.loop.now();
   // After a pause, renewals have not been received, so ages start again.
   if (!clock_samples_.empty() && now - clock_samples_.back().first > kMaxPause) clock_samples_.clear();
+  if (context_.deadlines.has_overdue_proposal()) reads_blocked_at_ = now;
   clock_samples_.emplace_back(now, context_.state.get_clock());
   while (clock_samples_.size() > 1 && now - clock_samples_[1].first >= kRetryRetention)
     clock_samples_.pop_front();
@@ -119,6 +120,8 @@ Task<Status> GarbageCollector::collect_orphans() {
   if (deadline == 0 || deadline < last_acquired_at) co_return {};
   if (orphan_cursor_set_at_ <= last_acquired_at) orphan_cursor_ = make_key(Table::kOrphan);
   SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
+  // Unanswered requests can fill a holder's connection, so its renewals may not have arrived.
+  if (context_.loop.now() < reads_blocked_at_ + kOrphanGracePeriod) co_return {};
 
   const std::string end = make_key(Table::kOrphan, deadline + 1);
   std::string first_kept_key = end;

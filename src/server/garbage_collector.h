@@ -41,6 +41,7 @@ class GarbageCollector {
   std::deque<std::pair<MonotonicTime, Timestamp>> clock_samples_;
   absl::btree_map<InodeId, MonotonicTime> handle_renewals_;
   absl::btree_map<ListingPins::PinId, MonotonicTime> pin_renewals_;
+  MonotonicTime reads_blocked_at_ = MonotonicTime::min();  // The last sample at which no read was answered.
   // No orphan record below this key remains, unless slots were acquired after it was set.
   std::string orphan_cursor_;
   Timestamp orphan_cursor_set_at_ = 0;

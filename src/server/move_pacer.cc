@@ -13,7 +13,7 @@ constexpr std::uint64_t kLimitedBatchesPerSecond = 10;
 // A batch grows by this multiple of the last period's writes.
 constexpr std::uint64_t kCopiedBytesPerWrittenByte = 2;
 constexpr std::uint64_t kMaxWrittenBytes = MovePacer::kMaxBatchBytes / kCopiedBytesPerWrittenByte;
-// The longest that a paused move or a failed destination delays a write.
+// The longest that a paused move or a failed destination delays a write, unless batches are as slow.
 constexpr Duration kWriteLimitTimeout = 1s;
 // A set that serves this many requests during one batch is busy, and sleeps for as long as the batch took.
 // Batches take longer when the sets are loaded, so the rate follows foreground latency.
@@ -32,6 +32,13 @@ bool MovePacer::try_reserve_bytes(std::uint64_t byte_count) {
       loop_.now() < write_limit_expiry_)
     return false;
   written_bytes_ += byte_count;
+  return true;
+}
+
+bool MovePacer::try_reserve_mutation(std::uint64_t byte_count) {
+  if ((remaining_mutation_count_ == 0 && loop_.now() < write_limit_expiry_) || !try_reserve_bytes(byte_count))
+    return false;
+  if (remaining_mutation_count_ != 0) --remaining_mutation_count_;
   return true;
 }
 
@@ -54,7 +61,10 @@ std::uint64_t MovePacer::get_batch_bytes(bool is_scanning) const {
 void MovePacer::finish_batch(bool is_scanning) {
   previous_written_bytes_ = std::exchange(written_bytes_, 0);
   remove_write_limit();
-  if (!is_scanning || max_bytes_per_second_ == 0) write_limit_expiry_ = loop_.now() + kWriteLimitTimeout;
+  remaining_mutation_count_ = UINT64_MAX;
+  // A limit that ended before the next reply would let the writes outrun a slow link.
+  if (!is_scanning || max_bytes_per_second_ == 0)
+    write_limit_expiry_ = loop_.now() + std::max(kWriteLimitTimeout, 2 * (loop_.now() - batch_start_time_));
 }
 
 void MovePacer::remove_write_limit() {

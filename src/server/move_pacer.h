@@ -22,6 +22,8 @@ class MovePacer {
 
   // For a write to the moving slots. If it returns false, await wait_for_period and repeat.
   bool try_reserve_bytes(std::uint64_t byte_count);
+  // As try_reserve_bytes, for any mutation of the moving slots.
+  bool try_reserve_mutation(std::uint64_t byte_count);
   Task<> wait_for_period();
 
   // Starts the work that the next call of throttle refers to.
@@ -29,6 +31,8 @@ class MovePacer {
   [[nodiscard]] std::uint64_t get_batch_bytes(bool is_scanning) const;
   // Ends a period. Writes are limited in the next one, unless the rate limit is what delays the move.
   void finish_batch(bool is_scanning);
+  // Admits only `count` further mutations in this period.
+  void limit_mutations(std::uint64_t count) { remaining_mutation_count_ = count; }
   void remove_write_limit();
   // Sleeps after a batch of `byte_count` bytes, to keep to the share of time and the rate limit.
   Task<> throttle(std::uint64_t byte_count);
@@ -38,11 +42,12 @@ class MovePacer {
   Notifier period_ended_;
   Notifier sleep_interrupted_;
   std::uint64_t max_bytes_per_second_ = 0;
-  MonotonicTime batch_start_time_;
+  MonotonicTime batch_start_time_ = loop_.now();
   std::uint64_t request_count_ = 0;  // Since then.
   MonotonicTime write_limit_expiry_ = MonotonicTime::min();
   std::uint64_t written_bytes_ = 0;  // In this period.
   std::uint64_t previous_written_bytes_ = 0;
+  std::uint64_t remaining_mutation_count_ = UINT64_MAX;
 };
 
 }  // namespace shoal

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "migration/export_batch.h"
+#include "migration/export_blobs.h"
 #include "migration/missed_moves.h"
 
 namespace shoal {
@@ -10,10 +10,10 @@ namespace {
 
 constexpr Duration kReplyDelay = 500ms;
 constexpr Duration kRetryDelay = 50ms;
-// The slots are unavailable while this many changes are sent.
-constexpr std::uint64_t kHandoffBacklog = 1024;
-// If small writes outrun the copy for this many batches, the handoff stops them.
-constexpr int kMaxStalledBatchCount = 64;
+// These change far fewer records than a batch carries, so the backlog shrinks at any rate of requests.
+constexpr std::uint64_t kMaxMutationCountPerBatch = 64;
+// Handles cannot be renewed here after the handoff, so the recorded uses of files soon become incomplete.
+constexpr Duration kMaxFileUseDelay = 2s;
 
 }  // namespace
 
@@ -36,57 +36,86 @@ bool MoveSender::is_transferred(const pb::Move& move) const {
   return context_.moves.has_passed(move);
 }
 
-Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request) {
+bool MoveSender::is_in_phase(pb::MovePhase phase) const {
+  const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
+  return outgoing && outgoing->phase() == phase;
+}
+
+Task<Status> MoveSender::apply_order(const pb::SetRequest& request) {
   const pb::Move& move = request.run_move().move();
-  is_paused_ = request.run_move().paused();
-  pacer_.set_rate_limit(request.run_move().max_bytes_per_second());
-  if (!context_.moves.get_outgoing() && !is_transferred(move)) {
+  const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
+  // A source has one recorded move at a time. An earlier one still copies only if a revival has lost its end.
+  if (move.epoch() >= context_.state.get_counters().min_move_epoch())
+    min_copying_epoch_ = std::max(min_copying_epoch_, move.epoch());
+  if (move.has_cancellation()) min_copying_epoch_ = std::max(min_copying_epoch_, move.epoch() + 1);
+  SHOAL_CO_ASSIGN(const bool is_cancelled, context_.moves.is_cancelled(move));
+  if (!outgoing && !is_transferred(move) && !is_cancelled) {
     pb::SetCommand command;
     *command.mutable_request() = request;
     SHOAL_CO_TRY(to_status((co_await context_.propose(command)).outcome()));
     exported_bytes_at_start_ = exported_bytes_;
   }
+  co_return {};
+}
+
+Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request) {
+  const pb::Move& move = request.run_move().move();
+  is_paused_ = request.run_move().paused();
+  pacer_.set_rate_limit(request.run_move().max_bytes_per_second());
+  SHOAL_CO_TRY(co_await apply_order(request));
   phase_changed_.notify_all();
-  const MonotonicTime deadline = context_.loop.now() + kReplyDelay;
-  while (!is_transferred(move) && context_.loop.now() < deadline) {
-    const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
-    if (!outgoing) co_return ErrorCode::kConflict;
-    co_await phase_changed_.wait_for(deadline - context_.loop.now());
-  }
   const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
+  pb::MoveStatus status;
+  SHOAL_CO_ASSIGN(const bool is_cancelled, context_.moves.is_cancelled(move));
+  status.set_is_cancelled(is_cancelled && !is_transferred(move));
+  if (status.is_cancelled()) co_return status;
+  const MonotonicTime deadline = context_.loop.now() + kReplyDelay;
+  while (!is_transferred(move) && outgoing && context_.loop.now() < deadline)
+    co_await phase_changed_.wait_for(deadline - context_.loop.now());
   if (!is_transferred(move) && (!outgoing || outgoing->move().epoch() != move.epoch()))
     co_return ErrorCode::kConflict;
-  pb::MoveStatus status;
   status.set_transferred(is_transferred(move));
+  status.set_is_handed_off(is_in_phase(pb::MOVE_PHASE_HANDED_OFF));
   status.set_copied_bytes(exported_bytes_ - exported_bytes_at_start_);
+  set_status(*status.mutable_last_batch_outcome(), transfer_.last_batch_status);
   co_return status;
 }
 
 bool MoveSender::try_reserve_write_budget(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
   if (!request.has_slot()) return true;
   pacer_.count_request();
-  return payloads.empty() || !context_.moves.is_copying(request.slot()) ||
-         pacer_.try_reserve_bytes(payloads.front().size());
+  const bool is_mutation = !payloads.empty() || request.has_retry_id();
+  return !is_mutation || !context_.moves.is_copying(request.slot()) ||
+         pacer_.try_reserve_mutation(payloads.empty() ? 0 : payloads.front().size());
 }
 
 Task<> MoveSender::run_outgoing_moves() {
-  Transfer transfer;
   while (true) {
     if (!co_await adopt_missed_moves()) {
       co_await sleep_for(context_.loop, kRetryDelay);
       continue;
     }
     const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
-    if (!outgoing || (is_paused_ && outgoing->phase() == pb::MOVE_PHASE_COPYING)) {
+    const bool is_copying = is_in_phase(pb::MOVE_PHASE_COPYING);
+    if (!is_copying || is_paused_ || !transfer_.last_batch_status) remove_client_limits();
+    const bool must_cancel = is_copying && outgoing->move().epoch() < min_copying_epoch_;
+    if (!outgoing || (is_paused_ && is_copying && !must_cancel)) {
+      transfer_.last_batch_status = {};
       // A move that an earlier request proposed may be applied without waking this task.
       co_await phase_changed_.wait_for(5s);
       continue;
     }
-    const bool is_purging = outgoing->phase() == pb::MOVE_PHASE_TRANSFERRED;
-    if (is_purging) transfer = {};
-    if (const Status status = co_await (is_purging ? purge_batch() : send_batch(transfer)); !status) {
-      co_await sleep_for(context_.loop, kRetryDelay);
+    Status status;
+    if (must_cancel) {
+      status = co_await advance(pb::MOVE_PHASE_CANCELLED);
+    } else if (outgoing->phase() >= pb::MOVE_PHASE_TRANSFERRED) {
+      transfer_ = {};
+      status = co_await purge_batch();
+    } else {
+      status = co_await send_batch();
+      transfer_.last_batch_status = status;
     }
+    if (!status) co_await sleep_for(context_.loop, kRetryDelay);
   }
 }
 
@@ -102,34 +131,24 @@ Task<Status> MoveSender::adopt_missed_moves() {
   co_return to_status((co_await context_.propose(command)).outcome());
 }
 
-bool MoveSender::is_ready_for_handoff(Transfer& transfer, std::uint64_t batch_change_id) const {
-  if (!transfer.progress.scan_finished()) return false;
-  const std::uint64_t last_change_id = context_.moves.get_last_change_id();
-  const std::uint64_t backlog = last_change_id - std::min(last_change_id, transfer.progress.change_id());
-  transfer.stalled_batch_count = backlog < transfer.smallest_backlog ? 0 : transfer.stalled_batch_count + 1;
-  transfer.smallest_backlog = std::min(transfer.smallest_backlog, backlog);
-  // A change can be a chunk, so the count alone does not bound the backlog. One period's writes do.
-  const bool has_caught_up = transfer.progress.change_id() >= batch_change_id && backlog <= kHandoffBacklog;
-  return has_caught_up || transfer.stalled_batch_count >= kMaxStalledBatchCount;
-}
-
-Task<Status> MoveSender::send_batch(Transfer& transfer) {
+Task<Status> MoveSender::send_batch() {
   pacer_.begin_batch();
-  const bool is_scanning = !transfer.progress.scan_finished();
+  const bool is_scanning = !transfer_.progress.scan_finished();
   const bool is_handed_off = context_.moves.get_outgoing()->phase() == pb::MOVE_PHASE_HANDED_OFF;
   const std::uint64_t last_change_id = context_.moves.get_last_change_id();
   SHOAL_CO_ASSIGN(
       ExportBatch output,
-      build_export_batch(context_.state, context_.moves, transfer.scan_history, transfer.progress,
+      build_export_batch(context_.state, context_.moves, transfer_.scan_history, transfer_.progress,
                          is_handed_off ? MovePacer::kMaxBatchBytes : pacer_.get_batch_bytes(is_scanning)));
   output.batch.mutable_next()->set_batch_id(context_.loop.generate_random());
-  transfer.scan_history.begin_batch(output.batch, last_change_id);
-  SHOAL_CO_ASSIGN(std::vector<Bytes> payloads,
-                  co_await context_.state.store.read_blobs(std::move(output.blobs)));
+  transfer_.scan_history.begin_batch(output.batch, last_change_id);
+  SHOAL_CO_ASSIGN(std::vector<Bytes> payloads, co_await read_export_blobs(context_.state.store, output));
   const pb::ReplicaSet destination = output.batch.move().destination();
   context_.layout.merge_set(destination);
   pb::SetRequest request;
-  if (output.batch.has_handoff()) {
+  // Without the uses, the destination assumes that every moved file may be open.
+  if (output.batch.has_handoff() && transfer_.handoff_time &&
+      context_.loop.now() - *transfer_.handoff_time < kMaxFileUseDelay) {
     if (auto uses = file_uses_.export_uses(SlotSet(output.batch.move().slots()), destination.id()))
       *request.mutable_moved_file_uses() = *std::move(uses);
   }
@@ -141,7 +160,7 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
 
   const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
   if (reply.response.move_status().transferred()) {
-    if (outgoing && outgoing->phase() == pb::MOVE_PHASE_COPYING) {
+    if (is_in_phase(pb::MOVE_PHASE_COPYING)) {
       // A revival has lost the handoff.
       pb::SetCommand command;
       *command.mutable_adopt_moves()->add_moves() = outgoing->move();
@@ -151,36 +170,51 @@ Task<Status> MoveSender::send_batch(Transfer& transfer) {
     if (context_.state.get_owned_slots().empty()) co_await directory_times_.wait_until_reported();
     co_return co_await advance(pb::MOVE_PHASE_TRANSFERRED);
   }
-  transfer.progress = reply.response.move_status().progress();
-  transfer.scan_history.finish_batch(transfer.progress);
-  if (!outgoing || outgoing->phase() != pb::MOVE_PHASE_COPYING) co_return {};
+  // A revival has lost the cancellation.
+  if (reply.response.move_status().is_cancelled() && is_in_phase(pb::MOVE_PHASE_COPYING))
+    co_return co_await advance(pb::MOVE_PHASE_CANCELLED);
+  transfer_.progress = reply.response.move_status().progress();
+  transfer_.scan_history.finish_batch(transfer_.progress);
+  if (!is_in_phase(pb::MOVE_PHASE_COPYING)) co_return {};
   pacer_.finish_batch(is_scanning);
   // Changes are sent at full speed: a limit below the rate of writes would keep the move from finishing.
-  if (is_scanning) {
-    co_await pacer_.throttle(output.byte_count);
-  } else if (is_ready_for_handoff(transfer, last_change_id)) {
-    co_return co_await hand_off(SlotSet(outgoing->move().slots()));
-  }
+  if (!is_scanning) co_return co_await try_hand_off(SlotSet(outgoing->move().slots()), last_change_id);
+  co_await pacer_.throttle(output.byte_count);
   co_return {};
 }
 
-Task<Status> MoveSender::hand_off(SlotSet slots) {
+Task<Status> MoveSender::try_hand_off(SlotSet slots, std::uint64_t batch_change_id) {
+  if (!transfer_.progress.scan_finished()) co_return {};
+  const std::uint64_t sent_change_id = transfer_.progress.change_id();
+  if (sent_change_id < batch_change_id) {
+    pacer_.limit_mutations(kMaxMutationCountPerBatch);
+    co_return {};
+  }
   // The changes that were made during the recalls are sent first.
+  has_stopped_grants_ = true;
   const bool had_short_leases = co_await short_leases_.drain(ShortLeaseManager::Transfer::kHandoff, slots);
   if (had_short_leases) co_return {};
   if (co_await leases_.drain(std::move(slots))) co_return {};
-  const Status status = co_await advance(pb::MOVE_PHASE_HANDED_OFF);
+  // If the state machine finds the backlog too large, the next batch sends it while no mutation is admitted.
+  pacer_.limit_mutations(0);
+  transfer_.handoff_time = context_.loop.now();
+  co_return co_await advance(pb::MOVE_PHASE_HANDED_OFF);
+}
+
+void MoveSender::remove_client_limits() {
+  pacer_.remove_write_limit();
+  if (!std::exchange(has_stopped_grants_, false)) return;
   leases_.resume_grants();
   short_leases_.resume_grants(ShortLeaseManager::Transfer::kHandoff);
-  pacer_.remove_write_limit();
-  co_return status;
 }
 
 Task<Status> MoveSender::purge_batch() {
+  const pb::OutgoingMove& outgoing = *context_.moves.get_outgoing();
   // Until then, the move's record is what tells clients the destination's servers.
-  if (!context_.layout.has_recorded(context_.moves.get_outgoing()->move())) co_return ErrorCode::kUnavailable;
+  if (outgoing.phase() == pb::MOVE_PHASE_TRANSFERRED && !context_.layout.has_recorded(outgoing.move()))
+    co_return ErrorCode::kUnavailable;
   pacer_.begin_batch();
-  SHOAL_CO_TRY(co_await advance(pb::MOVE_PHASE_TRANSFERRED));
+  SHOAL_CO_TRY(co_await advance(outgoing.phase()));
   co_await pacer_.throttle(0);
   co_return {};
 }
@@ -192,6 +226,10 @@ Task<Status> MoveSender::advance(pb::MovePhase phase) {
   pb::SetCommand command;
   command.mutable_advance_move()->set_epoch(outgoing->move().epoch());
   command.mutable_advance_move()->set_phase(phase);
+  if (phase == pb::MOVE_PHASE_HANDED_OFF) {
+    command.mutable_advance_move()->set_sent_change_id(transfer_.progress.change_id());
+    command.mutable_advance_move()->set_max_backlog_bytes(kMaxHandoffBacklogBytes);
+  }
   const pb::SetResponse response = co_await context_.propose(command);
   if (!outgoing || outgoing->phase() != previous_phase) phase_changed_.notify_all();
   co_return to_status(response.outcome());

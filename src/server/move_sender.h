@@ -17,7 +17,7 @@ class MoveSender {
   MoveSender(LeaderContext& context, LeaseManager& leases, ShortLeaseManager& short_leases,
              FileUseLog& file_uses, DirectoryTimeReporter& directory_times);
 
-  // Starts the move if it is new, and waits briefly for its transfer.
+  // Starts the move if it is new, and cancels it if so ordered, and waits briefly for its end.
   Task<Result<pb::MoveStatus>> run_move(const pb::SetRequest& request);
   // Call for every request. If it returns false, await wait_for_write_budget and repeat.
   bool try_reserve_write_budget(const pb::SetRequest& request, const std::vector<Bytes>& payloads);
@@ -30,18 +30,21 @@ class MoveSender {
   struct Transfer {
     pb::ImportProgress progress;
     ScanHistory scan_history;
-    std::uint64_t smallest_backlog = UINT64_MAX;
-    int stalled_batch_count = 0;
+    Status last_batch_status;
+    std::optional<MonotonicTime> handoff_time;  // When this leader last proposed the handoff.
   };
 
   [[nodiscard]] bool is_transferred(const pb::Move& move) const;
+  [[nodiscard]] bool is_in_phase(pb::MovePhase phase) const;
+  Task<Status> apply_order(const pb::SetRequest& request);
   Task<> run_outgoing_moves();
   // Has no effect unless the set has been revived.
   Task<Status> adopt_missed_moves();
-  Task<Status> send_batch(Transfer& transfer);
+  Task<Status> send_batch();
   // `batch_change_id` was the last change id when the last batch was built.
-  bool is_ready_for_handoff(Transfer& transfer, std::uint64_t batch_change_id) const;
-  Task<Status> hand_off(SlotSet slots);
+  Task<Status> try_hand_off(SlotSet slots, std::uint64_t batch_change_id);
+  // Ends the limits on mutations and leases that lead up to a handoff.
+  void remove_client_limits();
   Task<Status> purge_batch();
   Task<Status> advance(pb::MovePhase phase);
 
@@ -52,7 +55,10 @@ class MoveSender {
   DirectoryTimeReporter& directory_times_;
   Notifier phase_changed_;
   MovePacer pacer_;
-  bool is_paused_ = false;
+  Transfer transfer_;
+  bool is_paused_ = true;  // A new leader knows neither the pause nor the rate limit until it gets an order.
+  bool has_stopped_grants_ = false;
+  std::uint64_t min_copying_epoch_ = 0;  // An earlier move is cancelled, unless it has been handed off.
   std::uint64_t exported_bytes_ = 0;
   std::uint64_t exported_bytes_at_start_ = 0;
   TaskScope tasks_;

@@ -35,11 +35,15 @@ bool consumes_space(const pb::SetRequest& request) {
 }  // namespace
 
 std::int64_t estimate_required_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
-  if (payloads.empty())
+  if (request.import_batch().uses_reserve()) return 0;
+  if (payloads.empty() && !request.has_import_batch())
     return consumes_space(request) ? estimate_stored_bytes(request.set_extended_attribute().value().size())
                                    : 0;
   std::int64_t byte_count = 0;
   for (const Bytes& payload : payloads) byte_count += estimate_stored_bytes(payload.size());
+  for (const pb::Record& record : request.import_batch().records()) {
+    if (record.has_value()) byte_count += std::ssize(record.key()) + std::ssize(record.value());
+  }
   return byte_count;
 }
 

@@ -87,7 +87,9 @@ pb::Heartbeat StorageNode::make_heartbeat() const {
   *heartbeat.mutable_high_water_mark() = replica_.get_high_water_mark();
   pb::ServerRecord& server = *heartbeat.mutable_server() = make_server_record(options_);
   server.set_member_id(heartbeat.replica().member_id());
-  server.set_capacity_bytes(engine_->get_space().total_bytes);
+  const StorageSpace space = engine_->get_space();
+  server.set_capacity_bytes(space.total_bytes);
+  heartbeat.set_reserve_bytes(space.available_bytes - space.usable_bytes);
   heartbeat.set_volume_id(callbacks_.get_volume_id());
   if (const pb::LocalState::AssignedSet assigned = callbacks_.get_assigned_set();
       assigned.member_id() == server.member_id() && assigned.set_id() == heartbeat.replica().group_id()) {
@@ -95,6 +97,7 @@ pb::Heartbeat StorageNode::make_heartbeat() const {
   }
   heartbeat.set_layout_version(layout_.get_version());
   heartbeat.set_stored_bytes(engine_->get_statistics().blob_bytes);
+  heartbeat.set_index_bytes(engine_->estimate_index_bytes());
   heartbeat.set_wall_time(transport_.get_loop().get_wall_time_ns());
   return heartbeat;
 }

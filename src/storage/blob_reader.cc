@@ -23,6 +23,12 @@ void BlobReader::add_to_cache(SegmentPosition position, Bytes content) {
   }
 }
 
+void BlobReader::remove_from_cache(SegmentPosition position) {
+  const CacheKey key{position.segment_id, position.offset};
+  if (std::erase(insertion_order_, key) != 0)
+    cached_bytes_ -= cache_.extract(key).mapped().size() + kCachedBlobOverheadBytes;
+}
+
 std::optional<Bytes> BlobReader::find_cached_blob(const BlobLocation& location) const {
   if (location.is_inline()) {
     if (!verify_blocks(location, 0, location.inline_content)) return std::nullopt;
@@ -47,7 +53,8 @@ Task<Result<Bytes>> BlobReader::read_or_repair(std::string key, BlobLocation loc
   Result<Bytes> content = co_await read_from_disk(location, offset, length);
   if (content) co_return content;
   context_.loop.get_logger().warn("blob read failed: {}", content.error().to_string());
-  SHOAL_CO_ASSIGN(const Bytes blob, co_await repair_for_read(std::move(key), std::move(location)));
+  SHOAL_CO_ASSIGN(const Bytes blob,
+                  co_await repair_for_read(std::move(key), std::move(location), content.error()));
   co_return blob.slice(offset, length);
 }
 
@@ -73,16 +80,20 @@ Task<Result<std::vector<Bytes>>> BlobReader::read_batch(std::vector<BlobRecord> 
   for (std::size_t read_index = 0; read_index < reads.size(); ++read_index) {
     const std::size_t index = uncached_indexes[read_index];
     Result<Bytes>& content = reads[read_index];
-    if (!content) content = co_await repair_for_read(blobs[index].key, uncached_locations[read_index]);
+    if (!content)
+      content = co_await repair_for_read(blobs[index].key, uncached_locations[read_index], content.error());
     SHOAL_CO_ASSIGN(contents[index], std::move(content));
   }
   co_return contents;
 }
 
 // The peers do not keep a blob that is removed during the read. A repeated request reads its successor.
-Task<Result<Bytes>> BlobReader::repair_for_read(std::string key, BlobLocation location) {
+Task<Result<Bytes>> BlobReader::repair_for_read(std::string key, BlobLocation location, Error read_error) {
   Result<Bytes> content = co_await repair_blob(key, location);
   if (content) co_return content;
+  // kCorruption means that no copy is intact, and the local one could not be verified.
+  if (content.code() == ErrorCode::kCorruption && read_error.code == ErrorCode::kUnavailable)
+    co_return read_error;
   const Result<BlobLocation> current = state_.get_catalog().find_blob(key);
   if (current && current->position == location.position) co_return content;
   co_return make_error(ErrorCode::kUnavailable, "blob was removed or moved during its repair: key={}",

@@ -16,6 +16,7 @@ class BlobReader {
       : context_(context), files_(std::move(files)), state_(state) {}
 
   void add_to_cache(SegmentPosition position, Bytes content);
+  void remove_from_cache(SegmentPosition position);
   [[nodiscard]] std::optional<Bytes> find_cached_blob(const BlobLocation& location) const;
 
   // The range must lie within the blob.
@@ -31,7 +32,7 @@ class BlobReader {
  private:
   using CacheKey = std::pair<SegmentId, std::uint64_t>;
 
-  Task<Result<Bytes>> repair_for_read(std::string key, BlobLocation location);
+  Task<Result<Bytes>> repair_for_read(std::string key, BlobLocation location, Error read_error);
   Task<Result<Bytes>> fetch_verified_blob(std::string key, BlobLocation location);
   // Both return false unless `key` now names the new copy.
   bool store_inline_copy(std::string_view key, const BlobContent& blob);

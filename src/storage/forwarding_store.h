@@ -22,6 +22,9 @@ class ForwardingStore : public Store {
   void put_blob(std::string_view key, std::size_t payload_index) override {
     store_.put_blob(key, payload_index);
   }
+  void invalidate_blob_block(std::string_view key, std::uint64_t offset) final {
+    store_.invalidate_blob_block(key, offset);
+  }
   void remove(std::string_view key) override { store_.remove(key); }
   [[nodiscard]] bool has_failed() const final { return store_.has_failed(); }
   [[nodiscard]] std::uint64_t get_blob_size(std::string_view location) const final {

@@ -92,6 +92,14 @@ void Generation::put_blob(std::string_view key, std::size_t payload_index) {
   state_.get_catalog().put_blob(key, location);
 }
 
+void Generation::invalidate_blob_block(std::string_view key, std::uint64_t offset) {
+  Result<BlobLocation> location = state_.get_catalog().find_blob(key);
+  if (!location || offset >= location->size) return;
+  location->checksums[get_checksums_size(offset + 1) - 1] ^= 1;
+  blob_reader_.remove_from_cache(location->position);
+  state_.get_catalog().put_blob(key, *location);
+}
+
 void Generation::handle_frame() {
   LogDirectory& directory = log_.get_directory();
   while (directory.get_applied_index() < std::min(state_.get_position().index, directory.get_last_index())) {
@@ -107,8 +115,10 @@ void Generation::handle_frame() {
 void Generation::move_blob_to_log(const UnsyncedBlob& blob, const BlobLocation& location) {
   Result<BlobLocation> current = state_.get_catalog().find_blob(blob.key);
   if (!current || current->position != blob.temporary_position) return;
-  blob_reader_.add_to_cache(location.position, Bytes(std::move(current->inline_content)));
-  state_.get_catalog().put_blob(blob.key, location);
+  // The checksums differ after invalidate_blob_block.
+  if (current->checksums == location.checksums)
+    blob_reader_.add_to_cache(location.position, Bytes(std::move(current->inline_content)));
+  state_.get_catalog().put_blob(blob.key, {location.position, location.size, current->checksums});
 }
 
 void Generation::finish_entry() {

@@ -19,11 +19,13 @@ class Generation {
   SegmentedLog& get_log() { return log_; }
   AppliedState& get_state() { return state_; }
   BlobReader& get_blob_reader() { return blob_reader_; }
+  [[nodiscard]] std::uint64_t estimate_index_bytes() const { return index_->estimate_live_bytes(); }
 
   // As in StorageEngine and Store.
   [[nodiscard]] bool can_apply_before_sync();
   void begin_entry(LogIndex index);
   void put_blob(std::string_view key, std::size_t payload_index);
+  void invalidate_blob_block(std::string_view key, std::uint64_t offset);
   void finish_entry();
   Task<Status> flush_applied_state();
 

@@ -44,6 +44,7 @@ class Index : public IndexReader {
   // Blocks until the batches written before the call are durable.
   virtual Status flush() = 0;
   virtual std::shared_ptr<IndexReader> create_snapshot() = 0;
+  [[nodiscard]] virtual std::uint64_t estimate_live_bytes() const { return 0; }
   // Returns the paths of the files that hold the flushed batches.
   virtual std::vector<std::string> list_files() { return {}; }
   // Reads one of them from the disk, bypassing every cache, and verifies its checksums. Returns its size, or

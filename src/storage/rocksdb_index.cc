@@ -120,6 +120,14 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     return std::make_shared<Snapshot>(shared_from_this());
   }
 
+  [[nodiscard]] std::uint64_t estimate_live_bytes() const override {
+    std::uint64_t table_bytes = 0;
+    std::uint64_t memtable_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kEstimateLiveDataSize, &table_bytes);
+    database_->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+    return table_bytes + memtable_bytes;
+  }
+
   std::vector<std::string> list_files() override {
     std::vector<rocksdb::LiveFileMetaData> tables;
     database_->GetLiveFilesMetaData(&tables);

@@ -67,6 +67,11 @@ class Engine final : public StorageEngine {
       add_to_write_checksum(key, hash_bytes(location->checksums, location->size));
   }
 
+  void invalidate_blob_block(std::string_view key, std::uint64_t offset) override {
+    add_to_write_checksum(key, offset);
+    get_generation().invalidate_blob_block(key, offset);
+  }
+
   void remove(std::string_view key) override {
     check_writable(key);
     add_to_write_checksum(key, 0);
@@ -204,6 +209,10 @@ class Engine final : public StorageEngine {
     UsageTotals usage = get_state().get_catalog().get_totals();
     usage.allocated_bytes += get_unsynced_bytes();
     return compute_space(context_, usage);
+  }
+
+  [[nodiscard]] std::uint64_t estimate_index_bytes() const override {
+    return get_generation().estimate_index_bytes();
   }
 
   [[nodiscard]] StorageStatistics get_statistics() const override {

@@ -204,6 +204,7 @@ class StorageEngine : public Store {
   // Follows applied entries at once, and the index and other programs within reclaim_interval.
   [[nodiscard]] virtual StorageSpace get_space() const = 0;
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
+  [[nodiscard]] virtual std::uint64_t estimate_index_bytes() const = 0;
   [[nodiscard]] virtual pb::ScrubStatus get_scrub_status() const = 0;
   [[nodiscard]] virtual pb::SyncLatency get_sync_latency() const = 0;
 };

@@ -62,6 +62,9 @@ class Store {
   virtual void put(std::string_view key, std::string_view value) = 0;
   // Makes `key` name payload `payload_index` of the entry being applied. At most one key per payload.
   virtual void put_blob(std::string_view key, std::size_t payload_index) = 0;
+  // Makes the block of blob `key` that contains `offset` fail its checksum, as a damaged block does. Call it
+  // at most once for each block.
+  virtual void invalidate_blob_block(std::string_view key, std::uint64_t offset) = 0;
   // Removes a key of either kind, if present. The space of a blob is freed in the background.
   virtual void remove(std::string_view key) = 0;
 

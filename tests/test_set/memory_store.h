@@ -34,6 +34,8 @@ class MemoryStore final : public Store {
   [[nodiscard]] bool has_failed() const override { return has_failed_; }
   void put(std::string_view key, std::string_view value) override;
   void put_blob(std::string_view key, std::size_t payload_index) override;
+  // This store has no checksums.
+  void invalidate_blob_block(std::string_view /*key*/, std::uint64_t /*offset*/) override {}
   void remove(std::string_view key) override;
   [[nodiscard]] std::uint64_t get_blob_size(std::string_view location) const override {
     return location.size();

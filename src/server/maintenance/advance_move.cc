@@ -4,8 +4,12 @@
 namespace shoal {
 namespace {
 
-void add_reads(const pb::SetCommand& /*command*/, ReadSet& reads) {
+void add_reads(const pb::SetCommand& command, ReadSet& reads) {
   reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog)};
+  if (command.advance_move().has_max_backlog_bytes()) {
+    reads.ranges.push_back({make_key(Table::kChangeLog, command.advance_move().sent_change_id()),
+                            get_prefix_end(make_key(Table::kChangeLog))});
+  }
   for (const Table table : kSlotTables) reads.add_prefix(make_key(table));
 }
 

@@ -1,4 +1,4 @@
-// Stores one batch of records of a move to this set.
+// Stores one batch of records of a move to this set, or discards one of a cancelled move.
 #include <algorithm>
 
 #include "server/field_validation.h"
@@ -21,11 +21,13 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& c
 void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
   const pb::ImportBatch& batch = request.import_batch();
   reads.keys.push_back(make_key(Table::kImport, batch.move().epoch(), batch.move().source_set_id()));
+  reads.keys.push_back(make_cancelled_epoch_key(batch.move().source_set_id()));
+  if (batch.move().has_cancellation()) reads.add_prefix(make_key(Table::kImport));
   for (const pb::Record& record : batch.records()) {
     const Table table = get_table(record.key());
     if (table == Table::kRetry || table == Table::kInode) reads.keys.push_back(record.key());
   }
-  if (batch.has_source_revival_version()) {
+  if (batch.has_source_revival_version() || batch.move().has_cancellation()) {
     for (const Table table : kSlotTables) reads.add_prefix(make_key(table));
   }
   if (batch.has_handoff()) reads.add_mirrored_tables();
@@ -40,6 +42,9 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   std::optional<pb::FileUses> uses;
   if (call.request.has_moved_file_uses()) uses = call.request.moved_file_uses();
   call.request.clear_moved_file_uses();
+  // Such a batch stores nothing. After kNoSpace, a source that has lost its handoff would cancel the move.
+  if (leader.context.moves.has_passed(call.request.import_batch().move()))
+    call.request.mutable_import_batch()->set_uses_reserve(true);
   SHOAL_CO_TRY(co_await serve_proposal(leader, call));
   if (uses && call.reply.response.move_status().transferred())
     leader.file_uses.import_moved_uses(*uses, call.request.import_batch().move());

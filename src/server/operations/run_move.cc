@@ -1,4 +1,4 @@
-// Starts or continues a move of slots from this set.
+// Starts, continues or cancels a move of slots from this set.
 #include "server/field_validation.h"
 #include "server/operation_list.h"
 #include "server/serving.h"
@@ -10,8 +10,9 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
   return validate_slot_list(request.run_move().move().slots());
 }
 
-void add_reads(const pb::SetRequest& /*request*/, const SetState& /*state*/, ReadSet& reads) {
-  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog)};
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog),
+                make_cancelled_epoch_key(request.run_move().move().source_set_id())};
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {

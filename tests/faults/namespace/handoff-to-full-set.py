@@ -1,5 +1,5 @@
 """A set hands its slots to a full destination. Existing files must stay readable and removable."""
-# Properties: seconds=80
+# Properties: seconds=220
 import errno
 import os
 import threading

@@ -1,5 +1,6 @@
 """The survivor of a revival has one damaged block. The set is then drained. With --control, no block is damaged."""
 # Properties: seconds=70
+import errno
 import os
 import signal
 import time
@@ -43,6 +44,10 @@ def check_promise():
         cluster.run_admin("status")
         cluster.run_admin("fsck", "--scrub", "--request-timeout", "5s")
         return "one unreadable blob stops the set's move, and no command names the cause or the file"
+    client = cluster.connect_client()
+    for path in paths:
+        if client.read_file(path) != (-errno.EIO if path == paths[3] and not IS_CONTROL else make_content(path, 100_000)):
+            return f"after the move, a read of {path} has a wrong result"
 
 
 run_test(check_promise)

@@ -410,6 +410,22 @@ TEST_F(PlanningTest, DrainNeedsRoomOnOtherSets) {
   EXPECT_EQ(drain_set(1)->moved_slot_count(), kSlotCount);
 }
 
+TEST_F(PlanningTest, DrainNeedsRoomOnEachDestinationAndCountsIndexAndReserve) {
+  for (const int suffix : {1, 2, 3}) start_three_servers(suffix);
+  ASSERT_TRUE(create_volume());
+  pb::Heartbeat& source = heartbeats_[get_set(1).members(0).name()];
+  pb::Heartbeat& destination = heartbeats_[get_set(2).members(0).name()];
+  source.set_stored_bytes(100 * kGiB);
+  source.set_index_bytes(100 * kGiB);
+  destination.mutable_replica()->set_disk_available_bytes(110 * kGiB);
+  destination.set_reserve_bytes(20 * kGiB);
+  run_controller();
+  EXPECT_EQ(drain_set(1).code(), ErrorCode::kNoSpace);
+  destination.set_reserve_bytes(kGiB);
+  run_controller();
+  EXPECT_TRUE(drain_set(1));
+}
+
 TEST_F(PlanningTest, BadHeartbeatsAreRefused) {
   create_one_set();
   pb::Heartbeat heartbeat = heartbeats_["b1"];

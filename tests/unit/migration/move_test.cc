@@ -120,6 +120,45 @@ TEST(Move, DestinationDiscardsWhatARevivedSourceHasLost) {
   EXPECT_EQ(record_count, 1);  // The root directory.
 }
 
+TEST(Move, CancellationKeepsTheSlotsAndDiscardsTheCopyDespiteRepeatedBatches) {
+  TestMove move;
+  const std::string key = make_inode_key(move.source.create_file("first", "initial"));
+  move.begin();
+  while (!move.status.progress().scan_finished()) move.send_next_batch();
+  ASSERT_TRUE(move.destination.get_state().store.get(key)->has_value());
+  move.source.create_file("second", "logged");
+  move.advance(pb::MOVE_PHASE_CANCELLED);
+  move.advance(pb::MOVE_PHASE_HANDED_OFF);
+  while (move.source.get_moves().get_outgoing()) move.advance(pb::MOVE_PHASE_CANCELLED);
+  EXPECT_TRUE(move.source.get_state().owns(0));
+  EXPECT_TRUE(move.source.get_state().store.get(key)->has_value());
+  EXPECT_EQ(move.source.get_moves().get_last_change_id(), 0U);
+
+  TestMove::Import order{.request = parse_request(fmt::format("import_batch {{ {} }}", kMove))};
+  order.request.mutable_import_batch()->mutable_move()->mutable_cancellation()->set_version(3);
+  while (!move.status.is_cancelled()) move.send_import(order);
+  for (const TestMove::Import& import : move.imports) move.send_import(import);
+  EXPECT_FALSE(move.destination.get_state().store.get(key)->has_value());
+  EXPECT_EQ(
+      move.source.call(parse_request(fmt::format("run_move {{ {} }}", kMove)), {}, Role::kServer).get_code(),
+      ErrorCode::kConflict);
+}
+
+TEST(Move, HandoffNeedsABoundedBacklogAndCannotBeCancelled) {
+  TestMove move;
+  move.begin();
+  move.source.create_file("file", std::string(10000, 'x'));
+  move.source.apply(
+      parse_command("advance_move { epoch: 2 phase: MOVE_PHASE_HANDED_OFF max_backlog_bytes: 9000 }"));
+  EXPECT_TRUE(move.source.get_state().owns(0));
+  move.source.apply(
+      parse_command("advance_move { epoch: 2 phase: MOVE_PHASE_HANDED_OFF max_backlog_bytes: 20000 }"));
+  EXPECT_FALSE(move.source.get_state().owns(0));
+  move.advance(pb::MOVE_PHASE_CANCELLED);
+  EXPECT_EQ(move.source.get_moves().get_outgoing().value_or(pb::OutgoingMove()).phase(),
+            pb::MOVE_PHASE_HANDED_OFF);
+}
+
 TEST(Move, DestinationGetsEveryWriteDespiteRestartsAndRepeatedBatches) {
   EXPECT_TRUE(rc::check([] {
     TestMove move;
