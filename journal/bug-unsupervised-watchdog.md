@@ -1,0 +1,21 @@
+# A mount did not notice the end of its watchdog
+
+Covers `mount/killed-watchdog-is-not-replaced`, `mount/killed-mount-and-watchdog-never-exit`, K72 and K74.
+A model that tested the mount independently found both scripts' bugs.
+
+After SIGKILL of the watchdog, a later partition left stale pages readable. The mount started the process once and never checked it.
+
+The mount now watches the socket between them, and starts a new process on the same shared memory. A pidfd would not do: it becomes readable only
+once every thread has ended, and a thread can wait for a reply. The new process repeats an unfinished marker or raise, so the mount's wait for a raise has
+no timeout any more. A request that the old process had read but not forwarded fails with `EIO`. After 20 failed starts in a row, the mount
+saves its mappings and ends with an error. The first script and `WatchExpiryTest.AKilledWatchdogIsReplaced` pass. No test kills the process within one of those steps, or reaches the limit.
+
+## Open
+
+- **`mount/killed-mount-and-watchdog-never-exit`.** `fuse_dev_release` aborts a connection only when its last device closes. A thread in
+  `fuse_launder_folio` cannot be killed, and its `write` holds a device. Only a surviving process could abort the connection, and a service manager kills all
+  of them. `FUSE_REQUEST_TIMEOUT` would also end long lock waits. `umount -f` ends the hang. The single hang after a kill of the mount alone was not examined.
+- **K72.** Reproduced by `caches/fenced-mount-serves-lost-stores`. The kernel keeps a modified page valid until its writeback is answered. The watchdog
+  cannot know whether the mount has been fenced, so failing that writeback would lose stores that a short pause keeps.
+- **K74.** The kernel applies a reply in the caller's thread, and reports nothing when it has. It was not reproduced, and has no test.
+- From reading: a watchdog that alone gets SIGSTOP is not replaced, and it does not see open files beyond the first 4,194,304.
