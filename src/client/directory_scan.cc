@@ -40,9 +40,12 @@ DirectoryScan::DirectoryScan(Router& router, const pb::ListWideDirectory& reques
 
 Task<Result<std::vector<DirectoryEntry>>> DirectoryScan::read_entries() {
   ActiveRead& active = active_reads_.front();
+  const bool is_prefetched = active.batch && active.batch->await_ready();
   if (!active.batch) start_read(active);
   Result<Batch> batch = co_await *active.batch;
   active.batch.reset();
+  // The cause of a failure before this call may have ended.
+  if (!batch && is_prefetched) co_return co_await read_entries();
   SHOAL_CO_TRY(batch);
   active_limit_sum_ -= active.read.request.limit();
   active_reads_.pop_front();

@@ -148,10 +148,12 @@ class Listing final : public DirectoryStream {
     co_return to_status(co_await session_.router.call_owners(pinned_slots_, std::move(request)));
   }
 
+  // A set that does not answer delays no renewal on another.
   Task<> renew_pins() {
+    TaskScope renewals;
     while (true) {
       co_await sleep_for(session_.get_loop(), kListingPinTimeout / 5);
-      static_cast<void>(co_await pin_directory());
+      renewals.spawn(pin_directory());
     }
   }
 

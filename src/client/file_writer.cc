@@ -12,8 +12,6 @@ namespace {
 // These bound the memory and the log entry of one step of punching a hole.
 constexpr std::size_t kMaxHoleStepChunkCount = 4096;
 constexpr std::uint32_t kMaxHoleStepRangeCount = 256;
-// Writes that outlast their reservations' deadlines could fence one another indefinitely.
-constexpr int kMaxSlowAttemptCount = 4;
 constexpr Duration kSpaceCheckPeriod = 100ms;
 // An unlink across sets reaches the inode within this time.
 constexpr Duration kUnlinkResolutionDelay = 300ms;
@@ -76,6 +74,13 @@ Status check_file_range(std::uint64_t offset, std::uint64_t length) {
   if (offset <= kMaxFileSize && length <= kMaxFileSize - offset) return {};
   return make_error(ErrorCode::kFileTooLarge, "offset {} with length {} exceeds the file size limit {}",
                     offset, length, kMaxFileSize);
+}
+
+Status FileWriter::check_deadline() const {
+  const Duration timeout = session_.router.get_request_timeout();
+  if (session_.get_loop().now() - start_time_ < timeout) return {};
+  return make_error(ErrorCode::kTimeout, "every attempt of a write to inode {} was fenced for {} s",
+                    inode_id_, timeout / 1s);
 }
 
 Task<Result<pb::Outcome>> FileWriter::write(std::uint64_t offset, Bytes content) {
@@ -168,19 +173,14 @@ Task<Result<pb::Outcome>> FileWriter::modify_stripes(Modification modification) 
   // The block map can cover chunks that were never reserved, and that must get no record.
   const IntervalSet reserved(reservation.attributes().stripes().reserved_bounds());
   std::erase_if(ranges, [&](const ChunkRange& range) { return !reserved.contains(range.index); });
-  for (int slow_attempt_count = 0;;) {
-    const MonotonicTime start_time = session_.get_loop().now();
+  while (true) {
     const pb::StripeState stripes = reservation.attributes().stripes();
     const std::vector<Status> statuses = co_await modify_later_chunks(modification, stripes, ranges);
     const Status status = combine_statuses(statuses);
     Result<pb::Outcome> outcome = status ? co_await modify_inode(modification, &stripes) : status.error();
     if (outcome || outcome.code() == ErrorCode::kTimeout) co_return outcome;
-    if (session_.get_loop().now() - start_time > session_.router.get_request_timeout() / 2 &&
-        ++slow_attempt_count == kMaxSlowAttemptCount && outcome.code() == ErrorCode::kStaleDataEpoch) {
-      outcome = make_error(ErrorCode::kTimeout,
-                           "{} attempts of a write to inode {} were fenced after half of request_timeout",
-                           slow_attempt_count, inode_id_);
-    }
+    if (const Status timely = check_deadline(); !timely && outcome.code() == ErrorCode::kStaleDataEpoch)
+      outcome = timely.error();
     if (outcome.code() != ErrorCode::kStaleDataEpoch) {
       // If this fails too, the inode's leader fences the write after a timeout.
       static_cast<void>(
@@ -269,6 +269,7 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::u
   // Beyond the first chunk the leader batches appends, and a batch has no condition.
   if (expected_size.value_or(0) + content.size() <= kChunkSize) payloads.push_back(content);
   for (std::uint32_t attempt_index = 0;; ++attempt_index) {
+    if (attempt_index != 0) SHOAL_CO_TRY(check_deadline());
     pb::SetRequest request;
     request.mutable_append()->set_inode_id(inode_id_);
     request.mutable_append()->set_length(content.size());

@@ -40,6 +40,7 @@ class FileWriter {
     std::vector<ChunkRange> hole_ranges;  // The parts of a hole in the later chunks that hold data.
   };
 
+  [[nodiscard]] Status check_deadline() const;
   Task<Status> check_free_space(std::uint64_t length);
   Task<Status> extend_file(std::uint64_t min_size);
   Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);
@@ -62,6 +63,7 @@ class FileWriter {
   Session& session_;
   InodeId inode_id_;
   std::shared_ptr<LockGrant> grant_;
+  MonotonicTime start_time_ = session_.get_loop().now();
 };
 
 }  // namespace shoal

@@ -12,8 +12,6 @@ namespace {
 
 constexpr std::size_t kMaxReservedIntervalCount = 256;
 constexpr std::size_t kMaxFencedIntervalCount = 8;
-// An epoch stays listed only while one of its writers is silent.
-constexpr int kMaxFencedEpochCount = 256;
 
 // Beyond `max_count` intervals, the two nearest are joined.
 void add_interval(IntervalSet::Bounds& bounds, Interval interval, std::size_t max_count) {

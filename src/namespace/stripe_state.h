@@ -32,6 +32,9 @@ Result<bool> is_being_fenced(SetState& state, InodeId inode_id);
 // Forgets the truncations and the fence that every chunk has applied.
 Status finish_truncation(SetState& state, const pb::FinishTruncation& request);
 
+// A fenced epoch stays listed until its writers have learnt of the fence. A further one drops the oldest.
+constexpr int kMaxFencedEpochCount = 256;
+
 // Truncations to increasing sizes stay in the inode until every chunk has applied them, which a failed set
 // delays.
 constexpr int kMaxPendingTruncationCount = 4096;

@@ -30,8 +30,9 @@ IntervalSet get_outdated_chunks(const pb::StripeState& stripes) {
 
 }  // namespace
 
-ChunkCollector::ChunkCollector(LeaderContext& context) : context_(context) {
-  tasks_.spawn(process_files());
+ChunkCollector::ChunkCollector(LeaderContext& context, const OpenWriteDeadlines& open_writes)
+    : context_(context), open_writes_(open_writes) {
+  for (const bool are_removed : {false, true}) tasks_.spawn(process_files(are_removed));
   tasks_.spawn(check_changed_chunks());
   tasks_.spawn(sweep_chunks());
 }
@@ -71,19 +72,22 @@ Task<Status> ChunkCollector::apply_fence(const pb::ReadChunk& read) {
   co_return status;
 }
 
-Task<> ChunkCollector::process_files() {
+Task<> ChunkCollector::process_files(bool are_removed) {
   for (std::string cursor;;) {
     if (cursor.empty()) co_await processing_requested_.wait_for(kProcessingPeriod);
     std::vector<Task<Status>> files;
+    std::size_t key_count = 0;
     const auto add_file = [&](std::string_view key, std::string_view value) {
-      files.push_back(process_file(parse_inode_id(key), std::string(value)));
+      if (value.empty() != are_removed)
+        files.push_back(process_file(parse_inode_id(key), std::string(value)));
       cursor = std::string(key) + '\0';
-      return files.size() < kFileBatchSize;
+      return ++key_count < kFileBatchSize;
     };
     const Status scanned =
         scan_owned_records(context_.state.store, Table::kTruncated, context_.state.get_owned_slots(),
                            add_file, std::exchange(cursor, {}));
     if (!scanned) co_return;
+    if (files.empty() && !cursor.empty()) co_await sleep_for(context_.loop, 1ms);
     // A file that fails keeps its record for the next round.
     co_await await_all(context_.loop, std::move(files), kMaxConcurrentFileCount);
   }
@@ -121,10 +125,12 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
   co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
 }
 
-// A fence is safe at any time, so the wall clock may decide.
+// A fence is safe at any time, so the wall clock may decide. A writer that has returned after one may only be
+// waiting in a queue, which another fence would lengthen.
 Task<Status> ChunkCollector::expire_open_writes(InodeId inode_id, pb::OpenWrites writes) {
   if (context_.estimate_age(writes.started_at()) <
-      kOpenWriteTimeout + writes.max_chunk_count() * kWriteTimeoutPerChunk)
+          kOpenWriteTimeout + writes.max_chunk_count() * kWriteTimeoutPerChunk ||
+      context_.loop.now() < open_writes_.get_last_repetition(inode_id).deadline)
     co_return {};
   pb::SetCommand command;
   command.mutable_expire_open_writes()->set_inode_id(inode_id);

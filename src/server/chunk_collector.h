@@ -6,12 +6,13 @@
 
 #include "common/generation_cache.h"
 #include "server/leader_context.h"
+#include "server/open_write_deadlines.h"
 
 namespace shoal {
 
 class ChunkCollector {
  public:
-  explicit ChunkCollector(LeaderContext& context);
+  ChunkCollector(LeaderContext& context, const OpenWriteDeadlines& open_writes);
 
   // A delayed request may create a chunk's record after its file was removed, so the file is checked later.
   void record_chunk_changes(const pb::SetRequest& request);
@@ -32,7 +33,8 @@ class ChunkCollector {
     std::vector<Slot> skipped_slots;          // One of each unreachable set.
   };
 
-  Task<> process_files();
+  // Removed files have their own task, so that their backlog delays no fence.
+  Task<> process_files(bool are_removed);
   Task<Status> process_file(InodeId inode_id, std::string record);
   Task<Status> expire_open_writes(InodeId inode_id, pb::OpenWrites writes);
   // If some owners are unreachable, trims the chunks of the others once, and fails with kUnavailable.
@@ -53,6 +55,7 @@ class ChunkCollector {
   Task<Result<pb::StripeState>> fetch_stripes(InodeId inode_id);
 
   LeaderContext& context_;
+  const OpenWriteDeadlines& open_writes_;
   SlotsByInode unchecked_slots_;
   GenerationCache<InodeId, PartialTrim> partial_trims_{kMinPartialTrimCount};
   Notifier processing_requested_{context_.loop};

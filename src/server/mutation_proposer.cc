@@ -96,6 +96,8 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     }
     if (const Status timely = context_.deadlines.check_deadline(request); !timely)
       co_return set_refusal(response, timely);
+    if (status && open_writes_.may_drop_fenced_epoch(request))
+      co_return set_refusal(response, ErrorCode::kUnavailable);
     const MonotonicTime exposure_deadline =
         status ? open_writes_.find_exposure_deadline(request) : MonotonicTime::max();
     if (exposure_deadline <= context_.loop.now()) {

@@ -22,12 +22,13 @@ namespace shoal {
 class MutationProposer {
  public:
   MutationProposer(LeaderContext& context, RequestGate& gate, SpaceGate& space_gate, LeaseManager& leases,
-                   ShortLeaseManager& short_leases)
+                   ShortLeaseManager& short_leases, OpenWriteDeadlines& open_writes)
       : context_(context),
         gate_(gate),
         space_gate_(space_gate),
         leases_(leases),
         short_leases_(short_leases),
+        open_writes_(open_writes),
         attachments_(context) {}
 
   // Replaces `response`. Does not change `request`, which the command borrows. The command starts as
@@ -48,11 +49,11 @@ class MutationProposer {
   Task<Status> rewrite_chunk(InodeId inode_id, ChunkIndex chunk_index);
 
   LeaderContext& context_;
-  OpenWriteDeadlines open_writes_{context_};
   RequestGate& gate_;
   SpaceGate& space_gate_;
   LeaseManager& leases_;
   ShortLeaseManager& short_leases_;
+  OpenWriteDeadlines& open_writes_;
   AttachmentFetcher attachments_;
   RefusalFence refusals_{context_};
   RecordQueues fragmented_chunks_{context_.loop};  // The writers of a chunk, since one found it fragmented.

@@ -5,6 +5,7 @@
 #include "common/safety_rule.h"
 #include "layout/file_lock_rules.h"
 #include "namespace/inodes.h"
+#include "namespace/stripe_state.h"
 
 namespace shoal {
 
@@ -27,29 +28,43 @@ OpenWriteDeadlines::File& OpenWriteDeadlines::refresh_file(const pb::Attributes&
     return write.pending_token.expired() && (!stripes.has_open_writes() || write.end <= attributes.size() ||
                                              write.max_data_epoch < stripes.data_epoch());
   });
+  std::erase_if(file.deadlines_by_epoch,
+                [&](const auto& item) { return item.second <= context_.loop.now(); });
   return file;
 }
 
 void OpenWriteDeadlines::remove_idle_files() {
   const auto is_pending = [](const Write& write) { return !write.pending_token.expired(); };
   std::erase_if(files_, [&](const auto& item) {
-    if (std::ranges::any_of(item.second.writes, is_pending)) return false;
+    if (std::ranges::any_of(item.second.writes, is_pending) || item.second.resize_token.use_count() > 1)
+      return false;
     const Result<pb::Inode> inode = get_inode(context_.state, item.first);
-    return !inode || !inode->attributes().stripes().has_open_writes();
+    if (!inode) return true;
+    const pb::StripeState& stripes = inode->attributes().stripes();
+    const auto is_overdue = [&](const auto& epoch) { return epoch.second <= context_.loop.now(); };
+    return !stripes.has_open_writes() && (stripes.fenced_epochs().empty() ||
+                                          std::ranges::all_of(item.second.deadlines_by_epoch, is_overdue));
   });
   sweep_threshold_ = std::max(kMinSweepThreshold, 2 * files_.size());
 }
 
 OpenWriteDeadlines::PendingToken OpenWriteDeadlines::record_proposal(const pb::SetRequest& request) {
   const pb::ReserveChunks& reservation = request.reserve_chunks();
-  if (reservation.purpose() != pb::ReserveChunks::PURPOSE_WRITE &&
+  const bool is_resize = request.set_attributes().has_size();
+  if (!is_resize && reservation.purpose() != pb::ReserveChunks::PURPOSE_WRITE &&
       reservation.purpose() != pb::ReserveChunks::PURPOSE_HOLE)
     return nullptr;
-  const Result<pb::Inode> inode = get_inode(context_.state, reservation.inode_id());
+  const Result<pb::Inode> inode = get_inode(context_.state, find_written_inode(request));
   if (!inode) return nullptr;
+  File& file = refresh_file(inode->attributes(), request.slot_epoch());
+  if (is_resize) return file.resize_token;
+  const pb::StripeState& stripes = inode->attributes().stripes();
+  MonotonicTime& epoch_deadline = file.deadlines_by_epoch[stripes.data_epoch()];
+  epoch_deadline = std::max(epoch_deadline, get_deadline(request));
+  if (!stripes.has_open_writes() && file.writes.empty()) file.last_repetition = {};
+  if (reservation.has_previous_epoch()) file.last_repetition = {context_.loop.now(), get_deadline(request)};
   PendingToken token = std::make_shared<bool>();
-  refresh_file(inode->attributes(), request.slot_epoch())
-      .writes.push_back({.begin = reservation.written_range().begin(),
+  file.writes.push_back({.begin = reservation.written_range().begin(),
                          .end = reservation.written_range().end(),
                          .deadline = get_deadline(request),
                          .pending_token = token});
@@ -86,6 +101,30 @@ MonotonicTime OpenWriteDeadlines::find_exposure_deadline(const pb::SetRequest& r
       deadline = std::min(deadline, write.deadline);
   }
   return deadline;
+}
+
+bool OpenWriteDeadlines::may_drop_fenced_epoch(const pb::SetRequest& request) {
+  const auto file = files_.find(find_written_inode(request));
+  if (!request.set_attributes().has_size() || file == files_.end()) return false;
+  const Result<pb::Inode> inode = get_inode(context_.state, file->first);
+  if (!inode) return false;
+  const pb::StripeState& stripes = inode->attributes().stripes();
+  // The count includes `request`.
+  const auto resize_count = static_cast<int>(file->second.resize_token.use_count());
+  const int dropped_count = stripes.fenced_epochs_size() + resize_count - kMaxFencedEpochCount;
+  if (dropped_count <= 0) return false;
+  const std::uint64_t last_dropped_epoch = dropped_count > stripes.fenced_epochs_size()
+                                               ? UINT64_MAX
+                                               : stripes.fenced_epochs(dropped_count - 1).epoch();
+  // A reservation can be applied in a later epoch than that of its proposal.
+  const auto& deadlines = file->second.deadlines_by_epoch;
+  return std::any_of(deadlines.begin(), deadlines.upper_bound(last_dropped_epoch),
+                     [&](const auto& item) { return item.second > context_.loop.now(); });
+}
+
+OpenWriteDeadlines::Repetition OpenWriteDeadlines::get_last_repetition(InodeId inode_id) const {
+  const auto file = files_.find(inode_id);
+  return file == files_.end() ? Repetition() : file->second.last_repetition;
 }
 
 Task<Status> OpenWriteDeadlines::fence_open_writes(InodeId inode_id) {

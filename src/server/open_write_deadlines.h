@@ -4,6 +4,7 @@
 // A write cannot time out before the deadline of its reservation (request_deadlines.h). A request that raises
 // the size over another open write is therefore bound by that deadline too. Once it has passed, the leader
 // fences the open writes first. A write that another leader reserved counts as overdue.
+// Until its deadline a write may be alive, so the leader does not forget its fence, nor expire it twice.
 #pragma once
 
 #include <map>
@@ -27,6 +28,15 @@ class OpenWriteDeadlines {
   MonotonicTime find_exposure_deadline(const pb::SetRequest& request);
   // Fails with kUnavailable if no write is open yet.
   Task<Status> fence_open_writes(InodeId inode_id);
+  // True if `request` is a change of size that could drop the fenced epoch of a write before its deadline.
+  bool may_drop_fenced_epoch(const pb::SetRequest& request);
+
+  // The latest reservation that has followed a fence.
+  struct Repetition {
+    MonotonicTime start_time = MonotonicTime::min();
+    MonotonicTime deadline = MonotonicTime::min();
+  };
+  [[nodiscard]] Repetition get_last_repetition(InodeId inode_id) const;
 
  private:
   static constexpr std::size_t kMinSweepThreshold = 64;
@@ -44,6 +54,10 @@ class OpenWriteDeadlines {
     std::optional<std::uint64_t> slot_epoch;
     std::optional<std::uint64_t> inherited_data_epoch;  // Of the open writes that another leader reserved.
     std::vector<Write> writes;
+    Repetition last_repetition;
+    // The latest deadline of the reservations that were proposed in each data epoch.
+    std::map<std::uint64_t, MonotonicTime> deadlines_by_epoch;
+    PendingToken resize_token = std::make_shared<bool>();  // Each pending change of size has a copy.
   };
 
   // Returns the file's record, without the writes that were published or fenced.

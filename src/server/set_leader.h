@@ -56,12 +56,13 @@ class SetLeader {
   MoveAnnouncer move_announcer;
   GarbageCollector garbage_collector;
   LockExpirer lock_expirer{context};
+  OpenWriteDeadlines open_writes{context};
   ChunkCollector chunk_collector;
   ClosedFileCollector closed_files;
   UsageReporter usage_reporter{context, closed_files};
   SpaceGate space_gate{context, closed_files, usage_reporter};
   MutationProposer proposer;
-  StripeGate stripe_gate{context};
+  StripeGate stripe_gate{context, open_writes};
   AppendBatcher appends{context, proposer, stripe_gate};
   ReplacementBatcher replacements{context, proposer};
   FileWatchManager file_watches;

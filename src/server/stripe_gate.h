@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "server/leader_context.h"
+#include "server/open_write_deadlines.h"
 #include "server/record_queues.h"
 
 namespace shoal {
@@ -19,7 +20,8 @@ std::optional<StripeAccess> find_stripe_access(const pb::SetRequest& request,
 
 class StripeGate {
  public:
-  explicit StripeGate(LeaderContext& context) : context_(context), queues_(context.loop) {}
+  StripeGate(LeaderContext& context, const OpenWriteDeadlines& open_writes)
+      : context_(context), open_writes_(open_writes), queues_(context.loop) {}
 
   RecordQueues::Ticket make_ticket() { return RecordQueues::Ticket(queues_); }
   // Keep `ticket` until the reservation or the new size has been applied, or the append has ended.
@@ -29,6 +31,7 @@ class StripeGate {
   bool has_conflicting_open_writes(InodeId inode_id, StripeAccess access);
 
   LeaderContext& context_;
+  const OpenWriteDeadlines& open_writes_;
   RecordQueues queues_;
 };
 

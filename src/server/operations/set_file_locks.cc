@@ -1,6 +1,7 @@
 // Replaces or renews a session's advisory locks on one inode. Read-only clients take shared locks.
 #include "layout/file_lock_rules.h"
 #include "namespace/file_locks.h"
+#include "namespace/records.h"
 #include "server/field_validation.h"
 #include "server/operation_list.h"
 #include "server/serving.h"
@@ -30,16 +31,25 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
   return set_file_locks(context.state, request.set_file_locks(), request.retry_id());
 }
 
+bool is_renewal(SetState& state, const pb::SetFileLocks& change, std::uint64_t session_id) {
+  const auto record =
+      get_record_or_default<pb::HeldFileLocks>(state.store, make_locks_key(change.inode_id(), session_id));
+  return record && std::ranges::equal(record->locks(), change.locks(), {}, &pb::FileLock::SerializeAsString,
+                                      &pb::FileLock::SerializeAsString);
+}
+
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const pb::SetFileLocks& change = call.request.set_file_locks();
   const std::uint64_t session_id = call.request.retry_id().session_id();
   if (change.has_acquired())
     SHOAL_CO_TRY(
         co_await wait_for_announced_releases(leader, change.inode_id(), session_id, change.acquired()));
+  // Waking reads the records of all holders, so doing that for each holder's renewal takes quadratic time.
+  const bool changes_locks = !is_renewal(leader.context.state, change, session_id);
   SHOAL_CO_TRY(co_await serve_mutation(leader, call));
   if (change.has_acquired() && call.reply.get_status())
     leader.lock_queues.record_grant(change.inode_id(), session_id, change.acquired());
-  leader.lock_queues.wake_waiters(change.inode_id());
+  if (changes_locks) leader.lock_queues.wake_waiters(change.inode_id());
   co_return {};
 }
 
