@@ -164,6 +164,9 @@ Task<Status> FileSystem::allocate_range(Request& request, std::uint64_t handle_i
                                         std::uint64_t offset, std::uint64_t length) {
   SHOAL_CO_ASSIGN(const AllocationMode allocation_mode, parse_allocation_mode(mode));
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  // With FALLOC_FL_KEEP_SIZE, no write may reach a server, which would clear the bits itself.
+  SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_inode(co_await get_permissions(handle->node_id)));
+  files_.update_permissions(permissions);
   SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *handle->inode));
   co_return map_missing_inode(
       co_await handle->inode->cache->allocate_range(*handle->file, offset, length, allocation_mode));

@@ -63,6 +63,7 @@ class FileSystem {
   Task<> revoke_writable_pages();
   // Finishes the running operations and closes every file. Call it after the last request.
   Task<> close_all_files();
+  Status find_unreported_error() { return files_.get_writeback_errors().find_unreported_error(); }
 
   // Names.
   Task<Status> look_up_name(Request& request, NodeLocation location);

@@ -80,7 +80,7 @@ class Shutdown {
   Task<Status> close_files() {
     termination_.cancel_all();
     co_await run_step(file_system_.close_all_files(), kShutdownTimeout, "closing the open files");
-    co_return status_;
+    co_return status_ ? file_system_.find_unreported_error() : status_;
   }
 
  private:
