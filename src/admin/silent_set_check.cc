@@ -48,6 +48,7 @@ Task<> check_silent_sets(Transport& transport, pb::ClusterStatus& status) {
       status.config_replica().leader().address(), serving_count, serving_count == 1 ? "" : "s"));
   status.set_is_serving(
       status.is_initialized() &&
+      std::ranges::none_of(status.moves(), &pb::MoveProgress::is_handoff_stalled) &&
       std::ranges::none_of(unavailable_sets, [](const auto& item) { return item.second->slot_count() > 0; }));
 }
 
