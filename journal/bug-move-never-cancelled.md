@@ -13,6 +13,7 @@ Moves are shortened to fit. A set that is too full for its share first gives slo
 
 **Open.** A move whose source was revived after its start is not cancelled for silence, because the destination may own the slots already.
 A restore between a cancellation and its discard leaves the partial copy until those slots next move to that set.
+A chosen slot that is larger than its destination's space is tried again with growing delays, instead of being exchanged for another.
 
 **Tests.** Both scripts, the scenarios `growth-after-full-destination` and `move-to-failed-set`,
 `CancellationKeepsTheSlotsAndDiscardsTheCopyDespiteRepeatedBatches`.
