@@ -140,12 +140,15 @@ TEST_F(SizeRecordTest, TheKernelsSizeIsLoweredWhileACallHoldsTheLockOfTheRoot) {
   write_file(second_ / "log", "old content");
   const FileDescriptor other = open_file(second_ / "log", O_WRONLY);
   const FileDescriptor file = open_file(first_ / "log", O_WRONLY | O_APPEND);
-  // The unlink waits for the write lease of a stopped mount.
-  const FileDescriptor leased = open_file(third / "leased", O_CREAT | O_WRONLY);
-  get_status(first_ / "leased");
-  for (off_t offset = 0; offset < 100; ++offset) write_at(leased, offset, "x");
+  // The listing waits for its buffer under the root's lock. Lookups then queue behind the mkdir.
+  write_file(third / "buffer", std::string(kPageSize, '\0'));
+  const Mapping buffer(open_file(third / "buffer", O_RDONLY), kPageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE);
+  const FileDescriptor root = open_file(first_, O_RDONLY | O_DIRECTORY);
   ASSERT_EQ(::kill(get_mount_process(third), SIGSTOP), 0);
-  const std::jthread remover([&] { EXPECT_EQ(get_errno(::unlink((first_ / "leased").c_str())), 0); });
+  const std::jthread lister(
+      [&] { EXPECT_GT(::syscall(SYS_getdents64, root.get(), buffer.get_data(), kPageSize), 0); });
+  std::this_thread::sleep_for(200ms);
+  const std::jthread creator([&] { EXPECT_EQ(get_errno(::mkdir((first_ / "directory").c_str(), 0755)), 0); });
   std::this_thread::sleep_for(200ms);
   EXPECT_EQ(get_errno(::ftruncate(other.get(), 0)), 0);
   EXPECT_EQ(::write(file.get(), "new", 3), 3);
