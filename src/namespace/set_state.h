@@ -20,7 +20,9 @@
 namespace shoal {
 
 // Rises when the same command is to have another effect, so that every replica applies old entries alike.
-constexpr std::uint32_t kCommandVersion = 1;
+constexpr std::uint32_t kCommandVersion = 2;
+
+using ChunkId = std::pair<InodeId, ChunkIndex>;
 
 class SetState {
  public:
@@ -76,6 +78,9 @@ class SetState {
   absl::btree_set<InodeId> widening_candidates;
   bool has_new_widenings = false;  // A directory was added to widening_candidates or widening_directories.
   SlotGrowth slot_growth;
+  // The chunks in which an extent was shortened or split, with the clock of the last such change.
+  absl::btree_map<ChunkId, Timestamp> compaction_candidates;
+  bool has_unlisted_compaction_candidates = false;
   absl::btree_map<InodeId, Timestamp> changed_wide_directories;  // Not yet reported to their homes.
   // The latest pages of unchanged directories, which many clients tend to list at once.
   GenerationCache<std::string, pb::ListingPage> recent_listing_pages{4};

@@ -20,6 +20,9 @@ constexpr Duration kMinShortageDuration = 3s;
 constexpr std::int64_t kReserveBytesPerRecoveredByte = 4;
 // This part of the reserve may be used in advance of the removal of unlinked files.
 constexpr std::int64_t kReserveBytesPerAdvanceByte = 8;
+constexpr std::int64_t kReserveBytesPerCopiedByte = 4;
+constexpr std::int64_t kFreeBytesPerProposedByte = 16;
+constexpr std::int64_t kMinProposalLimitBytes = kMiB;
 
 std::int64_t get_reserve_bytes(const StorageSpace& space) {
   return static_cast<std::int64_t>(space.available_bytes) - space.usable_bytes;
@@ -61,6 +64,21 @@ bool SpaceGate::try_reserve(std::int64_t byte_count, const StorageSpace& space, 
   return true;
 }
 
+bool SpaceGate::try_reserve_copy(std::int64_t byte_count) {
+  const StorageSpace space = context_.log.get_space();
+  if (space.writable_bytes + get_reserve_bytes(space) / kReserveBytesPerCopiedByte <
+      reserved_bytes_ + byte_count)
+    return false;
+  reserved_bytes_ += byte_count;
+  return true;
+}
+
+bool SpaceGate::is_proposal_limit_reached(std::int64_t proposed_bytes) const {
+  if (proposed_bytes < kMinProposalLimitBytes) return false;
+  const StorageSpace space = context_.log.get_space();
+  return proposed_bytes > (space.writable_bytes + get_reserve_bytes(space)) / kFreeBytesPerProposedByte;
+}
+
 Status SpaceGate::check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes,
                                     std::int64_t volume_striped_bytes) {
   const StorageSpace space = context_.log.get_space();
@@ -77,6 +95,7 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, std::int64_t earlie
     if (!shortage_start_time_) shortage_start_time_ = now;
     const bool is_expected =
         now - *shortage_start_time_ < kMinShortageDuration ||
+        std::cmp_greater_equal(context_.state.compaction_candidates.size() * kChunkSize, missing_bytes) ||
         estimate_local_bytes(context_.state, pending.total) >= missing_bytes + earlier_waiter_bytes;
     return is_expected ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
   }

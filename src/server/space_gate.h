@@ -1,5 +1,5 @@
 // Accepts a mutation that takes space only if it fits on every member. One that will fit once unlinked files
-// are removed, or garbage is freed, waits for that.
+// are removed, chunks are compacted, or garbage is freed, waits for that.
 #pragma once
 
 #include <optional>
@@ -19,6 +19,11 @@ class SpaceGate {
 
   // Reserves `byte_count` if it is writable now.
   bool try_reserve(std::int64_t byte_count);
+  // As try_reserve, for a copy that replaces at least as much live data. It may use a part of the reserve.
+  bool try_reserve_copy(std::int64_t byte_count);
+  // True if `proposed_bytes` are all that may be in flight. The index, and other servers on a member's file
+  // system, can take a multiple of them before the member reports it.
+  [[nodiscard]] bool is_proposal_limit_reached(std::int64_t proposed_bytes) const;
   // Fails with kNoSpace, or with kUnavailable if the space is still expected and the request should be
   // repeated.
   Task<Status> wait_and_reserve(std::int64_t byte_count);
