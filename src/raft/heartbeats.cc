@@ -69,13 +69,15 @@ void Heartbeats::send_round() {
 
 // Followers come first among the sources, which spares the leader's disk and network.
 void Heartbeats::add_rebuild_order(const RemoteMember& member, wire::Heartbeat& heartbeat) const {
-  const std::optional<LogIndex> min_index = member.replicator.get_rebuild_index();
-  if (!min_index) return;
+  const std::optional<LogIndex> rebuild_index = member.replicator.get_rebuild_index();
+  if (!rebuild_index) return;
+  // The log cannot continue an earlier checkpoint, and has no term for it.
+  const LogIndex min_index = std::max(*rebuild_index, node_.engine.get_first_index() - 1);
   wire::RebuildOrder& order = *heartbeat.mutable_rebuild_order();
-  order.set_min_index(*min_index);
-  order.set_min_index_term(node_.engine.get_term(*min_index).value_or(0));
+  order.set_min_index(min_index);
+  order.set_min_index_term(node_.engine.get_term(min_index).value_or(0));
   for (const auto& [id, source] : quorum_.get_members()) {
-    if (&source != &member && source.is_available() && source.contact.applied_index >= *min_index) {
+    if (&source != &member && source.is_available() && source.contact.applied_index >= min_index) {
       *order.add_sources() = source.replicator.get_member();
     }
   }

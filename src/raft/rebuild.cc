@@ -63,8 +63,7 @@ Task<> Rebuild::run_attempt(pb::RaftMember source, LogIndex min_index) {
   } else {
     ++failure_count_;
     logger.warn("raft: the rebuild failed and will be repeated: {}", status.error().to_string());
-    if (status.code() == ErrorCode::kNoSpace && co_await wait_for_other_copies())
-      co_await discard_state(min_index);
+    if (status.code() == ErrorCode::kNoSpace && co_await wait_for_other_copies()) co_await discard_state();
   }
 }
 
@@ -163,14 +162,18 @@ Task<bool> Rebuild::wait_for_other_copies() {
   co_return false;
 }
 
-// Makes room on a disk that cannot hold two states. A majority without this replica holds entry `min_index`,
-// and so every committed entry that is discarded. The replica goes on voting as if it had its log: another
-// member may be lost, and the remaining one cannot lead without this vote.
-Task<> Rebuild::discard_state(LogIndex min_index) {
+// Makes room on a disk that cannot hold two states. A majority without this replica holds entry `min_index`
+// of the latest order. If this log lacks that entry, whatever it has from there on is uncommitted, so that
+// majority holds every committed entry that is discarded. The replica goes on voting as if it had its log:
+// another member may be lost, and the remaining one cannot lead without this vote.
+Task<> Rebuild::discard_state() {
+  const LogIndex min_index = order_.min_index();
+  const Term min_index_term = order_.min_index_term();
   const auto installer = co_await node_.engine.create_installer();
-  if (!installer || !node_.is_running() || node_.applier.get_applied_index() == 0 ||
-      node_.engine.get_last_index() >= min_index)
+  if (!installer || !node_.is_running() || node_.applier.get_applied_index() == 0 || min_index_term == 0)
     co_return;
+  if (node_.engine.get_term(min_index) == min_index_term) node_.applier.advance_commit_index(min_index);
+  if (node_.applier.get_commit_index() >= min_index) co_return;
   node_.loop.get_logger().warn("raft: discarding the state to make room for a rebuild: last_index={}",
                                node_.engine.get_last_index());
   begin_installation();

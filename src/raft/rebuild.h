@@ -34,7 +34,7 @@ class Rebuild {
   Task<Status> install(CheckpointInstaller& installer, AppliedPosition position);
   void begin_installation();
   Task<bool> wait_for_other_copies();
-  Task<> discard_state(LogIndex min_index);
+  Task<> discard_state();
   Task<Status> replace_state(CheckpointInstaller& installer, AppliedPosition position);
 
   Node& node_;

@@ -124,6 +124,25 @@ TEST_F(DiscardTest, DiskTooSmallForTwoStatesDiscardsTheOldOne) {
   EXPECT_FALSE(was_out_of_space);
 }
 
+TEST_F(DiscardTest, FormerLeaderWithLongUncommittedSuffixDiscardsItsState) {
+  Server* const former_leader = leader;
+  const LogIndex committed_index = former_leader->engine->get_last_index();
+  network.isolate(former_leader->get_address());
+  {
+    TaskScope writes;
+    for (std::uint32_t key = 0; key < 200; ++key) writes.spawn(group.write(*former_leader, key));
+    ASSERT_TRUE(group.wait_until(
+        [&] { return former_leader->engine->get_durable_index() >= committed_index + 100; }));
+  }
+  former_leader->machine.crash();
+  network.heal();
+  ASSERT_TRUE(has_leader_within(1min));
+  first_follower = former_leader;
+  start_with_full_disk();
+  wait_for_discard();
+  EXPECT_TRUE(group.wait_until([this] { return group.is_healthy(); }, 2min));
+}
+
 TEST_F(DiscardTest, StateIsKeptUntilTwoOtherMembersAreAvailable) {
   start_with_full_disk();
   network.isolate(second_follower->get_address());
