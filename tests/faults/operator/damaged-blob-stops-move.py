@@ -46,7 +46,9 @@ def check_promise():
         return "one unreadable blob stops the set's move, and no command names the cause or the file"
     client = cluster.connect_client()
     for path in paths:
-        if client.read_file(path) != (-errno.EIO if path == paths[3] and not IS_CONTROL else make_content(path, 100_000)):
+        if client.read_file(path) != (
+            -errno.EIO if path == paths[3] and not IS_CONTROL else make_content(path, 100_000)
+        ):
             return f"after the move, a read of {path} has a wrong result"
 
 
