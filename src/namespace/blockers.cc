@@ -17,8 +17,9 @@ constexpr std::size_t kMaxLinkIntentCount = 256;
 // True if `step` commutes with every intent that holds `lock`.
 Result<bool> may_share_lock(SetState& state, const pb::Step& step, const Lock& lock) {
   if (!is_link_step(step) || state.command_version == 0) return false;
-  std::vector<const pb::Step*> steps = state.transactions.list_holding_steps(lock.key);
-  steps.push_back(&step);
+  std::vector<const pb::Step*> steps{&step};
+  for (const pb::Intent* intent : state.transactions.list_holding_intents(lock.key))
+    steps.push_back(&intent->step());
   if (steps.size() > kMaxLinkIntentCount ||
       !std::ranges::all_of(steps, [](const pb::Step* other) { return is_link_step(*other); })) {
     return false;
@@ -28,6 +29,14 @@ Result<bool> may_share_lock(SetState& state, const pb::Step& step, const Lock& l
   const std::uint32_t link_count = inode->attributes().link_count();
   return link_count > std::ranges::count_if(steps, &pb::Step::has_drop_link) &&
          link_count + steps.size() <= kMaxLinkCount;
+}
+
+// Ignores hold_parent, which changes nothing and only excludes the steps of other transactions.
+const pb::Transaction* find_changing_transaction(const SetState& state, const std::string& key) {
+  for (const pb::Intent* intent : state.transactions.list_holding_intents(key)) {
+    if (!intent->step().has_hold_parent()) return &intent->transaction();
+  }
+  return nullptr;
 }
 
 Result<bool> is_frozen(SetState& state, const pb::Step& step) {
@@ -76,6 +85,8 @@ Result<std::optional<Blocker>> find_blocking_intent(SetState& state, const pb::S
   for (const Lock& lock : reads.locks) {
     const pb::Transaction* holder = state.transactions.find_conflict(
         lock, requester != nullptr ? get_transaction_id(*requester) : TransactionId());
+    if (holder != nullptr && state.command_version >= 2 && get_steps(request).empty())
+      holder = find_changing_transaction(state, lock.key);
     if (holder == nullptr) continue;
     SHOAL_ASSIGN(const bool is_shared, may_share_lock(state, request.prepare().step(), lock));
     if (!is_shared) return std::optional(Blocker{holder, lock});

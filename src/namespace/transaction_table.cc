@@ -120,12 +120,12 @@ const pb::Transaction* TransactionTable::find_conflict(const Lock& lock, Transac
   return nullptr;
 }
 
-std::vector<const pb::Step*> TransactionTable::list_holding_steps(const std::string& key) const {
-  std::vector<const pb::Step*> steps;
+std::vector<const pb::Intent*> TransactionTable::list_holding_intents(const std::string& key) const {
+  std::vector<const pb::Intent*> intents;
   if (const auto position = locks_.find(key); position != locks_.end()) {
-    for (const LockHolder& holder : position->second) steps.push_back(&holder.intent->step());
+    for (const LockHolder& holder : position->second) intents.push_back(holder.intent);
   }
-  return steps;
+  return intents;
 }
 
 const pb::Transaction* TransactionTable::find_entry_lock(InodeId directory_id, const SlotSet& slots,

@@ -53,8 +53,8 @@ class TransactionTable {
 
   // Returns a transaction other than `requester` that holds a conflicting lock, or null.
   [[nodiscard]] const pb::Transaction* find_conflict(const Lock& lock, TransactionId requester = {}) const;
-  // Returns the steps of the intents that hold a lock on `key`.
-  [[nodiscard]] std::vector<const pb::Step*> list_holding_steps(const std::string& key) const;
+  // Returns the intents that hold a lock on `key`.
+  [[nodiscard]] std::vector<const pb::Intent*> list_holding_intents(const std::string& key) const;
   // Returns a transaction that holds a lock on an entry of a wide directory in `slots`, and that was
   // prepared by `timestamp`, or null.
   [[nodiscard]] const pb::Transaction* find_entry_lock(InodeId directory_id, const SlotSet& slots,

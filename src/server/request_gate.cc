@@ -60,16 +60,31 @@ bool RequestGate::is_acquiring(const pb::SetRequest& request) const {
   return context_.state.get_slot_map().get_max_epoch(get_request_slots(request)) < request.slot_epoch();
 }
 
-bool RequestGate::may_bypass(const pb::SetRequest& request, const Blocker& blocker) const {
-  if (request.has_prepare() && blocker.transaction != nullptr)
-    return resolving_.contains(get_transaction_id(*blocker.transaction));
+std::optional<Blocker> RequestGate::apply_bypass(const pb::SetRequest& request, Blocker blocker) const {
+  if (blocker.transaction == nullptr) return blocker;
+  if (request.has_prepare() && resolving_.contains(get_transaction_id(*blocker.transaction)))
+    return std::nullopt;
+  if (!request.has_get_attributes()) return blocker;
   // A kernel reads the attributes of every directory of a path. So an entry whose transaction cannot be
   // recovered blocks only its own name.
-  if (!request.has_get_attributes() || blocker.transaction == nullptr) return false;
-  const auto recovery = recovering_.find(get_transaction_id(*blocker.transaction));
-  return recovery != recovering_.end() && context_.loop.now() - recovery->second >= kStalledRecoveryAge &&
-         context_.state.transactions.find_conflict({make_inode_key(request.get_attributes()), false}) ==
-             nullptr;
+  for (const pb::Intent* intent :
+       context_.state.transactions.list_holding_intents(make_inode_key(request.get_attributes()))) {
+    const auto recovery = recovering_.find(get_transaction_id(intent->transaction()));
+    const bool is_stalled =
+        recovery != recovering_.end() && context_.loop.now() - recovery->second >= kStalledRecoveryAge;
+    if (intent->step().has_hold_parent() || (is_stalled && find_entry_name(intent->step()) != nullptr))
+      continue;
+    blocker.transaction = &intent->transaction();
+    return blocker;
+  }
+  return std::nullopt;
+}
+
+bool RequestGate::has_recovering_holder(const std::string& key) const {
+  return std::ranges::any_of(context_.state.transactions.list_holding_intents(key),
+                             [this](const pb::Intent* intent) {
+                               return recovering_.contains(get_transaction_id(intent->transaction()));
+                             });
 }
 
 Task<Status> RequestGate::wait_until_runnable(const pb::SetRequest& request, bool is_read,
@@ -89,7 +104,7 @@ Task<Status> RequestGate::wait_until_runnable(const pb::SetRequest& request, boo
     if (ownership) {
       SHOAL_CO_ASSIGN(blocker, find_blocker(context_.state, request));
     }
-    if (blocker && may_bypass(request, *blocker)) blocker.reset();
+    if (blocker) blocker = apply_bypass(request, *blocker);
     if (ownership && (blocker || !is_read)) {
       choose_queue(request, blocker, *ticket);
     } else {
@@ -131,6 +146,10 @@ void RequestGate::choose_queue(const pb::SetRequest& request, const std::optiona
   for (const Lock& lock : reads.locks) {
     if (std::string key = make_queue_key(lock); queues_.contains(key))
       return ticket.join_queue(std::move(key), context_.get_priority(request), sharing);
+    // New shared holders would starve an exclusive waiter. One that waits for a recovery must delay nobody.
+    if (std::string key = make_queue_key({lock.key, true});
+        request.has_prepare() && queues_.contains(key) && !has_recovering_holder(lock.key))
+      return ticket.join_queue(std::move(key), context_.get_priority(request), sharing);
   }
 }
 
@@ -146,6 +165,8 @@ Task<Status> RequestGate::wait_for_turn(const pb::SetRequest& request, Monotonic
 
 bool RequestGate::takes_lock(const pb::SetRequest& request, const std::string& queue_key) {
   if (!request.has_prepare() || !queue_key.ends_with('X')) return false;
+  if (std::ranges::count(get_read_set(context_.state, request).locks, queue_key, make_queue_key) == 0)
+    return false;
   // The resolution ahead of it can change the result of the check.
   const Result<std::optional<Blocker>> blocker = find_blocker(context_.state, request);
   if (!blocker) return false;

@@ -42,7 +42,9 @@ class RequestGate {
   Result<Duration> handle_blocker(const pb::SetRequest& request, const Blocker& blocker,
                                   MonotonicTime start_time);
   [[nodiscard]] bool is_acquiring(const pb::SetRequest& request) const;
-  [[nodiscard]] bool may_bypass(const pb::SetRequest& request, const Blocker& blocker) const;
+  // Returns `blocker`, or if `request` may bypass it, another one or none.
+  [[nodiscard]] std::optional<Blocker> apply_bypass(const pb::SetRequest& request, Blocker blocker) const;
+  [[nodiscard]] bool has_recovering_holder(const std::string& key) const;
   void start_recovery(const pb::Transaction& transaction);
   Task<> recover(pb::Transaction transaction);
   Task<> recover_abandoned_transactions();
