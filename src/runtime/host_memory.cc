@@ -7,7 +7,6 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
-#include <array>
 #include <climits>
 
 #include "common/escape.h"
@@ -19,7 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The path of the data directory follows these bytes.
+// These bytes are followed by the path of the data directory, a zero byte, and the identities of its
+// ancestors.
 constexpr std::size_t kMappedBytes = HostMemory::kWordCount * sizeof(std::uint64_t);
 
 Result<FileDescriptor> open_private_directory(const fs::path& path) {
@@ -38,12 +38,34 @@ Result<FileDescriptor> open_private_directory(const fs::path& path) {
   return directory;
 }
 
-// The lock protects the file of a running server whose data directory this process cannot see.
+// Returns an empty string, and sets errno, if `path` cannot be resolved.
+std::string read_identity(const fs::path& path) {
+  struct stat attributes{};
+  if (::stat(path.c_str(), &attributes) < 0) return {};
+  return fmt::format("[{}:{}:{}]", path.native().size(), attributes.st_dev, attributes.st_ino);
+}
+
+std::string encode_owner(const fs::path& data_directory) {
+  std::string record = data_directory.native() + '\0';
+  for (fs::path path = data_directory; path.has_relative_path(); path = path.parent_path())
+    record += read_identity(path.parent_path());
+  return record;
+}
+
+// A path is also missing while its disk is unmounted, or in another mount namespace. It was deleted only if
+// its nearest existing ancestor is the directory that the owner saw.
 bool is_obsolete(const FileDescriptor& file) {
-  std::array<char, PATH_MAX + 1> data_directory{};
-  return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
-         ::pread(file.get(), data_directory.data(), PATH_MAX, kMappedBytes) > 0 &&
-         ::access(data_directory.data(), F_OK) < 0 && errno == ENOENT;
+  std::string record(std::size_t{2} * PATH_MAX, '\0');
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) < 0 ||
+      ::pread(file.get(), record.data(), record.size(), kMappedBytes) <= 0)
+    return false;
+  const fs::path data_directory = record.substr(0, record.find('\0'));
+  for (fs::path path = data_directory; !path.empty(); path = path.parent_path()) {
+    const std::string identity = read_identity(path);
+    if (!identity.empty()) return path != data_directory && record.find(identity) != std::string::npos;
+    if (errno != ENOENT || !path.has_relative_path()) break;
+  }
+  return false;
 }
 
 // Of several servers that start together, only one scans the directory.
@@ -69,10 +91,11 @@ Result<HostMemory> HostMemory::open(const fs::path& data_directory, const fs::pa
   remove_obsolete_files(parent, directory);
 
   const std::string name = fmt::format("{:016x}", hash_bytes(owner_path));
+  const std::string record = encode_owner(owner_path);
   FileDescriptor file(::openat(parent.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   // The write also allocates the page, so a full tmpfs causes no SIGBUS later.
   if (!file || TEMP_FAILURE_RETRY(::flock(file.get(), LOCK_SH)) < 0 ||
-      ::pwrite(file.get(), owner_path.data(), owner_path.size(), kMappedBytes) < 0) {
+      ::pwrite(file.get(), record.data(), record.size(), kMappedBytes) < 0) {
     return make_file_error("create", directory / name);
   }
   void* const address = ::mmap(nullptr, kMappedBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);

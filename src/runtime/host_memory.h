@@ -18,7 +18,7 @@ class HostMemory {
   static std::filesystem::path get_default_directory();
 
   // Requires that the caller has locked `data_directory`. Creates `directory` if it is missing, and removes
-  // its files whose data directories no longer exist. Fails unless it is on tmpfs and private to the user.
+  // its files whose data directories were deleted. Fails unless it is on tmpfs and private to the user.
   static Result<HostMemory> open(const std::filesystem::path& data_directory,
                                  const std::filesystem::path& directory = get_default_directory());
 

@@ -41,6 +41,18 @@ TEST_F(HostMemoryTest, RemovesOnlyUnusedFilesOfDeletedDataDirectories) {
   EXPECT_EQ(count_files(), 2);
 }
 
+// As for an unmounted disk, or a server in another mount namespace.
+TEST_F(HostMemoryTest, KeepsTheFileOfADataDirectoryWhoseParentIsHidden) {
+  const fs::path parent = data_.get_path() / "disk";
+  fs::create_directory(parent);
+  open_memory("disk/stopped")->get_words().back() = 7;
+  fs::rename(parent, data_.get_path() / "hidden");
+  fs::create_directory(parent);
+  ASSERT_TRUE(open_memory("other"));
+  fs::rename(data_.get_path() / "hidden", parent);
+  EXPECT_EQ(open_memory("disk/stopped")->get_words().back(), 7U);
+}
+
 TEST_F(HostMemoryTest, RefusesADirectoryThatOthersCanWriteTo) {
   fs::create_directory(memory_directory_);
   fs::permissions(memory_directory_, fs::perms::all);
