@@ -12,14 +12,23 @@ constexpr Duration kPollTimeout = 2s;
 // How long a member may be unreachable, or behind the comparison entry.
 constexpr Duration kMemberTimeout = 5s;
 
-bool is_silent(const Node& node, MemberId id) {
-  if (!node.leader) return false;
-  const auto& members = node.leader->get_quorum().get_members();
-  const auto found = members.find(id);
-  return found != members.end() && found->second.is_silent();
+bool has_majority_digest(const pb::ReplicaComparison& comparison, const wire::Membership& membership) {
+  return std::ranges::any_of(count_voters(comparison, membership), [&](const auto& item) {
+    return item.second >= get_majority(membership.voters_size());
+  });
 }
 
 }  // namespace
+
+std::map<std::uint64_t, int> count_voters(const pb::ReplicaComparison& comparison,
+                                          const wire::Membership& membership) {
+  std::map<std::uint64_t, int> voter_counts;
+  for (const pb::MemberDigest& digest : comparison.digests()) {
+    if (digest.error().empty())
+      voter_counts[digest.digest()] += is_voter(membership, digest.member().id()) ? 1 : 0;
+  }
+  return voter_counts;
+}
 
 void Comparison::keep_checkpoint() {
   if (jobs_.size() == kMaxJobCount) jobs_.erase(jobs_.begin());
@@ -73,7 +82,7 @@ Task<Result<std::uint64_t>> Comparison::compute_digest(Job& job, bool scrub) {
   co_return co_await job.checkpoint->compute_digest();
 }
 
-Task<Result<pb::ReplicaComparison>> Comparison::compare_replicas(bool scrub, bool skips_silent_members) {
+Task<Result<pb::ReplicaComparison>> Comparison::compare_replicas(bool scrub, MemberId learner_id) {
   if (!node_.is_running() || !node_.leader) co_return ErrorCode::kNotLeader;
   const Promise<Result<std::any>> applied(node_.loop);
   node_.leader->propose(
@@ -81,26 +90,39 @@ Task<Result<pb::ReplicaComparison>> Comparison::compare_replicas(bool scrub, boo
       Urgency::kImmediate, applied);
   SHOAL_CO_ASSIGN(const std::any index, co_await applied.get_future());
   const pb::ReplicaComparison comparison =
-      co_await collect_digests(std::any_cast<LogIndex>(index), scrub, skips_silent_members);
+      co_await collect_digests(std::any_cast<LogIndex>(index), scrub, learner_id);
   if (node_.is_running() && node_.leader) node_.leader->handle_comparison(comparison);
   co_return comparison;
 }
 
-Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scrub,
-                                                        bool skips_silent_members) {
+Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scrub, MemberId learner_id) {
   wire::DigestRequest request;
   request.set_index(index);
   request.set_scrub(scrub);
-  std::vector<Task<pb::MemberDigest>> tasks;
-  for (const pb::RaftMember& member : list_members(node_.memberships.get_applied())) {
-    tasks.push_back(collect_digest(member, request, skips_silent_members));
-  }
-  const std::vector<pb::MemberDigest> digests = co_await await_all(node_.loop, std::move(tasks));
   pb::ReplicaComparison comparison;
   comparison.set_index(index);
-  comparison.mutable_digests()->Assign(digests.begin(), digests.end());
-  comparison.set_is_consistent(std::ranges::all_of(digests, [&digests](const pb::MemberDigest& digest) {
-    return digest.error().empty() && digest.digest() == digests.front().digest();
+  absl::btree_set<MemberId> pending_ids;
+  Notifier changed(node_.loop);
+  const auto fill_digest = [&](pb::MemberDigest& digest) -> Task<> {
+    digest = co_await collect_digest(digest.member(), request);
+    pending_ids.erase(digest.member().id());
+    changed.notify_all();
+  };
+  TaskScope calls;
+  for (const pb::RaftMember& member : list_members(node_.memberships.get_applied())) {
+    pb::MemberDigest& digest = *comparison.add_digests();
+    *digest.mutable_member() = member;
+    digest.set_error("has not finished");
+    pending_ids.insert(member.id());
+    calls.spawn(fill_digest(digest));
+  }
+  const auto is_learner_decided = [&] {
+    return learner_id != 0 && !pending_ids.contains(learner_id) &&
+           has_majority_digest(comparison, node_.memberships.get_latest());
+  };
+  while (!pending_ids.empty() && !is_learner_decided()) co_await changed.wait();
+  comparison.set_is_consistent(std::ranges::all_of(comparison.digests(), [&](const pb::MemberDigest& digest) {
+    return digest.error().empty() && digest.digest() == comparison.digests(0).digest();
   }));
   co_return comparison;
 }
@@ -115,16 +137,11 @@ Task<Result<wire::DigestReply>> Comparison::request_digest(const pb::RaftMember&
   co_return reply.envelope.digest_reply();
 }
 
-Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::DigestRequest request,
-                                                  bool skips_silent_member) {
+Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::DigestRequest request) {
   pb::MemberDigest result;
   *result.mutable_member() = member;
   Backoff backoff(node_.loop, 10ms, 500ms);
   for (MonotonicTime deadline = node_.loop.now() + kMemberTimeout;; co_await backoff.wait()) {
-    if (skips_silent_member && is_silent(node_, member.id())) {
-      result.set_error("does not answer the leader");
-      co_return result;
-    }
     const Result<wire::DigestReply> reply = co_await request_digest(member, request);
     if (reply && reply->state() == wire::DigestReply::FINISHED) {
       result.set_digest(reply->digest());

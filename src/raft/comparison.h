@@ -10,6 +10,10 @@
 
 namespace shoal::raft {
 
+// By digest. A learner's digest is listed and has no vote, because its state is a copy of a voter's.
+std::map<std::uint64_t, int> count_voters(const pb::ReplicaComparison& comparison,
+                                          const wire::Membership& membership);
+
 class Comparison {
  public:
   explicit Comparison(Node& node) : node_(node) {}
@@ -18,9 +22,9 @@ class Comparison {
   void keep_checkpoint();
   // Starts the computation on the first call for an index, and reports its state.
   wire::DigestReply poll_digest(const wire::DigestRequest& request);
-  // See Replica::compare_replicas. With `skips_silent_members`, it does not wait for a member that the leader
-  // has lost.
-  Task<Result<pb::ReplicaComparison>> compare_replicas(bool scrub, bool skips_silent_members = false);
+  // See Replica::compare_replicas. With a `learner_id`, it waits only until that member has answered and a
+  // majority of the voters agrees.
+  Task<Result<pb::ReplicaComparison>> compare_replicas(bool scrub, MemberId learner_id = 0);
 
   void record_checksum_mismatch() { ++checksum_mismatch_count_; }
   [[nodiscard]] std::uint64_t get_checksum_mismatch_count() const { return checksum_mismatch_count_; }
@@ -35,15 +39,14 @@ class Comparison {
     TaskScope computation;
   };
 
-  // Collects every member's digest for the comparison entry at `index`.
-  Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub, bool skips_silent_members);
+  // Collects the members' digests for the comparison entry at `index`.
+  Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub, MemberId learner_id);
   void renew(LogIndex index, Job& job);
   Task<> run_job(Job& job, bool scrub);
   Task<Result<std::uint64_t>> compute_digest(Job& job, bool scrub);
   Task<Result<wire::DigestReply>> request_digest(const pb::RaftMember& member,
                                                  const wire::DigestRequest& request);
-  Task<pb::MemberDigest> collect_digest(pb::RaftMember member, wire::DigestRequest request,
-                                        bool skips_silent_member);
+  Task<pb::MemberDigest> collect_digest(pb::RaftMember member, wire::DigestRequest request);
 
   Node& node_;
   std::map<LogIndex, Job> jobs_;

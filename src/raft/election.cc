@@ -5,8 +5,13 @@
 namespace shoal::raft {
 namespace {
 
-// A vote waits for the voter's disk.
-constexpr Duration kVoteTimeout = 3s;
+// A vote waits for the voter's disk. The timeout doubles after each vote that it has ended.
+constexpr Duration kMinVoteTimeout = 3s;
+constexpr Duration kMaxVoteTimeout = 12s;
+// Two campaigns split the vote if they start within one reply latency, so the jitter must exceed that.
+constexpr int kJitterLatencyFactor = 4;
+constexpr Duration kMinDepartureDelay = 2s;
+constexpr Duration kMaxDepartureDelay = 1min;
 // With up to this many voters and no swap, a member cannot rejoin without the candidate that it voted for.
 constexpr int kMaxSingleRoundVoterCount = 4;
 constexpr int kMinLearnerFailureCount = 16;
@@ -26,7 +31,10 @@ struct Election::Round {
   int pending_count = 0;
 };
 
-Election::Election(Node& node) : node_(node), timer_(node.loop, node.options, [this] { handle_timeout(); }) {}
+Election::Election(Node& node)
+    : node_(node),
+      timer_(node.loop, node.options, [this] { handle_timeout(); }),
+      vote_timeout_(kMinVoteTimeout) {}
 
 void Election::start(bool is_new_disk) {
   if (!is_new_disk) timer_.renew_promise(node_.options.get_promise_duration(/*is_idle=*/true));
@@ -57,6 +65,10 @@ Task<> Election::send_campaign_order(pb::RaftMember successor) {
   node_.messenger.send(successor, Channel::kHeartbeat, std::move(packet));
 }
 
+void Election::record_departure() {
+  departure_delay_ = std::clamp(2 * departure_delay_, kMinDepartureDelay, kMaxDepartureDelay);
+}
+
 void Election::abandon_campaign() {
   if (!is_campaigning()) return;
   campaign_.cancel_all();
@@ -74,6 +86,8 @@ void Election::handle_leader_message(const wire::Envelope& envelope, ConnectionI
   }
   is_blocked_by_loss_ = false;
   failed_campaign_count_ = 0;
+  vote_timeout_ = kMinVoteTimeout;
+  departure_delay_ = Duration::zero();
   campaign_.cancel_all();
   // Only a heartbeat ends a disconnect: a dead leader's appends may still arrive over their own connection.
   if (envelope.has_heartbeat()) {
@@ -141,7 +155,9 @@ Task<> Election::run_campaign(bool is_transfer) {
     record_pre_vote(ballot);
     rule = ballot.select_rule();
   }
+  Duration jitter{};
   if (rule && is_eligible() && can_campaign()) {
+    const MonotonicTime vote_deadline = node_.loop.now() + vote_timeout_;
     if (const std::optional<Ballot> ballot = co_await win_term(*rule, is_transfer);
         ballot && can_campaign()) {
       failed_campaign_count_ = 0;
@@ -149,10 +165,13 @@ Task<> Election::run_campaign(bool is_transfer) {
       node_.become_leader(*ballot);
       co_return;
     }
+    if (node_.loop.now() >= vote_deadline) vote_timeout_ = std::min(2 * vote_timeout_, kMaxVoteTimeout);
+    jitter = generate_jitter(node_.loop, std::min(kJitterLatencyFactor * reply_latency_, vote_timeout_));
   }
   if (greatest_reply_term_ > node_.get_term()) node_.enter_term(greatest_reply_term_, 0);
   if (++failed_campaign_count_ >= kMaxDisconnectedFailureCount) timer_.set_leader_disconnected(false);
-  timer_.set_delay(node_.options.heartbeat_interval *
+  timer_.set_delay(
+      jitter + node_.options.heartbeat_interval *
                    std::min(failed_campaign_count_ / kFailuresPerBackoffInterval, kMaxBackoffIntervalCount));
 }
 
@@ -189,7 +208,9 @@ Task<Ballot> Election::run_round(wire::VoteRequest request, ElectionRule rule,
   request.set_last_index(node_.engine.get_last_index());
   request.set_last_term(get_last_position(node_.engine).term);
   node_.rejoin.export_marks(*request.mutable_marks());
-  Round round{.timeout = request.is_pre_vote() ? timer_.get_timeout() : kVoteTimeout,
+  // Any round trip that lets a leader keep its majority must also let a candidate win one.
+  const Duration pre_vote_timeout = std::max(timer_.get_timeout(), node_.options.quorum_timeout);
+  Round round{.timeout = request.is_pre_vote() ? pre_vote_timeout : vote_timeout_,
               .previous_ballot = previous_ballot,
               .changed = Notifier(node_.loop)};
   *round.request.envelope.mutable_vote_request() = std::move(request);
@@ -218,11 +239,13 @@ Task<Ballot> Election::run_round(wire::VoteRequest request, ElectionRule rule,
 
 Task<> Election::request_vote(pb::RaftMember member, Round& round) {
   ++round.pending_count;
+  const MonotonicTime send_time = node_.loop.now();
   const Result<Packet> reply =
       co_await node_.messenger.call(member, Channel::kHeartbeat, round.request, round.timeout);
   --round.pending_count;
   round.changed.notify_all();
   if (!reply) co_return;
+  reply_latency_ = node_.loop.now() - send_time;
   const wire::Envelope& envelope = reply->envelope;
   if (envelope.has_removal_notice()) node_.handle_removal_notice(envelope.removal_notice());
   greatest_reply_term_ = std::max(greatest_reply_term_, envelope.term());

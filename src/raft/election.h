@@ -29,6 +29,10 @@ class Election {
   void end_delegation() { delegation_expiry_ = {}; }
   // Call after stepping down.
   void order_campaign(pb::RaftMember successor) { replies_.spawn(send_campaign_order(std::move(successor))); }
+  // A leader that has stepped down in order to leave, and is elected again, serves for this delay before its
+  // next attempt. The delay doubles until another member has led.
+  void record_departure();
+  [[nodiscard]] Duration get_departure_delay() const { return departure_delay_; }
 
   // Call for every message from the current term's leader.
   void handle_leader_message(const wire::Envelope& envelope, ConnectionId connection_id);
@@ -65,6 +69,9 @@ class Election {
   bool has_received_vote_request_ = false;
   bool is_blocked_by_loss_ = false;
   int failed_campaign_count_ = 0;
+  Duration vote_timeout_;
+  Duration reply_latency_{};  // Of the latest reply to a vote request.
+  Duration departure_delay_{};
   std::uint64_t election_count_ = 0;
   ConnectionId heartbeat_connection_id_ = 0;  // Of the last heartbeat.
   Term contact_term_ = 0;

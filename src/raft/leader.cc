@@ -7,6 +7,7 @@ namespace shoal::raft {
 Leader::Leader(Node& node)
     : node_(node),
       first_index_(node.engine.get_last_index() + 1),
+      min_departure_time_(node.loop.now() + node.election.get_departure_delay()),
       quorum_(node),
       slow_members_(node, quorum_),
       heartbeats_(node, quorum_, slow_members_),
@@ -32,6 +33,7 @@ void Leader::stop() {
   if (handover_cause_ != pb::SLOW_CAUSE_NONE)
     node_.slow_history.record_handover(handover_cause_, slow_members_.get_healthy_duration(),
                                        node_.loop.now());
+  if (is_departing_) node_.election.record_departure();
   proposals_.fail_all();
   heartbeats_.fail_waiters();
   if (is_serving_) node_.state_machine.stop_leading();

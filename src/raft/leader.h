@@ -60,7 +60,7 @@ class Leader {
 
   void check_write_checksum(const RemoteMember& member, const wire::WriteChecksum& checksum);
   void start_comparison();
-  Task<> run_comparison();
+  Task<> run_comparison(MemberId learner_id);
 
   // For a handover that only improves the balance or the throughput.
   [[nodiscard]] bool is_preferred_successor(const RemoteMember& member) const;
@@ -75,10 +75,13 @@ class Leader {
   [[nodiscard]] bool can_change_membership() const;
   [[nodiscard]] MemberHealth assess_members() const;
   void converge_membership();
+  // Hands over because this replica is to be removed, or is a learner.
+  void start_departure();
   void append_membership(wire::Membership membership);
 
   Node& node_;
   const LogIndex first_index_;  // Of this term.
+  const MonotonicTime min_departure_time_;
   Quorum quorum_;
   SlowMemberDetector slow_members_;
   Heartbeats heartbeats_;
@@ -86,6 +89,7 @@ class Leader {
   LeaderPlacement placement_;
   bool is_serving_ = false;
   bool is_transferring_ = false;
+  bool is_departing_ = false;
   pb::SlowCause handover_cause_ = pb::SLOW_CAUSE_NONE;  // Set while a slow leader hands over.
   MonotonicTime next_speed_check_time_ = MonotonicTime::min();
   MemberId successor_id_ = 0;

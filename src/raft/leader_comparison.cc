@@ -13,17 +13,6 @@ namespace {
 
 constexpr Duration kMinComparisonPause = 1s;
 
-// By digest. A learner's digest is listed and has no vote, because its state is a copy of a voter's.
-std::map<std::uint64_t, int> count_voters(const pb::ReplicaComparison& comparison,
-                                          const wire::Membership& membership) {
-  std::map<std::uint64_t, int> voter_counts;
-  for (const pb::MemberDigest& digest : comparison.digests()) {
-    if (digest.error().empty())
-      voter_counts[digest.digest()] += is_voter(membership, digest.member().id()) ? 1 : 0;
-  }
-  return voter_counts;
-}
-
 std::vector<MemberId> list_other_members(const pb::ReplicaComparison& comparison,
                                          std::uint64_t expected_digest) {
   std::vector<MemberId> ids;
@@ -53,13 +42,16 @@ void Leader::check_write_checksum(const RemoteMember& member, const wire::WriteC
 }
 
 void Leader::start_comparison() {
-  if (comparison_.empty()) comparison_.spawn(run_comparison());
+  if (comparison_.empty()) comparison_.spawn(run_comparison(/*learner_id=*/0));
 }
 
 // A comparison that fails is started again by its cause. The pause limits them to half of the time.
-Task<> Leader::run_comparison() {
+Task<> Leader::run_comparison(MemberId learner_id) {
   const MonotonicTime start_time = node_.loop.now();
-  static_cast<void>(co_await node_.comparison.compare_replicas(/*scrub=*/false));
+  const Result<pb::ReplicaComparison> comparison =
+      co_await node_.comparison.compare_replicas(/*scrub=*/false, learner_id);
+  // The source of a learner's difference may be a member that had not answered yet.
+  if (comparison && count_voters(*comparison, node_.memberships.get_latest()).size() > 1) start_comparison();
   co_await sleep_for(node_.loop, std::max(kMinComparisonPause, node_.loop.now() - start_time));
 }
 

@@ -25,22 +25,28 @@ MemberHealth Leader::assess_members() const {
 }
 
 void Leader::converge_membership() {
-  if (!quorum_.is_leader_voter() && is_serving_) start_transfer();
+  if (!quorum_.is_leader_voter() && is_serving_) start_departure();
   if (!can_change_membership()) return;
   wire::Membership membership = node_.memberships.get_latest();
   const bool has_new_goal = node_.memberships.update_desired_members(membership);
   MemberHealth health = assess_members();
   // A learner is a copy of one member, whose error its vote would turn into a majority.
   for (const pb::RaftMember& learner : membership.learners()) {
-    if (!verified_ids_.contains(learner.id()) && health.caught_up_ids.erase(learner.id()) != 0)
-      start_comparison();
+    if (verified_ids_.contains(learner.id()) || health.caught_up_ids.erase(learner.id()) == 0) continue;
+    TaskScope& verification = quorum_.find(learner.id())->verification;
+    if (verification.empty()) verification.spawn(run_comparison(learner.id()));
   }
   const MembershipStep step = plan_membership_step(membership, node_.get_id(), health);
   if (has_new_goal || step == MembershipStep::kAppend) {
     append_membership(std::move(membership));
   } else if (step == MembershipStep::kTransferLeadership) {
-    start_transfer();
+    start_departure();
   }
+}
+
+// Only an election shows whether the other voters can form a quorum for one of them.
+void Leader::start_departure() {
+  if (node_.loop.now() >= min_departure_time_) is_departing_ = start_transfer();
 }
 
 Status Leader::propose_desired_members(const std::vector<pb::RaftMember>& members) {

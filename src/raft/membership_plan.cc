@@ -96,7 +96,8 @@ const pb::RaftMember* select_undesired_voter(const wire::Membership& membership,
 MemberId select_voter_to_remove(const wire::Membership& membership, MemberId leader_id,
                                 const MemberHealth& health) {
   const pb::RaftMember* voter = select_undesired_voter(membership, leader_id, health);
-  if (voter == nullptr || membership.voters_size() <= membership.desired_members_size()) return 0;
+  const bool has_surplus = membership.voters_size() > membership.desired_members_size();
+  if (voter == nullptr || !(has_surplus || is_swapping(membership))) return 0;
   const int remaining_count =
       count_available_voters(membership, health) - (is_available(membership, health, *voter) ? 1 : 0);
   return remaining_count >= get_majority(membership.voters_size() - 1) ? voter->id() : 0;
@@ -120,7 +121,9 @@ bool promote_learner(wire::Membership& membership, MemberId leader_id, const Mem
   for (const pb::RaftMember& learner : membership.learners()) {
     if (!health.caught_up_ids.contains(learner.id())) continue;
     const pb::RaftMember* outgoing = select_undesired_voter(membership, leader_id, health);
-    if (outgoing != nullptr && membership.voters_size() == membership.desired_members_size() &&
+    // A growing group swaps too: its other learners may be down, and a lost voter must not enlarge the
+    // majority.
+    if (outgoing != nullptr && membership.voters_size() <= membership.desired_members_size() &&
         membership.voters_size() % 2 == 1) {
       membership.set_outgoing_id(outgoing->id());
       membership.set_incoming_id(learner.id());

@@ -54,6 +54,7 @@ struct RemoteMember {
   pb::SlowCause slow_cause = pb::SLOW_CAUSE_NONE;
   bool is_voter = false;
   int silent_tick_count = 0;
+  TaskScope verification;  // The comparison that precedes a promotion.
 };
 
 class Quorum {

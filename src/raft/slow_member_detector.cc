@@ -10,6 +10,8 @@ namespace {
 // A latency is slow if it exceeds this multiple of the other members' by the margin.
 constexpr int kMinSlowdownFactor = 3;
 constexpr Duration kLatencyMargin = 10ms;
+// Followers may read nothing, so a read of the leader has no reference to be compared with.
+constexpr Duration kHungReadDuration = 2s;
 // A slow sample adds 1 to a score. So two thirds of the samples must be slow, and at least 8.
 constexpr int kNormalSampleScore = -2;
 constexpr int kConfirmationScore = 8;
@@ -102,10 +104,20 @@ void SlowMemberDetector::compare_disks(const std::vector<Voter>& voters) {
   std::ranges::sort(latencies);
   const Duration median_latency = latencies[latencies.size() / 2];
   for (const Voter& voter : voters) {
+    if (voter.id == node_.get_id() && detect_hung_read()) {
+      add_sample(voter.id, pb::SLOW_CAUSE_DISK, /*is_slow=*/true);
+      continue;
+    }
     if (!voter.write_latency.has_sample()) continue;
     const Duration latency = std::min(voter.write_latency.get_maximum(), voter.local_write_latency);
     add_sample(voter.id, pb::SLOW_CAUSE_DISK, is_slower(latency, median_latency + voter.heartbeat_latency));
   }
+}
+
+bool SlowMemberDetector::detect_hung_read() {
+  const std::uint64_t read_id = node_.engine.get_oldest_read_id();
+  if (std::exchange(oldest_read_id_, read_id) != read_id) oldest_read_time_ = node_.loop.now();
+  return read_id != 0 && node_.loop.now() - oldest_read_time_ >= kHungReadDuration;
 }
 
 // A member's network is slow if its fastest link is slower than every link between the others, and the delay

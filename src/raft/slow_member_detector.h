@@ -1,6 +1,6 @@
 // Finds the voters, the leader included, whose disk or network is much slower than that of the others
-// (journal/slow-members.md). Every rule compares members, so a fault that they all share marks none.
-// No safety property depends on the result.
+// (journal/slow-members.md). Every rule but that for a hung read compares members, so a fault that they all
+// share marks none. No safety property depends on the result.
 #pragma once
 
 #include <map>
@@ -45,6 +45,7 @@ class SlowMemberDetector {
 
   [[nodiscard]] std::vector<Voter> list_voters() const;
   void compare_disks(const std::vector<Voter>& voters);
+  bool detect_hung_read();
   void compare_links(const std::vector<Voter>& voters);
   void compare_client_counts(const ClientTraffic& traffic);
   void measure_throughput(const ClientTraffic& traffic);
@@ -60,6 +61,9 @@ class SlowMemberDetector {
   // In this tick, a member had a slow sample for a cause that is not confirmed: any cause, and the network.
   bool has_suspect_ = false;
   bool has_network_suspect_ = false;
+
+  std::uint64_t oldest_read_id_ = 0;
+  MonotonicTime oldest_read_time_;  // When that read was first seen to be the oldest.
 
   MonotonicTime previous_tick_time_;
   std::uint64_t previous_reply_bytes_ = 0;

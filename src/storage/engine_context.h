@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <set>
 #include <type_traits>
 
 #include "runtime/async.h"
@@ -46,6 +47,9 @@ struct EngineContext {
   // True from a start with data loss until the group has a leader. What looks like garbage may be the last
   // copy of the lost entries.
   bool keeps_garbage = false;
+  // See StorageEngine::get_oldest_read_id. Shared with the completions, which may outlive the engine.
+  std::shared_ptr<std::set<std::uint64_t>> pending_read_ids = std::make_shared<std::set<std::uint64_t>>();
+  std::uint64_t last_read_id = 0;
 
   void report_fatal_error(const Error& error) {
     if (std::exchange(has_failed, true)) return;
@@ -55,14 +59,20 @@ struct EngineContext {
 
   // Runs `work` on `queue` and returns its result. `work` may outlive the engine, so it must own
   // everything that it uses except the disk and the index factory. It is destroyed off the event loop.
+  // `is_long` exempts a job of kRead from the detection of hung reads.
   template <typename Work>
-  Future<std::invoke_result_t<Work&>> run_on_disk(DiskQueue queue, Work work) {
+  Future<std::invoke_result_t<Work&>> run_on_disk(DiskQueue queue, Work work, bool is_long = false) {
     using Value = std::invoke_result_t<Work&>;
     const Promise<Value> promise(loop);
     auto value = std::make_shared<std::optional<Value>>();
+    const std::uint64_t read_id = queue == DiskQueue::kRead && !is_long ? ++last_read_id : 0;
+    if (read_id != 0) pending_read_ids->insert(read_id);
     disk.submit(
         queue, [value, work = std::move(work)]() mutable { value->emplace(Work(std::move(work))()); },
-        [value, promise, registration = disk.register_job()] { promise.set_value(std::move(**value)); });
+        [value, promise, read_id, read_ids = pending_read_ids, registration = disk.register_job()] {
+          read_ids->erase(read_id);
+          promise.set_value(std::move(**value));
+        });
     return promise.get_future();
   }
 };

@@ -167,7 +167,7 @@ Task<Result<StateBatch>> Generation::read_batch(std::shared_ptr<IndexReader> sna
 Task<Status> Generation::verify_index(std::uint64_t bytes_per_second) {
   for (const std::string& path : index_->list_files()) {
     const Result<std::uint64_t> size = co_await context_.run_on_disk(
-        DiskQueue::kRead, [index = index_, path] { return index->verify_file(path); });
+        DiskQueue::kRead, [index = index_, path] { return index->verify_file(path); }, /*is_long=*/true);
     if (is_stopped_) break;
     if (!size) {
       state_.get_index().report_error(size.error());

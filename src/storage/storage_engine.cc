@@ -201,6 +201,9 @@ class Engine final : public StorageEngine {
 
   Task<Result<ScrubReport>> scrub() override { return scrubber_.run_requested_pass(); }
   [[nodiscard]] pb::ScrubStatus get_scrub_status() const override { return scrubber_.get_status(); }
+  [[nodiscard]] std::uint64_t get_oldest_read_id() const override {
+    return context_.pending_read_ids->empty() ? 0 : *context_.pending_read_ids->begin();
+  }
   [[nodiscard]] pb::SyncLatency get_sync_latency() const override {
     return context_.sync_latencies.get_status(context_.loop.now());
   }

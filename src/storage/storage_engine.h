@@ -207,6 +207,9 @@ class StorageEngine : public Store {
   [[nodiscard]] virtual std::uint64_t estimate_index_bytes() const = 0;
   [[nodiscard]] virtual pb::ScrubStatus get_scrub_status() const = 0;
   [[nodiscard]] virtual pb::SyncLatency get_sync_latency() const = 0;
+  // Identifies the oldest unfinished disk read, or returns 0. Reads start in order, so the result stays the
+  // same only while that read waits for the disk, however long the queue is.
+  [[nodiscard]] virtual std::uint64_t get_oldest_read_id() const = 0;
 };
 
 // Opens or creates the engine in `disk`, blocking on its I/O. The arguments must outlive the engine, and

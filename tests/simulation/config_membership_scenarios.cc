@@ -308,7 +308,28 @@ void run_interrupted_move(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// An added server is down, and one member loses two disks in turn. The other two members remain a majority.
+void run_lost_disks_during_addition(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation));
+  Cluster& cluster = test_bed.get_cluster();
+  Node& node = *cluster.list_config_nodes()[simulation.get_random().generate_below(3)];
+  Node& added_node = cluster.start_config_node();
+  cluster.spawn_admin_task(cluster.change_config_node(nullptr, &added_node));
+  expect_true(simulation.run_until([&] { return added_node.get_status().replica().group_id() != 0; }, 1min),
+              "the addition did not start");
+  added_node.machine.crash();
+  for (int disk_index = 0; disk_index < 2; ++disk_index) {
+    Cluster::erase_disk(node);
+    cluster.start_node(node);
+    simulation.run_for(20s);
+  }
+  cluster.fetch_status();
+  cluster.start_node(added_node);
+  test_bed.verify_convergence();
+}
+
 const DirectedScenarios kScenarios{
+    {"lost-disks-during-config-addition", run_lost_disks_during_addition},
     {"config-store-moved", run_moved_store},
     {"empty-disk-after-config-move", run_return_after_move<ServerReturn::kWithEmptyDisk>},
     {"new-address-after-config-move", run_return_after_move<ServerReturn::kAtNewAddress>},

@@ -5,6 +5,13 @@ namespace {
 
 using ElectionTest = GroupFixture;
 
+// Unlike Group::find_leader, it requires no lease.
+bool has_elected_leader(const Group& group) {
+  return std::ranges::any_of(group.servers, [](const Server& server) {
+    return server.is_running() && server.state_machine->is_leading();
+  });
+}
+
 TEST_F(ElectionTest, IdleGroupSendsFewerHeartbeatsAndKeepsItsLease) {
   simulation.run_for(3s);
   int message_count = 0;
@@ -50,6 +57,25 @@ TEST_F(ElectionTest, ReadIndexServesWhenRoundTripExceedsLease) {
   simulation.run_for(1s);
   EXPECT_FALSE(leader->replica->has_leader_lease());
   EXPECT_TRUE(simulation.run_task(group.read(*leader, 0)));
+}
+
+TEST_F(ElectionTest, ElectsALeaderWhenRoundTripExceedsElectionTimeout) {
+  for (const Duration delay : {200ms, 300ms, 400ms}) {
+    simulation.run_for(2min);  // Every allowance has decayed.
+    group.wait_for_leader().machine.crash();
+    network.set_filter([delay](const simulator::Packet& /*packet*/) { return delay; });
+    ASSERT_TRUE(group.wait_until([this] { return has_elected_leader(group); }, 50 * delay)) << delay / 1ms;
+    network.set_filter(nullptr);
+    group.start_stopped_servers();
+  }
+}
+
+TEST_F(ElectionTest, ElectsALeaderWhenSavingAVoteTakesSeconds) {
+  for (Server* server : {first_follower, second_follower})
+    server->machine.get_disk_conditions() = {.min_latency = 4s, .max_latency = 4s};
+  leader->machine.crash();
+  EXPECT_TRUE(group.wait_until([this] { return has_elected_leader(group); }, 2min));
+  for (Server& server : group.servers) server.machine.get_disk_conditions() = {};
 }
 
 TEST_F(ElectionTest, StallOfAllProcessesCausesNoElection) {

@@ -1,4 +1,5 @@
 #include "group_fixture.h"
+#include "raft/entries.h"
 
 namespace shoal::raft_test {
 namespace {
@@ -84,6 +85,40 @@ TEST_F(MembershipTest, LeaderHandsOverBeforeItIsRemoved) {
   group.set_desired_members(1, {first_follower, second_follower, &spare});
   EXPECT_TRUE(converges_to(1));
   EXPECT_TRUE(learns_of_removal(*leader));
+}
+
+TEST_F(MembershipTest, DepartingLeaderServesWhileNoSuccessorCanBeElected) {
+  first_follower->machine.crash();
+  network.block_link(spare.get_address(), second_follower->get_address());
+  network.block_link(second_follower->get_address(), spare.get_address());
+  group.set_desired_members(1, {first_follower, second_follower, &spare});
+  int serving_count = 0;
+  for (int sample_index = 0; sample_index < 1000; ++sample_index) {
+    simulation.run_for(100ms);
+    if (group.find_leader() != nullptr) ++serving_count;
+  }
+  EXPECT_GT(serving_count, 900);
+  network.heal();
+  EXPECT_TRUE(learns_of_removal(*leader));
+}
+
+TEST_F(MembershipTest, PromotionDoesNotWaitForTheDigestOfADeadMember) {
+  first_follower->machine.lose_power();
+  group.set_desired_members(1, {leader, second_follower, &spare});
+  EXPECT_TRUE(group.wait_until([this] { return leader->get_status().converged_version() == 1; }, 2s));
+}
+
+TEST_F(MembershipTest, PromotionDoesNotWaitForTheDigestOfAMemberWithAHungDisk) {
+  group.set_desired_members(1, {leader, second_follower, &spare});
+  // The follower can still apply the comparison entry, and then reports that it is computing.
+  ASSERT_TRUE(simulation.run_until(
+      [&engine = *first_follower->engine] {
+        const LogEntryPointer entry = engine.find_cached_entry(engine.get_durable_index());
+        return entry && raft::get_kind(*entry) == raft::EntryKind::kComparison;
+      },
+      10s));
+  first_follower->machine.get_disk_conditions() = {.min_latency = 1h, .max_latency = 1h};
+  EXPECT_TRUE(group.wait_until([this] { return leader->get_status().converged_version() == 1; }, 2s));
 }
 
 TEST_F(MembershipTest, NoVoterIsRemovedWhileItsReplacementIsDown) {
