@@ -16,19 +16,26 @@ namespace {
 // One command that trims slots changes at most this many chunks.
 constexpr std::size_t kMaxTrimmedChunkCount = 1024;
 
+// A defragmentation takes space, so a hole requires one only if it adds an extent.
+bool needs_defragmentation(const SetState& state, const pb::Chunk& chunk, std::uint32_t offset,
+                           std::uint32_t payload_size, std::uint32_t hole_length) {
+  return chunk.extents_size() >= kMaxExtentCount && (state.command_version < 2 || payload_size != 0 ||
+                                                     splits_extent(chunk, {offset, offset + hole_length}));
+}
+
 // Writes the payload at `offset`, or else clears `hole_length` bytes there.
-Status modify_chunk(SetState& state, Slot slot, pb::Chunk& chunk, std::uint32_t offset,
+Status modify_chunk(SetState& state, ChunkId chunk_id, pb::Chunk& chunk, std::uint32_t offset,
                     std::uint32_t payload_size, std::uint32_t hole_length) {
   if (payload_size + hole_length == 0) return {};
-  if (chunk.extents_size() >= kMaxExtentCount) return ErrorCode::kFragmented;
-  clear_range(state, slot, chunk, {offset, offset + hole_length});
-  write_payload(state, slot, chunk, {offset, offset + payload_size});
+  if (needs_defragmentation(state, chunk, offset, payload_size, hole_length)) return ErrorCode::kFragmented;
+  clear_range(state, chunk_id, chunk, {offset, offset + hole_length});
+  write_payload(state, chunk_id, chunk, {offset, offset + payload_size});
   return {};
 }
 
-void apply_truncations(SetState& state, Slot slot, pb::Chunk& chunk, ChunkIndex chunk_index,
-                       const pb::StripeState& stripes) {
-  clear_range(state, slot, chunk, {get_visible_length(stripes, chunk_index, chunk.data_epoch()), kChunkSize});
+void apply_truncations(SetState& state, ChunkId chunk_id, pb::Chunk& chunk, const pb::StripeState& stripes) {
+  clear_range(state, chunk_id, chunk,
+              {get_visible_length(stripes, chunk_id.second, chunk.data_epoch()), kChunkSize});
   chunk.set_data_epoch(std::max(chunk.data_epoch(), stripes.data_epoch()));
 }
 
@@ -43,10 +50,10 @@ Status trim_chunk(SetState& state, const pb::TrimChunks& request, const std::str
   SHOAL_ASSIGN(pb::Chunk chunk, get_record_or_default<pb::Chunk>(state.store, key));
   if (request.has_stripes()) {
     // The record stays even if it is empty, to refuse delayed writes.
-    apply_truncations(state, parts.slot, chunk, parts.index, request.stripes());
+    apply_truncations(state, {parts.inode_id, parts.index}, chunk, request.stripes());
     put_record(state.store, key, chunk);
   } else {
-    clear_range(state, parts.slot, chunk, {0, kChunkSize});
+    clear_range(state, {parts.inode_id, parts.index}, chunk, {0, kChunkSize});
     state.store.remove(key);
   }
   return {};
@@ -101,7 +108,7 @@ Status update_block_map(SetState& state, pb::Attributes& attributes, const pb::W
 Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& request,
                    std::uint32_t payload_size, pb::Outcome& outcome) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  SHOAL_TRY(modify_chunk(state, get_slot(request.inode_id()), *inode.mutable_first_chunk(), request.offset(),
+  SHOAL_TRY(modify_chunk(state, {request.inode_id(), 0}, *inode.mutable_first_chunk(), request.offset(),
                          payload_size, request.hole_length()));
   SHOAL_TRY(update_block_map(state, attributes, request, payload_size));
   if (request.finishes_append()) attributes.mutable_stripes()->set_append_pending(false);
@@ -193,10 +200,12 @@ Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t
   if (request.stripes().data_epoch() < epoch && is_enforced(SafetyRule::kCheckDataEpoch)) {
     return ErrorCode::kStaleDataEpoch;
   }
-  if (chunk.extents_size() >= kMaxExtentCount) return ErrorCode::kFragmented;
-  apply_truncations(state, slot, chunk, request.chunk_index(), request.stripes());
+  if (needs_defragmentation(state, chunk, request.offset(), payload_size, request.hole_length()))
+    return ErrorCode::kFragmented;
+  const ChunkId chunk_id{request.inode_id(), request.chunk_index()};
+  apply_truncations(state, chunk_id, chunk, request.stripes());
   const Status status =
-      modify_chunk(state, slot, chunk, request.offset(), payload_size, request.hole_length());
+      modify_chunk(state, chunk_id, chunk, request.offset(), payload_size, request.hole_length());
   put_record(state.store, make_chunk_key(request.inode_id(), request.chunk_index()), chunk);
   return status;
 }
@@ -214,10 +223,10 @@ Status trim_chunks(SetState& state, const pb::TrimChunks& request, const SlotSet
   return keys.size() < kMaxTrimmedChunkCount ? Status() : ErrorCode::kWouldBlock;
 }
 
-Status defragment_chunk(SetState& state, const pb::DefragmentChunk& request) {
+Status defragment_chunk(SetState& state, const pb::DefragmentChunk& request, std::uint32_t payload_size) {
   SHOAL_ASSIGN(std::optional<pb::Chunk> chunk, find_chunk(state, request.inode_id(), request.chunk_index()));
-  if (!chunk || hash_extents(*chunk) != request.extents_hash()) return {};
-  defragment(state, get_chunk_slot(request.inode_id(), request.chunk_index()), *chunk);
+  if (!chunk || chunk->extents().empty() || hash_extents(*chunk) != request.extents_hash()) return {};
+  apply_rewrite(state, {request.inode_id(), request.chunk_index()}, *chunk, payload_size);
   if (request.chunk_index() != 0) {
     put_record(state.store, make_chunk_key(request.inode_id(), request.chunk_index()), *chunk);
     return {};
@@ -234,7 +243,7 @@ Status resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
   if (attributes.stripes().has_open_writes() && attributes.size() > kChunkSize)
     attributes.set_size(get_chunk_start(get_chunk_index(attributes.size() - 1) + 1));
   const std::uint64_t kept_size = std::min(size, attributes.size());
-  clear_range(state, get_slot(attributes.inode_id()), *inode.mutable_first_chunk(),
+  clear_range(state, {attributes.inode_id(), 0}, *inode.mutable_first_chunk(),
               {static_cast<std::uint32_t>(std::min(kept_size, kChunkSize)), kChunkSize});
   if (attributes.has_stripes()) {
     SHOAL_TRY(truncate_stripes(state, attributes, kept_size));
@@ -248,7 +257,7 @@ Status resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
 
 Status remove_file(SetState& state, pb::Inode inode) {
   const pb::Attributes& attributes = inode.attributes();
-  clear_range(state, get_slot(attributes.inode_id()), *inode.mutable_first_chunk(), {0, kChunkSize});
+  clear_range(state, {attributes.inode_id(), 0}, *inode.mutable_first_chunk(), {0, kChunkSize});
   state.store.remove(make_inode_key(attributes.inode_id()));
   // More ranges than one command removes imply reserved chunks, whose removal takes the rest.
   if (attributes.block_map().other_block_count() != 0)
@@ -268,6 +277,11 @@ Result<std::optional<pb::Chunk>> find_chunk(SetState& state, InodeId inode_id, C
   SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
   if (!inode) return std::nullopt;
   return std::optional(std::move(*inode->mutable_first_chunk()));
+}
+
+std::string make_extent_list_key(ChunkId chunk_id) {
+  const auto [inode_id, chunk_index] = chunk_id;
+  return chunk_index == 0 ? make_inode_key(inode_id) : make_chunk_key(inode_id, chunk_index);
 }
 
 }  // namespace shoal

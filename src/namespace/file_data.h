@@ -30,7 +30,7 @@ Status publish_append(SetState& state, const pb::Append& request, const pb::Stag
 Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t payload_size);
 
 Status trim_chunks(SetState& state, const pb::TrimChunks& request, const SlotSet& slots);
-Status defragment_chunk(SetState& state, const pb::DefragmentChunk& request);
+Status defragment_chunk(SetState& state, const pb::DefragmentChunk& request, std::uint32_t payload_size);
 
 // Changes `inode`, which the caller saves.
 Status resize_file(SetState& state, pb::Inode& inode, std::uint64_t size);
@@ -39,5 +39,7 @@ Status remove_file(SetState& state, pb::Inode inode);
 
 // Returns a chunk with any index, if it has a record.
 Result<std::optional<pb::Chunk>> find_chunk(SetState& state, InodeId inode_id, ChunkIndex chunk_index);
+// Returns the key of the record that find_chunk reads.
+std::string make_extent_list_key(ChunkId chunk_id);
 
 }  // namespace shoal

@@ -105,7 +105,7 @@ Status check_link_step(SetState& state, InodeId inode_id, bool is_added, StepCon
 void store_new_inode(SetState& state, pb::Inode& inode, std::uint32_t payload_size) {
   const InodeId inode_id = inode.attributes().inode_id();
   if (payload_size != 0) {
-    write_payload(state, get_slot(inode_id), *inode.mutable_first_chunk(), {0, payload_size});
+    write_payload(state, {inode_id, 0}, *inode.mutable_first_chunk(), {0, payload_size});
     inode.mutable_attributes()->set_size(payload_size);
   }
   put_inode(state, inode);

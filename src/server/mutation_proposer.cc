@@ -4,19 +4,16 @@
 
 #include "layout/file_lock_rules.h"
 #include "namespace/extents.h"
-#include "namespace/file_data.h"
 #include "namespace/leases.h"
 #include "namespace/retry_records.h"
 #include "namespace/stripe_state.h"
-#include "routing/chunk_content.h"
 #include "server/conflicts.h"
 #include "server/placement_check.h"
-#include "server/record_reads.h"
 
 namespace shoal {
 namespace {
 
-std::pair<InodeId, ChunkIndex> get_written_chunk(const pb::SetRequest& request) {
+ChunkId get_written_chunk(const pb::SetRequest& request) {
   if (request.has_write_inode()) return {request.write_inode().inode_id(), 0};
   if (request.has_append()) return {request.append().inode_id(), 0};
   return {request.write_chunk().inode_id(), request.write_chunk().chunk_index()};
@@ -52,7 +49,8 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     if (!request.has_retry_id() || !may_have_run(context_.state, request))
       admission = co_await space_gate_.wait_and_reserve(required_bytes);
   }
-  const absl::Cleanup release_space = [&] { space_gate_.release(admission ? required_bytes : 0); };
+  const std::int64_t reserved_bytes = admission ? required_bytes : 0;
+  const absl::Cleanup release_space = [&] { space_gate_.release(reserved_bytes); };
   std::optional<RefusalFence::Proposal> proposal;
   if (required_bytes > 0) {
     if (const Status status = refusals_.check_request(request); !status)
@@ -98,6 +96,10 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
       co_return set_refusal(response, timely);
     if (status && open_writes_.may_drop_fenced_epoch(request))
       co_return set_refusal(response, ErrorCode::kUnavailable);
+    if (status && reserved_bytes > 0 && space_gate_.is_proposal_limit_reached(proposed_bytes_)) {
+      co_await proposal_finished_.wait();
+      continue;
+    }
     const MonotonicTime exposure_deadline =
         status ? open_writes_.find_exposure_deadline(request) : MonotonicTime::max();
     if (exposure_deadline <= context_.loop.now()) {
@@ -114,13 +116,23 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     request.set_leader_token(leader_token);
     {
       const RequestDeadlines::Proposal pending(context_.deadlines, deadline);
+      proposed_bytes_ += reserved_bytes;
+      const absl::Cleanup finish_proposal = [&] {
+        proposed_bytes_ -= reserved_bytes;
+        proposal_finished_.notify_all();
+      };
       LeaderContext::take_response(co_await result, response);
     }
     const ErrorCode code = get_error_code(response.outcome());
     if (code == ErrorCode::kFragmented) {
       join_chunk_queue(request, payloads, true, chunk_ticket);
       if (chunk_ticket.is_waiting()) continue;
-      const Status defragmented = co_await defragment(request);
+      const Status defragmented = co_await chunk_rewriter_.defragment_chunk(get_written_chunk(request),
+                                                                            context_.get_priority(request));
+      if (defragmented.code() == ErrorCode::kNoSpace) {
+        admission = defragmented;
+        continue;
+      }
       if (defragmented.code() == ErrorCode::kCorruption) co_return set_refusal(response, defragmented);
       if (!defragmented) co_return set_refusal(response, ErrorCode::kUnavailable);
     } else if (code != ErrorCode::kBlocked) {
@@ -172,38 +184,6 @@ void MutationProposer::join_chunk_queue(const pb::SetRequest& request, const std
   if (std::string key = make_chunk_key(inode_id, chunk_index);
       is_fragmented || fragmented_chunks_.contains(key))
     ticket.join_queue(std::move(key), context_.get_priority(request), {.capacity = kMaxExtentCount / 2});
-}
-
-Task<Status> MutationProposer::defragment(const pb::SetRequest& request) {
-  const std::pair chunk_id = get_written_chunk(request);
-  if (chunks_being_rewritten_.insert(chunk_id).second) {
-    const Status status = co_await rewrite_chunk(chunk_id.first, chunk_id.second);
-    chunks_being_rewritten_.erase(chunk_id);
-    context_.command_applied.notify_all();
-    co_return status;
-  }
-  while (chunks_being_rewritten_.contains(chunk_id)) co_await context_.command_applied.wait();
-  co_return {};
-}
-
-Task<Status> MutationProposer::rewrite_chunk(InodeId inode_id, ChunkIndex chunk_index) {
-  SHOAL_CO_ASSIGN(const std::optional<pb::Chunk> chunk, find_chunk(context_.state, inode_id, chunk_index));
-  if (!chunk || chunk->extents_size() < kMaxExtentCount) co_return {};
-  const Interval span = get_extent_span(*chunk);
-  pb::ReadChunk read;
-  read.set_inode_id(inode_id);
-  read.set_chunk_index(chunk_index);
-  read.set_offset(span.begin);
-  read.set_length(span.end - span.begin);
-  SetReply reply;
-  SHOAL_CO_TRY(co_await read_chunk(context_.state, read, reply));
-
-  pb::SetCommand command;
-  command.mutable_defragment_chunk()->set_inode_id(inode_id);
-  command.mutable_defragment_chunk()->set_chunk_index(chunk_index);
-  command.mutable_defragment_chunk()->set_extents_hash(hash_extents(*chunk));
-  co_return co_await context_.propose_for_slot(get_chunk_slot(inode_id, chunk_index), std::move(command),
-                                               {assemble_chunk_content(reply, span)});
 }
 
 }  // namespace shoal

@@ -6,9 +6,8 @@
 // Neither is a refusal for lack of space, if the RefusalFence can stop the duplicates.
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include "server/attachment_fetcher.h"
+#include "server/chunk_rewriter.h"
 #include "server/leader_context.h"
 #include "server/lease_manager.h"
 #include "server/open_write_deadlines.h"
@@ -45,8 +44,6 @@ class MutationProposer {
 
   void join_chunk_queue(const pb::SetRequest& request, const std::vector<Bytes>& payloads, bool is_fragmented,
                         RecordQueues::Ticket& ticket);
-  Task<Status> defragment(const pb::SetRequest& request);
-  Task<Status> rewrite_chunk(InodeId inode_id, ChunkIndex chunk_index);
 
   LeaderContext& context_;
   RequestGate& gate_;
@@ -57,7 +54,9 @@ class MutationProposer {
   AttachmentFetcher attachments_;
   RefusalFence refusals_{context_};
   RecordQueues fragmented_chunks_{context_.loop};  // The writers of a chunk, since one found it fragmented.
-  absl::btree_set<std::pair<InodeId, ChunkIndex>> chunks_being_rewritten_;
+  ChunkRewriter chunk_rewriter_{context_, space_gate_};
+  Notifier proposal_finished_{context_.loop};
+  std::int64_t proposed_bytes_ = 0;  // The reservations of the commands that are in the log and not applied.
 };
 
 }  // namespace shoal

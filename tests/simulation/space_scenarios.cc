@@ -1,5 +1,6 @@
 // Full volumes: reuse of freed space, refusals, early removal of unlinked files, and the reported usage.
 #include "layout/protocol_limits.h"
+#include "namespace/extents.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -307,7 +308,71 @@ void run_usage_without_config_store(Simulation& simulation) {
   volume.test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"interleaved-removals", run_interleaved_removals},
+void run_partial_removals(Simulation& simulation) {
+  constexpr std::size_t kFileSize = 256 * kKiB;
+  constexpr std::size_t kKeptSize = 1000;
+  SmallVolume volume(simulation, 1);
+  Client& client = volume.test_bed.get_client();
+  const std::size_t file_count = volume.fill_with_files(kFileSize);
+  std::vector<InodeId> inode_ids;
+  for (std::size_t index = 0; index < file_count; ++index) {
+    const InodeId inode_id = inode_ids.emplace_back(
+        expect_value(simulation.run_task(client.lookup(volume.get_location(index))), "lookup").inode_id);
+    if (index % 2 == 0) {
+      expect_value(simulation.run_task(client.set_attributes(inode_id, {.size = kKeptSize})), "truncate");
+    } else {
+      expect_value(
+          simulation.run_task(client.open_file(inode_id)->punch_hole(kKeptSize, kFileSize - 2 * kKeptSize)),
+          "punch");
+    }
+  }
+  if (simulation.get_random().generate_bool()) volume.restart_leader();
+  simulation.run_for(kReuseDeadline);
+  const std::size_t new_file_count = volume.fill_with_files(kFileSize);
+  expect_true(new_file_count >= file_count * 9 / 10, "only {} of {} files fit again", new_file_count,
+              file_count);
+  for (std::size_t index = 0; index < file_count; ++index) {
+    std::string expected(kKeptSize, 'x');
+    if (index % 2 != 0) expected.append(kFileSize - 2 * kKeptSize, '\0').append(kKeptSize, 'x');
+    const Bytes content =
+        expect_value(simulation.run_task(client.open_file(inode_ids[index])->read(0, kFileSize)), "read");
+    expect_true(content.view() == expected, "the compaction changed file {}", index);
+  }
+  for (std::size_t index = 0; index < new_file_count; ++index)
+    volume.truncate_file(client, file_count + 1 + index);
+  volume.test_bed.verify_convergence();
+}
+
+void run_defragmentation_of_full_volume(Simulation& simulation) {
+  constexpr std::size_t kFileCount = 6;
+  constexpr std::uint64_t kStride = kChunkSize / kMaxExtentCount;
+  SmallVolume volume(simulation, 1);
+  Client& client = volume.test_bed.get_client();
+  const Bytes record(std::string(10, 'r'));
+  std::vector<InodeId> inode_ids;
+  while (inode_ids.size() < kFileCount) {
+    const auto file =
+        client.open_file(inode_ids.emplace_back(expect_value(volume.create_file(0), "create").inode_id));
+    for (std::uint64_t offset = 0; offset < kChunkSize; offset += kStride)
+      expect_value(simulation.run_task(file->write(offset, record)), "write");
+  }
+  expect_value(volume.create_file(kChunkSize / 4), "create");
+  volume.fill_with_one_file();
+  volume.truncate_file(client, kFileCount);
+  for (const InodeId inode_id : inode_ids) {
+    const auto file = client.open_file(inode_id);
+    expect_code(simulation.run_task(file->write(kStride / 2, record)), ErrorCode::kNoSpace,
+                "a write whose defragmentation does not fit");
+    expect_value(simulation.run_task(file->punch_hole(0, kStride)), "a hole in a fragmented chunk");
+  }
+  volume.truncate_file(client, kFileCount + 1);
+  simulation.run_for(kReuseDeadline);
+  volume.test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"partial-removals", run_partial_removals},
+                                   {"defragmentation-of-full-volume", run_defragmentation_of_full_volume},
+                                   {"interleaved-removals", run_interleaved_removals},
                                    {"growth-of-full-volume", run_growth_of_full_volume},
                                    {"allocation-after-removal", run_allocation_after_removal},
                                    {"removal-of-remote-chunks", run_removal_of_remote_chunks},

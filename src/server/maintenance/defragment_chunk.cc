@@ -7,12 +7,11 @@ namespace {
 
 void add_reads(const pb::SetCommand& command, ReadSet& reads) {
   const pb::DefragmentChunk& chunk = command.defragment_chunk();
-  reads.keys.push_back(chunk.chunk_index() == 0 ? make_inode_key(chunk.inode_id())
-                                                : make_chunk_key(chunk.inode_id(), chunk.chunk_index()));
+  reads.keys.push_back(make_extent_list_key({chunk.inode_id(), chunk.chunk_index()}));
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  return defragment_chunk(context.state, command.defragment_chunk());
+  return defragment_chunk(context.state, command.defragment_chunk(), context.payload_size);
 }
 
 }  // namespace

@@ -16,6 +16,19 @@ void remove_file(TestSet& set) {
   set.collect_orphans();
 }
 
+TEST(FileData, RewritesStoreOnlyTheHolesOfTheirMode) {
+  pb::Chunk chunk;
+  for (const std::uint32_t offset : {0, 10, 100, 500000}) {
+    pb::Extent& extent = *chunk.add_extents();
+    extent.set_offset(offset);
+    extent.set_length(10);
+  }
+  EXPECT_EQ(get_rewritten_ranges(chunk, RewriteMode::kCompaction),
+            (std::vector<Interval>{{0, 20}, {100, 110}, {500000, 500010}}));
+  EXPECT_EQ(get_rewritten_ranges(chunk, RewriteMode::kDefragmentation),
+            (std::vector<Interval>{{0, 110}, {500000, 500010}}));
+}
+
 TEST(FileData, FirstChunkMatchesAStringAndLeavesNoBlob) {
   EXPECT_TRUE(rc::check([] {
     TestSet set;
