@@ -21,6 +21,8 @@ struct DiskCapacity {
   std::uint64_t segment_bytes = 0;  // The part that segments take or can take.
   // The part that an unfinished or replaced generation takes. It is available, since one of the two will go.
   std::uint64_t other_generation_bytes = 0;
+  // The part of segment_bytes that is kept free for the flushes and compactions of the index.
+  std::uint64_t index_headroom_bytes = 0;
 
   // Sets segment_bytes, and attributes the difference to the other generations.
   void divide_between_generations(std::uint64_t new_segment_bytes) {

@@ -109,6 +109,8 @@ class FilteredIndex final : public Index {
   Status flush() override { return index_->flush(); }
   std::shared_ptr<IndexReader> create_snapshot() override { return index_->create_snapshot(); }
   [[nodiscard]] std::uint64_t estimate_live_bytes() const override { return index_->estimate_live_bytes(); }
+  Result<IndexSize> measure_size() override { return index_->measure_size(); }
+  Status start_tombstone_compaction() override { return index_->start_tombstone_compaction(); }
   std::vector<std::string> list_files() override { return index_->list_files(); }
   Result<std::uint64_t> verify_file(const std::string& path) override { return index_->verify_file(path); }
 

@@ -190,13 +190,21 @@ std::uint64_t Generation::get_max_retained_bytes(LogRetention retention) const {
 void Generation::handle_tick(LogRetention retention) {
   if (is_stopped_) return;
   log_.get_directory().drop_prefix(retention.first_index, get_max_retained_bytes(retention));
-  allocator_.handle_tick();
+  allocator_.handle_tick(reclaimer_.can_free_earlier_segments());
   log_.handle_tick();
   // When the load ends, a flush releases the write buffers and lets the index drop its tombstones.
   const bool is_idle =
       std::exchange(applied_index_at_tick_, state_.get_position().index) == state_.get_position().index;
   if (is_idle) start_flush_if_due(context_.options.min_segment_bytes);
   if (reclaim_task_.empty() && !context_.keeps_garbage) reclaim_task_.spawn(reclaimer_.free_space());
+  if (compaction_task_.empty() && context_.capacity.index_headroom_bytes > 0 && is_short_of_space(context_))
+    compaction_task_.spawn(start_tombstone_compaction());
+}
+
+Task<> Generation::start_tombstone_compaction() {
+  const Status status = co_await context_.run_on_disk(
+      DiskQueue::kRead, [index = index_] { return index->start_tombstone_compaction(); });
+  if (!status) state_.get_index().report_error(status.error());
 }
 
 void Generation::stop() {
@@ -205,6 +213,7 @@ void Generation::stop() {
   state_.get_index().handle_stopped_log();
   flush_task_.cancel_all();
   reclaim_task_.cancel_all();
+  compaction_task_.cancel_all();
 }
 
 }  // namespace shoal::storage

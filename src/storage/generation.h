@@ -18,6 +18,7 @@ class Generation {
 
   SegmentedLog& get_log() { return log_; }
   AppliedState& get_state() { return state_; }
+  [[nodiscard]] const std::shared_ptr<Index>& get_unbuffered_index() const { return index_; }
   BlobReader& get_blob_reader() { return blob_reader_; }
   [[nodiscard]] std::uint64_t estimate_index_bytes() const { return index_->estimate_live_bytes(); }
 
@@ -58,6 +59,7 @@ class Generation {
   void move_blob_to_log(const UnsyncedBlob& blob, const BlobLocation& location);
   [[nodiscard]] std::uint64_t get_max_retained_bytes(LogRetention retention) const;
   void start_flush_if_due(std::uint64_t threshold_bytes);
+  Task<> start_tombstone_compaction();
 
   EngineContext& context_;
   std::shared_ptr<SegmentFiles> files_;
@@ -78,6 +80,7 @@ class Generation {
   bool is_stopped_ = false;
   TaskScope flush_task_;
   TaskScope reclaim_task_;
+  TaskScope compaction_task_;
 };
 
 }  // namespace shoal::storage

@@ -24,6 +24,11 @@ struct IndexWrite {
   std::optional<std::string_view> value;  // Absent to remove the key.
 };
 
+struct IndexSize {
+  std::uint64_t content_bytes = 0;  // All written batches, with their overwritten values and tombstones.
+  std::uint64_t file_bytes = 0;     // On the disk, with the output of running compactions.
+};
+
 // Reads fail with kCorruption or kIo.
 class IndexReader {
  public:
@@ -45,6 +50,10 @@ class Index : public IndexReader {
   virtual Status flush() = 0;
   virtual std::shared_ptr<IndexReader> create_snapshot() = 0;
   [[nodiscard]] virtual std::uint64_t estimate_live_bytes() const { return 0; }
+  // Blocks.
+  virtual Result<IndexSize> measure_size() { return IndexSize(); }
+  // Starts to free the space of removed keys, if they are a considerable fraction of all keys.
+  virtual Status start_tombstone_compaction() { return {}; }
   // Returns the paths of the files that hold the flushed batches.
   virtual std::vector<std::string> list_files() { return {}; }
   // Reads one of them from the disk, bypassing every cache, and verifies its checksums. Returns its size, or

@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
+#include <rocksdb/experimental.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
@@ -19,6 +20,7 @@
 #include "runtime/local_file.h"
 #include "storage/filtered_index.h"
 #include "storage/page_cache_check.h"
+#include "storage/space_monitor.h"
 
 namespace shoal {
 namespace {
@@ -31,6 +33,9 @@ constexpr double kFilterBitsPerKey = 10;
 // A table is compacted early if any window of its keys holds this many tombstones.
 constexpr std::size_t kTombstoneWindowSize = 8192;
 constexpr std::size_t kTombstoneTriggerCount = 4096;
+constexpr std::uint64_t kMaxEntriesPerCompactedTombstone = 32;
+// The tables that trigger a compaction, and its output, then fit in the reserve of a small disk too.
+constexpr std::uint64_t kMinTablesPerReserve = 16;
 constexpr std::size_t kBatchOverheadBytesPerWrite = 8;
 
 // RocksDB keeps the failed call and its errno only as text: "While pread offset 0 len 9: PATH: STRERROR".
@@ -44,12 +49,19 @@ bool is_unreadable_data(const rocksdb::Status& status) {
          });
 }
 
+// A stalled write fails with the status Incomplete, which holds the background error only as text.
+bool is_disk_full(const rocksdb::Status& status) {
+  return status.IsNoSpace() ||
+         (status.IsIncomplete() &&
+          status.ToString().find(rocksdb::Status::NoSpace().ToString()) != std::string::npos);
+}
+
 Status convert_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIo;
   if (status.IsCorruption() || status.IsPathNotFound() || is_unreadable_data(status))
     code = ErrorCode::kCorruption;
-  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
+  if (is_disk_full(status)) code = ErrorCode::kNoSpace;
   return make_error(code, "index {} failed: {}", operation, status.ToString());
 }
 
@@ -128,6 +140,41 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     return table_bytes + memtable_bytes;
   }
 
+  Result<IndexSize> measure_size() override {
+    IndexSize size;
+    for (const std::string& property :
+         {rocksdb::DB::Properties::kCurSizeAllMemTables, rocksdb::DB::Properties::kLiveSstFilesSize}) {
+      std::uint64_t byte_count = 0;
+      if (!database_->GetIntProperty(property, &byte_count))
+        return make_error(ErrorCode::kUnsupported, "the index has no property {}", property);
+      size.content_bytes += byte_count;
+    }
+    std::vector<rocksdb::Env::FileAttributes> files;
+    SHOAL_TRY(convert_status(database_->GetEnv()->GetChildrenFileAttributes(database_->GetName(), &files),
+                             "listing"));
+    for (const rocksdb::Env::FileAttributes& file : files) {
+      if (file.name.ends_with(".sst")) size.file_bytes += file.size_bytes;
+    }
+    return size;
+  }
+
+  // RocksDB compacts by the size of a level, to which tombstones add little. A call moves them one level
+  // down.
+  Status start_tombstone_compaction() override {
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    database_->GetLiveFilesMetaData(&tables);
+    std::uint64_t entry_count = 0;
+    std::uint64_t tombstone_count = 0;
+    for (const rocksdb::LiveFileMetaData& table : tables) {
+      if (table.being_compacted) return {};
+      entry_count += table.num_entries;
+      tombstone_count += table.num_deletions;
+    }
+    if (tombstone_count * kMaxEntriesPerCompactedTombstone <= entry_count) return {};
+    return convert_status(rocksdb::experimental::SuggestCompactRange(database_.get(), nullptr, nullptr),
+                          "compaction");
+  }
+
   std::vector<std::string> list_files() override {
     std::vector<rocksdb::LiveFileMetaData> tables;
     database_->GetLiveFilesMetaData(&tables);
@@ -189,7 +236,7 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   // RocksDB refuses writes after a full disk until it is resumed.
   Status run_resuming(std::string_view operation, absl::FunctionRef<rocksdb::Status()> run) {
     rocksdb::Status status = run();
-    if (status.IsNoSpace() && database_->Resume().ok()) status = run();
+    if (is_disk_full(status) && database_->Resume().ok()) status = run();
     return convert_status(status, operation);
   }
 
@@ -245,7 +292,6 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = options.level0_file_num_compaction_trigger * options.write_buffer_size;
   options.max_background_jobs = 2;
   options.max_file_opening_threads = 1;
   options.max_open_files = 512;
@@ -260,6 +306,16 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   return options;
 }
 
+rocksdb::Options limit_file_sizes(rocksdb::Options options, std::uint64_t disk_bytes) {
+  const std::uint64_t max_file_bytes =
+      storage::get_reserve_bytes(StorageOptions(), disk_bytes) / kMinTablesPerReserve;
+  options.write_buffer_size = std::min(options.write_buffer_size, max_file_bytes);
+  options.target_file_size_base = std::min(options.target_file_size_base, max_file_bytes);
+  options.max_manifest_file_size = std::min(options.max_manifest_file_size, max_file_bytes);
+  options.max_bytes_for_level_base = options.level0_file_num_compaction_trigger * options.write_buffer_size;
+  return options;
+}
+
 class RocksDbIndexFactory final : public IndexFactory {
  public:
   RocksDbIndexFactory(std::string directory, std::uint64_t memory_bytes)
@@ -269,8 +325,12 @@ class RocksDbIndexFactory final : public IndexFactory {
     // RocksDB logs an error if it has to create the directory itself.
     SHOAL_TRY(convert_status(options_.env->CreateDirIfMissing(directory_ / name), "create"));
     SHOAL_TRY(check_current_file(name));
+    std::error_code error;
+    const std::uint64_t disk_bytes = std::filesystem::space(directory_, error).capacity;
+    if (error) return make_system_error(error.value(), directory_.native());
+    const rocksdb::Options options = limit_file_sizes(options_, disk_bytes);
     rocksdb::DB* database = nullptr;
-    SHOAL_TRY(convert_status(rocksdb::DB::Open(options_, directory_ / name, &database), "open"));
+    SHOAL_TRY(convert_status(rocksdb::DB::Open(options, directory_ / name, &database), "open"));
     return storage::create_filtered_index(
         std::make_shared<RocksDbIndex>(std::unique_ptr<rocksdb::DB>(database)),
         memory_bytes_ / kKeyFilterDivisor);

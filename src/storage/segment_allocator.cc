@@ -113,10 +113,10 @@ bool SegmentAllocator::should_replace_active_segment() const {
   return garbage_bytes >= std::max(context_.options.min_segment_bytes / 2, offset_ / 4);
 }
 
-void SegmentAllocator::handle_tick() {
+void SegmentAllocator::handle_tick(bool can_free_earlier_segments) {
   ++tick_count_;
   previous_interval_bytes_ = std::exchange(current_interval_bytes_, 0);
-  if ((is_busy() && !is_short_of_space(context_)) || !preparation_.empty() ||
+  if (!can_free_earlier_segments || (is_busy() && !is_short_of_space(context_)) || !preparation_.empty() ||
       !should_replace_active_segment())
     return;
   is_replacing_ = true;

@@ -37,8 +37,9 @@ class SegmentAllocator {
   void finish_frame(std::uint64_t frame_size);
 
   // Call once per reclaim_interval. While the load is low, replaces an oversized or mostly dead segment,
-  // because only the space of earlier segments can be freed.
-  void handle_tick();
+  // because only the space of earlier segments can be freed. Unless `can_free_earlier_segments`, that would
+  // only waste the segment's unused end.
+  void handle_tick(bool can_free_earlier_segments);
   // True if the log has had a high write rate in this interval or the previous one.
   [[nodiscard]] bool has_high_write_rate() const;
   // True if background work should yield to the log: always at a high write rate, mostly at a low one.

@@ -18,13 +18,10 @@ constexpr std::uint64_t kMinSegmentsPerReserve = 16;
 constexpr std::uint64_t kOpenSegmentCount = 3;
 // Writes are refused whole, so this much of a full disk may stay usable.
 constexpr std::uint64_t kMaxLeftoverBytes = kMiB;
-
-std::uint64_t get_reserve_bytes(const StorageOptions& options, std::uint64_t total_bytes) {
-  return std::min(options.reserve_bytes, total_bytes / kTotalBytesPerReserveByte);
-}
+constexpr std::uint64_t kFreeBytesPerUnmeasuredByte = 32;
 
 std::uint64_t get_reserve_bytes(const EngineContext& context) {
-  return get_reserve_bytes(context.options, context.capacity.total_bytes);
+  return storage::get_reserve_bytes(context.options, context.capacity.total_bytes);
 }
 
 std::uint64_t get_min_free_bytes(const EngineContext& context) { return get_reserve_bytes(context) / 4 * 3; }
@@ -52,7 +49,7 @@ Result<std::uint64_t> measure_ballast_growth(Disk& disk, const StorageOptions& o
 
 Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace& space,
                       std::uint64_t used_bytes) {
-  const std::uint64_t reserve_bytes = get_reserve_bytes(options, space.total_bytes);
+  const std::uint64_t reserve_bytes = storage::get_reserve_bytes(options, space.total_bytes);
   if (space.available_bytes < reserve_bytes / 4) {
     const Status status = disk.remove_file(kBallastPath);
     return status.code() == ErrorCode::kNotFound ? Status() : status;
@@ -66,8 +63,12 @@ Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace
 
 }  // namespace
 
+std::uint64_t get_reserve_bytes(const StorageOptions& options, std::uint64_t total_bytes) {
+  return std::min(options.reserve_bytes, total_bytes / kTotalBytesPerReserveByte);
+}
+
 Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
-                                      std::uint64_t allocated_bytes) {
+                                      std::uint64_t allocated_bytes, const IndexSize& index_size) {
   SHOAL_ASSIGN(const DiskSpace disk_space, disk.get_space());
   std::uint64_t segment_bytes = disk_space.available_bytes + allocated_bytes;
   // Otherwise data would be admitted into space that the ballast takes later.
@@ -80,31 +81,45 @@ Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
   const std::uint64_t total_bytes = options.capacity_bytes == 0
                                         ? disk_space.total_bytes
                                         : std::min(disk_space.total_bytes, options.capacity_bytes);
-  return DiskCapacity{total_bytes, std::min(total_bytes, segment_bytes)};
+  const std::uint64_t headroom_bytes =
+      std::max(2 * index_size.content_bytes, index_size.file_bytes) - index_size.file_bytes;
+  // The index can also use the part of the disk beyond capacity_bytes.
+  const std::uint64_t excess_bytes = segment_bytes - std::min(total_bytes, segment_bytes);
+  return DiskCapacity{.total_bytes = total_bytes,
+                      .segment_bytes = segment_bytes - excess_bytes,
+                      .index_headroom_bytes = headroom_bytes - std::min(headroom_bytes, excess_bytes)};
+}
+
+bool is_measurement_due(const EngineContext& context, std::uint64_t logged_bytes) {
+  return logged_bytes >= context.options.min_segment_bytes &&
+         logged_bytes * kFreeBytesPerUnmeasuredByte + context.capacity.index_headroom_bytes >=
+             context.space.free_bytes;
 }
 
 StorageSpace compute_space(const EngineContext& context, const UsageTotals& usage) {
   const std::uint64_t capacity_bytes = context.capacity.segment_bytes;
   const std::uint64_t final_capacity_bytes = capacity_bytes + context.capacity.other_generation_bytes;
-  StorageSpace space{
-      .total_bytes = context.capacity.total_bytes,
-      .available_bytes = final_capacity_bytes - std::min(final_capacity_bytes, usage.charged_bytes),
-      .free_bytes = capacity_bytes - std::min(capacity_bytes, usage.allocated_bytes)};
+  const std::uint64_t headroom_bytes = context.capacity.index_headroom_bytes;
+  StorageSpace space{.total_bytes = context.capacity.total_bytes,
+                     .available_bytes = final_capacity_bytes -
+                                        std::min(final_capacity_bytes, usage.charged_bytes + headroom_bytes),
+                     .free_bytes = capacity_bytes - std::min(capacity_bytes, usage.allocated_bytes)};
   space.usable_bytes = static_cast<std::int64_t>(space.available_bytes - get_min_available_bytes(context));
-  space.writable_bytes = static_cast<std::int64_t>(space.free_bytes - get_min_free_bytes(context));
-  space.is_out_of_space =
-
-      std::cmp_less(std::min(space.usable_bytes, space.writable_bytes),
-                    std::min(kMaxLeftoverBytes, get_reserve_bytes(context) / 4));
+  space.writable_bytes =
+      static_cast<std::int64_t>(space.free_bytes - headroom_bytes - get_min_free_bytes(context));
+  space.is_out_of_space = std::cmp_less(std::min(space.usable_bytes, space.writable_bytes),
+                                        std::min(kMaxLeftoverBytes, get_reserve_bytes(context) / 4));
   return space;
 }
 
 bool is_short_of_space(const EngineContext& context) {
-  return context.space.free_bytes < 2 * get_min_available_bytes(context);
+  return context.space.free_bytes <
+         context.capacity.index_headroom_bytes + 2 * get_min_available_bytes(context);
 }
 
 bool can_retain_log(const EngineContext& context) {
-  return context.space.free_bytes >= get_min_free_bytes(context) / 2;
+  return context.space.free_bytes >=
+         (context.capacity.index_headroom_bytes + get_min_free_bytes(context)) / 2;
 }
 
 bool should_free_garbage_first(const EngineContext& context, const UsageTotals& usage,

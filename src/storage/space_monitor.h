@@ -4,6 +4,9 @@
 // Data is admitted while more than the reserve is available. The free space, in units of the reserve, decides
 // the rest: below 2 garbage is freed urgently, below 3/4 new data waits for that, below 3/8 the log is no
 // longer retained for lagging replicas, and below 1/4 the ballast is deleted.
+//
+// The index counts twice, since a compaction may copy all of it before it frees any. The limits for urgent
+// passes and for new data are above that headroom.
 #pragma once
 
 #include "storage/blob_catalog.h"
@@ -11,9 +14,15 @@
 
 namespace shoal::storage {
 
+std::uint64_t get_reserve_bytes(const StorageOptions& options, std::uint64_t total_bytes);
+
 // Adjusts the ballast and measures a disk on which segments take `allocated_bytes`. Blocks.
 Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
-                                      std::uint64_t allocated_bytes);
+                                      std::uint64_t allocated_bytes, const IndexSize& index_size = {});
+
+// True if the disk must be measured again after `logged_bytes`. The index, and other servers on the same file
+// system, grow with the log and can take a multiple of it.
+bool is_measurement_due(const EngineContext& context, std::uint64_t logged_bytes);
 
 StorageSpace compute_space(const EngineContext& context, const UsageTotals& usage);
 

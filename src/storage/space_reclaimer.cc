@@ -45,6 +45,12 @@ Task<> SpaceReclaimer::free_space() {
   }
 }
 
+bool SpaceReclaimer::can_free_earlier_segments() const {
+  const LogDirectory& directory = log_.get_directory();
+  return reader_epoch_.expired() &&
+         directory.get_first_segment_id() == directory.get_end_position().segment_id;
+}
+
 std::vector<CleaningCandidate> SpaceReclaimer::select_candidates() {
   const UsageTable& table = state_.get_catalog().get_usage_table();
   const SegmentId first_log_segment_id = log_.get_directory().get_first_segment_id();
@@ -71,10 +77,10 @@ Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
   was_busy_at_pass_start_ = allocator_.is_busy();
   state_.store_recovery_point(log_.get_directory().get_recovery_point());
   const std::shared_ptr<IndexReader> snapshot = state_.create_snapshot();
-  const std::weak_ptr<const void> epoch = state_.get_pins().end_epoch();
+  reader_epoch_ = state_.get_pins().end_epoch();
   if (is_enforced(SafetyRule::kFlushIndexBeforeSegmentDeletion) && !co_await state_.get_index().flush())
     co_return false;
-  co_await wait_for_readers(epoch);
+  co_await wait_for_readers();
 
   // Moved blobs take space twice until the next pass.
   update_space();
@@ -117,9 +123,9 @@ void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
   usage.has_dead_bulk = false;
 }
 
-Task<> SpaceReclaimer::wait_for_readers(std::weak_ptr<const void> epoch) {
+Task<> SpaceReclaimer::wait_for_readers() {
   Backoff backoff(context_.loop, 1ms, context_.options.reclaim_interval);
-  while (!epoch.expired()) {
+  while (!reader_epoch_.expired()) {
     // A stalled checkpoint must not keep a full disk full. One in use stays as long as the log after it.
     if (!can_retain_log(context_)) {
       state_.get_pins().revoke_pins_unused_since(MonotonicTime::max());

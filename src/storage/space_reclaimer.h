@@ -21,6 +21,8 @@ class SpaceReclaimer {
 
   // Runs one economical pass, or urgent passes for as long as space is short. One call at a time.
   Task<> free_space();
+  // False while the retained log, or a reader such as a checkpoint, keeps segments before the active one.
+  [[nodiscard]] bool can_free_earlier_segments() const;
 
  private:
   // Returns no candidate if they do not justify a pass.
@@ -28,7 +30,7 @@ class SpaceReclaimer {
   // Returns true if it cleaned a segment and met no failure.
   Task<bool> run_pass(CleaningMode mode);
   void update_space();
-  Task<> wait_for_readers(std::weak_ptr<const void> epoch);
+  Task<> wait_for_readers();
   void handle_failure(SegmentId segment_id, const Error& error);
   Future<Status> run_on_segment(SegmentId segment_id, std::function<Status(File&)> work);
   // True if the pass has used its copy budget, or a load has started that would have deferred it.
@@ -46,6 +48,7 @@ class SpaceReclaimer {
   SegmentedLog& log_;
   const SegmentAllocator& allocator_;
   CleaningMode mode_ = CleaningMode::kEconomical;
+  std::weak_ptr<const void> reader_epoch_;  // Of the readers that started before the latest pass.
   std::uint64_t pass_garbage_bytes_ = 0;
   std::uint64_t copy_budget_bytes_ = 0;
   bool was_busy_at_pass_start_ = false;

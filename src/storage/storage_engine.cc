@@ -22,8 +22,9 @@ class Engine final : public StorageEngine {
 
   Status start() {
     context_.keeps_garbage = report_.has_data_loss;
-    SHOAL_ASSIGN(context_.capacity,
-                 measure_capacity(context_.disk, context_.options, get_statistics().segment_bytes));
+    SHOAL_ASSIGN(const IndexSize index_size, get_generation().get_unbuffered_index()->measure_size());
+    SHOAL_ASSIGN(context_.capacity, measure_capacity(context_.disk, context_.options,
+                                                     get_statistics().segment_bytes, index_size));
     update_usage();
     tasks_.spawn(run_ticks());
     if (context_.options.scrub_bytes_per_second > 0) tasks_.spawn(scrubber_.run_background_passes());
@@ -138,7 +139,10 @@ class Engine final : public StorageEngine {
   }
   void append(LogEntryPointer entry) override {
     context_.keeps_garbage = false;
+    unmeasured_bytes_ += entry->get_byte_count();
     get_log().append(std::move(entry));
+    if (measurement_task_.empty() && is_measurement_due(context_, unmeasured_bytes_))
+      measurement_task_.spawn(refresh_space());
   }
   void request_sync() override { get_log().request_sync(); }
   [[nodiscard]] std::uint64_t get_unsynced_bytes() const override { return get_log().get_unsynced_bytes(); }
@@ -267,10 +271,12 @@ class Engine final : public StorageEngine {
     const bool had_other_generation = has_other_generation();
     const std::uint64_t ended_cleaning_bytes = context_.ended_cleaning_bytes;
     // Not on the background queue, where a write may be waiting for the ballast to be released.
-    const Result<DiskCapacity> capacity =
-        co_await context_.run_on_disk(DiskQueue::kRead, [&disk = context_.disk, options = context_.options,
-                                                         allocated_bytes = get_statistics().segment_bytes] {
-          return measure_capacity(disk, options, allocated_bytes);
+    const Result<DiskCapacity> capacity = co_await context_.run_on_disk(
+        DiskQueue::kRead,
+        [&disk = context_.disk, options = context_.options, index = get_generation().get_unbuffered_index(),
+         allocated_bytes = get_statistics().segment_bytes]() -> Result<DiskCapacity> {
+          SHOAL_ASSIGN(const IndexSize index_size, index->measure_size());
+          return measure_capacity(disk, options, allocated_bytes, index_size);
         });
     if (!capacity) {
       context_.loop.get_logger().warn("cannot measure the disk space: {}", capacity.error().to_string());
@@ -287,13 +293,19 @@ class Engine final : public StorageEngine {
     } else {
       context_.capacity = {capacity->total_bytes, segment_bytes};
     }
+    context_.capacity.index_headroom_bytes = capacity->index_headroom_bytes;
+  }
+
+  Task<> refresh_space() {
+    unmeasured_bytes_ = 0;
+    co_await refresh_capacity();
+    update_usage();
   }
 
   Task<> run_ticks() {
     while (true) {
       co_await sleep_for(context_.loop, context_.options.reclaim_interval);
-      co_await refresh_capacity();
-      update_usage();
+      co_await refresh_space();
       if (context_.has_failed) co_return;
       get_generation().handle_tick(retention_);
       scrubber_.handle_tick();
@@ -307,6 +319,8 @@ class Engine final : public StorageEngine {
   Scrubber scrubber_{context_, generations_};
   LogRetention retention_;
   std::uint64_t write_checksum_ = 0;
+  std::uint64_t unmeasured_bytes_ = 0;  // Appended since the last measurement of the disk.
+  TaskScope measurement_task_;
   TaskScope cleanup_task_;
   TaskScope tasks_;
 };

@@ -155,6 +155,37 @@ TEST_F(EngineSpaceTest, RestartsOnAFullDiskAndResumesAWriteThatFoundItFull) {
   EXPECT_FALSE(engine_.get_fatal_error());
 }
 
+TEST_F(EngineSpaceTest, RetainedLogKeepsNoUnusedPreallocation) {
+  StorageOptions options = make_small_options();
+  options.max_retained_log_bytes = kGiB;
+  EngineFixture engine(simulation_, "retaining", options);
+  for (LogIndex index = 1; index <= 100; ++index) {
+    engine->append(make_entry(index, 1, {{"key", generate(options.min_segment_bytes / 2)}}));
+    engine.sync();
+    engine.apply_until(index);
+    simulation_.run_for(5 * options.reclaim_interval);
+  }
+  EXPECT_EQ(engine->get_first_index(), 1U);
+  const StorageStatistics statistics = engine->get_statistics();
+  EXPECT_LE(statistics.segment_bytes, statistics.logged_bytes + 4 * options.min_segment_bytes);
+}
+
+TEST_F(EngineSpaceTest, MeasuresASharedDiskAsTheLogGrows) {
+  constexpr std::uint64_t kBlobSize = 64 * kKiB;
+  StorageOptions options = make_small_options();
+  options.reclaim_interval = 1h;
+  EngineFixture engine(simulation_, "sharing", options);
+  auto& capacity_bytes = engine.get_machine().get_disk_conditions().capacity_bytes;
+  capacity_bytes = 96 * kMiB;
+  engine.restart();
+  for (int index = 0; std::cmp_greater(engine->get_space().writable_bytes, kBlobSize); ++index) {
+    engine.commit({{fmt::format("B{}", index), generate(kBlobSize)}});
+    // Two other servers store the same blob.
+    capacity_bytes -= 2 * kBlobSize;
+    ASSERT_GT(capacity_bytes, engine.get_machine().get_disk_image().get_used_bytes() + 2 * kBlobSize);
+  }
+}
+
 TEST_F(EngineSpaceTest, AppliesTheConfiguredCapacity) {
   StorageOptions options = make_small_options();
   options.capacity_bytes = 4 * kMiB;
