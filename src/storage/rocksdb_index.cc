@@ -36,6 +36,8 @@ constexpr std::size_t kTombstoneTriggerCount = 4096;
 constexpr std::uint64_t kMaxEntriesPerCompactedTombstone = 32;
 // The tables that trigger a compaction, and its output, then fit in the reserve of a small disk too.
 constexpr std::uint64_t kMinTablesPerReserve = 16;
+// Writes wait for compactions, so that overwritten values cannot take the space that compactions need.
+constexpr std::uint64_t kDiskBytesPerPendingCompactionByte = 16;
 constexpr std::size_t kBatchOverheadBytesPerWrite = 8;
 
 // RocksDB keeps the failed call and its errno only as text: "While pread offset 0 len 9: PATH: STRERROR".
@@ -141,14 +143,10 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   }
 
   Result<IndexSize> measure_size() override {
-    IndexSize size;
-    for (const std::string& property :
-         {rocksdb::DB::Properties::kCurSizeAllMemTables, rocksdb::DB::Properties::kLiveSstFilesSize}) {
-      std::uint64_t byte_count = 0;
-      if (!database_->GetIntProperty(property, &byte_count))
-        return make_error(ErrorCode::kUnsupported, "the index has no property {}", property);
-      size.content_bytes += byte_count;
-    }
+    SHOAL_ASSIGN(const std::uint64_t buffered_bytes,
+                 get_property(rocksdb::DB::Properties::kCurSizeAllMemTables));
+    SHOAL_ASSIGN(const std::uint64_t table_bytes, get_property(rocksdb::DB::Properties::kLiveSstFilesSize));
+    IndexSize size{.content_bytes = buffered_bytes + table_bytes};
     std::vector<rocksdb::Env::FileAttributes> files;
     SHOAL_TRY(convert_status(database_->GetEnv()->GetChildrenFileAttributes(database_->GetName(), &files),
                              "listing"));
@@ -164,13 +162,19 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     std::vector<rocksdb::LiveFileMetaData> tables;
     database_->GetLiveFilesMetaData(&tables);
     std::uint64_t entry_count = 0;
-    std::uint64_t tombstone_count = 0;
+    SHOAL_ASSIGN(std::uint64_t tombstone_count,
+                 get_property(rocksdb::DB::Properties::kNumDeletesActiveMemTable));
     for (const rocksdb::LiveFileMetaData& table : tables) {
       if (table.being_compacted) return {};
       entry_count += table.num_entries;
       tombstone_count += table.num_deletions;
     }
     if (tombstone_count * kMaxEntriesPerCompactedTombstone <= entry_count) return {};
+    rocksdb::FlushOptions options;
+    options.wait = false;
+    options.allow_write_stall = true;
+    // The next write or flush reports the background error that makes this one fail.
+    if (!database_->Flush(options).ok()) return {};
     return convert_status(rocksdb::experimental::SuggestCompactRange(database_.get(), nullptr, nullptr),
                           "compaction");
   }
@@ -231,6 +235,12 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     if (check.has_miss()) ++miss_count_;
     if (check.has_miss() && refuses_misses) return ErrorCode::kWouldBlock;
     return value;
+  }
+
+  Result<std::uint64_t> get_property(const std::string& name) {
+    std::uint64_t value = 0;
+    if (database_->GetIntProperty(name, &value)) return value;
+    return make_error(ErrorCode::kUnsupported, "the index has no property {}", name);
   }
 
   // RocksDB refuses writes after a full disk until it is resumed.
@@ -306,12 +316,14 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   return options;
 }
 
-rocksdb::Options limit_file_sizes(rocksdb::Options options, std::uint64_t disk_bytes) {
+rocksdb::Options scale_options_to_disk(rocksdb::Options options, std::uint64_t disk_bytes) {
   const std::uint64_t max_file_bytes =
       storage::get_reserve_bytes(StorageOptions(), disk_bytes) / kMinTablesPerReserve;
   options.write_buffer_size = std::min(options.write_buffer_size, max_file_bytes);
   options.target_file_size_base = std::min(options.target_file_size_base, max_file_bytes);
   options.max_manifest_file_size = std::min(options.max_manifest_file_size, max_file_bytes);
+  options.hard_pending_compaction_bytes_limit =
+      std::min(options.hard_pending_compaction_bytes_limit, disk_bytes / kDiskBytesPerPendingCompactionByte);
   options.max_bytes_for_level_base = options.level0_file_num_compaction_trigger * options.write_buffer_size;
   return options;
 }
@@ -328,7 +340,7 @@ class RocksDbIndexFactory final : public IndexFactory {
     std::error_code error;
     const std::uint64_t disk_bytes = std::filesystem::space(directory_, error).capacity;
     if (error) return make_system_error(error.value(), directory_.native());
-    const rocksdb::Options options = limit_file_sizes(options_, disk_bytes);
+    const rocksdb::Options options = scale_options_to_disk(options_, disk_bytes);
     rocksdb::DB* database = nullptr;
     SHOAL_TRY(convert_status(rocksdb::DB::Open(options, directory_ / name, &database), "open"));
     return storage::create_filtered_index(
