@@ -73,9 +73,7 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     command.clear_revoked_keys();
     pb::Outcome layout_refusal;
     Status status = admission;
-    if (status) {
-      status = co_await prepare_command(command, lock_ticket, revocations, layout_refusal);
-    }
+    if (status) status = co_await prepare_command(command, lock_ticket, revocations, layout_refusal);
     if (status.code() == ErrorCode::kDirectoryIsWide) {
       *response.mutable_outcome() = std::move(layout_refusal);
       co_return set_status(*response.mutable_outcome(), status);
@@ -129,12 +127,9 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
       if (chunk_ticket.is_waiting()) continue;
       const Status defragmented = co_await chunk_rewriter_.defragment_chunk(get_written_chunk(request),
                                                                             context_.get_priority(request));
-      if (defragmented.code() == ErrorCode::kNoSpace) {
-        admission = defragmented;
-        continue;
-      }
+      if (defragmented.code() == ErrorCode::kNoSpace) admission = defragmented;
       if (defragmented.code() == ErrorCode::kCorruption) co_return set_refusal(response, defragmented);
-      if (!defragmented) co_return set_refusal(response, ErrorCode::kUnavailable);
+      if (!defragmented && admission) co_return set_refusal(response, ErrorCode::kUnavailable);
     } else if (code != ErrorCode::kBlocked) {
       co_return;
     }

@@ -202,6 +202,8 @@ void Generation::handle_tick(LogRetention retention) {
 }
 
 Task<> Generation::start_tombstone_compaction() {
+  // A few entries can remove most keys, and only flushed tombstones are compacted.
+  start_flush_if_due(0);
   const Status status = co_await context_.run_on_disk(
       DiskQueue::kRead, [index = index_] { return index->start_tombstone_compaction(); });
   if (!status) state_.get_index().report_error(status.error());

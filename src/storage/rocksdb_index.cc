@@ -162,19 +162,13 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     std::vector<rocksdb::LiveFileMetaData> tables;
     database_->GetLiveFilesMetaData(&tables);
     std::uint64_t entry_count = 0;
-    SHOAL_ASSIGN(std::uint64_t tombstone_count,
-                 get_property(rocksdb::DB::Properties::kNumDeletesActiveMemTable));
+    std::uint64_t tombstone_count = 0;
     for (const rocksdb::LiveFileMetaData& table : tables) {
       if (table.being_compacted) return {};
       entry_count += table.num_entries;
       tombstone_count += table.num_deletions;
     }
     if (tombstone_count * kMaxEntriesPerCompactedTombstone <= entry_count) return {};
-    rocksdb::FlushOptions options;
-    options.wait = false;
-    options.allow_write_stall = true;
-    // The next write or flush reports the background error that makes this one fail.
-    if (!database_->Flush(options).ok()) return {};
     return convert_status(rocksdb::experimental::SuggestCompactRange(database_.get(), nullptr, nullptr),
                           "compaction");
   }
