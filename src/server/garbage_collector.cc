@@ -52,7 +52,10 @@ void GarbageCollector::renew_pin(const pb::ListingId& listing) {
 Task<Status> GarbageCollector::sample_clock() {
   const MonotonicTime now = context_.loop.now();
   // After a pause, renewals have not been received, so ages start again.
-  if (!clock_samples_.empty() && now - clock_samples_.back().first > kMaxPause) clock_samples_.clear();
+  if (!clock_samples_.empty() && now - clock_samples_.back().first > kMaxPause) {
+    clock_samples_.clear();
+    pin_renewals_.clear();
+  }
   if (context_.deadlines.has_overdue_proposal()) reads_blocked_at_ = now;
   clock_samples_.emplace_back(now, context_.state.get_clock());
   while (clock_samples_.size() > 1 && now - clock_samples_[1].first >= kRetryRetention)
@@ -155,6 +158,7 @@ Task<Status> GarbageCollector::collect_retry_records() {
 }
 
 Task<Status> GarbageCollector::collect_listings() {
+  SHOAL_CO_TRY(co_await sample_clock());  // It detects a pause.
   const MonotonicTime now = context_.loop.now();
   const auto& pins = context_.state.pins.get_all();
   absl::erase_if(pin_renewals_, [&](const auto& renewal) { return !pins.contains(renewal.first); });
