@@ -162,6 +162,43 @@ void run_removal_against_rename(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A link holds a file's inode and needs a name. A rename holds that name and updates the inode's change time.
+void run_link_against_rename(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 3), kNoWorkers);
+  const InodeId inode_id = test_bed.create_file(test_bed.find_name_on_set(kRootInodeId, 1));
+  const Location source = test_bed.find_name_on_set(kRootInodeId, 2);
+  const Location destination = test_bed.find_name_on_set(kRootInodeId, 3);
+  const Operation link_operation{.type = kLink, .location = source, .inode_id = inode_id};
+  test_bed.expect_success(link_operation);
+  if (simulation.get_random().generate_bool()) test_bed.create_file(destination);
+  const ClientConnection linker = test_bed.connect_client("linker");
+  const ClientConnection renamer = test_bed.connect_client("renamer");
+  simulation.run_for(5s);
+  // Both learn that the directory is wide. The linker's clock stays the earlier one, so it does not yield.
+  for (const ClientConnection& client : {linker, renamer}) {
+    const Location location = test_bed.find_name_on_set(kRootInodeId, 2);
+    test_bed.wait_for_return(
+        test_bed.start_operation(client, {.type = kCreate, .location = location, .file_type = S_IFREG}));
+  }
+  PacketGate gate(simulation, is_commit);
+  const Operation& link = test_bed.start_operation(linker, link_operation);
+  gate.expect_packet();
+  const std::vector<simulator::Packet> link_commit = gate.take_packets();
+  const Operation& rename = test_bed.start_operation(renamer, {.type = kRename,
+                                                               .location = source,
+                                                               .destination = destination,
+                                                               .rename_mode = RenameMode::kNoReplace});
+  gate.expect_packet();
+  gate.send_packets(link_commit);
+  gate.release();
+  // A waiter aborts its blocker after 250 ms.
+  for (const Operation* record : {&link, &rename}) {
+    test_bed.wait_for_return(*record);
+    expect_true(record->return_time - record->call_time < 240ms, "a deadlock delayed {}", record->describe());
+  }
+  test_bed.verify_convergence();
+}
+
 // Each of two directories is moved below the other.
 void run_crossing_moves(Simulation& simulation) {
   const std::uint32_t widening_threshold =
@@ -241,6 +278,7 @@ const DirectedScenarios kScenarios{{"late-commit", run_late_commit<false>},
                                    {"repeated-import", run_repeated_import},
                                    {"opposite-renames", run_opposite_renames},
                                    {"removal-against-rename", run_removal_against_rename},
+                                   {"link-against-rename", run_link_against_rename},
                                    {"crossing-moves", run_crossing_moves},
                                    {"listing-with-lagging-clock", run_listing_with_lagging_clock},
                                    {"deposed-leader-and-rollback", run_deposed_leader_and_rollback}};
