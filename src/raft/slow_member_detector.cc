@@ -12,8 +12,11 @@ constexpr int kMinSlowdownFactor = 3;
 constexpr Duration kLatencyMargin = 10ms;
 // Followers may read nothing, so a read of the leader has no reference to be compared with.
 constexpr Duration kHungReadDuration = 2s;
-// A slow sample adds 1 to a score. So two thirds of the samples must be slow, and at least 8.
+// Two thirds of the samples must be slow, and at least 8.
+constexpr int kSlowSampleScore = 1;
 constexpr int kNormalSampleScore = -2;
+// Only some of a member's links are slow. Random loss often spares one, so this is weaker evidence of health.
+constexpr int kPartialSampleScore = -1;
 constexpr int kConfirmationScore = 8;
 constexpr int kMaxScore = 12;
 // If all links lose packets, those between the other members can still have no loss for this long.
@@ -38,6 +41,8 @@ constexpr Duration kElectionSearchDuration = 2s;
 bool is_slower(Duration latency, Duration reference_latency) {
   return latency > kMinSlowdownFactor * reference_latency + kLatencyMargin;
 }
+
+int get_sample_score(bool is_slow) { return is_slow ? kSlowSampleScore : kNormalSampleScore; }
 
 Duration find_round_trip_time(const wire::LinkReport& report, MemberId member_id) {
   const auto link = std::ranges::find(report.links(), member_id, &wire::LinkReport::Link::member_id);
@@ -105,12 +110,13 @@ void SlowMemberDetector::compare_disks(const std::vector<Voter>& voters) {
   const Duration median_latency = latencies[latencies.size() / 2];
   for (const Voter& voter : voters) {
     if (voter.id == node_.get_id() && detect_hung_read()) {
-      add_sample(voter.id, pb::SLOW_CAUSE_DISK, /*is_slow=*/true);
+      add_sample(voter.id, pb::SLOW_CAUSE_DISK, kSlowSampleScore);
       continue;
     }
     if (!voter.write_latency.has_sample()) continue;
     const Duration latency = std::min(voter.write_latency.get_maximum(), voter.local_write_latency);
-    add_sample(voter.id, pb::SLOW_CAUSE_DISK, is_slower(latency, median_latency + voter.heartbeat_latency));
+    add_sample(voter.id, pb::SLOW_CAUSE_DISK,
+               get_sample_score(is_slower(latency, median_latency + voter.heartbeat_latency)));
   }
 }
 
@@ -128,6 +134,7 @@ void SlowMemberDetector::compare_links(const std::vector<Voter>& voters) {
   burst_sample_count_ = std::max(burst_sample_count_ - 1, 0);
   for (const Voter& voter : voters) {
     Duration min_own_time = Duration::max();
+    Duration max_own_time{};
     Duration max_other_time{};
     for (const Voter& first : voters) {
       for (const Voter& second : voters) {
@@ -136,6 +143,7 @@ void SlowMemberDetector::compare_links(const std::vector<Voter>& voters) {
                                        find_round_trip_time(second.link_report, first.id));
         if (first.id == voter.id || second.id == voter.id) {
           min_own_time = std::min(min_own_time, time);
+          max_own_time = std::max(max_own_time, time);
         } else {
           max_other_time = std::max(max_other_time, time);
         }
@@ -143,10 +151,14 @@ void SlowMemberDetector::compare_links(const std::vector<Voter>& voters) {
     }
     MonotonicTime& stall_time = evidence_[{voter.id, pb::SLOW_CAUSE_NETWORK}].reference_stall_time;
     if (max_other_time > node_.options.heartbeat_interval) stall_time = node_.loop.now();
+    const auto is_slow = [&](Duration time) {
+      return node_.loop.now() > stall_time + kReferenceStallDuration &&
+             is_slower(time, max_other_time + voter.link_report.loop_delay_us() * 1us) &&
+             (voter.id != node_.get_id() || !has_high_throughput_);
+    };
+    const bool is_partial = is_slow(max_own_time) && !is_slow(min_own_time);
     add_sample(voter.id, pb::SLOW_CAUSE_NETWORK,
-               node_.loop.now() > stall_time + kReferenceStallDuration &&
-                   is_slower(min_own_time, max_other_time + voter.link_report.loop_delay_us() * 1us) &&
-                   (voter.id != node_.get_id() || !has_high_throughput_));
+               is_partial ? kPartialSampleScore : get_sample_score(is_slow(min_own_time)));
   }
 }
 
@@ -159,8 +171,8 @@ void SlowMemberDetector::compare_client_counts(const ClientTraffic& traffic) {
       searching_count = std::max(searching_count, member.contact.speed.searching_client_count());
   }
   add_sample(node_.get_id(), pb::SLOW_CAUSE_UNREACHABLE,
-             searching_count >= traffic.connection_count + kClientCountMargin &&
-                 !is_saturated(node_.load_meter.get_reported_load().value_or(wire::Load())));
+             get_sample_score(searching_count >= traffic.connection_count + kClientCountMargin &&
+                              !is_saturated(node_.load_meter.get_reported_load().value_or(wire::Load()))));
 }
 
 void SlowMemberDetector::measure_throughput(const ClientTraffic& traffic) {
@@ -183,8 +195,9 @@ void SlowMemberDetector::select_probe_rate(const std::vector<Voter>& voters, con
   const bool has_new_search =
       traffic.searching_count > std::exchange(previous_searching_count_, traffic.searching_count) &&
       now - start_time_ > kElectionSearchDuration;
-  const bool suspects_loss =
-      has_new_search || latency > node_.options.heartbeat_interval * kRetransmissionPercent / 100;
+  const bool suspects_loss = (has_network_suspect_ && probe_rate_ == wire::PROBE_RATE_HIGH) ||
+                             has_new_search ||
+                             latency > node_.options.heartbeat_interval * kRetransmissionPercent / 100;
   const bool is_burst_running = burst_sample_count_ > 0 && now < burst_expiry_;
   const bool starts_burst =
       !is_burst_running && suspects_loss && burst_refill_time_ - now < kBurstTokenCount * kBurstRefillPeriod;
@@ -198,16 +211,16 @@ void SlowMemberDetector::select_probe_rate(const std::vector<Voter>& voters, con
   if (starts_burst || is_burst_running) probe_rate_ = wire::PROBE_RATE_HIGH;
 }
 
-void SlowMemberDetector::add_sample(MemberId member_id, pb::SlowCause cause, bool is_slow) {
+void SlowMemberDetector::add_sample(MemberId member_id, pb::SlowCause cause, int score) {
   Evidence& evidence = evidence_[{member_id, cause}];
   evidence.sample_time = node_.loop.now();
-  evidence.score = std::clamp(evidence.score + (is_slow ? 1 : kNormalSampleScore), 0, kMaxScore);
-  if (!is_slow) return;
-  if (evidence.score < kConfirmationScore) {
-    has_suspect_ = true;
-    has_network_suspect_ |= cause == pb::SLOW_CAUSE_NETWORK;
-    return;
-  }
+  evidence.score = std::clamp(evidence.score + score, 0, kMaxScore);
+  // Probes continue until the score has decided either way. Restarting them takes a lost heartbeat.
+  const bool is_undecided = evidence.score > 0 && evidence.score < kConfirmationScore;
+  has_network_suspect_ |= is_undecided && cause == pb::SLOW_CAUSE_NETWORK;
+  if (score < 0) return;
+  has_suspect_ |= is_undecided;
+  if (is_undecided) return;
   evidence.confirmation_time = evidence.sample_time;
   if (member_id == node_.get_id())
     healthy_duration_ = std::min(healthy_duration_, evidence.sample_time - start_time_);

@@ -50,7 +50,7 @@ class SlowMemberDetector {
   void compare_client_counts(const ClientTraffic& traffic);
   void measure_throughput(const ClientTraffic& traffic);
   void select_probe_rate(const std::vector<Voter>& voters, const ClientTraffic& traffic, bool is_idle);
-  void add_sample(MemberId member_id, pb::SlowCause cause, bool is_slow);
+  void add_sample(MemberId member_id, pb::SlowCause cause, int score);
   [[nodiscard]] pb::SlowCause find_cause(MemberId member_id, Duration max_age) const;
 
   Node& node_;
@@ -58,9 +58,9 @@ class SlowMemberDetector {
   const MonotonicTime start_time_;
   Duration healthy_duration_ = Duration::max();
   std::map<std::pair<MemberId, pb::SlowCause>, Evidence> evidence_;
-  // In this tick, a member had a slow sample for a cause that is not confirmed: any cause, and the network.
+  // In this tick, a member had a slow sample for a cause that is not confirmed.
   bool has_suspect_ = false;
-  bool has_network_suspect_ = false;
+  bool has_network_suspect_ = false;  // In this tick, a sample has left a member's network score undecided.
 
   std::uint64_t oldest_read_id_ = 0;
   MonotonicTime oldest_read_time_;  // When that read was first seen to be the oldest.

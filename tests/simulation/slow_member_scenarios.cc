@@ -21,6 +21,7 @@ constexpr std::size_t kPacketOverheadBytes = 100;
 struct LinkFault {
   Duration delay{};
   double loss_probability = 0;
+  Address undelayed_destination{};     // `delay` does not apply to it.
   std::uint64_t bytes_per_second = 0;  // 0: unlimited.
 };
 
@@ -106,9 +107,10 @@ class LoadedSet {
     if (link.fault.bytes_per_second != 0)
       link.idle_time += Duration(byte_count * (1s / 1ns) / link.fault.bytes_per_second);
     const bool is_lost = simulation_.get_random().generate_bool(link.fault.loss_probability);
+    const Duration delay =
+        packet.get_destination() == link.fault.undelayed_destination ? 0s : link.fault.delay;
     Duration& delivery_time = link.delivery_times[packet.connection->id];
-    delivery_time =
-        std::max(delivery_time, link.idle_time + link.fault.delay + (is_lost ? kRetransmissionTimeout : 0s));
+    delivery_time = std::max(delivery_time, link.idle_time + delay + (is_lost ? kRetransmissionTimeout : 0s));
     return delivery_time - simulation_.now();
   }
 
@@ -206,6 +208,21 @@ void run_leader_with_packet_loss(Simulation& simulation) {
   set.expect_recovery(set.get_first_leader(), pb::SLOW_CAUSE_NETWORK);
 }
 
+// As random loss can, the fault spares one of the leader's links in many heartbeat intervals.
+void run_leader_with_intermittent_delay(Simulation& simulation) {
+  LoadedSet set(simulation);
+  Node& leader = set.get_first_leader();
+  const auto is_leading = [&] { return leader.get_replica_status().role() == pb::ReplicaStatus::LEADER; };
+  for (int period_index = 0; period_index < 30 && is_leading(); ++period_index) {
+    set.set_link_fault(leader, {.delay = 15ms});
+    set.run_load(290ms);
+    set.set_link_fault(leader, {.delay = 15ms, .undelayed_destination = set.get_follower().get_address()});
+    set.run_load(310ms);
+  }
+  expect_true(!is_leading(), "{} still leads", leader.name);
+  set.expect_recovery(leader, pb::SLOW_CAUSE_NETWORK);
+}
+
 void run_leader_without_clients(Simulation& simulation) {
   LoadedSet set(simulation);
   set.disconnect_clients(kClientCount);
@@ -258,10 +275,41 @@ void run_busy_leader(Simulation& simulation) {
   set.expect_no_handover();
 }
 
-const DirectedScenarios kScenarios{{"leader-with-slow-disk", run_slow_disk<true>},
+// Nothing is written, so only a read can reveal the fault.
+void run_read_from_hung_disk(Simulation& simulation) {
+  ClusterOptions options = generate_cluster_options(simulation, 1, kNeverWideningThreshold);
+  options.storage.memory_bytes = 256 * kKiB;  // Too little to cache the file.
+  TestBed test_bed(simulation, options, kNoWorkers);
+  Cluster& cluster = test_bed.get_cluster();
+  const std::string content(100 * kKiB, 'x');
+  const InodeId inode_id = test_bed.create_file({kRootInodeId, "file"}, S_IFREG, content);
+  simulation.run_for(1min);
+
+  Node& leader = *cluster.find_leader(1);
+  leader.machine.get_disk_conditions() = {.min_latency = 1h, .max_latency = 1h};
+  // Each read goes to a random member. A new client has cached nothing.
+  for (int index = 0; index < 60 && cluster.find_leader(1) == &leader; ++index) {
+    const ClientConnection reader = test_bed.connect_client(fmt::format("reader{}", index));
+    const Duration start_time = simulation.now();
+    const Operation& read = test_bed.wait_for_return(test_bed.start_operation(
+        reader, {.type = OperationType::kRead, .inode_id = inode_id, .length = content.size()}));
+    expect_true(read.content == content, "the read returned {} bytes or other content", read.content.size());
+    const Duration latency = simulation.now() - start_time;
+    expect_true(latency < 20s, "the read took {} ms", latency / 1ms);
+  }
+  expect_true(cluster.find_leader(1) != &leader, "{} still leads with a hung disk", leader.name);
+  leader.machine.crash();
+  leader.machine.get_disk_conditions() = {};
+  cluster.start_node(leader);
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"read-from-hung-disk", run_read_from_hung_disk},
+                                   {"leader-with-slow-disk", run_slow_disk<true>},
                                    {"leader-with-delayed-link", run_delayed_link<true>},
                                    {"leader-with-capped-link", run_leader_with_capped_link},
                                    {"leader-with-packet-loss", run_leader_with_packet_loss},
+                                   {"leader-with-intermittent-delay", run_leader_with_intermittent_delay},
                                    {"leader-without-clients", run_leader_without_clients},
                                    {"follower-with-slow-disk", run_slow_disk<false>},
                                    {"follower-with-delayed-link", run_delayed_link<false>},
