@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "admin/admin_client.h"
 
@@ -46,7 +47,7 @@ Status check_confirmation(const RunningMembers& members) {
     return Error{ErrorCode::kNotPermitted, "every running member's log may lack confirmed changes"};
   int voter_count = 0;
   int running_count = 0;
-  int intact_count = 0;
+  std::set<std::uint64_t> intact_ids;
   for (const pb::MemberStatus& voter : most_recent->replica.members()) {
     if (!voter.is_voter()) continue;
     ++voter_count;
@@ -54,16 +55,22 @@ Status check_confirmation(const RunningMembers& members) {
                                            [](const auto& member) { return member.replica.member_id(); });
     if (running == members.end()) continue;
     ++running_count;
-    intact_count += running->replica.is_rolled_back() ? 0 : 1;
+    if (!running->replica.is_rolled_back()) intact_ids.insert(voter.member().id());
   }
   if (running_count == voter_count && voter_count > 0)
     return Error{ErrorCode::kNotPermitted,
                  "all its members run, and compare their logs once they reach each other"};
-  // Two of four voters are a quorum while one voter replaces another.
-  if (2 * intact_count >= std::max(voter_count, 1)) return {};
+  // While one voter replaces another, a quorum is a majority without each of them. Otherwise both ids are 0.
+  const auto has_majority_without = [&](std::uint64_t member_id) {
+    return 2 * std::ranges::count_if(intact_ids, [&](std::uint64_t id) { return id != member_id; }) >
+           voter_count - (member_id == 0 ? 0 : 1);
+  };
+  if (has_majority_without(most_recent->replica.incoming_id()) &&
+      has_majority_without(most_recent->replica.outgoing_id()))
+    return {};
   return make_error(ErrorCode::kNotPermitted,
                     "only {} of its {} voters run with a disk that is not known to be old or damaged",
-                    intact_count, voter_count);
+                    intact_ids.size(), voter_count);
 }
 
 Task<Status> confirm_members(Transport& transport, const RunningMembers& members, bool is_dry_run,

@@ -42,6 +42,7 @@ std::string describe_unavailability(const ProbedMember& probed, const std::vecto
   if (!probed.is_voter) return "";
   if (replica.is_rebuilding()) return "is being rebuilt";
   if (replica.is_rejoining()) return "has not rejoined";
+  if (probed.is_log_stalled) return "has not acknowledged its leader's log";
   const bool is_working =
       replica.role() == pb::ReplicaStatus::LEADER || replica.role() == pb::ReplicaStatus::FOLLOWER;
   return is_working ? "" : "follows no leader";

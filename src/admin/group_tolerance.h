@@ -14,6 +14,8 @@ struct ProbedMember {
   pb::RaftMember member;
   bool is_desired = false;
   bool is_voter = false;
+  bool is_log_stalled =
+      false;  // It has not acknowledged the entries that its leader had when the check began.
   Result<pb::NodeStatus> node = ErrorCode::kUnavailable;
 };
 

@@ -11,10 +11,13 @@ namespace shoal {
 namespace {
 
 constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kPollInterval = 50ms;
 constexpr std::size_t kMaxConcurrentTaskCount = 64;
 
 using Members = google::protobuf::RepeatedPtrField<pb::MemberStatus>;
 using ServerNames = std::set<std::string>;
+
+std::uint64_t get_member_id(const ProbedMember& probed) { return probed.member.id(); }
 
 // Asks the members from `first_index` on. Those to be stopped are not asked, because they may hang.
 Task<> probe_members(Transport& transport, std::vector<ProbedMember>& members, std::size_t first_index,
@@ -37,10 +40,42 @@ void merge_memberships(std::vector<ProbedMember>& members) {
     if (probed.node) reported_members.MergeFrom(probed.node->replica().members());
   }
   for (const pb::MemberStatus& reported : reported_members) {
-    auto position = std::ranges::find(members, reported.member().id(),
-                                      [](const ProbedMember& probed) { return probed.member.id(); });
+    auto position = std::ranges::find(members, reported.member().id(), get_member_id);
     if (position == members.end()) position = members.insert(position, {.member = reported.member()});
     position->is_voter = position->is_voter || reported.is_voter();
+  }
+}
+
+// Returns the address of the leader of the latest term that a member knows, or an empty one.
+Address find_leader_address(const std::vector<ProbedMember>& members) {
+  std::pair<std::uint64_t, std::uint64_t> term_and_id;
+  for (const ProbedMember& probed : members) {
+    if (probed.node)
+      term_and_id =
+          std::max(term_and_id, {probed.node->replica().term(), probed.node->replica().leader().id()});
+  }
+  const auto leader = std::ranges::find(members, term_and_id.second, get_member_id);
+  return leader == members.end() ? Address() : leader->member.address();
+}
+
+// A member answers requests even if its disk is full or hangs. Only its leader knows what it has written.
+Task<> mark_stalled_logs(Transport& transport, std::vector<ProbedMember>& members) {
+  const Address leader_address = find_leader_address(members);
+  if (leader_address.empty()) co_return;
+  EventLoop& loop = transport.get_loop();
+  const MonotonicTime deadline = loop.now() + kProbeTimeout;
+  std::uint64_t required_index = UINT64_MAX;
+  while (loop.now() < deadline) {
+    const auto leader = co_await fetch_node_status(transport, leader_address, kProbeTimeout);
+    if (!leader || leader->replica().role() != pb::ReplicaStatus::LEADER) co_return;
+    required_index = std::min(required_index, leader->replica().last_index());
+    for (const pb::MemberStatus& reported : leader->replica().members()) {
+      const auto probed = std::ranges::find(members, reported.member().id(), get_member_id);
+      if (probed != members.end() && probed->node && probed->is_voter)
+        probed->is_log_stalled = reported.match_index() < required_index;
+    }
+    if (std::ranges::none_of(members, &ProbedMember::is_log_stalled)) co_return;
+    co_await sleep_for(loop, kPollInterval);
   }
 }
 
@@ -53,6 +88,8 @@ Task<Status> check_group(Transport& transport, std::string group_name, const Mem
   co_await probe_members(transport, members, 0, stopped_names);
   merge_memberships(members);
   co_await probe_members(transport, members, desired_members.size(), stopped_names);
+  SHOAL_CO_TRY(check_group_tolerance(group_name, members, stopped_names));
+  co_await mark_stalled_logs(transport, members);
   co_return check_group_tolerance(group_name, members, stopped_names);
 }
 
@@ -192,7 +229,8 @@ Task<Result<ReservationHolders>> reserve_stop(AdminClient& client, ServerNames s
   const ReservationSender reservation(transport, status, id, duration);
   const Result<ReservationHolders> holders = co_await reservation.send_to_all(server_names);
   Status recheck = to_status(holders);
-  if (holders) recheck = co_await check_affected_groups(transport, status, server_names);
+  // With a new status, because a spare may have become a member before it was marked.
+  if (holders) recheck = co_await check_stop(client, server_names);
   if (recheck) co_return holders;
   // A mark that this fails to remove expires.
   const ReservationSender removal(transport, status, id, Duration::zero());

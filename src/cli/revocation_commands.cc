@@ -121,11 +121,8 @@ Task<Status> run_change(const AdminContext& context, RevocationChange change) {
 void add_revocation_command(CLI::App& group, const std::string& name, const std::string& summary,
                             pb::Revocation::Kind kind, bool is_revoked) {
   const bool is_authority = kind == pb::Revocation::AUTHORITY;
-  const auto change =
-      std::make_shared<RevocationChange>(RevocationChange{.kind = kind,
-                                                          .is_revoked = is_revoked,
-                                                          .max_host_count = is_authority ? 0U : 1U,
-                                                          .allows_unreachable_servers = !is_authority});
+  const auto change = std::make_shared<RevocationChange>(
+      RevocationChange{.kind = kind, .is_revoked = is_revoked, .max_host_count = is_authority ? 0U : 1U});
   CLI::App& command = add_admin_command(
       group, name, summary,
       {fmt::format("shoal credentials {} --config admin.toml {}", name,
@@ -139,9 +136,8 @@ void add_revocation_command(CLI::App& group, const std::string& name, const std:
                   "Fail if more hosts than this would lose access")
       ->check(CLI::NonNegativeNumber.description(""));
   command.add_flag("--allow-unused", change->allows_unused_name, "Accept a name that no connection uses");
-  if (is_authority)
-    command.add_flag("--allow-unreachable", change->allows_unreachable_servers,
-                     "Continue if a server does not answer");
+  command.add_flag("--allow-unreachable", change->allows_unreachable_servers,
+                   "Continue if a server does not answer");
 }
 
 }  // namespace

@@ -29,6 +29,10 @@ std::string get_name(pb::ServerStatus::State state) {
 
 bool is_store_available(const pb::ClusterStatus& status) { return status.has_config_replica(); }
 
+bool has_damaged_blobs(const pb::ServerStatus& server) {
+  return server.state() == pb::ServerStatus::MEMBER && server.diagnostics().scrub().unrepairable_count() > 0;
+}
+
 bool is_near_full(const pb::ServerStatus& server) {
   return server.is_alive() && server.state() == pb::ServerStatus::MEMBER &&
          server.available_bytes() < server.server().capacity_bytes() / 100 * kNearFullAvailablePercent;
@@ -190,6 +194,10 @@ std::string get_health_name(const pb::ClusterStatus& status) {
   if (status.sets().empty()) return "no_volume";
   if (!status.is_serving()) return "unavailable";
   const auto is_healthy = [](const pb::SetStatus& set) { return set.health() == pb::SetStatus::HEALTHY; };
+  const auto is_stuck = [](const pb::MoveProgress& move) { return !move.error().empty(); };
+  if (std::ranges::any_of(status.servers(), has_damaged_blobs) ||
+      std::ranges::any_of(status.moves(), is_stuck))
+    return "degraded";
   return is_store_healthy(status) && std::ranges::all_of(status.sets(), is_healthy) ? "healthy" : "degraded";
 }
 

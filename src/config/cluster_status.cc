@@ -31,6 +31,8 @@ pb::ServerStatus build_server_status(const ServerMonitor& monitor, const pb::Ser
     status.set_set_id(set->id());
     status.set_state(has_member(*set, server.member_id()) ? pb::ServerStatus::MEMBER
                                                           : pb::ServerStatus::DEPARTING);
+  } else if (server.was_removed() && !server.is_added() && !status.is_alive()) {
+    status.set_state(pb::ServerStatus::REMOVED);
   } else if ((status.set_id() != kNoSet || has_unrecorded_disk) && monitor.get_configuration().has_volume()) {
     status.set_state(pb::ServerStatus::DEPARTING);
   } else if (server.is_added()) {
@@ -80,6 +82,24 @@ pb::SetStatus build_set_status(const ServerMonitor& monitor, const pb::SetRecord
   return status;
 }
 
+// A member answers Raft heartbeats even if it cannot write its log.
+void report_stalled_logs(const ServerMonitor& monitor, pb::SetStatus& set, pb::ClusterStatus& status) {
+  const pb::Heartbeat* leader = monitor.find_leader(set.id());
+  if (leader == nullptr) return;
+  const auto& members = leader->replica().members();
+  const auto voter_count = std::ranges::count_if(members, &pb::MemberStatus::is_voter);
+  auto writing_count = std::ranges::count_if(members, is_working_voter);
+  for (const pb::MemberStatus& member : members) {
+    if (!monitor.is_log_stalled(*leader, member)) continue;
+    status.add_warnings(
+        fmt::format("server {} of set {} {}", member.member().name(), set.id(),
+                    member.is_out_of_space() ? "has no space for its log" : "acknowledges no log entries"));
+    --writing_count;
+    if (writing_count <= voter_count / 2) set.set_health(pb::SetStatus::UNAVAILABLE);
+    if (set.health() == pb::SetStatus::HEALTHY) set.set_health(pb::SetStatus::DEGRADED);
+  }
+}
+
 void add_set_statuses(const ServerMonitor& monitor, pb::ClusterStatus& status) {
   const Configuration& configuration = monitor.get_configuration();
   std::map<SetId, SlotSet> slots_by_owner =
@@ -91,6 +111,7 @@ void add_set_statuses(const ServerMonitor& monitor, pb::ClusterStatus& status) {
     pb::SetStatus& set = *status.add_sets() = build_set_status(monitor, *configuration.find_set(set_id));
     set.set_slot_count(slots_by_owner[set_id].count_values());
     set.set_target_slot_count(targets[index]);
+    report_stalled_logs(monitor, set, status);
   }
 }
 

@@ -53,6 +53,7 @@ Controller::Controller(Transport& transport, Replica& replica, ConfigStore& stor
       store_membership_(transport, replica),
       pass_requested_(loop_) {
   tasks_.spawn(run_passes());
+  tasks_.spawn(update_monitor_periodically());
   tasks_.spawn(store_high_water_marks_periodically());
   tasks_.spawn(announce_leader_periodically(transport, monitor_, replica.get_leader_address()));
 }
@@ -99,6 +100,7 @@ Task<Status> Controller::execute_request(const pb::ConfigRequest& request, Conne
     co_await sleep_for(loop_, options_.batch_interval);
   }
   SHOAL_CO_TRY(co_await replica_.confirm_leadership());
+  monitor_.update_time();
   switch (request.operation_case()) {
     case pb::ConfigRequest::kHeartbeat:
       co_return handle_heartbeat(request.heartbeat(), connection_id, response);
@@ -138,6 +140,7 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
   if (request.revive_set().accepts_data_loss() && !request.dry_run() &&
       !configuration_.get_volume().is_reconciling())
     SHOAL_CO_TRY(co_await rebalancer_.record_transfer(request.revive_set().set_id()));
+  const std::set<std::string> reserved_names = co_await fetch_reserved_spares(transport_, monitor_, request);
   const Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) -> Status {
     response.Clear();
     if (const auto version = configuration_.find_request_version(request.request_id())) {
@@ -151,7 +154,12 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
           updater_.get_committed_index(*configuration_.find_set(planned.sets(0).id())));
     }
     *response.mutable_plan() = describe_change(configuration_, planned);
-    if (request.dry_run()) return {};
+    SHOAL_TRY(check_no_reserved_member(response.plan(), reserved_names));
+    if (request.dry_run()) {
+      dry_run_plans_.record_plan(configuration_.get_version(), request, response.plan());
+      return {};
+    }
+    SHOAL_TRY(dry_run_plans_.check_plan(request, response.plan()));
     change = std::move(planned);
     response.set_config_version(change.version());
     if (request.request_id() != 0) {
@@ -185,6 +193,7 @@ Task<> Controller::run_passes() {
 }
 
 Task<Status> Controller::run_pass() {
+  monitor_.update_time();
   SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
     plan_registrations(monitor_, options_.liveness_timeout + options_.replacement_delay, change);
     return Status();
@@ -200,6 +209,14 @@ Task<Status> Controller::run_pass() {
     return Status();
   }));
   co_return co_await rebalancer_.run_pass();
+}
+
+// A pass can wait for seconds, during which the metrics and the moves still read the monitor.
+Task<> Controller::update_monitor_periodically() {
+  while (true) {
+    co_await sleep_for(loop_, kMaxPassInterval);
+    monitor_.update_time();
+  }
 }
 
 Task<> Controller::store_high_water_marks_periodically() {

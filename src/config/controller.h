@@ -6,6 +6,7 @@
 #include "config/config_store.h"
 #include "config/controller_options.h"
 #include "config/leader_balancer.h"
+#include "config/plan_checks.h"
 #include "config/rebalancer.h"
 #include "config/server_monitor.h"
 #include "config/server_updater.h"
@@ -38,6 +39,7 @@ class Controller {
   void request_pass();
   Task<> run_passes();
   Task<Status> run_pass();
+  Task<> update_monitor_periodically();
   Task<> store_high_water_marks_periodically();
 
   Transport& transport_;
@@ -52,6 +54,7 @@ class Controller {
   Rebalancer rebalancer_;
   LeaderBalancer leader_balancer_;
   StoreMembership store_membership_;
+  DryRunPlans dry_run_plans_;
   bool is_pass_requested_ = false;
   Notifier pass_requested_;
 

@@ -45,6 +45,12 @@ bool has_unrecorded_revival(const pb::SetRecord& set, const pb::Heartbeat& heart
   return !is_removed(set) && heartbeat.replica().revival_version() > set.revival().version();
 }
 
+// A server sends no heartbeats while it erases its replica, so until then its silence does not show a stop.
+bool has_reported_empty_disk(const ServerMonitor& monitor, const std::string& name) {
+  const auto report = monitor.get_reports().find(name);
+  return report != monitor.get_reports().end() && report->second.heartbeat.replica().group_id() == kNoSet;
+}
+
 class SetRepairPlanner {
  public:
   SetRepairPlanner(const ServerMonitor& monitor, Duration replacement_delay, std::uint64_t version)
@@ -182,8 +188,9 @@ void plan_registrations(const ServerMonitor& monitor, Duration expiry, pb::Confi
     server.set_was_removed(record != nullptr && record->was_removed());
   }
   for (const auto& [name, server] : configuration.get_servers()) {
-    const bool has_expired =
-        server.was_removed() ? !monitor.is_possibly_alive(name) : monitor.get_silence(name) >= expiry;
+    const bool has_expired = server.was_removed() && has_reported_empty_disk(monitor, name)
+                                 ? !monitor.is_possibly_alive(name)
+                                 : monitor.get_silence(name) >= expiry;
     const bool is_unused =
         !server.is_added() && configuration.find_set_of_member(server.member_id()) == nullptr;
     if ((is_unused && has_expired) || is_duplicate_record(configuration, server)) {

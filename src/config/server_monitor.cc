@@ -12,6 +12,20 @@ namespace {
 constexpr std::size_t kMaxServerCount = 16384;
 constexpr std::size_t kMaxRefusalCount = 1024;
 
+std::map<std::uint64_t, MemberLag> compute_lags(const ServerReport& previous,
+                                                const pb::ReplicaStatus& replica,
+                                                MonotonicTime current_time) {
+  std::map<std::uint64_t, MemberLag> lags;
+  if (replica.role() != pb::ReplicaStatus::LEADER) return lags;
+  for (const pb::MemberStatus& member : replica.members()) {
+    if (!is_working_voter(member) || member.match_index() >= replica.last_index()) continue;
+    const auto lag = previous.lags.find(member.member().id());
+    const bool is_unchanged = lag != previous.lags.end() && lag->second.match_index == member.match_index();
+    lags[member.member().id()] = is_unchanged ? lag->second : MemberLag{member.match_index(), current_time};
+  }
+  return lags;
+}
+
 }  // namespace
 
 bool is_working_voter(const pb::MemberStatus& member) {
@@ -34,6 +48,7 @@ ServerMonitor::ServerMonitor(const EventLoop& loop, const Configuration& configu
       started_at_(loop.now()) {}
 
 Status ServerMonitor::record_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id) {
+  update_time();
   const pb::ServerRecord& server = heartbeat.server();
   SHOAL_TRY(validate_server_identity(server));
   refusals_.erase(server.address());
@@ -41,13 +56,14 @@ Status ServerMonitor::record_heartbeat(const pb::Heartbeat& heartbeat, Connectio
     if (refusals_.size() < kMaxRefusalCount) {
       refusals_[server.address()] = {fmt::format("server {} at {} is refused: {}", server.name(),
                                                  server.address(), status.error().message),
-                                     loop_.now()};
+                                     current_time_};
     }
     return status;
   }
   ServerReport& report = reports_[heartbeat.server().name()];
   const pb::HighWaterMark previous_mark = report.heartbeat.high_water_mark();
-  report = {heartbeat, loop_.now(), connection_id};
+  report = {heartbeat, current_time_, connection_id,
+            compute_lags(report, heartbeat.replica(), current_time_)};
   // A restarted member reports no bounds until it has rejoined.
   if (previous_mark.member_id() == heartbeat.server().member_id())
     raft::raise_high_water_mark(*report.heartbeat.mutable_high_water_mark(), previous_mark);
@@ -99,16 +115,16 @@ Status ServerMonitor::check_disk_is_unique(const pb::ServerRecord& server) const
 std::vector<std::string> ServerMonitor::list_refusals() const {
   std::vector<std::string> messages;
   for (const auto& [address, refusal] : refusals_) {
-    if (loop_.now() - refusal.time < liveness_timeout_) messages.push_back(refusal.message);
+    if (current_time_ - refusal.time < liveness_timeout_) messages.push_back(refusal.message);
   }
   return messages;
 }
 
 void ServerMonitor::remove_obsolete_reports() {
   std::erase_if(refusals_,
-                [this](const auto& item) { return loop_.now() - item.second.time >= liveness_timeout_; });
+                [this](const auto& item) { return current_time_ - item.second.time >= liveness_timeout_; });
   std::erase_if(reports_, [this](const auto& item) {
-    return loop_.now() - item.second.received_at >= liveness_timeout_ &&
+    return current_time_ - item.second.received_at >= liveness_timeout_ &&
            configuration_.find_server(item.first) == nullptr;
   });
 }
@@ -121,12 +137,12 @@ bool ServerMonitor::has_complete_view() const {
 
 Duration ServerMonitor::get_silence(const std::string& name) const {
   const auto position = reports_.find(name);
-  return loop_.now() - (position == reports_.end() ? started_at_ : position->second.received_at);
+  return current_time_ - (position == reports_.end() ? started_at_ : position->second.received_at);
 }
 
 const pb::Heartbeat* ServerMonitor::find_heartbeat(const std::string& name) const {
   const auto position = reports_.find(name);
-  if (position == reports_.end() || loop_.now() - position->second.received_at >= liveness_timeout_) {
+  if (position == reports_.end() || current_time_ - position->second.received_at >= liveness_timeout_) {
     return nullptr;
   }
   return &position->second.heartbeat;
@@ -155,6 +171,13 @@ const pb::Heartbeat* ServerMonitor::find_leader(const pb::ReplicaSet& replica_se
 const pb::Heartbeat* ServerMonitor::find_leader(SetId set_id) const {
   const pb::ReplicaSet* replica_set = configuration_.get_layout().find_set(set_id);
   return replica_set == nullptr ? nullptr : find_leader(*replica_set);
+}
+
+bool ServerMonitor::is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member) const {
+  const ServerReport& report = reports_.at(leader.server().name());
+  const auto lag = report.lags.find(member.member().id());
+  return lag != report.lags.end() &&
+         (member.is_out_of_space() || report.received_at - lag->second.start_time >= liveness_timeout_);
 }
 
 bool ServerMonitor::is_unassigned(const pb::ServerRecord& server) const {

@@ -1,5 +1,6 @@
 // What the configuration leader has heard from the storage servers. It is not replicated: a new leader
 // starts with no reports, and counts every server's silence from its own election.
+// Liveness changes only in update_time and record_heartbeat, so it is constant while a plan is computed.
 #pragma once
 
 #include <map>
@@ -12,10 +13,17 @@
 
 namespace shoal {
 
+// A member that lacks entries of its leader's log.
+struct MemberLag {
+  std::uint64_t match_index = 0;
+  MonotonicTime start_time;  // Of the first heartbeat that showed the lag at this match_index.
+};
+
 struct ServerReport {
   pb::Heartbeat heartbeat;
   MonotonicTime received_at;
   ConnectionId connection_id = 0;
+  std::map<std::uint64_t, MemberLag> lags;  // By member id. Empty unless the server leads.
 };
 
 // True for a voter that, in its leader's view, counts towards a majority now.
@@ -29,6 +37,8 @@ class ServerMonitor {
   // Refuses a malformed heartbeat and one from another volume. Refuses with kExists one that has the name of
   // a live server at another address, or the disk of another server.
   Status record_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id);
+  // Reads the clock, against which silence is measured.
+  void update_time() { current_time_ = loop_.now(); }
   // Returns a message for each server whose heartbeats are being refused.
   [[nodiscard]] std::vector<std::string> list_refusals() const;
   // Forgets the dead servers that the configuration does not list.
@@ -50,6 +60,9 @@ class ServerMonitor {
   // Returns the heartbeat of the live leader among the servers of a set, or null.
   [[nodiscard]] const pb::Heartbeat* find_leader(const pb::ReplicaSet& replica_set) const;
   [[nodiscard]] const pb::Heartbeat* find_leader(SetId set_id) const;
+  // True if `member` lacks log entries, and has no space for them or has acknowledged none for the
+  // liveness timeout. `leader` is a result of find_leader.
+  [[nodiscard]] bool is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member) const;
   // True if `server` is alive and its disk is empty and promised to no set.
   [[nodiscard]] bool is_unassigned(const pb::ServerRecord& server) const;
 
@@ -70,6 +83,7 @@ class ServerMonitor {
   const Configuration& configuration_;
   Duration liveness_timeout_;
   MonotonicTime started_at_;
+  MonotonicTime current_time_ = started_at_;
   std::map<std::string, ServerReport> reports_;
   std::map<Address, Refusal> refusals_;
 };

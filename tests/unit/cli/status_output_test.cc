@@ -38,6 +38,23 @@ TEST(StatusOutputTest, NamesDownAndNearFullServersButNoRemovedOne) {
   EXPECT_EQ(to_json(status).at("servers").at(3).at("near_full"), true);
 }
 
+TEST(StatusOutputTest, UnrepairedBlobOrStuckMoveDegradesHealth) {
+  pb::ClusterStatus status;
+  status.set_is_serving(true);
+  status.mutable_config_replica()->add_members()->set_is_alive(true);
+  status.add_sets()->set_health(pb::SetStatus::HEALTHY);
+  pb::MoveProgress& move = *status.add_moves();
+  pb::ScrubStatus& scrub =
+      *add_server(status, pb::ServerStatus::MEMBER).mutable_diagnostics()->mutable_scrub();
+  scrub.set_repaired_count(1);
+  EXPECT_EQ(get_health_name(status), "healthy");
+  scrub.set_unrepairable_count(1);
+  EXPECT_EQ(get_health_name(status), "degraded");
+  scrub.clear_unrepairable_count();
+  move.set_error("timeout");
+  EXPECT_EQ(get_health_name(status), "degraded");
+}
+
 TEST(StatusOutputTest, ASetWithoutALeaderShowsItsDownMembersAndNoSize) {
   pb::ClusterStatus status;
   pb::SetStatus& set = *status.add_sets();

@@ -391,6 +391,47 @@ TEST_F(PlanningTest, RemovedServerIsAddedOnlyByNameAndForgottenOnceItStops) {
   EXPECT_EQ(configuration_.find_server("b1"), nullptr);
 }
 
+TEST_F(PlanningTest, RemovedServerStaysRemovedDuringItsErasure) {
+  start_server("spare", "d");
+  create_one_set();
+  ASSERT_TRUE(remove_server("b1"));
+  converge_set(1);
+  kill_server("b1");
+  run_controller(2 * kLivenessTimeout);
+  start_server("b1", "b");
+  EXPECT_EQ(build_cluster_status(monitor_, {}).servers(1).state(), pb::ServerStatus::REMOVED);
+}
+
+TEST_F(PlanningTest, HeartbeatExpiresOnlyWhenTheMonitorReadsTheClock) {
+  start_server("spare", "d");
+  simulation_.run_for(kLivenessTimeout);
+  EXPECT_NE(monitor_.find_heartbeat("spare"), nullptr);
+  monitor_.update_time();
+  EXPECT_EQ(monitor_.find_heartbeat("spare"), nullptr);
+}
+
+TEST_F(PlanningTest, HealthRequiresThatMembersAcknowledgeEntries) {
+  create_one_set();
+  pb::ConfigurationChange change = configuration_.begin_change();
+  (*change.add_sets() = get_set(1)).set_is_initialized(true);
+  ASSERT_TRUE(configuration_.apply_change(change));
+  pb::ReplicaStatus& leader = *heartbeats_.at("a1").mutable_replica();
+  leader.set_last_index(100);
+  leader.mutable_members(0)->set_match_index(100);
+  const auto report_progress = [&](std::uint64_t first_index, std::uint64_t second_index) {
+    leader.mutable_members(1)->set_match_index(first_index);
+    leader.mutable_members(2)->set_match_index(second_index);
+    run_controller(kLivenessTimeout);
+    return build_cluster_status(monitor_, {}).sets(0).health();
+  };
+  EXPECT_EQ(report_progress(10, 10), pb::SetStatus::HEALTHY);
+  EXPECT_EQ(report_progress(20, 20), pb::SetStatus::HEALTHY);
+  EXPECT_EQ(report_progress(30, 20), pb::SetStatus::DEGRADED);
+  EXPECT_EQ(report_progress(30, 20), pb::SetStatus::UNAVAILABLE);
+  EXPECT_EQ(report_progress(100, 100), pb::SetStatus::HEALTHY);
+  EXPECT_EQ(report_progress(100, 100), pb::SetStatus::HEALTHY);
+}
+
 TEST_F(PlanningTest, RemovalWithoutSpareIsRefused) {
   create_one_set();
   EXPECT_THAT(remove_server("b1").error().message, HasSubstr("no live spare"));

@@ -1,0 +1,75 @@
+#include "config/plan_checks.h"
+
+#include <fmt/ranges.h>
+
+#include "routing/node_call.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kProbeTimeout = 500ms;
+
+std::string encode_operation(pb::ConfigRequest request) {
+  request.clear_expected_version();
+  request.clear_request_id();
+  request.clear_dry_run();
+  if (request.has_revive_set()) request.mutable_revive_set()->clear_accepts_data_loss();
+  return request.SerializeAsString();
+}
+
+std::string format_servers(const pb::ChangePlan& plan) {
+  std::string text;
+  for (const pb::SetRecord& set : plan.sets()) {
+    std::vector<std::string_view> names;
+    for (const pb::RaftMember& member : set.members()) names.emplace_back(member.name());
+    text += fmt::format("set_{}=[{}] ", set.id(), fmt::join(names, ","));
+  }
+  return fmt::format("{}spares=[{}]", text, fmt::join(plan.spare_names(), ","));
+}
+
+}  // namespace
+
+Task<std::set<std::string>> fetch_reserved_spares(Transport& transport, const ServerMonitor& monitor,
+                                                  const pb::ConfigRequest& request) {
+  std::set<std::string> names;
+  if (!request.has_add_servers() && !request.has_replace_server() && !request.has_remove_server())
+    co_return names;
+  std::vector<Address> addresses;
+  for (const auto& [name, server] : monitor.get_configuration().get_servers()) {
+    if (monitor.is_unassigned(server)) addresses.push_back(server.address());
+  }
+  const auto nodes = co_await fetch_node_statuses(transport, std::move(addresses), kProbeTimeout);
+  for (const Result<pb::NodeStatus>& node : nodes) {
+    if (node && node->stop_reservation_ms() > 0) names.insert(node->name());
+  }
+  co_return names;
+}
+
+Status check_no_reserved_member(const pb::ChangePlan& plan, const std::set<std::string>& reserved_names) {
+  for (const pb::SetRecord& set : plan.sets()) {
+    for (const pb::RaftMember& member : set.members()) {
+      if (!reserved_names.contains(member.name())) continue;
+      return make_error(ErrorCode::kNotPermitted,
+                        "server {} would join set {}, but is reserved by safe-to-stop: wait for its restart, "
+                        "or cancel the reservation",
+                        member.name(), set.id());
+    }
+  }
+  return {};
+}
+
+void DryRunPlans::record_plan(std::uint64_t version, const pb::ConfigRequest& request,
+                              const pb::ChangePlan& plan) {
+  if (std::exchange(version_, version) != version) servers_by_operation_.clear();
+  servers_by_operation_[encode_operation(request)] = format_servers(plan);
+}
+
+Status DryRunPlans::check_plan(const pb::ConfigRequest& request, const pb::ChangePlan& plan) const {
+  if (!request.has_expected_version() || request.expected_version() != version_) return {};
+  const auto expected = servers_by_operation_.find(encode_operation(request));
+  if (expected == servers_by_operation_.end() || expected->second == format_servers(plan)) return {};
+  return make_error(ErrorCode::kConflict, "the plan has changed since the dry run, from {} to {}",
+                    expected->second, format_servers(plan));
+}
+
+}  // namespace shoal
