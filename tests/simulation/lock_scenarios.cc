@@ -127,6 +127,8 @@ void run_late_lock_grant(Simulation& simulation) {
   const InodeId inode_id = test_bed.create_unrecorded_file();
   const LockUser holder(test_bed, "holder", inode_id);
   const LockUser contender(test_bed, "contender", inode_id);
+  // The leader refuses a first mutation, whose sender does not know its clock yet.
+  expect_value(simulation.run_task(write_and_sync(*holder.file, 0, "one")), "the first write");
   std::optional<Status> status;
   TaskScope scope;
   PacketGate gate(simulation,
@@ -135,6 +137,8 @@ void run_late_lock_grant(Simulation& simulation) {
   gate.expect_packet();
   simulation.get_network().isolate("holder");
   gate.open();
+  expect_code(simulation.run_task(contender.locks->try_lock(make_exclusive_lock())), ErrorCode::kWouldBlock,
+              "locking before the expiry");
   expect_value(
       simulation.run_task(contender.locks->wait_for_lock(make_exclusive_lock(), [] { return false; })),
       "waiting for the expiry");
