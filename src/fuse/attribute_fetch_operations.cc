@@ -114,16 +114,17 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   }
   if (attributes.link_count == 0 || mover_.confirm_parent(node_id, attributes.parent_id))
     co_return attributes;
-  bool may_skip_move = false;
   const CallingThread thread = request.get_thread();
-  Duration timeout = client_.get_router().get_request_timeout();
-  if (lookup_history_.may_hold_lock(thread, node_id)) {
-    const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
-    if (!call || !call->is_fstat()) timeout = DirectoryMover::kMoveTimeout;
-    may_skip_move = lookup_history_.is_renaming(thread) && call && is_rename(*call);
-    // No move can succeed under the rename mutex.
-    if (lookup_history_.is_renaming(thread) && (!call || may_be_rename(*call))) timeout = kLockedWaitTimeout;
-  }
+  const bool is_renaming = lookup_history_.is_renaming(thread);
+  const bool follows_lookup = lookup_history_.may_hold_lock(thread, node_id);
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+  // The move can need any directory's lock, so only a caller that is known to hold none waits longer.
+  Duration timeout = DirectoryMover::kMoveTimeout;
+  if (call && !call->may_hold_directory_lock(follows_lookup))
+    timeout = client_.get_router().get_request_timeout();
+  // No move can succeed under the rename mutex.
+  if (is_renaming && (!call || may_be_rename(*call))) timeout = kLockedWaitTimeout;
+  const bool may_skip_move = is_renaming && call && is_rename(*call);
   const bool is_moved = co_await mover_.follow_directory(node_id, attributes.parent_id, timeout);
   if (!is_moved && may_skip_move) lookup_history_.record_skipped_move(thread);
   if (is_moved || may_skip_move) co_return co_await fetch_current();

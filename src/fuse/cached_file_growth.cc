@@ -134,7 +134,8 @@ bool CachedFile::may_have_been_zeroed(const KernelWrite& write) const {
 Task<bool> CachedFile::try_wait_until_applied() {
   std::uint64_t count = requested_synchronization_count_;
   co_await wait_for_pass(/*may_block_removal=*/false);
-  bool may_repeat_raise = is_truncation_barrier_overdue_ || is_raise_pending();
+  // The barrier can become overdue during this wait. Former sizes then expire only in the repeated raise.
+  bool may_repeat_raise = true;
   const auto is_applied = [&] {
     const PageRanges all_pages(get_pages(0));
     // These requests can block the lowering while they wait for the writeback that the truncation holds back.

@@ -3,7 +3,9 @@
 #include <linux/io_uring.h>
 
 #include <algorithm>
+#include <bit>
 #include <fstream>
+#include <map>
 #include <sstream>
 
 #include "fuse/caller_memory.h"
@@ -16,33 +18,62 @@ namespace {
 // Identifying a synchronous call only saves the search of the submission queues.
 constexpr Duration kCallDetectionTimeout = 200us;
 
-bool uses_file_position(const io_uring_sqe& entry, bool is_write) {
-  constexpr auto kReadOpcodes =
-      std::to_array<std::uint8_t>({IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED});
-  constexpr auto kWriteOpcodes =
-      std::to_array<std::uint8_t>({IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED});
-  return entry.off == UINT64_MAX && (entry.flags & IOSQE_FIXED_FILE) == 0 &&
-         std::ranges::count(is_write ? kWriteOpcodes : kReadOpcodes, entry.opcode) != 0;
-}
+struct SubmissionQueue {
+  std::vector<io_uring_sqe> entries;  // A consumed entry stays until it is reused.
+  std::uint32_t consumed_count = 0;
+};
 
-// Blocks, because it needs the lock of the caller's address space. A consumed entry stays until it is reused.
-std::vector<io_uring_sqe> read_submission_entries(pid_t thread_id) {
-  std::vector<io_uring_sqe> entries;
+// Blocks, because it needs the lock of the caller's address space. The key is the ring's inode number.
+std::map<ino_t, SubmissionQueue> read_submission_queues(pid_t thread_id) {
+  std::map<ino_t, SubmissionQueue> queues;
   std::ifstream text(make_thread_file_path(thread_id, "maps"));
   for (std::string line; std::getline(text, line);) {
     if (!line.ends_with("anon_inode:[io_uring]")) continue;
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
     std::uint64_t offset = 0;
+    ino_t ring_id = 0;
     char separator = 0;
     std::string flags;
-    std::istringstream(line) >> std::hex >> begin >> separator >> end >> flags >> offset;
+    std::string device;
+    std::istringstream(line) >> std::hex >> begin >> separator >> end >> flags >> offset >> device >>
+        std::dec >> ring_id;
+    auto& [entries, consumed_count] = queues[ring_id];
+    // The kernel's struct io_rings starts with the head of the submission queue.
+    if (offset == IORING_OFF_SQ_RING)
+      read_caller_memory(thread_id, begin, std::as_writable_bytes(std::span(&consumed_count, 1)));
     if (offset != IORING_OFF_SQES) continue;
-    const std::size_t entry_count = (end - begin) / sizeof(io_uring_sqe);
-    entries.resize(entries.size() + entry_count);
-    read_caller_memory(thread_id, begin, std::as_writable_bytes(std::span(entries).last(entry_count)));
+    entries.resize((end - begin) / sizeof(io_uring_sqe));
+    read_caller_memory(thread_id, begin, std::as_writable_bytes(std::span(entries)));
   }
-  return entries;
+  return queues;
+}
+
+// Assumes that the application fills the array cyclically, as liburing does.
+std::vector<io_uring_sqe> sort_newest_first(SubmissionQueue queue) {
+  auto& [entries, consumed_count] = queue;
+  // The array's length is a power of 2, and zeros pad it to a page.
+  while (!entries.empty() && entries.back().opcode == IORING_OP_NOP) entries.pop_back();
+  entries.resize(std::bit_ceil(entries.size()));
+  std::ranges::rotate(entries,
+                      entries.begin() + static_cast<std::ptrdiff_t>(consumed_count % entries.size()));
+  return {entries.rbegin(), entries.rend()};
+}
+
+bool may_cause_transfer(const DirectTransfer& transfer, FileId file_id, const io_uring_sqe& entry) {
+  constexpr auto kReadOpcodes =
+      std::to_array<std::uint8_t>({IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED});
+  constexpr auto kWriteOpcodes =
+      std::to_array<std::uint8_t>({IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED});
+  if ((entry.flags & IOSQE_FIXED_FILE) != 0 ||
+      std::ranges::count(transfer.is_write ? kWriteOpcodes : kReadOpcodes, entry.opcode) == 0)
+    return false;
+  const bool has_offset = entry.off != UINT64_MAX;
+  // The `len` of a vectored call counts its buffers, so only its first request matches.
+  if (has_offset && (transfer.offset < entry.off || transfer.offset - entry.off >= entry.len)) return false;
+  return get_descriptor_file_id(transfer.thread_id, entry.fd) == file_id &&
+         (has_offset ||
+          find_descriptor_position(transfer.thread_id, entry.fd).value_or(UINT64_MAX) <= transfer.offset);
 }
 
 bool is_synchronous_transfer(const SystemCall& call, const DirectTransfer& transfer, FileId file_id) {
@@ -58,12 +89,13 @@ Task<bool> is_at_file_position(EventLoop& loop, KernelCaller& kernel, DirectTran
       co_await find_system_call(loop, transfer.thread_id, kCallDetectionTimeout);
   if (call && is_synchronous_transfer(*call, transfer, file_id)) co_return false;
   const std::function<int()> count_entries = [transfer, file_id] {
-    const auto is_source = [&](const io_uring_sqe& entry) {
-      return uses_file_position(entry, transfer.is_write) &&
-             get_descriptor_file_id(transfer.thread_id, entry.fd) == file_id &&
-             find_descriptor_position(transfer.thread_id, entry.fd).value_or(UINT64_MAX) <= transfer.offset;
-    };
-    return static_cast<int>(std::ranges::count_if(read_submission_entries(transfer.thread_id), is_source));
+    return static_cast<int>(
+        std::ranges::count_if(read_submission_queues(transfer.thread_id), [&](const auto& ring) {
+          const std::vector<io_uring_sqe> entries = sort_newest_first(ring.second);
+          const auto source =
+              std::ranges::find_if(entries, std::bind_front(may_cause_transfer, transfer, file_id));
+          return source != entries.end() && source->off == UINT64_MAX;
+        }));
   };
   const int entry_count = co_await kernel.call_as_application(count_entries);
   co_return entry_count != 0;

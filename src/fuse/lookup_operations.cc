@@ -28,8 +28,11 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
   const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
   bool is_alias = resolved && source_id == inode_id;
-  if (resolved && thread.thread_id == 0)
-    is_alias = co_await anonymous_lookups_.needs_alias(location, resolved->attributes);
+  if (resolved && thread.thread_id == 0) {
+    // A directory has one dentry, and a rename's locks keep that of its source from moving to `location`.
+    is_alias = nodes_.get_inode_id(nodes_.find_directory(location).value_or(0)) != inode_id;
+    if (is_alias) is_alias = co_await anonymous_lookups_.needs_alias(location, resolved->attributes);
+  }
   if (revalidated_id != 0 && (is_alias || nodes_.get_inode_id(revalidated_id) != inode_id)) {
     // The kernel keeps the dentry only after EINTR or ENOMEM.
     const bool may_invalidate = co_await mover_.may_invalidate_entry(revalidated_id);

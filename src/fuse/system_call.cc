@@ -86,6 +86,25 @@ bool SystemCall::uses_only_descriptor() const {
   return is_fstat() || (!is_io_uring_worker && (is_futimens || std::ranges::count(kNumbers, number) != 0));
 }
 
+bool SystemCall::may_hold_directory_lock(bool follows_lookup) const {
+  constexpr auto kReadingNumbers = std::to_array<long>({
+#ifdef SYS_open
+      SYS_stat,       SYS_lstat,      SYS_access,    SYS_readlink,
+#endif
+      SYS_fstat,      SYS_newfstatat, SYS_statx,     SYS_statfs,    SYS_faccessat, SYS_faccessat2,
+      SYS_readlinkat, SYS_chdir,      SYS_fchdir,    SYS_execve,    SYS_execveat,  SYS_getxattr,
+      SYS_lgetxattr,  SYS_fgetxattr,  SYS_listxattr, SYS_llistxattr});
+  if (is_io_uring_worker) return true;
+  if (std::ranges::count(kReadingNumbers, number) != 0) return false;
+  // Under the lock, open checks the directory before its LOOKUP, and link checks its source after it.
+#ifdef SYS_open
+  if (number == SYS_open) return (arguments[1] & O_CREAT) != 0;
+  if (number == SYS_link) return true;
+#endif
+  if (number == SYS_openat) return (arguments[2] & O_CREAT) != 0;
+  return number == SYS_linkat || follows_lookup || !only_checks_permissions();
+}
+
 std::string_view read_system_call_text(pid_t thread_id) {
   thread_local ThreadFileReader reader("syscall");
   return reader.read_prefix(thread_id);

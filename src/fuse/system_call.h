@@ -31,6 +31,9 @@ struct SystemCall {
   [[nodiscard]] bool changes_working_directory() const;
   // True for the calls that check a permission or read attributes through a descriptor, and resolve no path.
   [[nodiscard]] bool uses_only_descriptor() const;
+  // For the GETATTR of a directory. False only for the calls that are known to hold no lock during it.
+  // `follows_lookup` says that the request may follow the call's LOOKUP of a name that it changes.
+  [[nodiscard]] bool may_hold_directory_lock(bool follows_lookup) const;
 };
 
 // These send no request to the file's file system.

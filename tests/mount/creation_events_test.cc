@@ -13,6 +13,7 @@ namespace shoal::mount_test {
 namespace {
 
 constexpr int kEventTimeoutSeconds = 30;
+constexpr int kQuietPeriodSeconds = 3;
 
 class CreationEventsTest : public MountTest {
  protected:
@@ -88,6 +89,7 @@ TEST_F(CreationEventsTest, FileOfAKilledCreatorExists) {
   kill_blocked_creator();
   EXPECT_EQ(read_event(), "creation");
   EXPECT_TRUE(std::filesystem::exists(second_ / "watched/file"));
+  EXPECT_EQ(read_event(kQuietPeriodSeconds), "none");
 }
 
 TEST_F(CreationEventsTest, AnotherMountCannotTakeTheNameOfABlockedCreator) {
@@ -97,6 +99,7 @@ TEST_F(CreationEventsTest, AnotherMountCannotTakeTheNameOfABlockedCreator) {
   open_gate_ = {};
   EXPECT_EQ(creator.get(), 0);
   EXPECT_EQ(read_event(), "creation");
+  EXPECT_EQ(read_event(kQuietPeriodSeconds), "none");
 }
 
 }  // namespace
