@@ -11,6 +11,7 @@ namespace {
 
 std::string get_result_name(const FsckReport& report) {
   if (!report.is_clean()) return "Damaged";
+  if (!report.is_complete()) return "Incomplete";
   return report.repaired_blob_counts.empty() ? "Clean" : "Repaired";
 }
 
@@ -21,41 +22,51 @@ std::vector<std::string> escape_paths(const Fault& fault) {
   return paths;
 }
 
+constexpr std::string_view kJsonPrefix = R"({"faults":[)";
+
+// The faults need not fit in memory, so the JSON object is printed in parts, starting with them.
+void print_fault_json(const Fault& fault, bool is_first) {
+  fmt::print("{}{}", is_first ? kJsonPrefix : ",",
+             format_json({{"kind", get_fault_name(fault.kind)},
+                          {"message", fault.message},
+                          {"paths", escape_paths(fault)}}));
+}
+
+void print_fault_text(const Fault& fault) {
+  fmt::print("FAULT {}: {}\n", get_fault_name(fault.kind), fault.message);
+  for (const std::string& path : escape_paths(fault)) fmt::print("  path: {}\n", path);
+}
+
+// Completes the object that the first fault has started.
 void print_report_json(const FsckReport& report) {
-  Json faults = Json::array();
-  for (const Fault& fault : report.faults)
-    faults.push_back(
-        {{"kind", get_fault_name(fault.kind)}, {"message", fault.message}, {"paths", escape_paths(fault)}});
   Json repairs = Json::array();
   std::uint64_t repaired_blob_count = 0;
   for (const auto& [server_name, blob_count] : report.repaired_blob_counts) {
     repairs.push_back({{"server", server_name}, {"blob_count", blob_count}});
     repaired_blob_count += blob_count;
   }
-  print_json({{"result", absl::AsciiStrToLower(get_result_name(report))},
-              {"clean", report.is_clean()},
-              {"fault_count", report.fault_count},
-              {"faults", faults},
-              {"repaired_blob_count", repaired_blob_count},
-              {"repairs", repairs},
-              {"skipped_replicas", report.skipped_replicas},
-              {"leaked_chunk_count", report.leaked_chunk_count},
-              {"unverified_count", report.unverified_count},
-              {"replica_set_count", report.set_count},
-              {"directory_count", report.directory_count},
-              {"file_count", report.file_count},
-              {"entry_count", report.entry_count},
-              {"data_bytes", report.blob_bytes},
-              {"orphan_count", report.orphan_count},
-              {"intent_count", report.intent_count},
-              {"scan_count", report.scan_count}});
+  const std::string summary = format_json({{"result", absl::AsciiStrToLower(get_result_name(report))},
+                                           {"clean", report.is_clean() && report.is_complete()},
+                                           {"fault_count", report.fault_count},
+                                           {"repaired_blob_count", repaired_blob_count},
+                                           {"repairs", repairs},
+                                           {"skipped_replicas", report.skipped_replicas},
+                                           {"leaked_chunk_count", report.leaked_chunk_count},
+                                           {"unverified_count", report.unverified_count},
+                                           {"may_have_missed_slots", report.may_have_missed_slots},
+                                           {"replica_set_count", report.set_count},
+                                           {"directory_count", report.directory_count},
+                                           {"file_count", report.file_count},
+                                           {"entry_count", report.entry_count},
+                                           {"data_bytes", report.blob_bytes},
+                                           {"orphan_count", report.orphan_count},
+                                           {"intent_count", report.intent_count},
+                                           {"scan_count", report.scan_count}});
+  fmt::print("{}],{}\n", report.is_clean() ? kJsonPrefix : "", summary.substr(1));
+  std::fflush(stdout);
 }
 
 void print_report_text(const FsckReport& report) {
-  for (const Fault& fault : report.faults) {
-    fmt::print("FAULT {}: {}\n", get_fault_name(fault.kind), fault.message);
-    for (const std::string& path : escape_paths(fault)) fmt::print("  path: {}\n", path);
-  }
   for (const auto& [server_name, blob_count] : report.repaired_blob_counts)
     fmt::print("Repaired {} damaged blob{} on {}; check its disk\n", blob_count, blob_count == 1 ? "" : "s",
                server_name);
@@ -64,6 +75,7 @@ void print_report_text(const FsckReport& report) {
     fmt::print("Leaked space: {} chunks of removed files\n", report.leaked_chunk_count);
   if (report.unverified_count > 0)
     fmt::print("Not verified: {} objects changed during every scan\n", report.unverified_count);
+  if (report.may_have_missed_slots) fmt::print("Not verified: slots moved during every scan\n");
   fmt::print("{}: {} replica sets, {} directories, {} files, {} of data\n", get_result_name(report),
              report.set_count, report.directory_count, report.file_count,
              format_rounded_size(report.blob_bytes));
@@ -71,9 +83,18 @@ void print_report_text(const FsckReport& report) {
 
 Task<Status> check_volume(const AdminContext& context, FsckOptions options) {
   options.settle_timeout = context.request_timeout;
+  bool is_first_fault = true;
+  options.consume_fault = [&](const Fault& fault) {
+    if (!context.prints_json) return print_fault_text(fault);
+    print_fault_json(fault, std::exchange(is_first_fault, false));
+  };
   SHOAL_CO_ASSIGN(const FsckReport report, co_await run_fsck(context.client, options));
+  for (const Fault& fault : report.faults) options.consume_fault(fault);
   (context.prints_json ? print_report_json : print_report_text)(report);
-  if (report.is_clean()) co_return {};
+  if (report.is_clean() && report.is_complete()) co_return {};
+  if (report.is_clean())
+    co_return Error{ErrorCode::kUnavailable,
+                    "a part of the volume changed during every scan: repeat the check"};
   co_return make_error(ErrorCode::kCorruption, "the volume is not clean: fault_count={}", report.fault_count);
 }
 

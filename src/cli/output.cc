@@ -6,8 +6,12 @@
 
 namespace shoal {
 
+std::string format_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
 void print_json(const Json& value) {
-  fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
+  fmt::print("{}\n", format_json(value));
   std::fflush(stdout);
 }
 

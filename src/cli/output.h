@@ -14,6 +14,7 @@ using TableRow = std::vector<std::string>;
 
 // Prints one line.
 void print_json(const Json& value);
+std::string format_json(const Json& value);
 // Prints `rows` in aligned columns. The first is the header.
 void print_table(const std::vector<TableRow>& rows);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/fsck/checksum_pass.h"
+#include "admin/fsck/fault_paths.h"
 #include "admin/fsck/reference_counter.h"
 #include "admin/fsck/volume_reader.h"
 #include "runtime/async.h"
@@ -22,6 +23,7 @@ struct Scan {
   std::optional<Timestamp> oldest_intent_time;
   bool is_snapshot = false;
   bool spans_handoff = false;  // Some slots had no owner from its start to its end.
+  bool has_all_slots = false;
 };
 
 struct Suspect {
@@ -47,6 +49,14 @@ bool has_common_handoff(const SetDescriptions& before, const SetDescriptions& af
   });
 }
 
+// True if every slot had the same owner throughout, so that a scan in between has read it exactly once.
+bool has_stable_owners(const SetDescriptions& before, const SetDescriptions& after) {
+  return std::ranges::equal(before, after, [](const auto& earlier, const auto& later) {
+    return !is_handing_off(later.second) &&
+           earlier.second.identity().SerializeAsString() == later.second.identity().SerializeAsString();
+  });
+}
+
 Timestamp find_last_revival_time(const SetDescriptions& descriptions) {
   Timestamp revived_at = 0;
   for (const auto& [set_id, description] : descriptions)
@@ -67,7 +77,8 @@ Task<Result<Scan>> scan_objects(Router& router, std::uint32_t page_size, Selecto
       .findings = counter.get_findings(),
       .oldest_intent_time = counter.get_oldest_intent_time(),
       .is_snapshot = !counter.get_oldest_intent_time() && std::ranges::equal(before, after, is_unchanged),
-      .spans_handoff = has_common_handoff(before, after)};
+      .spans_handoff = has_common_handoff(before, after),
+      .has_all_slots = has_stable_owners(before, after)};
 }
 
 // Decides, scan by scan, which findings are faults.
@@ -80,6 +91,12 @@ class SuspectList {
   bool add_scan(Scan scan, Timestamp clock) {
     absl::btree_map<ObjectName, Suspect> suspects;
     bool is_settled = true;
+    if (!scan.has_all_slots) {
+      // The scan may have missed these objects.
+      for (const auto& [name, suspect] : suspects_) {
+        if (!scan.findings.contains(name)) suspects.emplace(name, Suspect{suspect.finding, clock});
+      }
+    }
     for (auto& [name, finding] : scan.findings) {
       Suspect suspect{std::move(finding), clock};
       if (const auto known = suspects_.find(name);
@@ -114,9 +131,16 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
   EventLoop& loop = router.get_loop();
   SuspectList suspects(report);
   std::optional<MonotonicTime> unsettled_since;
+  const MonotonicTime deadline = loop.now() + options.settle_timeout;
   for (int settled_count = 0; settled_count < kMaxScanCount;) {
     ++report.scan_count;
     SHOAL_CO_ASSIGN(Scan scan, co_await scan_objects(router, options.page_size, is_selected));
+    // The first scan selects the suspects of all later ones.
+    if (suspects.size() == 0 && !scan.has_all_slots && !report.may_have_missed_slots) {
+      report.may_have_missed_slots = loop.now() >= deadline;
+      co_await sleep_for(loop, kScanInterval);
+      continue;
+    }
     if (suspects.add_scan(std::move(scan), router.get_clock())) {
       ++settled_count;
       unsettled_since.reset();
@@ -137,12 +161,30 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
   co_return {};
 }
 
+// Repeats the checksum pass, for up to settle_timeout, until no slot moves during it.
+Task<Result<Buckets>> compute_buckets(Router& router, const FsckOptions& options, FsckReport& report) {
+  EventLoop& loop = router.get_loop();
+  const FsckReport initial_report = report;
+  std::optional<MonotonicTime> deadline;
+  while (true) {
+    SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
+    SHOAL_CO_ASSIGN(Buckets buckets,
+                    co_await run_checksum_pass(router, options, find_last_revival_time(before), report));
+    SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
+    if (!deadline) deadline = loop.now() + options.settle_timeout;
+    report.may_have_missed_slots = !has_stable_owners(before, after);
+    if (!report.may_have_missed_slots || loop.now() >= *deadline) co_return buckets;
+    const std::uint64_t scan_count = report.scan_count;
+    report = initial_report;
+    report.scan_count = scan_count;
+    co_await sleep_for(loop, kScanInterval);
+  }
+}
+
 }  // namespace
 
 Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& report) {
-  SHOAL_CO_ASSIGN(const SetDescriptions descriptions, co_await describe_sets(router));
-  SHOAL_CO_ASSIGN(const Buckets buckets,
-                  co_await run_checksum_pass(router, options, find_last_revival_time(descriptions), report));
+  SHOAL_CO_ASSIGN(const Buckets buckets, co_await compute_buckets(router, options, report));
   for (const auto& [begin, end] : buckets.group_suspects(options.max_tracked_object_count)) {
     const auto is_selected = [&buckets, begin, end](const ObjectName& name) {
       const std::size_t index =
@@ -150,6 +192,9 @@ Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& re
       return begin <= index && index < end && buckets.is_suspect(index);
     };
     SHOAL_CO_TRY(co_await check_objects(router, options, is_selected, report));
+    if (!options.consume_fault || report.faults.size() <= FsckReport::kMaxListedFaultCount) continue;
+    SHOAL_CO_TRY(co_await add_fault_paths(router, options.page_size, report));
+    for (const Fault& fault : std::exchange(report.faults, {})) options.consume_fault(fault);
   }
   co_return {};
 }

@@ -21,9 +21,14 @@ struct GroupResult {
   bool is_final = true;
 };
 
+// Adds the members that run, and are not being rebuilt, to `running_addresses`.
 Task<Result<pb::ReplicaComparison>> request_comparison(Transport& transport, const ReplicaGroup& group,
-                                                       bool scrub) {
+                                                       bool scrub, std::set<Address>& running_addresses) {
   const auto nodes = co_await fetch_node_statuses(transport, group.addresses, kProbeTimeout);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (nodes[index] && !nodes[index]->replica().is_rebuilding())
+      running_addresses.insert(group.addresses[index]);
+  }
   for (const Result<pb::NodeStatus>& node : nodes) {
     if (!node || !node->replica().has_leader()) continue;
     pb::NodeRequest request;
@@ -37,8 +42,9 @@ Task<Result<pb::ReplicaComparison>> request_comparison(Transport& transport, con
 
 // Adds repairs to `report` at once, because a repeated comparison does not find them again.
 Task<GroupResult> compare_once(Transport& transport, const ReplicaGroup& group, bool scrub,
-                               FsckReport& report) {
-  const Result<pb::ReplicaComparison> comparison = co_await request_comparison(transport, group, scrub);
+                               std::set<Address>& running_addresses, FsckReport& report) {
+  const Result<pb::ReplicaComparison> comparison =
+      co_await request_comparison(transport, group, scrub, running_addresses);
   GroupResult result;
   if (!comparison) {
     result.faults.push_back(
@@ -60,7 +66,9 @@ Task<GroupResult> compare_once(Transport& transport, const ReplicaGroup& group, 
     const auto node = co_await fetch_node_status(transport, digest.member().address(), kProbeTimeout);
     // A member that is up may still catch up, or repair its data from a peer.
     if (node) result.is_final = false;
-    if (!node || node->replica().is_rebuilding()) {
+    // The comparison itself stops a member whose index is damaged.
+    if ((!node || node->replica().is_rebuilding()) &&
+        !running_addresses.contains(digest.member().address())) {
       result.skipped_replicas.push_back(std::move(message));
     } else {
       result.faults.push_back({FaultKind::kReplicaUnavailable, std::move(message)});
@@ -80,8 +88,9 @@ Task<GroupResult> compare_group(Transport& transport, const ReplicaGroup& group,
   EventLoop& loop = transport.get_loop();
   const MonotonicTime deadline = loop.now() + options.settle_timeout;
   Backoff backoff(loop, 100ms, 2s);
+  std::set<Address> running_addresses;
   while (true) {
-    GroupResult result = co_await compare_once(transport, group, options.scrub, report);
+    GroupResult result = co_await compare_once(transport, group, options.scrub, running_addresses, report);
     if (!result.is_final && group.is_removed && co_await group.is_removed()) co_return GroupResult();
     if (result.is_final || loop.now() >= deadline) co_return result;
     co_await backoff.wait();

@@ -54,7 +54,7 @@ std::string_view get_fault_name(FaultKind kind) {
 
 void FsckReport::add_fault(Fault fault) {
   ++fault_count;
-  if (fault.inode_id != 0 || faults.size() < kMaxListedFaultCount) faults.push_back(std::move(fault));
+  if (fault.inode_id != 0 || fault_count <= kMaxListedFaultCount) faults.push_back(std::move(fault));
 }
 
 }  // namespace shoal

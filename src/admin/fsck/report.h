@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -11,6 +12,8 @@
 #include "common/units.h"
 
 namespace shoal {
+
+struct Fault;
 
 struct FsckOptions {
   bool scrub = false;                 // Every replica also verifies the checksums of its file data.
@@ -22,6 +25,9 @@ struct FsckOptions {
   std::uint32_t page_size = 4096;
   std::size_t bucket_count = std::size_t{1} << 20;
   std::size_t max_tracked_object_count = std::size_t{1} << 20;
+  // If set, it takes the listed faults, with their paths, whenever the report has more than
+  // kMaxListedFaultCount. The report keeps only later ones.
+  std::function<void(const Fault&)> consume_fault{};
 };
 
 enum class FaultKind : std::uint8_t {
@@ -64,6 +70,7 @@ struct FsckReport {
 
   void add_fault(Fault fault);
   [[nodiscard]] bool is_clean() const { return fault_count == 0; }
+  [[nodiscard]] bool is_complete() const { return unverified_count == 0 && !may_have_missed_slots; }
 
   std::uint64_t fault_count = 0;
   std::vector<Fault> faults;  // The first kMaxListedFaultCount, and all that have an inode_id.
@@ -73,6 +80,7 @@ struct FsckReport {
   std::vector<std::string> skipped_replicas;                  // Down or being rebuilt, and so not compared.
   std::uint64_t leaked_chunk_count = 0;                       // Chunks of removed inodes.
   std::uint64_t unverified_count = 0;  // Inodes and blobs that changed during every scan.
+  bool may_have_missed_slots = false;  // Slots changed their owner during every scan.
 
   std::uint64_t set_count = 0;
   std::uint64_t directory_count = 0;
