@@ -71,10 +71,7 @@ Task<Status> Rebalancer::record_transfer(SetId source_id) {
   request.mutable_describe_set();
   const SetReply reply = co_await call_set(move.destination().id(), std::move(request));
   SHOAL_CO_TRY(reply.get_status());
-  SlotMap slot_map;
-  for (const auto& assignment : reply.response.description().identity().assignments())
-    slot_map.merge(assignment);
-  if (slot_map.get_max_epoch(SlotSet(move.slots())) < move.epoch()) co_return {};
+  if (!has_taken_over(reply.response.description().identity().assignments(), move)) co_return {};
   co_return co_await store_.commit_change([&](pb::ConfigurationChange& change) {
     if (moves.contains(source_id) && moves.at(source_id).epoch() == move.epoch())
       plan_move_completion(move, change);

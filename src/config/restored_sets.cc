@@ -69,8 +69,8 @@ void plan_member_servers(const Configuration& configuration, const pb::SetRecord
 std::uint64_t find_max_known_version(const ServerMonitor& monitor) {
   std::uint64_t version = monitor.get_configuration().get_version();
   for (const auto& [name, report] : monitor.get_reports())
-    version =
-        std::max({version, report.heartbeat.layout_version(), report.heartbeat.replica().desired_version()});
+    version = std::max({version, report.heartbeat.layout_version(), report.heartbeat.config_version(),
+                        report.heartbeat.replica().desired_version()});
   return version;
 }
 
@@ -101,6 +101,12 @@ void plan_reported_sets(const ServerMonitor& monitor, const VolumeLayout& layout
     if (previous == nullptr || previous->version() < replica_set.version())
       *change.mutable_layout()->add_replica_sets() = replica_set;
   }
+  latest.get_slot_map().visit(kAllSlots, [&](Interval interval, const SlotOwner& owner) {
+    recorded.get_slot_map().visit(SlotSet(interval), [&](Interval slots, const SlotOwner& previous) {
+      if (owner.version != 0 && owner.epoch > previous.epoch)
+        *change.mutable_layout()->add_assignments() = make_assignment(slots, owner);
+    });
+  });
   if (latest.get_revival_count() > recorded.get_revival_count())
     change.mutable_layout()->set_revival_count(latest.get_revival_count());
   // A delta with a version is merged as it is.
@@ -125,6 +131,10 @@ pb::ServerUpdate make_reconciling_reply(const ServerMonitor& monitor, const pb::
   update.set_volume_id(configuration.get_volume().id());
   for (const pb::MemberStatus& status : replica.members()) *update.add_member_addresses() = status.member();
   update_member_addresses(monitor, *update.mutable_member_addresses());
+  if (set->revival().has_survivor()) {
+    // A finished move is never undone. The layout may lack later ones, so it has no version.
+    (*update.mutable_layout_delta() = configuration.get_layout().get_delta(0)).clear_version();
+  }
 
   const std::uint64_t member_id = heartbeat.server().member_id();
   const bool is_survivor = set->revival().survivor().id() == member_id;

@@ -13,6 +13,10 @@ std::optional<std::string> find_evidence(const Configuration& configuration, con
     return fmt::format("has layout_version={}, but the store has version={}", heartbeat.layout_version(),
                        configuration.get_version());
   }
+  if (heartbeat.config_version() > configuration.get_version()) {
+    return fmt::format("has seen version={}, but the store has version={}", heartbeat.config_version(),
+                       configuration.get_version());
+  }
   const std::uint64_t group_id = heartbeat.replica().group_id();
   if (group_id == kNoSet) return std::nullopt;
   const pb::SetRecord* set = configuration.find_set(group_id);

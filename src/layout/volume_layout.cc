@@ -60,4 +60,11 @@ pb::LayoutDelta VolumeLayout::get_delta(std::uint64_t base_version) const {
   return delta;
 }
 
+bool has_taken_over(const google::protobuf::RepeatedPtrField<pb::SlotAssignment>& assignments,
+                    const pb::Move& move) {
+  SlotMap slot_map;
+  for (const pb::SlotAssignment& assignment : assignments) slot_map.merge(assignment);
+  return slot_map.get_max_epoch(SlotSet(move.slots())) >= move.epoch();
+}
+
 }  // namespace shoal

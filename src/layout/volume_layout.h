@@ -57,4 +57,8 @@ class VolumeLayout {
   std::map<SetId, pb::ReplicaSet> sets_;
 };
 
+// True if the `assignments` of the destination of `move` show that it has acquired the move's slots.
+bool has_taken_over(const google::protobuf::RepeatedPtrField<pb::SlotAssignment>& assignments,
+                    const pb::Move& move);
+
 }  // namespace shoal

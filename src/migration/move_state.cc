@@ -124,7 +124,7 @@ Status MoveState::adopt_moves(const pb::AdoptMoves& request) {
   const SlotSet previous_slots = state_.get_owned_slots();
   const pb::Move* departure = nullptr;
   for (const pb::Move& move : request.moves()) {
-    SHOAL_TRY(state_.change_owner(SlotSet(move.slots()), move.destination().id(), move.epoch()));
+    SHOAL_TRY(state_.adopt_owner(SlotSet(move.slots()), move.destination().id(), move.epoch()));
     if (move.destination().id() != state_.get_set_id()) departure = &move;
   }
   SHOAL_TRY(restore_root_directory(state_));

@@ -135,6 +135,17 @@ Status SetState::check_ownership(const pb::SetRequest& request) const {
 }
 
 Status SetState::change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
+  if (owner_id == set_id_) identity_.clear_last_imported_at();
+  return save_owner(slots, owner_id, epoch);
+}
+
+Status SetState::adopt_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
+  if (owner_id == set_id_ && !identity_.has_last_imported_at())
+    identity_.set_last_imported_at(identity_.last_acquired_at());
+  return save_owner(slots, owner_id, epoch);
+}
+
+Status SetState::save_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
   slot_map_.merge(slots, {.set_id = owner_id, .epoch = epoch});
   if (owner_id == set_id_) identity_.set_last_acquired_at(get_clock());
   return save_identity();

@@ -60,6 +60,8 @@ class SetState {
   [[nodiscard]] Status check_ownership(const pb::SetRequest& request) const;
   // Acquires or gives up slots.
   Status change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch);
+  // Like change_owner, for a move that a revival has lost together with its records.
+  Status adopt_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch);
 
   Store& store;
   std::uint32_t command_version = 0;  // Of the command being applied.
@@ -87,6 +89,7 @@ class SetState {
 
  private:
   Status save_identity();
+  Status save_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch);
   Status load_slot_records();
 
   SetId set_id_;

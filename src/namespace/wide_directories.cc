@@ -60,11 +60,15 @@ Result<Timestamp> get_attach_time(SetState& state, InodeId directory_id) {
   return get_integer_record(state.store, make_key(Table::kAttachment, directory_id));
 }
 
-Result<bool> is_current(SetState& state, const pb::Attachment& attachment) {
+// An adopted move brings no entries that a restoration could replace.
+Result<bool> is_current(SetState& state, const pb::Attachment& attachment, bool is_restoration = false) {
+  const pb::SetIdentity& identity = state.get_identity();
+  const Timestamp acquired_at = is_restoration && identity.has_last_imported_at()
+                                    ? identity.last_imported_at()
+                                    : identity.last_acquired_at();
   SHOAL_ASSIGN(const Timestamp detached_at,
                get_integer_record(state.store, make_detach_time_key(attachment.directory_id())));
-  return attachment.requested_at() >= state.get_identity().last_acquired_at() &&
-         attachment.requested_at() >= detached_at;
+  return attachment.requested_at() >= acquired_at && attachment.requested_at() >= detached_at;
 }
 
 }  // namespace
@@ -79,7 +83,7 @@ Result<bool> is_attached(SetState& state, InodeId directory_id) {
 Result<bool> is_share_unchanged(SetState& state, const pb::Attachment& attachment) {
   SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, attachment.directory_id()));
   if (attached_at != 0) return false;
-  return is_current(state, attachment);
+  return is_current(state, attachment, /*is_restoration=*/true);
 }
 
 Result<bool> has_earlier_copy(SetState& state, const SlotSet& slots, const pb::InstallEntries& request) {
@@ -184,7 +188,7 @@ Status install_entries(SetState& state, const pb::InstallEntries& request, const
     SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, directory_id));
     if (attached_at > (request.replaces_earlier_attachment() ? request.attachment().requested_at() : 0))
       return {};
-    SHOAL_ASSIGN(const bool is_valid, is_current(state, request.attachment()));
+    SHOAL_ASSIGN(const bool is_valid, is_current(state, request.attachment(), request.is_restoration()));
     if (!is_valid) return ErrorCode::kUnavailable;
     if (attached_at != 0) state.store.remove(make_key(Table::kAttachment, directory_id));
   }

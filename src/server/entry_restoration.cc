@@ -17,6 +17,7 @@ Task<Status> restore_entries(LeaderContext& context, InodeId directory_id) {
     SHOAL_CO_TRY(reply.get_status());
     pb::SetCommand command;
     pb::InstallEntries& install = *command.mutable_install_entries();
+    install.set_is_restoration(true);
     install.mutable_attachment()->set_directory_id(directory_id);
     install.mutable_attachment()->set_requested_at(reply.response.widened_at());
     SHOAL_CO_ASSIGN(const bool is_unchanged, is_share_unchanged(context.state, install.attachment()));

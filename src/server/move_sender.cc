@@ -89,6 +89,46 @@ bool MoveSender::try_reserve_write_budget(const pb::SetRequest& request, const s
          pacer_.try_reserve_mutation(payloads.empty() ? 0 : payloads.front().size());
 }
 
+bool MoveSender::may_have_lost_handoff() const {
+  if (!is_in_phase(pb::MOVE_PHASE_COPYING)) return false;
+  const std::uint64_t epoch = context_.moves.get_outgoing()->move().epoch();
+  return epoch < context_.log.get_revival_version() && epoch != verified_epoch_;
+}
+
+Status MoveSender::check_ownership_is_known(const pb::SetRequest& request) const {
+  if (context_.log.get_revival_version() == 0 || (has_adopted_missed_moves_ && !may_have_lost_handoff()))
+    return {};
+  SlotSet slots = get_request_slots(request);
+  if (has_adopted_missed_moves_)
+    slots = slots.intersect(SlotSet(context_.moves.get_outgoing()->move().slots()));
+  if (slots.empty()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "replica set {} was revived, and may have handed off these slots",
+                    context_.state.get_set_id());
+}
+
+Task<Status> MoveSender::recover_lost_handoff() {
+  const pb::Move move = context_.moves.get_outgoing()->move();
+  context_.layout.merge_set(move.destination());
+  // A layout that has the removal also has every finished move to that set.
+  if (context_.layout.is_removed(move.destination().id()) && !context_.layout.has_recorded(move))
+    co_return co_await advance(pb::MOVE_PHASE_CANCELLED);
+  pb::SetRequest request;
+  request.mutable_describe_set();
+  const SetReply reply = co_await context_.router.call_set(move.destination().id(), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  if (has_taken_over(reply.response.description().identity().assignments(), move))
+    co_return co_await adopt_move(move);
+  verified_epoch_ = move.epoch();
+  co_return {};
+}
+
+Task<Status> MoveSender::adopt_move(pb::Move move) {
+  pb::SetCommand command;
+  *command.mutable_adopt_moves()->add_moves() = std::move(move);
+  co_return to_status((co_await context_.propose(command)).outcome());
+}
+
 Task<> MoveSender::run_outgoing_moves() {
   while (true) {
     if (!co_await adopt_missed_moves()) {
@@ -96,10 +136,11 @@ Task<> MoveSender::run_outgoing_moves() {
       continue;
     }
     const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
+    has_adopted_missed_moves_ = true;
     const bool is_copying = is_in_phase(pb::MOVE_PHASE_COPYING);
     if (!is_copying || is_paused_ || !transfer_.last_batch_status) remove_client_limits();
     const bool must_cancel = is_copying && outgoing->move().epoch() < min_copying_epoch_;
-    if (!outgoing || (is_paused_ && is_copying && !must_cancel)) {
+    if (!outgoing || (is_paused_ && is_copying && !must_cancel && !may_have_lost_handoff())) {
       transfer_.last_batch_status = {};
       // A move that an earlier request proposed may be applied without waking this task.
       co_await phase_changed_.wait_for(5s);
@@ -108,6 +149,9 @@ Task<> MoveSender::run_outgoing_moves() {
     Status status;
     if (must_cancel) {
       status = co_await advance(pb::MOVE_PHASE_CANCELLED);
+    } else if (may_have_lost_handoff()) {
+      status = co_await recover_lost_handoff();
+      transfer_.last_batch_status = status;
     } else if (outgoing->phase() >= pb::MOVE_PHASE_TRANSFERRED) {
       transfer_ = {};
       status = co_await purge_batch();
@@ -162,9 +206,7 @@ Task<Status> MoveSender::send_batch() {
   if (reply.response.move_status().transferred()) {
     if (is_in_phase(pb::MOVE_PHASE_COPYING)) {
       // A revival has lost the handoff.
-      pb::SetCommand command;
-      *command.mutable_adopt_moves()->add_moves() = outgoing->move();
-      co_return to_status((co_await context_.propose(command)).outcome());
+      co_return co_await adopt_move(outgoing->move());
     }
     // A set without slots may be removed, and its deferred reports with it.
     if (context_.state.get_owned_slots().empty()) co_await directory_times_.wait_until_reported();

@@ -23,6 +23,9 @@ class MoveSender {
   bool try_reserve_write_budget(const pb::SetRequest& request, const std::vector<Bytes>& payloads);
   Task<> wait_for_write_budget() { return pacer_.wait_for_period(); }
 
+  // Fails with kUnavailable if a revival may have lost the handoff of a slot of `request`.
+  [[nodiscard]] Status check_ownership_is_known(const pb::SetRequest& request) const;
+
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return exported_bytes_; }
 
  private:
@@ -40,6 +43,10 @@ class MoveSender {
   Task<> run_outgoing_moves();
   // Has no effect unless the set has been revived.
   Task<Status> adopt_missed_moves();
+  [[nodiscard]] bool may_have_lost_handoff() const;
+  // Asks the destination of the outgoing move whether it has taken over, and if so adopts the move.
+  Task<Status> recover_lost_handoff();
+  Task<Status> adopt_move(pb::Move move);
   Task<Status> send_batch();
   // `batch_change_id` was the last change id when the last batch was built.
   Task<Status> try_hand_off(SlotSet slots, std::uint64_t batch_change_id);
@@ -58,6 +65,9 @@ class MoveSender {
   Transfer transfer_;
   bool is_paused_ = true;  // A new leader knows neither the pause nor the rate limit until it gets an order.
   bool has_stopped_grants_ = false;
+  bool has_adopted_missed_moves_ = false;
+  std::uint64_t verified_epoch_ =
+      0;  // Of the move whose destination has reported that it has not taken over.
   std::uint64_t min_copying_epoch_ = 0;  // An earlier move is cancelled, unless it has been handed off.
   std::uint64_t exported_bytes_ = 0;
   std::uint64_t exported_bytes_at_start_ = 0;

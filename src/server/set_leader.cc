@@ -45,6 +45,8 @@ void SetLeader::handle_applied_command() {
 }
 
 Task<> SetLeader::handle_request(LeaderCall& call) {
+  if (const Status ownership = move_sender.check_ownership_is_known(call.request); !ownership)
+    co_return set_status(*call.reply.response.mutable_outcome(), ownership);
   while (!move_sender.try_reserve_write_budget(call.request, call.payloads))
     co_await move_sender.wait_for_write_budget();
   ShortLeaseManager::Change change(short_leases, call.request);

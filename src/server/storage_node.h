@@ -18,6 +18,7 @@ pb::ServerRecord make_server_record(const StorageServerOptions& options);
 struct StorageNodeCallbacks {
   std::function<std::uint64_t()> get_volume_id;
   std::function<pb::LocalState::AssignedSet()> get_assigned_set;
+  std::function<std::uint64_t()> get_assignment_version;
   std::function<std::vector<Address>()> get_config_members;
   // None of the following may destroy the node.
   std::function<void(const pb::ServerUpdate&)> on_update;

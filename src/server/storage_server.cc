@@ -34,11 +34,11 @@ class RunningStorageServer final : public StorageServer {
     SHOAL_ASSIGN(auto engine, open_storage_engine(loop_, disk_, index_factory_, options_.storage));
     node_.emplace(
         transport_, std::move(engine), layout_, options_,
-        StorageNodeCallbacks{[this] { return state_.volume_id(); }, [this] { return state_.assigned_set(); },
-                             [this] { return get_config_members(); },
-                             [this](const pb::ServerUpdate& update) { handle_update(update); },
-                             [this] { start_erasing(); },
-                             [this](const auto& addresses) { save_config_members(addresses); }});
+        StorageNodeCallbacks{
+            [this] { return state_.volume_id(); }, [this] { return state_.assigned_set(); },
+            [this] { return state_.assignment().version(); }, [this] { return get_config_members(); },
+            [this](const pb::ServerUpdate& update) { handle_update(update); }, [this] { start_erasing(); },
+            [this](const auto& addresses) { save_config_members(addresses); }});
     const pb::Assignment& assignment = state_.assignment();
     if (assignment.has_set() && assignment.member_id() == node_->get_member_id()) {
       // The disk may be an old copy, from before its set was bootstrapped.

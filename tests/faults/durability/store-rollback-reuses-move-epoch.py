@@ -2,12 +2,11 @@
 The administrator then drains two sets. With --control, the first drain is omitted.
 """
 # Properties: seconds=80
-import glob
 import os
 import shutil
 import time
 
-from harness import IS_CONTROL, Cluster, count_read_results, log, publish_files, read_file, require, run_test
+from harness import IS_CONTROL, Cluster, count_read_results, log, publish_files, remove_host_marks, require, run_test
 
 FILE_SIZE = 200_000
 
@@ -34,9 +33,7 @@ def check_promise():
     for node in store_members:
         node.erase_disk()
         os.rename(node.data_directory + ".copy", node.data_directory)
-        for path in glob.glob("/dev/shm/shoal-*/*"):  # The host's reboot removes its mark.
-            if read_file(path).rstrip(b"\0").endswith(node.data_directory.encode()):
-                os.remove(path)
+        remove_host_marks(node.data_directory)
         node.start()
     time.sleep(15)
     if cluster.run_admin("status", "--check").returncode != 0:

@@ -62,10 +62,11 @@ def flip_bit_in_content(node, content):
     raise SetupError(f"{node.name} does not store the content")
 
 
-def remove_host_marks():
-    """Has the effect of a reboot on the marks in the test's private /dev/shm."""
+def remove_host_marks(data_directory=""):
+    """Has the effect of a reboot on the marks in the test's private /dev/shm: on all, or on that of data_directory."""
     for path in glob.glob("/dev/shm/shoal-*/*"):
-        os.remove(path)
+        if read_file(path).rstrip(b"\0").endswith(data_directory.encode()):
+            os.remove(path)
 
 
 def encode_acl(user_ids, group_permissions=0):
