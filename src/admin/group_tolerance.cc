@@ -6,6 +6,7 @@
 
 #include "common/escape.h"
 #include "common/units.h"
+#include "routing/node_call.h"
 
 namespace shoal {
 namespace {
@@ -32,13 +33,13 @@ std::string describe_unavailability(const ProbedMember& probed, const std::vecto
   if (replica.member_id() != probed.member.id()) return "has lost its data";
   if (probed.node->name() != probed.member.name()) return "answers as " + escape_name(probed.node->name());
   if (probed.node->is_stopping()) return "is stopping";
-  if (const std::uint64_t remaining_ms = get_peer_reservation_ms(probed.member.name(), members);
-      remaining_ms > 0)
-    return fmt::format("is reserved by safe-to-stop until --cancel, or for {} s", to_seconds(remaining_ms));
   if (const std::uint64_t remaining_ms = probed.node->stop_reservation_ms(); remaining_ms > 0) {
     return fmt::format("is reserved by safe-to-stop until it restarts, or for {} s",
                        to_seconds(remaining_ms));
   }
+  if (const std::uint64_t remaining_ms = get_peer_reservation_ms(probed.member.name(), members);
+      remaining_ms > 0)
+    return fmt::format("is reserved by safe-to-stop until --cancel, or for {} s", to_seconds(remaining_ms));
   if (!probed.is_voter) return "";
   if (replica.is_rebuilding()) return "is being rebuilt";
   if (replica.is_rejoining()) return "has not rejoined";
@@ -48,14 +49,30 @@ std::string describe_unavailability(const ProbedMember& probed, const std::vecto
   return is_working ? "" : "follows no leader";
 }
 
+// Returns an empty string if `probed` and each of `peers` reach each other.
+std::string describe_failed_link(const ProbedMember& probed, const std::vector<const ProbedMember*>& peers) {
+  for (const ProbedMember* peer : peers) {
+    if (!can_reach_address(*probed.node, peer->member.address()) ||
+        !can_reach_address(*peer->node, probed.member.address()))
+      return "has no working link to " + peer->member.name();
+  }
+  return "";
+}
+
 }  // namespace
 
 Status check_group_tolerance(std::string_view group_name, const std::vector<ProbedMember>& members,
                              const std::set<std::string>& stopped_names) {
   std::vector<std::string> reasons;
+  std::vector<const ProbedMember*> available_members;
   for (const ProbedMember& probed : members) {
-    const std::string reason = describe_unavailability(probed, members, stopped_names);
-    if (!reason.empty()) reasons.push_back(fmt::format("{} {}", probed.member.name(), reason));
+    std::string reason = describe_unavailability(probed, members, stopped_names);
+    if (reason.empty()) reason = describe_failed_link(probed, available_members);
+    if (reason.empty()) {
+      available_members.push_back(&probed);
+    } else {
+      reasons.push_back(fmt::format("{} {}", probed.member.name(), reason));
+    }
   }
   const auto smallest_count = std::min(std::ranges::count_if(members, &ProbedMember::is_desired),
                                        std::ranges::count_if(members, &ProbedMember::is_voter));

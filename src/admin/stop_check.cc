@@ -29,7 +29,7 @@ Task<> probe_members(Transport& transport, std::vector<ProbedMember>& members, s
     probed_members.push_back(&members[index]);
     addresses.push_back(members[index].member.address());
   }
-  auto nodes = co_await fetch_node_statuses(transport, std::move(addresses), kProbeTimeout);
+  auto nodes = co_await probe_node_links(transport, std::move(addresses), kProbeTimeout);
   for (std::size_t index = 0; index < nodes.size(); ++index) probed_members[index]->node = nodes[index];
 }
 
@@ -175,12 +175,12 @@ class ReservationSender {
     pb::NodeRequest request;
     *request.mutable_reserve_stop() = reservation_;
     const auto response = co_await call_node(transport_, target.address, request, kProbeTimeout);
-    // The restart that another caller has begun or reserved would end this reservation too.
+    // The stop that another caller has begun or reserved does not end this reservation.
     const bool is_only_stop =
         response && !response->status().is_stopping() && response->status().stop_reservation_ms() == 0;
-    if (target.group_members != nullptr && (is_ending() || !is_only_stop)) {
+    if (target.group_members != nullptr) {
       const Status status = co_await send_to_peers(name, *target.group_members, server_names);
-      if (status) co_return ReservationHolder::kPeers;
+      if (status) co_return is_only_stop ? ReservationHolder::kServer : ReservationHolder::kPeers;
       const bool is_optional =
           is_ending() ? static_cast<bool>(response) : status.code() == ErrorCode::kUnsupported;
       if (!is_optional) co_return status.error();

@@ -3,8 +3,8 @@
 // A reservation is a mark in the memory of the server to be stopped, which then counts as unavailable in
 // every other check. Each caller sets its marks before it asks the other members, so of two concurrent
 // callers at least one sees the other's. Both may be refused.
-// If the server does not answer, or its next restart may be another caller's, the other members hold the
-// mark.
+// The other members hold the mark too, so that it survives a crash. On a termination signal the server
+// removes theirs, unless that stop may be another caller's.
 #pragma once
 
 #include <map>
@@ -21,7 +21,7 @@ namespace shoal {
 Task<Status> check_stop(AdminClient& client, std::set<std::string> server_names);
 
 enum class ReservationHolder : std::uint8_t {
-  kServer,  // Until the server restarts.
+  kServer,  // Until the server gets a termination signal.
   kPeers,   // Until cancel_stop.
   kNone,    // The server does not answer, and is in no group or in one with members of version 0.2.0.
 };

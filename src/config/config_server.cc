@@ -64,7 +64,7 @@ class ConfigNode {
   [[nodiscard]] bool is_removed() const { return replica_.get_status().role() == pb::ReplicaStatus::REMOVED; }
 
   Task<> prepare_to_stop() {
-    node_service_->mark_stopping();
+    co_await node_service_->announce_stop();
     co_await replica_.prepare_to_stop();
     // After a failure, the next start replays the log instead.
     static_cast<void>(co_await engine_->flush_applied_state());

@@ -72,12 +72,15 @@ class SetRepairPlanner {
  private:
   bool update_addresses(pb::SetRecord& set) const {
     bool is_changed = false;
-    for (pb::RaftMember& member : *set.mutable_members()) {
-      const pb::ServerRecord* server = configuration_.find_server(member.name());
-      if (server != nullptr && server->member_id() == member.id() && server->address() != member.address()) {
-        member.set_address(server->address());
-        set.set_membership_version(version_);
-        is_changed = true;
+    for (auto* members : {set.mutable_members(), set.mutable_departing_members()}) {
+      for (pb::RaftMember& member : *members) {
+        const pb::ServerRecord* server = configuration_.find_server(member.name());
+        if (server != nullptr && server->member_id() == member.id() &&
+            server->address() != member.address()) {
+          member.set_address(server->address());
+          set.set_membership_version(version_);
+          is_changed = true;
+        }
       }
     }
     return is_changed;

@@ -99,6 +99,7 @@ Result<std::vector<pb::RaftMember>> plan_members(const Replica& replica,
   const pb::ReplicaStatus leader = replica.get_status();
   std::vector<pb::RaftMember> members;
   std::vector<std::string> reasons;
+  std::vector<std::size_t> available_indexes;
   for (std::size_t index = 0; index < addresses.size(); ++index) {
     pb::RaftMember& member = members.emplace_back();
     if (const pb::RaftMember* logged_member = find_logged_member(desired, leader, addresses[index])) {
@@ -106,9 +107,18 @@ Result<std::vector<pb::RaftMember>> plan_members(const Replica& replica,
     } else {
       SHOAL_ASSIGN(member, make_new_member(addresses[index], nodes[index], leader.group_id()));
     }
-    if (const std::string_view reason = describe_unavailability(member, nodes[index], leader);
-        !reason.empty())
+    const auto has_link = [&](std::size_t peer_index) {
+      return can_reach_address(*nodes[index], addresses[peer_index]) &&
+             can_reach_address(*nodes[peer_index], addresses[index]);
+    };
+    std::string_view reason = describe_unavailability(member, nodes[index], leader);
+    if (reason.empty() && !std::ranges::all_of(available_indexes, has_link))
+      reason = "has no working link to another member";
+    if (reason.empty()) {
+      available_indexes.push_back(index);
+    } else {
       reasons.push_back(fmt::format("{} {}", member.address(), reason));
+    }
   }
   if (2 * reasons.size() < members.size()) return members;
   return make_error(ErrorCode::kNotPermitted, "the configuration store would lose its majority: {}",
@@ -145,7 +155,7 @@ Task<Status> StoreMembership::change_members(pb::SetConfigServers request, bool 
   if (!is_needed || !*is_needed) co_return to_status(is_needed);
   const std::vector<Address> addresses(request.addresses().begin(), request.addresses().end());
   SHOAL_CO_TRY(validate_addresses(addresses, replica_.get_desired_members().members.size()));
-  const auto nodes = co_await fetch_node_statuses(transport_, addresses, kProbeTimeout);
+  const auto nodes = co_await probe_node_links(transport_, addresses, kProbeTimeout);
   // Another request may have been faster.
   is_needed = needs_change(replica_.get_desired_members(), request);
   if (!is_needed || !*is_needed) co_return to_status(is_needed);

@@ -1,9 +1,17 @@
 #include "node/node_service.h"
 
 #include "layout/outcome.h"
+#include "routing/node_call.h"
 #include "rpc/message_codec.h"
+#include "runtime/async.h"
 
 namespace shoal {
+namespace {
+
+constexpr Duration kAnnouncementTimeout = 2s;
+constexpr int kMaxProbedAddressCount = 64;
+
+}  // namespace
 
 NodeService::NodeService(Transport& transport, Replica& replica, NodeCallbacks callbacks)
     : transport_(transport),
@@ -16,6 +24,35 @@ NodeService::NodeService(Transport& transport, Replica& replica, NodeCallbacks c
 }
 
 NodeService::~NodeService() { transport_.set_handler(Service::kNode, nullptr); }
+
+Task<> NodeService::announce_stop() {
+  stop_reservations_.mark_stopping();
+  if (stop_reservations_.get_first_id() == 0) co_return;
+  const pb::NodeStatus status = callbacks_.get_status();
+  pb::NodeRequest request;
+  request.mutable_reserve_peer_stop()->set_id(stop_reservations_.get_first_id());
+  request.mutable_reserve_peer_stop()->set_peer_name(status.name());
+  std::vector<Task<Result<pb::NodeResponse>>> calls;
+  for (const pb::MemberStatus& peer : status.replica().members()) {
+    if (peer.member().id() != status.replica().member_id())
+      calls.push_back(call_node(transport_, peer.member().address(), request, kAnnouncementTimeout));
+  }
+  // A mark that this fails to remove expires.
+  co_await await_all(transport_.get_loop(), std::move(calls));
+}
+
+Task<Status> NodeService::probe_links(const pb::ProbeLinks& request, pb::NodeStatus& status) {
+  if (request.addresses_size() > kMaxProbedAddressCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "address_count={} exceeds {}", request.addresses_size(),
+                         kMaxProbedAddressCount);
+  }
+  const std::vector<Address> addresses(request.addresses().begin(), request.addresses().end());
+  const auto nodes = co_await fetch_node_statuses(transport_, addresses, request.timeout_ms() * 1ms);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (!nodes[index]) status.add_unreachable_addresses(addresses[index]);
+  }
+  co_return {};
+}
 
 Task<> NodeService::serve_request(Role role, Bytes body, Responder responder) {
   pb::NodeResponse response;
@@ -31,8 +68,10 @@ Task<Status> NodeService::execute_request(Role role, Bytes body, pb::NodeRespons
     co_return Error{ErrorCode::kAccessDenied, "node requests need a server or administrator credential"};
   }
   SHOAL_CO_ASSIGN(const pb::NodeRequest request, decode_body<pb::NodeRequest>(body));
-  if (request.has_get_status()) {
-    *response.mutable_status() = callbacks_.get_status();
+  if (request.has_get_status() || request.has_probe_links()) {
+    if (request.has_probe_links())
+      SHOAL_CO_TRY(co_await probe_links(request.probe_links(), *response.mutable_status()));
+    response.mutable_status()->MergeFrom(callbacks_.get_status());
     stop_reservations_.add_to_status(*response.mutable_status());
   } else if (request.has_reserve_stop()) {
     stop_reservations_.add_to_status(*response.mutable_status());

@@ -24,12 +24,13 @@ class NodeService {
   NodeService& operator=(const NodeService&) = delete;
   ~NodeService();
 
-  // From now on, stop checks count this server as unavailable.
-  void mark_stopping() { stop_reservations_.mark_stopping(); }
+  // From now on, stop checks count this server as unavailable. Ends the reservation of this stop.
+  Task<> announce_stop();
 
  private:
   Task<> serve_request(Role role, Bytes body, Responder responder);
   Task<Status> execute_request(Role role, Bytes body, pb::NodeResponse& response);
+  Task<Status> probe_links(const pb::ProbeLinks& request, pb::NodeStatus& status);
 
   Transport& transport_;
   Replica& replica_;

@@ -24,9 +24,16 @@ Status StopReservations::update_reservation(const pb::ReserveStop& request) {
   if (expiry_times_.size() >= kMaxReservationCount) {
     return make_error(ErrorCode::kBusy, "too many stop reservations: max_count={}", kMaxReservationCount);
   }
+  const auto is_own = [](const auto& item) { return item.first.first.empty(); };
+  if (request.peer_name().empty() && std::ranges::none_of(expiry_times_, is_own)) first_id_ = request.id();
   expiry_times_[{request.peer_name(), request.id()}] =
       loop_.now() + std::chrono::milliseconds(request.duration_ms());
   return {};
+}
+
+std::uint64_t StopReservations::get_first_id() const {
+  const auto position = expiry_times_.find({"", first_id_});
+  return position != expiry_times_.end() && position->second > loop_.now() ? first_id_ : 0;
 }
 
 void StopReservations::add_to_status(pb::NodeStatus& status) const {

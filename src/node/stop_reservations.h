@@ -18,6 +18,8 @@ class StopReservations {
 
   Status update_reservation(const pb::ReserveStop& request);
   void mark_stopping() { is_stopping_ = true; }
+  // Returns the id of this server's reservation that was made while it had no other, or 0 if that has ended.
+  [[nodiscard]] std::uint64_t get_first_id() const;
   // Sets is_stopping, stop_reservation_ms and peer_stop_reservation_ms.
   void add_to_status(pb::NodeStatus& status) const;
 
@@ -25,6 +27,7 @@ class StopReservations {
   const EventLoop& loop_;
   // By peer name, which is empty for this server, and reservation id.
   std::map<std::pair<std::string, std::uint64_t>, MonotonicTime> expiry_times_;
+  std::uint64_t first_id_ = 0;
   bool is_stopping_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "routing/node_call.h"
 
+#include <algorithm>
+
 #include "layout/outcome.h"
 #include "rpc/message_codec.h"
 #include "runtime/async.h"
@@ -34,6 +36,29 @@ Task<std::vector<Result<pb::NodeStatus>>> fetch_node_statuses(Transport& transpo
   for (Address& address : addresses)
     calls.push_back(fetch_node_status(transport, std::move(address), timeout));
   co_return co_await await_all(transport.get_loop(), std::move(calls), kMaxConcurrentCallCount);
+}
+
+Task<std::vector<Result<pb::NodeStatus>>> probe_node_links(Transport& transport,
+                                                           std::vector<Address> addresses, Duration timeout) {
+  std::vector<Task<Result<pb::NodeResponse>>> calls;
+  for (const Address& address : addresses) {
+    pb::NodeRequest request;
+    request.mutable_probe_links()->set_timeout_ms(timeout / 2 / 1ms);
+    for (const Address& peer_address : addresses) {
+      if (peer_address != address) request.mutable_probe_links()->add_addresses(peer_address);
+    }
+    calls.push_back(call_node(transport, address, std::move(request), timeout));
+  }
+  const auto responses = co_await await_all(transport.get_loop(), std::move(calls));
+  std::vector<Result<pb::NodeStatus>> nodes;
+  nodes.reserve(responses.size());
+  for (const auto& response : responses)
+    nodes.push_back(response ? Result<pb::NodeStatus>(response->status()) : response.error());
+  co_return nodes;
+}
+
+bool can_reach_address(const pb::NodeStatus& probed_node, const Address& address) {
+  return std::ranges::count(probed_node.unreachable_addresses(), address) == 0;
 }
 
 }  // namespace shoal

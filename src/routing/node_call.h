@@ -18,5 +18,9 @@ Task<Result<pb::NodeStatus>> fetch_node_status(Transport& transport, Address add
 Task<std::vector<Result<pb::NodeStatus>>> fetch_node_statuses(Transport& transport,
                                                               std::vector<Address> addresses,
                                                               Duration timeout);
+// As fetch_node_statuses, for a few servers. Each also calls the others, and sets unreachable_addresses.
+Task<std::vector<Result<pb::NodeStatus>>> probe_node_links(Transport& transport,
+                                                           std::vector<Address> addresses, Duration timeout);
+bool can_reach_address(const pb::NodeStatus& probed_node, const Address& address);
 
 }  // namespace shoal

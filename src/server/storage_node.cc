@@ -67,7 +67,7 @@ void StorageNode::suggest_config_leader(const Address& address) {
 }
 
 Task<> StorageNode::prepare_to_stop() {
-  node_service_.mark_stopping();
+  co_await node_service_.announce_stop();
   co_await replica_.prepare_to_stop();
   // After a failure, the next start replays the log instead.
   static_cast<void>(co_await engine_->flush_applied_state());

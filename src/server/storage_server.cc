@@ -87,7 +87,6 @@ class RunningStorageServer final : public StorageServer {
     merge_received_layout(transport_, layout_, update.layout_delta());
     if (layout_.get_version() < update.layout_delta().version()) node_->request_heartbeat();
     for (const pb::HighWaterMark& mark : update.high_water_marks()) node_->add_high_water_mark(mark);
-    node_->set_address_overrides({update.member_addresses().begin(), update.member_addresses().end()});
     if (update.successor_id() != 0) node_->suggest_handover(update.successor_id());
     if (update.cluster_time() != 0) node_->set_reference_time(update.cluster_time());
     // The store's version also advances with changes that do not concern this server.
@@ -100,6 +99,10 @@ class RunningStorageServer final : public StorageServer {
       must_save |= assignment.is_revoked() != state_.assignment().is_revoked();
       follow_assignment(assignment);
     }
+    // The set's log gets the new addresses of its desired members only.
+    const auto& overrides = update.member_addresses().empty() ? state_.assignment().set().departing_members()
+                                                              : update.member_addresses();
+    node_->set_address_overrides({overrides.begin(), overrides.end()});
     if (must_save) state_file_.request_save();
   }
 

@@ -134,7 +134,7 @@ TEST_F(AdministrationTest, SafeToStopReservesAServerUntilItRestarts) {
   ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
   ASSERT_TRUE(wait_until_safe("server-1"));
   EXPECT_THAT(cluster.run_admin({"safe-to-stop", "server-2"}), FailsWith(1, "server-1 is reserved"));
-  cluster.kill_nodes({"server-1"});
+  cluster.kill_nodes({"server-1"}, SIGTERM);
   ASSERT_THAT(cluster.start(), Succeeds());
   ASSERT_TRUE(wait_until_safe("server-2"));
   ASSERT_THAT(cluster.run_admin({"safe-to-stop", "server-2", "--cancel"}), Succeeds());
@@ -162,11 +162,20 @@ TEST_F(AdministrationTest, SafeToStopReservesAServerThatIsDownAndReturns) {
   EXPECT_TRUE(wait_until_safe(followers[1]));
 }
 
+TEST_F(AdministrationTest, StopReservationSurvivesACrash) {
+  ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
+  ASSERT_TRUE(wait_until_safe("server-1"));
+  cluster.kill_nodes({"server-1"});
+  ASSERT_THAT(cluster.start(), Succeeds());
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_THAT(cluster.run_admin({"safe-to-stop", "server-2"}), FailsWith(1, "server-1 is reserved"));
+}
+
 TEST_F(AdministrationTest, OneRestartEndsOnlyOneOfTwoStopReservations) {
   ASSERT_THAT(cluster.start({"--servers", "3"}), Succeeds());
   ASSERT_TRUE(wait_until_safe("server-1"));
   ASSERT_TRUE(wait_until_safe("server-1"));
-  cluster.kill_nodes({"server-1"});
+  cluster.kill_nodes({"server-1"}, SIGTERM);
   ASSERT_THAT(cluster.start(), Succeeds());
   ASSERT_TRUE(cluster.wait_until_healthy());
   EXPECT_THAT(cluster.run_admin({"safe-to-stop", "server-2"}), FailsWith(1, "server-1 is reserved"));

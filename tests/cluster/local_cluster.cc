@@ -119,11 +119,11 @@ void LocalCluster::signal_nodes(const std::vector<std::string>& names, int signa
   }
 }
 
-void LocalCluster::kill_nodes(const std::vector<std::string>& names) const {
+void LocalCluster::kill_nodes(const std::vector<std::string>& names, int signal_number) const {
   std::vector<FileDescriptor> processes;
   processes.reserve(names.size());
   for (const std::string& name : names) processes.emplace_back(::syscall(SYS_pidfd_open, get_pid(name), 0));
-  signal_nodes(names, SIGKILL);
+  signal_nodes(names, signal_number);
   // A process loses its command line, which is_running reads, well before it releases its locks and ports.
   for (const FileDescriptor& process : processes) {
     pollfd exit_event{.fd = process.get(), .events = POLLIN};

@@ -40,7 +40,7 @@ class LocalCluster {
   // Requires that the nodes are running.
   void signal_nodes(const std::vector<std::string>& names, int signal_number) const;
   // Sends SIGKILL to all, then waits for their exit.
-  void kill_nodes(const std::vector<std::string>& names) const;
+  void kill_nodes(const std::vector<std::string>& names, int signal_number = SIGKILL) const;
   void erase_data(const std::string& name) const;
 
  private:

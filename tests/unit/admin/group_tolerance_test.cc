@@ -60,6 +60,21 @@ TEST_F(GroupToleranceTest, ThreeMembersTolerateOneStopAndFiveTolerateTwo) {
   EXPECT_THAT(get_refusal({"a", "c", "d"}), HasSubstr("majority"));
 }
 
+TEST_F(GroupToleranceTest, RemainingMembersNeedALinkInBothDirections) {
+  for (ProbedMember& probed : members_) probed.member.set_address(probed.member.name() + ":1");
+  members_[1].node->add_unreachable_addresses("c:1");
+  EXPECT_THAT(get_refusal({"a"}), HasSubstr("c has no working link to b"));
+  EXPECT_EQ(get_refusal({"c"}), "");
+  members_[1].node->add_unreachable_addresses("a:1");
+  EXPECT_THAT(get_refusal({"c"}), HasSubstr("b has no working link to a"));
+}
+
+TEST_F(GroupToleranceTest, MemberWithAStalledLogIsUnavailable) {
+  members_[2].is_log_stalled = true;
+  EXPECT_THAT(get_refusal({"a"}), HasSubstr("c has not acknowledged"));
+  EXPECT_EQ(get_refusal({"c"}), "");
+}
+
 TEST_F(GroupToleranceTest, AMemberThatIsShuttingDownIsUnavailable) {
   reservations_.mark_stopping();
   EXPECT_THAT(get_refusal({"a"}), HasSubstr("b is stopping"));
