@@ -165,6 +165,18 @@ void run_revival_of_widened_share(Simulation& simulation) {
   bed.expect_content(locations);
 }
 
+void run_revival_after_widening_and_move(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 3);
+  const InodeId directory_id = bed.test_bed.create_directory_on_set(1).second;
+  const std::vector<Location> locations = bed.create_files(directory_id, "old", kWideningThreshold - 2);
+  bed.stop_survivor(2);
+  bed.create_files(directory_id, "lost", kWideningThreshold);
+  bed.expect_success(bed.cluster.drain_set(3), "draining a set");
+  while (!bed.cluster.fetch_status().is_balanced()) simulation.run_for(1s);
+  bed.revive_set();
+  bed.expect_content(locations);
+}
+
 // Returns once the survivor of set 1 has logged the start of the move, and has stopped.
 std::vector<Location> start_slow_move(RevivalTestBed& bed, const std::string& content) {
   std::vector<Location> locations = bed.create_spread_files(content);
@@ -302,6 +314,7 @@ void run_removal_of_dangling_names(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"revival-of-widened-home", run_revival_of_widened_home},
                                    {"revival-of-widened-share", run_revival_of_widened_share},
+                                   {"revival-after-widening-and-move", run_revival_after_widening_and_move},
                                    {"revival-of-copying-source", run_revival_of_copying_source},
                                    {"revival-of-former-owner", run_revival_of_former_owner},
                                    {"revival-after-unrecorded-handoff", run_revival_after_unrecorded_handoff},

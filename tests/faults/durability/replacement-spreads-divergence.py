@@ -32,7 +32,7 @@ def get_member_id(name):
     """The host mark starts with a write count and the member id, and ends with the data directory's path."""
     marks = [read_file(path) for path in glob.glob("/dev/shm/shoal-*/*")]
     return next(
-        struct.unpack_from("8xQ", mark)[0] for mark in marks if mark.rstrip(b"\0").endswith(f"/{name}".encode())
+        struct.unpack_from("8xQ", mark)[0] for mark in marks if f"/{name}\0".encode() in mark
     )
 
 

@@ -6,7 +6,17 @@ import os
 import shutil
 import time
 
-from harness import IS_CONTROL, Cluster, count_read_results, log, publish_files, remove_host_marks, require, run_test
+from harness import (
+    IS_CONTROL,
+    Cluster,
+    count_read_results,
+    log,
+    publish_files,
+    remove_host_marks,
+    require,
+    run_test,
+    wait_until,
+)
 
 FILE_SIZE = 200_000
 
@@ -36,8 +46,9 @@ def check_promise():
         remove_host_marks(node.data_directory)
         node.start()
     time.sleep(15)
-    if cluster.run_admin("status", "--check").returncode != 0:
-        return log("the store refuses to serve, or reports the rollback")
+    require(wait_until(lambda: "DOWN" not in cluster.run_admin("status").stdout, 60, 1), "the store has no leader")
+    if "went back in time" in cluster.run_admin("status").stdout:
+        return log("the store reports the rollback")
 
     for arguments in (("drain-set", 3), ("drain-set", 1), ("rebalance", "resume")):
         cluster.run_admin(*arguments)

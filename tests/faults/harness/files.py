@@ -65,7 +65,7 @@ def flip_bit_in_content(node, content):
 def remove_host_marks(data_directory=""):
     """Has the effect of a reboot on the marks in the test's private /dev/shm: on all, or on that of data_directory."""
     for path in glob.glob("/dev/shm/shoal-*/*"):
-        if read_file(path).rstrip(b"\0").endswith(data_directory.encode()):
+        if data_directory.encode() + b"\0" in read_file(path):
             os.remove(path)
 
 

@@ -294,6 +294,22 @@ TEST_F(FsckTest, ReportsAnIntentThatIsNeverResolved) {
   EXPECT_THAT(find_faults(), ElementsAre("stalled_operation"));
 }
 
+TEST_F(FsckTest, IsCompleteOnlyAfterAScanWithoutAMove) {
+  MonotonicTime end_of_moves = MonotonicTime::max();
+  volume.set_load([&] {
+    pb::SetIdentity& identity = *volume.get_description(1).mutable_identity();
+    if (volume.get_loop().now() < end_of_moves)
+      identity.set_last_acquired_at(identity.last_acquired_at() + 1);
+  });
+  const FsckOptions options{.settle_timeout = 2s, .bucket_count = 64};
+  const FsckReport incomplete = volume.run_fsck(options);
+  EXPECT_FALSE(incomplete.is_complete());
+  end_of_moves = volume.get_loop().now() + 1s;
+  const FsckReport complete = volume.run_fsck(options);
+  EXPECT_TRUE(complete.is_complete());
+  EXPECT_EQ(complete.file_count, incomplete.file_count);
+}
+
 TEST_F(FsckTest, ReportsNoFaultUnderLoad) {
   start_load();
   for (int run_index = 0; run_index < 50; ++run_index) ASSERT_THAT(find_faults(), IsEmpty());
@@ -314,6 +330,20 @@ TEST_F(FsckTest, SplitsManySuspectsAcrossScansAndListsEveryNamedFile) {
   EXPECT_EQ(report.fault_count, kFaultCount);
   EXPECT_EQ(report.faults.size(), kFaultCount);
   EXPECT_GT(report.scan_count, kFaultCount / 300);
+}
+
+TEST_F(FsckTest, PassesFaultsToTheConsumerInsteadOfKeepingThem) {
+  constexpr std::size_t kFaultCount = 3 * FsckReport::kMaxListedFaultCount;
+  for (std::size_t index = 0; index < kFaultCount; ++index)
+    volume.add_entry(kRootInodeId, std::to_string(index), 5000 + index);
+  std::set<std::string> paths;
+  const FsckReport report = volume.run_fsck(
+      {.page_size = 500,
+       .bucket_count = 256,
+       .max_tracked_object_count = 300,
+       .consume_fault = [&](const Fault& fault) { paths.insert(fault.paths.begin(), fault.paths.end()); }});
+  EXPECT_LE(report.faults.size(), FsckReport::kMaxListedFaultCount);
+  EXPECT_EQ(paths.size() + report.faults.size(), kFaultCount);
 }
 
 TEST_F(FsckTest, LimitsTheListedFaultsOfInodesWithoutAName) {

@@ -99,6 +99,13 @@ TEST_F(ReplicaCheckTest, SkipsAStoppedReplicaUnlessAllAreRequired) {
   EXPECT_FALSE(check_replicas({.require_all_replicas = true}).is_clean());
 }
 
+TEST_F(ReplicaCheckTest, FindsAReplicaThatStopsDuringTheComparison) {
+  comparison.mutable_digests(0)->set_error("connection refused");
+  on_scrub = [this] { machines[0]->crash(); };
+  EXPECT_THAT(check_replicas({.scrub = true}).faults,
+              ElementsAre(match_fault(FaultKind::kReplicaUnavailable, "a:1")));
+}
+
 TEST_F(ReplicaCheckTest, FindsAGroupWithoutLeaderUnlessItWasRemoved) {
   machines[2]->crash();
   EXPECT_THAT(check_replicas().faults, ElementsAre(match_fault(FaultKind::kReplicaUnavailable, "no leader")));
