@@ -16,4 +16,5 @@ the former test expects every named file to be listed.
 **Tests.** The scenarios `fsck-after-lost-content` and `removal-of-dangling-names`.
 
 **K3.** The rollback is the loss that the administrator accepts. Its names are now reported and removable. Still open: no command frees an inode without
-a name or the entries of a lost directory, and a mount cannot remove a dangling name, because its lookup fails.
+a name or the entries of a lost directory. A mount answers the lookup of an `unlink` or `rmdir` from the entry alone
+(`operator/mount-removes-dangling-names`). That needs permission to read the caller's system call.

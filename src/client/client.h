@@ -84,6 +84,8 @@ class Client {
   Task<Result<Resolved>> resolve(Location location);
   // As lookup with `needs_directory_times`, and else as resolve.
   Task<Result<Resolved>> look_up(Location location, bool needs_directory_times);
+  // For a name whose lookup fails with kCorruption. Returns what its entry knows: the id, type and parent.
+  Task<Result<Resolved>> resolve_dangling_name(Location location);
   // Resolves a path from the root. Symbolic links are not followed.
   Task<Result<Attributes>> lookup_path(std::string path);
   Task<Result<Attributes>> get_attributes(InodeId inode_id);

@@ -90,6 +90,18 @@ Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_t
   }
 }
 
+Task<Result<Resolved>> Client::resolve_dangling_name(Location location) {
+  SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(*session_, location));
+  Attributes attributes{
+      .inode_id = outcome.entry().inode_id(), .mode = outcome.entry().file_type(), .link_count = 1};
+  // The name may have been replaced since its lookup.
+  const Result<Attributes> existing = co_await get_attributes(attributes.inode_id);
+  if (existing) co_return Resolved{*existing, true};
+  if (existing.code() != ErrorCode::kNotFound) co_return existing.error();
+  if (S_ISDIR(attributes.mode)) attributes.parent_id = location.directory_id;
+  co_return Resolved{attributes, true};
+}
+
 Task<Result<Attributes>> Client::lookup_path(std::string path) {
   const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
   if (names.empty()) co_return co_await get_attributes(kRootInodeId);

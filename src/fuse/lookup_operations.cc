@@ -1,7 +1,14 @@
 #include "fuse/file_system.h"
 #include "fuse/node_paths.h"
+#include "fuse/system_call.h"
 
 namespace shoal {
+namespace {
+
+// For a caller to go to sleep.
+constexpr Duration kSystemCallTimeout = 1s;
+
+}  // namespace
 
 Task<Result<Resolved>> FileSystem::resolve_name(const Caller& caller, const NodeLocation& location) {
   SHOAL_CO_TRY(co_await check_node_access(caller, location.parent, X_OK));
@@ -25,7 +32,15 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   const MonotonicTime fetch_time = loop_.now();
   const NodeId revalidated_id = mover_.find_revalidated_node(location);
   if (lookup_history_.must_restart_lookup(thread, revalidated_id == 0)) co_return ErrorCode::kStaleHandle;
-  const Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
+  Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
+  if (resolved.code() == ErrorCode::kCorruption) {
+    // The kernel removes only a name that it has found. No other call may take the lost inode for an empty
+    // one.
+    const std::optional<SystemCall> call =
+        co_await find_system_call(loop_, thread.thread_id, kSystemCallTimeout);
+    if (call && call->removes_name())
+      resolved = co_await client_.resolve_dangling_name(to_location(location));
+  }
   const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
   bool is_alias = resolved && source_id == inode_id;
   if (resolved && thread.thread_id == 0) {

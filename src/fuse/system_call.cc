@@ -47,6 +47,15 @@ bool SystemCall::is_appending_write(bool has_append_flag) const {
   return (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendFlag) == 0);
 }
 
+bool SystemCall::removes_name() const {
+  constexpr auto kNumbers = std::to_array<long>({
+#ifdef SYS_unlink
+      SYS_unlink, SYS_rmdir,
+#endif
+      SYS_unlinkat});
+  return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
+}
+
 bool SystemCall::only_checks_permissions() const {
   constexpr auto kNumbers = std::to_array<long>({
 #ifdef SYS_open

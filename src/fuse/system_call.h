@@ -27,6 +27,7 @@ struct SystemCall {
   [[nodiscard]] bool is_appending_write(bool has_append_flag) const;
   // True for the frequent calls that resolve paths and return no attributes.
   [[nodiscard]] bool only_checks_permissions() const;
+  [[nodiscard]] bool removes_name() const;
   [[nodiscard]] bool is_fstat() const;
   [[nodiscard]] bool changes_working_directory() const;
   // True for the calls that check a permission or read attributes through a descriptor, and resolve no path.
