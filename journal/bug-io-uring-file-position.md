@@ -16,7 +16,7 @@ Linux 6.12 does so only with `O_DIRECT`. The requests equal those of calls with 
 
 `FilePositionGuard` acts when a request starts within the handle's latest consecutive transfers. Unless the caller is in a synchronous call on
 that file, it reads the process's submission queues. It fails the request if an entry has offset -1 and a descriptor of the file whose position is
-not beyond the request. The error is not `EOPNOTSUPP`, after which a library may repeat the call synchronously at the wrong position.
+not beyond the request, unless a newer entry explains the request (bug-stale-submission-entry.md). The error is not `EOPNOTSUPP`, after which a library may repeat the call synchronously at the wrong position.
 
 **Not detected.** A caller that the mount may not trace; registered files; rings in the application's own memory; an entry that was already reused;
 a plain `read` or `write` after one such call; and a kernel that has the defect but still speaks protocol 7.41.

@@ -1,12 +1,25 @@
-"""link and rename must return while another mount moves their directory. --control creates symbolic links."""
-# Properties: seconds=60 cores=2
+"""link and rename must return while another mount moves their directory.
+
+--create uses open(O_CREAT) instead of link. --control creates symbolic links.
+"""
+# Properties: seconds=60 cores=2 variant=create
 import glob
 import os
+import sys
 import time
 
 from harness import IS_CONTROL, LocalCluster, get_call_result, read_file, run_test, start_thread, wait_until, write_file
 
 STALL_TIMEOUT = 30
+
+
+def create_name(source, destination):
+    if IS_CONTROL:
+        os.symlink(source, destination)
+    elif "--create" in sys.argv:
+        os.close(os.open(destination, os.O_CREAT | os.O_WRONLY))
+    else:
+        os.link(source, destination)
 
 
 def check_progress():
@@ -19,7 +32,7 @@ def check_progress():
 
     def publish_links(name):
         for _ in range(10**6):
-            get_call_result(os.symlink if IS_CONTROL else os.link, f"{job}/{name}", f"{job}/{name}.new")
+            get_call_result(create_name, f"{job}/{name}", f"{job}/{name}.new")
             get_call_result(os.rename, f"{job}/{name}.new", f"{job}/output/{name}")
             results.append(get_call_result(os.unlink, f"{job}/output/{name}"))
 

@@ -9,7 +9,10 @@ from harness import IS_CONTROL, LocalCluster, compile_program, run_command, run_
 def check_writes():
     program = compile_program("uring_rewrite.c", "-luring")
     results = run_command(program, LocalCluster(3).mount_volume() + "/file", 0 if IS_CONTROL else -1).stdout.split()
-    return results != ["6"] * 4 and f"the writes returned {results}, expected 6 each"
+    *results, first_result, second_result, size = map(int, results)
+    if results != [6] * 64:
+        return f"the writes returned {results}, expected 6 each"
+    return first_result == second_result == size and "two writes at the file position succeeded at the same offset"
 
 
 run_test(check_writes)

@@ -1,4 +1,5 @@
-// Usage: uring_rewrite PATH OFFSET. Writes to /dev/null at OFFSET, then three times to the start of PATH.
+// Usage: uring_rewrite PATH OFFSET. Writes to /dev/null at OFFSET, then 63 times to the start of PATH.
+// The submission array then wraps, and two writes at the file position follow.
 #include <fcntl.h>
 #include <liburing.h>
 #include <stdio.h>
@@ -19,5 +20,7 @@ int main(int argc, char** argv) {
   write_header(file, atol(argv[2]));
   close(file);
   file = open(argv[1], O_WRONLY | O_CREAT, 0644);
-  for (int index = 0; index < 3; ++index) write_header(file, 0);
+  for (int index = 0; index < 63; ++index) write_header(file, 0);
+  for (int index = 0; index < 2; ++index) write_header(file, -1);
+  printf("%ld", (long)lseek(file, 0, SEEK_END));
 }
