@@ -106,10 +106,11 @@ Task<Result<RevocationResult>> change_revocation(Transport& transport, Revocatio
   const std::uint64_t version = survey.revocations.get_entry(change.kind, change.name).version();
   if (change.is_revoked) {
     // Each server checks its own credential. For one that does not answer, its connections are the evidence.
-    change.allows_unreachable_servers |= change.kind == pb::Revocation::CREDENTIAL &&
-                                         std::ranges::none_of(survey.usages, [](const auto& item) {
-                                           return item.first.role == Role::kServer;
-                                         });
+    change.allows_unreachable_servers |=
+        change.kind == pb::Revocation::CREDENTIAL &&
+        std::ranges::none_of(survey.usages, [](const auto& item) {
+          return item.first.role == Role::kServer && item.second.connection_count > 0;
+        });
     SHOAL_CO_TRY(check_effect(change, result, /*is_listed=*/version != 0));
   } else if (version == 0) {
     co_return make_error(ErrorCode::kNotFound, "{} is not revoked", change.name);

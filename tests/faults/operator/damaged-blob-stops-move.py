@@ -36,7 +36,10 @@ def check_promise():
         ),
         "no revival",
     )
-    require(cluster.wait_until_healthy(), "the revived set is not healthy")
+    require(wait_until(lambda: cluster.get_set(1)["health"] == "healthy", 30), "the revived set is not healthy")
+    expected_health = "healthy" if IS_CONTROL else "degraded"
+    if not wait_until(lambda: cluster.get_status()["health"] == expected_health, 30):
+        return f"the cluster's health is not {expected_health}"
     cluster.start_servers(3)
     cluster.run_checked("add-servers")
     cluster.run_checked("drain-set", 1)

@@ -31,7 +31,8 @@ def test_stop_check():
         client.chmod("/file", 0o600 + index % 2)
         time.sleep(0.004)
     result = cluster.run_admin("safe-to-stop", other_follower)
-    cluster.run_admin("status", "--check")
+    if (is_healthy := cluster.run_admin("status", "--check").returncode == 0) != IS_CONTROL:
+        return f"status --check is wrong: is_healthy={is_healthy} is_disk_full={not IS_CONTROL}"
     if result.returncode != 0:
         return None
     cluster[other_follower].stop(signal.SIGTERM)
