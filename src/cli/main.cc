@@ -1,6 +1,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <span>
 
 #include "cli/command_line.h"
@@ -53,6 +54,27 @@ void reject_subcommand_terminator(std::span<char*> arguments) {
   }
 }
 
+// At a "--" after its last positional argument, CLI11 ends a subcommand and gives `unparsed_arguments` to the
+// parent, which would take them as its own options.
+void reject_unparsed_arguments(CLI::App& parent, const std::vector<std::string>& unparsed_arguments) {
+  for (const char* name : {"cp", "rm", "du"}) {
+    parent.get_subcommand(name)->parse_complete_callback([&unparsed_arguments] {
+      if (unparsed_arguments.empty()) return;
+      throw CLI::ValidationError(unparsed_arguments.back(),
+                                 "unexpected argument; -- must precede the first path");
+    });
+  }
+}
+
+void parse_arguments(CLI::App& application, std::span<char*> arguments) {
+  reject_subcommand_terminator(arguments);
+  // CLI11 consumes this vector from its end.
+  std::vector<std::string> unparsed_arguments(arguments.rbegin(), arguments.rend());
+  if (std::ranges::count(unparsed_arguments, "--") != 0)
+    reject_unparsed_arguments(application, unparsed_arguments);
+  application.parse(unparsed_arguments);
+}
+
 int run_application(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("shoal"));
   CLI::App application("ShoalFS, a scale-out file system", "shoal");
@@ -62,8 +84,7 @@ int run_application(int argument_count, char** arguments) {
   add_commands(application);
   normalize_integer_options(application);
   try {
-    reject_subcommand_terminator(std::span(arguments, argument_count));
-    application.parse(argument_count, arguments);
+    parse_arguments(application, std::span(arguments, argument_count).subspan(1));
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::RequiredError& error) {
