@@ -83,4 +83,13 @@ Task<Result<bool>> is_equal_file(ExistingFile& existing, SourceFile& source, con
   co_return Result<bool>(is_equal);
 }
 
+std::vector<std::string> list_extra_user_attributes(const Metadata& copy, const Metadata& source) {
+  const std::map<std::string, std::string> source_attributes = get_user_attributes(source);
+  std::vector<std::string> names;
+  for (const auto& [name, value] : get_user_attributes(copy)) {
+    if (!source_attributes.contains(name)) names.push_back(name);
+  }
+  return names;
+}
+
 }  // namespace shoal::tree

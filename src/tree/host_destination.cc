@@ -8,6 +8,7 @@
 #include <random>
 
 #include "common/hash.h"
+#include "tree/file_comparison.h"
 #include "tree/host_endpoints.h"
 #include "tree/host_files.h"
 
@@ -70,7 +71,8 @@ class HostDestination final : public DestinationDirectory {
 
   Task<Result<ExistingFile>> open_file(const std::string& name, const Attributes& attributes) override {
     return threads_.run_function([&]() -> Result<ExistingFile> {
-      ExistingFile existing{.supports_owner = ::geteuid() == 0};
+      SHOAL_ASSIGN(const FileStatus parent, get_host_status(directory_));
+      ExistingFile existing{.file_system_id = parent.file_system_id, .supports_owner = ::geteuid() == 0};
       const int flags = existing.supports_owner || attributes.uid == ::geteuid() ? O_NOATIME : 0;
       SHOAL_ASSIGN(existing.file, open_host_file(threads_, directory_, name, attributes, flags));
       existing.supports_user_attributes =
@@ -148,7 +150,10 @@ class HostDestination final : public DestinationDirectory {
   }
 
   Task<Status> set_metadata(const Metadata& metadata) override {
-    const auto write_metadata = [&] { return write_host_metadata(directory_, metadata); };
+    const auto write_metadata = [&]() -> Result<std::uint64_t> {
+      SHOAL_TRY(remove_extra_attributes(metadata));
+      return write_host_metadata(directory_, metadata);
+    };
     SHOAL_CO_ASSIGN(const std::uint64_t omitted_count, co_await threads_.run_function(write_metadata));
     progress_.omitted_attribute_count += omitted_count;
     co_return {};
@@ -163,6 +168,13 @@ class HostDestination final : public DestinationDirectory {
                    "it is a ShoalFS mount inside the destination; copy it separately"};
     return {std::make_unique<HostDestination>(threads_, progress_, copy_, std::move(directory),
                                               path_ + "/" + name)};
+  }
+
+  Status remove_extra_attributes(const Metadata& source) const {
+    SHOAL_ASSIGN(const Metadata copy, read_host_metadata(directory_, {.mode = S_IFDIR}));
+    for (const std::string& name : list_extra_user_attributes(copy, source))
+      SHOAL_TRY(check_system_call(::fremovexattr(directory_.get(), name.c_str()), "removexattr"));
+    return {};
   }
 
   // rename(2) cannot verify its source's inode, so no other copy may use the same name.

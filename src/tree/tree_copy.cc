@@ -1,6 +1,7 @@
 #include "tree/tree_copy.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 
@@ -42,6 +43,8 @@ struct Copy {
   Semaphore buffer_permits{loop, kMaxBufferedBytes};
   absl::flat_hash_map<std::tuple<std::uint64_t, InodeId, std::int64_t>, std::shared_ptr<LinkedInode>>
       linked_inodes;
+  // The file system id and inode id of each destination file with several links that was kept as a copy.
+  absl::flat_hash_set<std::pair<std::uint64_t, InodeId>> kept_inodes;
 };
 
 Error make_existing_destination_error() {
@@ -131,8 +134,9 @@ class CopyVisitor final : public DirectoryVisitor {
     co_return std::optional(*std::move(existing));
   }
 
+  // A matching inode is kept unless `needs_link` is set. It is then the copy of no other source inode.
   Task<Result<bool>> matches_source(const Attributes& existing, const DirectoryEntry& entry,
-                                    const FileStatus& status) {
+                                    const FileStatus& status, bool needs_link) {
     if (!has_equal_status(existing, status.attributes)) co_return Result<bool>(false);
     const Semaphore::Permit permit =
         co_await copy_.buffer_permits.acquire_permit(2 * std::min(existing.size, kMaxBufferedBytesOfFile));
@@ -145,7 +149,10 @@ class CopyVisitor final : public DirectoryVisitor {
                            existing_file.error().to_string());
     }
     SHOAL_CO_ASSIGN(SourceFile file, co_await source_->open_file(entry, status));
-    co_return co_await is_equal_file(*existing_file, file, copy_.progress);
+    SHOAL_CO_ASSIGN(const bool is_equal, co_await is_equal_file(*existing_file, file, copy_.progress));
+    if (!is_equal || needs_link || existing.link_count <= 1) co_return Result<bool>(is_equal);
+    co_return Result<bool>(
+        copy_.kept_inodes.emplace(existing_file->file_system_id, existing.inode_id).second);
   }
 
   Task<Status> copy_link(const DirectoryEntry& entry, const FileStatus& status, LinkedInode& inode) {
@@ -165,7 +172,7 @@ class CopyVisitor final : public DirectoryVisitor {
     bool is_equal = existing && target && existing->inode_id == target->inode_id;
     const bool needs_link = target && !is_equal;
     if (existing && !is_equal) {
-      SHOAL_CO_ASSIGN(is_equal, co_await matches_source(*existing, entry, status));
+      SHOAL_CO_ASSIGN(is_equal, co_await matches_source(*existing, entry, status, needs_link));
       if (!is_equal && copy_.policy == ExistingFilePolicy::kResume)
         co_return Error{ErrorCode::kExists, "the destination has a different file; --overwrite replaces it"};
     }

@@ -3,6 +3,7 @@
 #include "posix/acl.h"
 #include "posix/extended_attributes.h"
 #include "posix/permissions.h"
+#include "tree/file_comparison.h"
 #include "tree/volume_endpoints.h"
 
 namespace shoal::tree {
@@ -101,6 +102,7 @@ class VolumeDestination final : public DestinationDirectory {
       co_return make_error(ErrorCode::kNotPermitted, "the directory belongs to user {}", directory_.uid);
     Metadata supported = metadata;
     remove_unsupported_attributes(supported);
+    SHOAL_CO_TRY(co_await remove_extra_attributes(supported));
     SHOAL_CO_TRY(co_await set_extended_attributes(directory_.inode_id, supported));
     const Attributes& source = metadata.attributes;
     const auto [uid, gid] = choose_owner(source, directory_.gid);
@@ -166,6 +168,16 @@ class VolumeDestination final : public DestinationDirectory {
     // Nobody may execute or change a file whose content is incomplete.
     if (file.reader) new_file.mode = S_IFREG | S_IRUSR;
     return new_file;
+  }
+
+  Task<Status> remove_extra_attributes(const Metadata& source) {
+    Metadata copy;
+    SHOAL_CO_ASSIGN(copy.extended_attributes, co_await client_.get_extended_attributes(directory_.inode_id));
+    for (const std::string& name : list_extra_user_attributes(copy, source)) {
+      SHOAL_CO_TRY(co_await client_.set_extended_attribute(directory_.inode_id, name, std::nullopt,
+                                                           ExtendedAttributeMode::kCreateOrReplace));
+    }
+    co_return {};
   }
 
   Task<Status> set_extended_attributes(InodeId inode_id, const Metadata& metadata) {
