@@ -37,7 +37,7 @@ struct OpenDescription {
   NodeId node_id = 0;
   int open_flags = 0;
   bool is_writable = false;
-  WritebackErrors::Cursor error_cursor = 0;
+  WritebackErrors::Cursor error_cursor;
   FilePositionGuard read_guard;
   FilePositionGuard write_guard;
 };

@@ -14,12 +14,16 @@ namespace shoal {
 
 class WritebackErrors {
  public:
-  // The sequence number of the last error that a handle need not report.
-  using Cursor = std::uint64_t;
+  // The sequence numbers of the last errors that a handle's calls need not report.
+  struct Cursor {
+    std::uint64_t sync_sequence = 0;
+    std::uint64_t close_sequence = 0;
+  };
 
   void record_error(InodeId inode_id, const Status& status);
   [[nodiscard]] Cursor get_initial_cursor(InodeId inode_id) const;
-  // For close, which consumes nothing, because another process may share the handle.
+  // For close, which consumes nothing, because another process may share the handle. It omits the errors from
+  // before the open.
   [[nodiscard]] Status find_error(InodeId inode_id, Cursor cursor) const;
   // For fsync.
   Status take_error(InodeId inode_id, Cursor& cursor);
@@ -33,12 +37,14 @@ class WritebackErrors {
  private:
   struct FileError {
     Status status;
-    Cursor sequence = 0;
+    std::uint64_t sequence = 0;
     bool is_reported = false;
   };
 
+  [[nodiscard]] Status find_error_after(InodeId inode_id, std::uint64_t sequence) const;
+
   absl::flat_hash_map<InodeId, FileError> errors_;
-  Cursor last_sequence_ = 0;
+  std::uint64_t last_sequence_ = 0;
   Status mount_status_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "layout/file_lock_rules.h"
 
+#include "namespace/inodes.h"
 #include "namespace/records.h"
 #include "namespace/stripe_state.h"
 
@@ -10,6 +11,15 @@ namespace {
 
 Error make_expiry_error(InodeId inode_id) {
   return make_error(ErrorCode::kLockExpired, "the locks on inode {} have expired", inode_id);
+}
+
+Status expire_all_open_writes(SetState& state, InodeId inode_id) {
+  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(state, inode_id));
+  if (!inode || !inode->attributes().stripes().has_open_writes()) return {};
+  pb::ExpireOpenWrites expiry;
+  expiry.set_inode_id(inode_id);
+  expiry.set_started_at(inode->attributes().stripes().open_writes().started_at());
+  return expire_open_writes(state, expiry);
 }
 
 }  // namespace
@@ -78,6 +88,8 @@ Status expire_file_locks(SetState& state, const pb::ExpireFileLocks& request) {
       continue;
     }
     if (has_exclusive_lock(record->locks())) SHOAL_TRY(fence_chunk_writes(state, inode_id));
+    // The holder of a shared lock may be writing too.
+    if (state.command_version >= 2) SHOAL_TRY(expire_all_open_writes(state, inode_id));
     record->clear_locks();
     record->set_renewed_at(state.get_clock());
     record->clear_silence_ms();

@@ -80,11 +80,22 @@ std::optional<Blocker> RequestGate::apply_bypass(const pb::SetRequest& request, 
   return std::nullopt;
 }
 
-bool RequestGate::has_recovering_holder(const std::string& key) const {
-  return std::ranges::any_of(context_.state.transactions.list_holding_intents(key),
-                             [this](const pb::Intent* intent) {
-                               return recovering_.contains(get_transaction_id(intent->transaction()));
-                             });
+bool RequestGate::may_pass_waiters(const std::string& key, const pb::Transaction& transaction) const {
+  return std::ranges::any_of(
+      context_.state.transactions.list_holding_intents(key), [&](const pb::Intent* intent) {
+        const TransactionId holder_id = get_transaction_id(intent->transaction());
+        return holder_id == get_transaction_id(transaction) || recovering_.contains(holder_id);
+      });
+}
+
+std::optional<Duration> RequestGate::check_grace_period(const pb::Transaction& transaction) {
+  const MonotonicTime now = context_.loop.now();
+  auto& blocking_since = blocking_since_[{transaction.session_id(), transaction.sequence()}];
+  if (!blocking_since) blocking_since = now;
+  const Duration remaining_grace = *blocking_since + get_grace_period(transaction) - now;
+  if (remaining_grace > 0s) return remaining_grace;
+  start_recovery(transaction);
+  return std::nullopt;
 }
 
 Task<Status> RequestGate::wait_until_runnable(const pb::SetRequest& request, bool is_read,
@@ -146,9 +157,10 @@ void RequestGate::choose_queue(const pb::SetRequest& request, const std::optiona
   for (const Lock& lock : reads.locks) {
     if (std::string key = make_queue_key(lock); queues_.contains(key))
       return ticket.join_queue(std::move(key), context_.get_priority(request), sharing);
-    // New shared holders would starve an exclusive waiter. One that waits for a recovery must delay nobody.
+    // New shared holders would starve an exclusive waiter.
     if (std::string key = make_queue_key({lock.key, true});
-        request.has_prepare() && queues_.contains(key) && !has_recovering_holder(lock.key))
+        request.has_prepare() && queues_.contains(key) &&
+        !may_pass_waiters(lock.key, request.prepare().transaction()))
       return ticket.join_queue(std::move(key), context_.get_priority(request), sharing);
   }
 }
@@ -182,15 +194,13 @@ Result<Duration> RequestGate::handle_blocker(const pb::SetRequest& request, cons
   if (now - start_time >= kMaxQueueWait) return ErrorCode::kUnavailable;
   Duration delay = start_time + kMaxQueueWait - now;
   if (!is_enforced(SafetyRule::kBreakTransactionDeadlock)) return delay;
-  if (blocker.transaction != nullptr) {
-    auto& blocking_since =
-        blocking_since_[{blocker.transaction->session_id(), blocker.transaction->sequence()}];
-    if (!blocking_since) blocking_since = now;
-    const Duration remaining_grace = *blocking_since + get_grace_period(*blocker.transaction) - now;
-    if (remaining_grace > 0s) {
-      delay = std::min(delay, remaining_grace);
-    } else {
-      start_recovery(*blocker.transaction);
+  if (blocker.transaction != nullptr)
+    delay = std::min(delay, check_grace_period(*blocker.transaction).value_or(delay));
+  if (request.has_get_attributes()) {
+    // It can bypass the intents only once all are stalled, so their periods run at the same time.
+    for (const pb::Intent* intent :
+         context_.state.transactions.list_holding_intents(make_inode_key(request.get_attributes()))) {
+      if (!intent->step().has_hold_parent()) check_grace_period(intent->transaction());
     }
   }
   if (request.has_detach_directory() || must_yield(request, blocker)) {
@@ -230,7 +240,15 @@ Task<> RequestGate::recover(pb::Transaction transaction) {
   }
   pb::SetRequest request;
   *request.mutable_recover_transaction() = transaction;
-  const SetReply reply = co_await context_.router.call_slot(transaction.decision_slot(), std::move(request));
+  const auto is_own_intent = [&](const auto& item) {
+    return get_transaction_id(item.second.transaction()) == transaction_id;
+  };
+  SetReply reply;
+  // The transaction counts as stalled for the whole outage.
+  do {
+    reply = co_await context_.router.call_slot(transaction.decision_slot(), request);
+  } while (reply.get_code() == ErrorCode::kTimeout &&
+           std::ranges::any_of(context_.state.transactions.get_intents(), is_own_intent));
   if (reply.get_status()) {
     pb::Decision decision = reply.response.outcome().decision();
     decision.set_timestamp(std::max(decision.timestamp(), prepared_at));

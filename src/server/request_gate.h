@@ -44,7 +44,10 @@ class RequestGate {
   [[nodiscard]] bool is_acquiring(const pb::SetRequest& request) const;
   // Returns `blocker`, or if `request` may bypass it, another one or none.
   [[nodiscard]] std::optional<Blocker> apply_bypass(const pb::SetRequest& request, Blocker blocker) const;
-  [[nodiscard]] bool has_recovering_holder(const std::string& key) const;
+  // True if a waiter for the lock on `key` waits for `transaction` or for a recovery.
+  [[nodiscard]] bool may_pass_waiters(const std::string& key, const pb::Transaction& transaction) const;
+  // Starts the recovery of a transaction that has blocked for too long. Otherwise returns the remaining time.
+  std::optional<Duration> check_grace_period(const pb::Transaction& transaction);
   void start_recovery(const pb::Transaction& transaction);
   Task<> recover(pb::Transaction transaction);
   Task<> recover_abandoned_transactions();

@@ -27,6 +27,7 @@ TEST(WritebackErrorsTest, AnErrorOutlivesTheLastHandleUntilItIsReported) {
   errors.remove_reported_error(kInodeId);
   EXPECT_EQ(errors.find_unreported_error().code(), ErrorCode::kIo);
   WritebackErrors::Cursor cursor = errors.get_initial_cursor(kInodeId);
+  EXPECT_TRUE(errors.find_error(kInodeId, cursor));
   EXPECT_EQ(errors.take_error(kInodeId, cursor).code(), ErrorCode::kIo);
   EXPECT_TRUE(errors.find_error(kInodeId, errors.get_initial_cursor(kInodeId)));
   EXPECT_TRUE(errors.find_unreported_error());
