@@ -12,6 +12,9 @@ Models that tested the mount and the library independently found these scripts.
 | `closed-handle-keeps-lock`, `lock-survives-close-during-credential-refusal` | A refused unlock left the lock in the renewed list | The range leaves the list whatever the set answers |
 | `lock-wait-ignores-signal` | The last attempt after an interrupt had no bound | Its query gets 50 ms |
 
+A model that tested these fixes independently found the regression `shared-lock-expiry-admits-late-write`. Only the 10 s expiry of open writes had fenced a writer
+with a shared lock, and `bug-fenced-live-writes.md` delays that. From command version 2 on, every expiry fences the file's open writes.
+
 ## Options that were rejected
 
 - An unlock that waits for the writes in flight needs no grant id, but blocks for the whole partition.

@@ -13,6 +13,9 @@ Separately, an `open` waited only 2 s or 50 ms for the `syncfs` barrier, and pag
 The mount acknowledges the WRITE and keeps the error in `WritebackErrors`, with the rules of Linux's `errseq_t`. It gives the error to the kernel's
 record for `syncfs` at once, so that a later kill does not hide it. A page of a file with an `O_RDWR` handle is filled only while the barrier is armed.
 
+A model that tested this fix independently found the regression `reported-writeback-error-never-clears`: every later `close` failed until an `fsync`.
+A `close` now reports only the errors since its handle was opened.
+
 ## Cost
 
 `sync_file_range` does not report the loss. A page fault can wait for the lock of the mount's root.
