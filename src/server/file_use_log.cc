@@ -14,7 +14,8 @@ namespace {
 
 constexpr Duration kUseDuration = 1s;
 constexpr Duration kExpiryPeriod = 1s;
-// After a longer pause of the leader, renewals have not been received. An overdue proposal blocks them too.
+// After a longer pause of the leader, renewals have not been received. An overdue proposal blocks them too,
+// and so can an unrecorded move.
 constexpr Duration kMaxPause = 5s;
 constexpr std::size_t kMaxUseCount = 262144;
 // Of all gaps together. With kMaxUseCount, it keeps an export below 8 MiB.
@@ -29,6 +30,18 @@ bool creates_openable_file(const pb::SetRequest& request) {
 }
 
 }  // namespace
+
+std::map<std::uint64_t, SlotSet> find_unrecorded_slots(const LeaderContext& context) {
+  std::map<std::uint64_t, SlotSet> slots_by_epoch;
+  const SetState& state = context.state;
+  state.get_slot_map().visit(state.get_owned_slots(), [&](Interval slots, const SlotOwner& owner) {
+    pb::Move move;
+    move.set_epoch(owner.epoch);
+    *move.mutable_slots() = SlotSet(slots).to_slot_list();
+    if (!context.layout.has_recorded(move)) slots_by_epoch[owner.epoch].add(slots);
+  });
+  return slots_by_epoch;
+}
 
 FileUseLog::FileUseLog(LeaderContext& context, Transport& transport)
     : context_(context), transport_(transport), expired_at_(context.loop.now()) {
@@ -190,12 +203,23 @@ bool FileUseLog::is_complete(InodeId inode_id) const {
          });
 }
 
+void FileUseLog::add_unrecorded_move_gaps() {
+  const MonotonicTime now = context_.loop.now();
+  const std::map<std::uint64_t, SlotSet> slots_by_epoch = find_unrecorded_slots(context_);
+  std::erase_if(unrecorded_since_, [&](const auto& move) { return !slots_by_epoch.contains(move.first); });
+  for (const auto& [epoch, slots] : slots_by_epoch) {
+    if (now - unrecorded_since_.try_emplace(epoch, now).first->second >= kMaxPause - kExpiryPeriod)
+      add_gap(slots, std::nullopt);
+  }
+}
+
 Task<> FileUseLog::expire_uses() {
   while (true) {
     co_await sleep_for(context_.loop, kExpiryPeriod);
     const MonotonicTime now = context_.loop.now();
     if (now - std::exchange(expired_at_, now) > kMaxPause || context_.deadlines.has_overdue_proposal())
       mark_loss();
+    add_unrecorded_move_gaps();
     while (!uses_.empty() && now - uses_.front().end_time > kUseRetention) uses_.pop_front();
     std::erase_if(gaps_, [&](const Gap& gap) { return now - gap.time > kUseRetention; });
     absl::erase_if(reports_, [&](const auto& report) {

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -23,6 +24,10 @@ struct FileUse {
   ConnectionId connection_id = 0;  // 0 if an earlier leader or owner recorded the use.
   MonotonicTime end_time;          // The record also stands for the repetitions until then.
 };
+
+// Returns the owned slots whose move to this set the layout has not recorded, by the move's epoch. Only the
+// source can redirect their renewals, so none arrives while it is down.
+std::map<std::uint64_t, SlotSet> find_unrecorded_slots(const LeaderContext& context);
 
 class FileUseLog {
  public:
@@ -80,6 +85,7 @@ class FileUseLog {
   void erase_slots(const SlotSet& slots);
   // Notes that any use before now may be missing.
   void mark_loss();
+  void add_unrecorded_move_gaps();
   Task<> expire_uses();
 
   LeaderContext& context_;
@@ -90,6 +96,7 @@ class FileUseLog {
   absl::flat_hash_map<std::uint64_t, SessionReport> reports_;  // By session.
   MonotonicTime expired_at_;
   std::vector<Gap> gaps_;
+  std::map<std::uint64_t, MonotonicTime> unrecorded_since_;  // By the epoch of a finished move to this set.
   // Both are as of the last call of handle_applied_command that found new slots.
   std::optional<SlotMap> slot_map_;  // Absent until the set is initialized.
   Timestamp last_acquired_at_ = 0;

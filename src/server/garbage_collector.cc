@@ -6,6 +6,7 @@
 #include "namespace/garbage.h"
 #include "namespace/records.h"
 #include "server/decision_collector.h"
+#include "server/file_use_log.h"
 
 namespace shoal {
 namespace {
@@ -62,7 +63,21 @@ Task<Status> GarbageCollector::sample_clock() {
     clock_samples_.pop_front();
   absl::erase_if(handle_renewals_,
                  [&](const auto& renewal) { return now - renewal.second > kOrphanGracePeriod; });
+  for (const auto& [epoch, slots] : find_unrecorded_slots(context_)) {
+    // Moves from several sources can share an epoch, and are recorded separately.
+    auto& [moved_slots, sample_time] = unrecorded_moves_[epoch];
+    moved_slots.add(slots);
+    sample_time = now;
+  }
+  absl::erase_if(unrecorded_moves_,
+                 [&](const auto& move) { return now - move.second.second > kOrphanGracePeriod; });
   co_return {};
+}
+
+bool GarbageCollector::may_be_open(InodeId inode_id) const {
+  return handle_renewals_.contains(inode_id) || std::ranges::any_of(unrecorded_moves_, [&](const auto& move) {
+           return move.second.first.contains(get_slot(inode_id));
+         });
 }
 
 Timestamp GarbageCollector::get_past_clock(Duration age) const {
@@ -129,7 +144,7 @@ Task<Status> GarbageCollector::collect_orphans() {
   const std::string end = make_key(Table::kOrphan, deadline + 1);
   std::string first_kept_key = end;
   const auto is_closed = [&](std::string_view key, std::string_view /*value*/) {
-    if (!handle_renewals_.contains(parse_inode_id(key)) &&
+    if (!may_be_open(parse_inode_id(key)) &&
         context_.state.get_identity().last_acquired_at() == last_acquired_at) {
       return true;
     }

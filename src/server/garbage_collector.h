@@ -28,6 +28,8 @@ class GarbageCollector {
   Task<Status> sample_clock();
   // Returns the set's clock as it was `age` ago, or 0 if this term is shorter.
   [[nodiscard]] Timestamp get_past_clock(Duration age) const;
+  // True if, within the grace period, a renewal arrived or may have been sent to the former owner.
+  [[nodiscard]] bool may_be_open(InodeId inode_id) const;
 
   Task<Status> collect_decisions();
   Task<Status> collect_orphans();
@@ -42,6 +44,8 @@ class GarbageCollector {
   absl::btree_map<InodeId, MonotonicTime> handle_renewals_;
   absl::btree_map<ListingPins::PinId, MonotonicTime> pin_renewals_;
   MonotonicTime reads_blocked_at_ = MonotonicTime::min();  // The last sample at which no read was answered.
+  // By epoch: the slots of a move to this set, and the last sample at which the layout had not recorded it.
+  absl::btree_map<std::uint64_t, std::pair<SlotSet, MonotonicTime>> unrecorded_moves_;
   // No orphan record below this key remains, unless slots were acquired after it was set.
   std::string orphan_cursor_;
   Timestamp orphan_cursor_set_at_ = 0;
