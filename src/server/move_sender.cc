@@ -10,8 +10,10 @@ namespace {
 
 constexpr Duration kReplyDelay = 500ms;
 constexpr Duration kRetryDelay = 50ms;
-// These change far fewer records than a batch carries, so the backlog shrinks at any rate of requests.
-constexpr std::uint64_t kMaxMutationCountPerBatch = 64;
+// These change far fewer records than a batch carries. The records can still exceed its bytes, so the count
+// is halved, down to 1, whenever the backlog does not shrink.
+constexpr int kMaxHalvingCount = 6;
+constexpr std::uint64_t kMaxMutationCountPerBatch = std::uint64_t{1} << kMaxHalvingCount;
 // Handles cannot be renewed here after the handoff, so the recorded uses of files soon become incomplete.
 constexpr Duration kMaxFileUseDelay = 2s;
 
@@ -85,8 +87,10 @@ bool MoveSender::try_reserve_write_budget(const pb::SetRequest& request, const s
   if (!request.has_slot()) return true;
   pacer_.count_request();
   const bool is_mutation = !payloads.empty() || request.has_retry_id();
+  // Extended attributes, ACLs and symbolic links are fields of `request`, not payloads.
   return !is_mutation || !context_.moves.is_copying(request.slot()) ||
-         pacer_.try_reserve_mutation(payloads.empty() ? 0 : payloads.front().size());
+         pacer_.try_reserve_mutation(request.ByteSizeLong() +
+                                     (payloads.empty() ? 0 : payloads.front().size()));
 }
 
 bool MoveSender::may_have_lost_handoff() const {
@@ -229,7 +233,11 @@ Task<Status> MoveSender::try_hand_off(SlotSet slots, std::uint64_t batch_change_
   if (!transfer_.progress.scan_finished()) co_return {};
   const std::uint64_t sent_change_id = transfer_.progress.change_id();
   if (sent_change_id < batch_change_id) {
-    pacer_.limit_mutations(kMaxMutationCountPerBatch);
+    const std::uint64_t change_count = context_.moves.get_last_change_id() - sent_change_id;
+    if (change_count >= std::exchange(transfer_.backlog_change_count, change_count))
+      ++transfer_.backlog_growth_count;
+    const int halving_count = std::min(transfer_.backlog_growth_count, kMaxHalvingCount);
+    pacer_.limit_mutations(kMaxMutationCountPerBatch >> halving_count);
     co_return {};
   }
   // The changes that were made during the recalls are sent first.

@@ -35,6 +35,9 @@ class MoveSender {
     ScanHistory scan_history;
     Status last_batch_status;
     std::optional<MonotonicTime> handoff_time;  // When this leader last proposed the handoff.
+    // The unsent changes after the last batch that did not catch up, and how often they have not decreased.
+    std::uint64_t backlog_change_count = UINT64_MAX;
+    int backlog_growth_count = 0;
   };
 
   [[nodiscard]] bool is_transferred(const pb::Move& move) const;
