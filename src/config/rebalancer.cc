@@ -123,6 +123,8 @@ void Rebalancer::plan_balancing_moves(std::span<const pb::PlannedMove> planned_m
   std::map<SetId, int> incoming_move_counts;
   for (const auto& [source_id, move] : configuration_.get_moves()) {
     busy_source_ids.insert(source_id);
+    // Only the source can finish or cancel a move, so its destination must not wait for a failed one.
+    if (monitor_.find_leader(source_id) == nullptr) continue;
     if (!move_monitor_.get_progress(move).is_handoff_stalled())
       busy_source_ids.insert(move.destination().id());
     ++incoming_move_counts[move.destination().id()];
