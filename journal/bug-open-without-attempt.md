@@ -22,3 +22,4 @@ Models that tested the system independently found these. Each has a fault test o
 | `growth-beside-futimens-deadlocks` | Two mounts wait for each other for 15 s |
 | `blocked-call-stalls-unrelated-calls` | The kernel holds its locks until the reply. No remedy is known |
 | `sigkill-ignored-outside-pid-namespace` | INTERRUPT names no signal. No remedy is known |
+| `candidate-withholds-enospc` | A regression of chunk compaction: writes on a full set wait for a candidate chunk that keeps changing, and so is never examined |
