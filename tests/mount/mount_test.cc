@@ -1,7 +1,9 @@
 #include "mount/mount_test.h"
 
+#include <sched.h>
 #include <sys/mount.h>
 
+#include <cstdlib>
 #include <regex>
 
 #include "common/check.h"
@@ -64,6 +66,14 @@ void MountTest::enable_shared_mappings() {
 CommandResult MountTest::run_mount(const path& mount_point, std::vector<std::string> options) const {
   options.insert(options.begin(), {"mount", "--config", cluster_.get_path() / "client.toml", mount_point});
   return run_shoal(options);
+}
+
+int MountTest::run_mount_in_pid_namespace(const path& mount_point,
+                                          const std::vector<std::string>& options) const {
+  if (::unshare(CLONE_NEWPID) != 0) std::abort();
+  // LeakSanitizer finds the threads to suspend in /proc/PID, which is then another process.
+  ::setenv("LSAN_OPTIONS", "detect_leaks=0", 1);
+  return ChildProcess([&] { return run_mount(mount_point, options).exit_code; }).wait_for_exit();
 }
 
 pid_t MountTest::get_mount_process(const path& mount_point) {

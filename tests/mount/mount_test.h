@@ -23,6 +23,9 @@ class MountTest : public testing::Test {
   // Before Linux 6.6, gives first_, second_ and all later mounts the option page_cache.
   void enable_shared_mappings();
   [[nodiscard]] CommandResult run_mount(const path& mount_point, std::vector<std::string> options = {}) const;
+  // For a ChildProcess. Runs the mount with the /proc of the present namespace, and returns its exit code.
+  [[nodiscard]] int run_mount_in_pid_namespace(const path& mount_point,
+                                               const std::vector<std::string>& options) const;
   [[nodiscard]] static pid_t get_mount_process(const path& mount_point);
 
   LocalCluster cluster_;

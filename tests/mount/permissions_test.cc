@@ -184,11 +184,8 @@ TEST_F(PermissionsTest, MountInItsOwnPidNamespaceAppliesSupplementaryGroups) {
     create_inode(name, S_IFDIR | 0770);
   const path mount_point = mount_directory_.get_path() / "isolated";
   std::filesystem::create_directory(mount_point);
-  ChildProcess namespace_owner([&] {
-    if (::unshare(CLONE_NEWPID) != 0) std::abort();
-    return ChildProcess([&] { return run_mount(mount_point, {"--foreground", "--allow-other"}).exit_code; })
-        .wait_for_exit();
-  });
+  ChildProcess namespace_owner(
+      [&] { return run_mount_in_pid_namespace(mount_point, {"--foreground", "--allow-other"}); });
   for (int poll_index = 0; poll_index < 6000 && !is_mounted(mount_point); ++poll_index)
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   directory_ = open_file(mount_point, O_PATH);

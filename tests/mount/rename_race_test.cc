@@ -21,9 +21,7 @@ class RenameRaceTest : public MountTest, public testing::WithParamInterface<bool
     for (path* mount_point : {&first_, &second_}) {
       unmount(*mount_point);
       const auto run_isolated_mount = [this, mount_point] {
-        if (::unshare(CLONE_NEWPID) != 0) std::abort();
-        return ChildProcess([&] { return run_mount(*mount_point, {"--foreground"}).exit_code; })
-            .wait_for_exit();
+        return run_mount_in_pid_namespace(*mount_point, {"--foreground"});
       };
       mount_processes_.emplace_back(run_isolated_mount);
       for (int poll_count = 0; poll_count < 12'000 && !is_mounted(*mount_point); ++poll_count)
