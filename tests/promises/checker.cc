@@ -7,6 +7,7 @@
 #include <map>
 #include <system_error>
 
+#include "promises/stall_check.h"
 #include "promises/version_check.h"
 
 namespace shoal::promises {
@@ -15,10 +16,10 @@ namespace {
 using CallList = std::vector<const Call*>;  // In order of start time.
 using Violations = std::vector<Violation>;
 
-// A lock expires 15 s after its last renewal, which is up to 3 s old when its client loses contact.
-constexpr Duration kMinLockLifetime = 12s;
-// Killing a mount does not excuse a call that had already been pending for this long.
-constexpr Duration kHangDuration = 45s;
+// A client that is out of contact for less than this keeps its locks and its page leases.
+constexpr Duration kMinExpiryDuration = 12s;
+// No workload keeps a mapping of a killed mount for this long.
+constexpr Duration kMaxMappingAge = 45s;
 
 CallList select_calls(const CallList& calls, std::initializer_list<CallKind> kinds) {
   CallList selected_calls;
@@ -46,22 +47,27 @@ bool is_lost_claim(const Call& call) {
           call.error_number == (call.operation == "rmdir" ? ENOTEMPTY : ENOENT));
 }
 
+bool can_expire_grants(const Call& fault) {
+  return fault.object == kClientIsolated && fault.end_time - fault.start_time >= kMinExpiryDuration;
+}
+
 // The errors that docs/guarantees.md allows.
 bool is_error_allowed(const Call& call, const Call& fault) {
   if (precedes(call, fault) || precedes(fault, call)) return false;
   if (fault.object == kDiskFull) {
-    constexpr auto kAllocatingOperations = std::to_array<std::string_view>(
-        {"create", "mkdir", "link", "symlink", "publish", "write", "append", "setxattr", "increment"});
+    constexpr auto kAllocatingOperations =
+        std::to_array<std::string_view>({"create", "mkdir", "link", "symlink", "publish", "write",
+                                         "locked-write", "append", "setxattr", "increment"});
     return call.error_number == ENOSPC &&
            (std::ranges::count(kAllocatingOperations, call.operation) > 0 || call.kind == CallKind::kSync);
   }
   if (call.client != fault.client || call.error_number != EIO) return false;
-  if (fault.object == kClientKilled) return fault.start_time - call.start_time < kHangDuration;
-  if (fault.object != kClientIsolated) return false;
-  if (call.operation == "lock" || call.operation == "locked-read")
-    return fault.end_time - fault.start_time >= kMinLockLifetime;
-  return call.kind == CallKind::kBufferedUpdate || call.operation == "msync" ||
-         call.kind == CallKind::kIncrement;
+  if (fault.object == kClientKilled) return true;
+  constexpr auto kFencedOperations =
+      std::to_array<std::string_view>({"lock", "locked-read", "locked-write", "unlock", "msync"});
+  return can_expire_grants(fault) &&
+         (std::ranges::count(kFencedOperations, call.operation) > 0 ||
+          call.kind == CallKind::kBufferedUpdate || call.kind == CallKind::kIncrement);
 }
 
 // An unlinked or replaced file stays readable only while its client is never out of contact for this long.
@@ -82,6 +88,7 @@ bool is_expired_open_file(const Call& call, const Call& fault, const CallList& c
 // first use its mapping of a killed mount after the fault has ended.
 bool uses_mapping_of_killed_mount(const Call& call, const Call& fault) {
   return fault.object == kClientKilled && call.client == fault.client && precedes(fault, call) &&
+         call.end_time - fault.end_time < kMaxMappingAge &&
          call.object.find("/mapped-") != std::string::npos &&
          call.result.ends_with(std::generic_category().message(ENOTCONN));
 }
@@ -101,7 +108,7 @@ const Call* find_first_unsynced_store(const Call& sync, const CallList& calls) {
 
 // The next msync reports the stores that were lost during the isolation, however late it comes.
 bool reports_fenced_store(const Call& call, const Call& fault, const CallList& calls) {
-  if (call.operation != "msync" || call.error_number != EIO || fault.object != kClientIsolated ||
+  if (call.operation != "msync" || call.error_number != EIO || !can_expire_grants(fault) ||
       call.client != fault.client || precedes(call, fault))
     return false;
   const Call* store = find_first_unsynced_store(call, calls);
@@ -293,6 +300,7 @@ std::vector<Violation> check_calls(const std::vector<Call>& calls) {
 
   Violations violations;
   check_errors(sorted_calls, faults, violations);
+  check_stalls(sorted_calls, faults, violations);
   for (const auto& [object, group] : group_calls(sorted_calls, &Call::object)) {
     check_versions(group, violations);
     check_appends(group, violations);

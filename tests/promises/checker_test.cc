@@ -107,22 +107,28 @@ TEST(MappingCheckTest, AllowsSigbusAfterAKillOnlyOnTheKilledMount) {
   load.result = make_system_error(ENOTCONN, "SIGBUS").message;
   EXPECT_THAT(find_violated_rules({load, fault}), IsEmpty());
   EXPECT_THAT(find_violated_rules({load}), ElementsAre("application-error"));
+  Call late_load = load;
+  late_load.start_time = late_load.end_time = 46s;
+  EXPECT_THAT(find_violated_rules({late_load, fault}), ElementsAre("application-error"));
   load.result = make_system_error(EIO, "SIGBUS").message;
   EXPECT_THAT(find_violated_rules({load, fault}), ElementsAre("application-error"));
 }
 
 TEST(MappingCheckTest, AllowsALateMsyncToFailOnlyForAStoreThatWasIsolated) {
-  const Call fault = make_fault(10, 20, kClientIsolated);
-  Call sync = make_call(CallKind::kSync, 30, 31, 1, EIO);
+  const Call fault = make_fault(10, 12'020, kClientIsolated);
+  Call sync = make_call(CallKind::kSync, 12'030, 12'031, 1, EIO);
   sync.operation = "msync";
   EXPECT_THAT(find_violated_rules({make_call(CallKind::kBufferedUpdate, 5, 6, 1), fault, sync}), IsEmpty());
-  EXPECT_THAT(find_violated_rules({make_call(CallKind::kBufferedUpdate, 25, 26, 1), fault, sync}),
+  EXPECT_THAT(find_violated_rules({make_call(CallKind::kBufferedUpdate, 12'025, 12'026, 1), fault, sync}),
+              ElementsAre("application-error"));
+  EXPECT_THAT(find_violated_rules({make_call(CallKind::kBufferedUpdate, 5, 6, 1),
+                                   make_fault(10, 11'000, kClientIsolated), sync}),
               ElementsAre("application-error"));
 }
 
 TEST(MappingCheckTest, AllowsNoReadToFailWithTheErrorOfAnMsync) {
   for (const int error_number : {ENOSPC, EIO}) {
-    const Call fault = make_fault(10, 40, error_number == EIO ? kClientIsolated : kDiskFull);
+    const Call fault = make_fault(10, 12'040, error_number == EIO ? kClientIsolated : kDiskFull);
     const Call store = make_call(CallKind::kBufferedUpdate, 15, 16, 1);
     Call sync = make_call(CallKind::kSync, 30, 31, 1, error_number);
     sync.operation = "msync";
@@ -135,11 +141,30 @@ TEST(MappingCheckTest, AllowsNoReadToFailWithTheErrorOfAnMsync) {
   }
 }
 
-TEST(HangCheckTest, ReportsACallThatHungUntilItsMountWasKilled) {
-  const Call call = make_call(CallKind::kStep, 0, 46'000, 0, EIO);
-  EXPECT_THAT(find_violated_rules({call, make_fault(44'000, 50'000, kClientKilled)}), IsEmpty());
-  EXPECT_THAT(find_violated_rules({call, make_fault(45'000, 50'000, kClientKilled)}),
-              ElementsAre("application-error"));
+TEST(StallCheckTest, ReportsACallThatHungUntilItsMountWasKilled) {
+  const Call call = make_call(CallKind::kStep, 0, 17'000, 0, EIO);
+  EXPECT_THAT(find_violated_rules({call, make_fault(15'000, 20'000, kClientKilled)}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({call, make_fault(16'000, 20'000, kClientKilled)}),
+              ElementsAre("stalled-call"));
+}
+
+TEST(StallCheckTest, AllowsAWholeOutageButOnlyTheBoundOfAFailover) {
+  const Call call = make_call(CallKind::kStep, 0, 57'000);
+  EXPECT_THAT(find_violated_rules({call, make_fault(0, 50'000, kNoMajority, "")}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({call, make_fault(0, 50'000, kClientIsolated)}), IsEmpty());
+  for (const Call& fault : {make_fault(0, 50'000, "", ""), make_fault(0, 50'000, kDiskFull, ""),
+                            make_fault(0, 50'000, kClientIsolated, "other")})
+    EXPECT_THAT(find_violated_rules({call, fault}), ElementsAre("stalled-call"));
+}
+
+TEST(StallCheckTest, AllowsOnlyALockWaiterToWaitForTheLocksOfAKilledClient) {
+  const Call fault = make_fault(0, 1000, kClientKilled, "other");
+  Call call = make_call(CallKind::kStep, 0, 27'000);
+  EXPECT_THAT(find_violated_rules({call, fault}), ElementsAre("stalled-call"));
+  call.object = "recorder/lock-file/0/0";
+  EXPECT_THAT(find_violated_rules({call, fault}), IsEmpty());
+  call.end_time = 101s;
+  EXPECT_THAT(find_violated_rules({call, fault}), ElementsAre("stalled-call"));
 }
 
 TEST(VersionCheckTest, ReportsAStaleReadAndALostFile) {
@@ -187,7 +212,7 @@ TEST(VersionCheckTest, AllowsTheLossOfABufferedWriteOnlyIfItWasNotSynced) {
               ElementsAre("stale-or-lost"));
   Call failed_sync = make_call(CallKind::kSync, 80, 81, 3, EIO);
   failed_sync.operation = "msync";
-  EXPECT_THAT(check_after_updates({write, old_content, failed_sync, make_fault(71, 90, kClientIsolated)}),
+  EXPECT_THAT(check_after_updates({write, old_content, failed_sync, make_fault(71, 12'090, kClientIsolated)}),
               IsEmpty());
 }
 

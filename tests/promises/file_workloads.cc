@@ -1,6 +1,8 @@
 #include <absl/strings/numbers.h>
 
 #include <array>
+#include <map>
+#include <mutex>
 #include <thread>
 
 #include "promises/workloads.h"
@@ -91,32 +93,71 @@ class AtomicReplaceObject final : public ReplaceObject {
   }
 };
 
-// After each update, every client replaces the file at once, with the same content.
-class ContendedReplaceObject final : public ReplaceObject {
+// In each update all clients change the file at once, each to a content of its own. Once all of those calls
+// have returned, the observers must agree on one content.
+class ContendedFileObject final : public FileObject {
  public:
-  ContendedReplaceObject(std::string directory, const ClientList& clients)
-      : ReplaceObject(std::move(directory), 2000), clients_(clients) {}
+  ContendedFileObject(std::string directory, const ClientList& clients, bool is_changed_in_place)
+      : FileObject(std::move(directory), 1000, 10'000),
+        clients_(clients),
+        is_changed_in_place_(is_changed_in_place) {}
+
+  void observe(const RecordingClient& client) override { verify(client); }
+
+  void verify(const RecordingClient& client) override {
+    const Version finished_version = finished_version_;
+    observe_content(client, get_probe(), get_max_size(), [&](const std::string& content) {
+      if (decode_content(content, get_max_size()).empty()) return VersionSet();
+      const Version content_id = get_leading_version(content);
+      const Version version = content_id / kMaxClientCount;
+      const std::scoped_lock lock(mutex_);
+      if (version <= finished_version &&
+          final_content_ids_.try_emplace(version, content_id).first->second != content_id)
+        return VersionSet();
+      return VersionSet{{version}};
+    });
+  }
 
  private:
   Status change_file(const RecordingClient& first_client, Version version) override {
-    SHOAL_TRY(ReplaceObject::change_file(first_client, version));
     const auto get_source_path = [&](std::size_t index) {
       return fmt::format("{}.{}-{}", get_path(), version, index);
     };
-    for (std::size_t index = 0; index < clients_.size(); ++index) {
-      SHOAL_TRY(
-          create_file(first_client, CallKind::kStep, get_source_path(index), version, get_content(version)));
+    for (std::size_t index = 0; !is_changed_in_place_ && index < clients_.size(); ++index) {
+      SHOAL_TRY(create_file(first_client, CallKind::kStep, get_source_path(index), version,
+                            get_client_content(version, index)));
     }
+    std::vector<Status> statuses(clients_.size());
     run_concurrently(clients_, clients_.size(), [&](const RecordingClient& client, std::size_t index) {
-      static_cast<void>(client.record_change(
-          describe_call(CallKind::kStep, "rename", get_path()), [&](FileSystem& file_system) {
-            return file_system.rename(get_source_path(index), get_path(), RenameMode::kReplace);
-          }));
+      statuses[index] = is_changed_in_place_
+                            ? overwrite_file(client, version, index)
+                            : rename_file(client, get_source_path(index), get_path(), version);
     });
+    for (const Status& status : statuses) SHOAL_TRY(status);
+    finished_version_ = version;
     return {};
   }
 
+  Status overwrite_file(const RecordingClient& client, Version version, std::size_t index) const {
+    SHOAL_ASSIGN(const auto file, open_file(client, get_path(), O_WRONLY));
+    return client.record_change(
+        describe_call(CallKind::kUpdate, "write", get_path(), version),
+        [&](FileSystem&) { return file->write(0, get_client_content(version, index)); });
+  }
+
+  [[nodiscard]] std::string get_client_content(Version version, std::size_t index) const {
+    return generate_content(version * kMaxClientCount + index, get_max_size());
+  }
+  [[nodiscard]] std::string get_content(Version version) const override {
+    return get_client_content(version, 0);
+  }
+  [[nodiscard]] bool is_changed_in_place() const override { return is_changed_in_place_; }
+
   const ClientList& clients_;
+  bool is_changed_in_place_;
+  std::atomic<Version> finished_version_ = 0;
+  std::mutex mutex_;
+  std::map<Version, Version> final_content_ids_;
 };
 
 // Odd versions write the file, and even ones empty it with O_TRUNC.
@@ -337,7 +378,8 @@ class UnlinkedObject final : public ReplaceObject {
   using ReplaceObject::ReplaceObject;
 
   void observe(const RecordingClient& client) override {
-    observe_after_delay(client, 1ms * generate_random(generate_random(10) == 0 ? 25'000 : 4000));
+    const Duration max_delay = generate_random(10) == 0 ? kMaxUnlinkedReadDelay : 4s;
+    observe_after_delay(client, 1ms * generate_random(max_delay / 1ms));
   }
   void verify(const RecordingClient& client) override { observe_after_delay(client, {}); }
 
@@ -562,7 +604,11 @@ ObjectPointer make_atomic_replace_object(std::string directory, std::size_t size
 }
 
 ObjectPointer make_contended_replace_object(std::string directory, const ClientList& clients) {
-  return std::make_unique<ContendedReplaceObject>(std::move(directory), clients);
+  return std::make_unique<ContendedFileObject>(std::move(directory), clients, /*is_changed_in_place=*/false);
+}
+
+ObjectPointer make_contended_overwrite_object(std::string directory, const ClientList& clients) {
+  return std::make_unique<ContendedFileObject>(std::move(directory), clients, /*is_changed_in_place=*/true);
 }
 
 ObjectPointer make_rewrite_object(std::string directory) {

@@ -70,14 +70,10 @@ class LockObject final : public TestObject {
     return value;
   }
 
-  // A client buffers from a descriptor's second write, so half of the increments rewrite the old value first.
   Status increment_counter(const RecordingClient& client, File& file, Version old_value) const {
-    for (Version value = old_value + generate_random(2); value <= old_value + 1; ++value) {
-      SHOAL_TRY(client.record_change(describe_call(CallKind::kStep, "write", path_, value), [&](FileSystem&) {
-        return file.write(counter_offset_, encode_counter(value));
-      }));
-    }
-    return {};
+    return client.record_change(
+        describe_call(CallKind::kStep, "locked-write", path_, old_value + 1),
+        [&](FileSystem&) { return file.write(counter_offset_, encode_counter(old_value + 1)); });
   }
 
   std::string path_;

@@ -197,8 +197,10 @@ class HotNameObject final : public TestObject {
         return VersionSet{{status.is_directory ? 3U : 1U, kMaxVersion, 4}};
       });
     }
-    observe_listing(client, {get_directory()},
-                    [&](const Names& names) { return names.empty() ? even_versions : odd_versions; });
+    observe_listing(client, {get_directory()}, [&](const Names& names) {
+      if (names.empty()) return even_versions;
+      return names == Names{"name"} ? odd_versions : VersionSet();
+    });
   }
 
  private:

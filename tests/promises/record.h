@@ -62,6 +62,9 @@ constexpr std::string_view kDiskFull = "disk-full";
 constexpr std::string_view kNoMajority = "no-majority";  // In every replica set.
 constexpr std::string_view kNoConfigStore = "no-config-store";
 
+// An "open-read" call of the "unlinked" workloads sleeps for up to this long after its open.
+constexpr Duration kMaxUnlinkedReadDelay = 25s;
+
 struct Call {
   CallKind kind = CallKind::kStep;
   Duration start_time{};  // See get_record_time().

@@ -86,7 +86,7 @@ class RunnerPlan {
     runner.update_interval = 4s;
   }
 
-  // A client may buffer the writes to a file only while others leave it alone, so observations are rare.
+  // Observations are rare, so that the writer is mostly the only user of the file.
   void add_buffered_runners(std::string_view workload, const Factory& make_object) {
     for (const Duration observation_interval : {1s, 3s, 3s, 6s}) {
       RunnerOptions& runner = add_runner(workload, make_object);
@@ -335,6 +335,9 @@ class RunnerPlan {
     add_runner(
         "contended-replace",
         [&clients](auto directory) { return make_contended_replace_object(directory, clients); }, 2);
+    add_runner(
+        "contended-overwrite",
+        [&clients](auto directory) { return make_contended_overwrite_object(directory, clients); }, 2);
     add_runner("contended-rmdir",
                [&clients](auto directory) { return make_contended_rmdir_object(directory, clients); });
     const auto add_append_runner = [&](std::string_view workload, AppendOptions options,

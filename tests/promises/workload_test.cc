@@ -155,6 +155,36 @@ TEST_F(WorkloadCheckTest, ReportsOldContentInAWalk) {
   expect_stale_observation(make_walk_object, 103, "open-read");
 }
 
+TEST_F(WorkloadCheckTest, ReportsAnExtraNameBesideTheHotName) {
+  const ObjectPointer object = make_hot_name_object("object", HotNameType::kFile);
+  apply_updates(*object, client_, 1);
+  std::ofstream(get_path("current/object/extra")) << "extra";
+  while (count_calls("list") == 0) object->observe(client_);
+  EXPECT_THAT(find_violated_rules("list"), ElementsAre("invalid-state"));
+}
+
+TEST_F(WorkloadCheckTest, ReportsDamageInTheLastChunkOfAReplacedFile) {
+  const ObjectPointer object = make_replace_object("object", 3 * kMiB);
+  apply_updates(*object, client_, 2);
+  std::fstream(get_path("current/object/file")).seekp(2 * kMiB) << "damage";
+  object->observe(client_);
+  EXPECT_THAT(find_violated_rules("open-read"), ElementsAre("invalid-state"));
+}
+
+// Each client changes its own directory, so each sees its own overwrite as the last.
+TEST_F(WorkloadCheckTest, ReportsClientsThatDisagreeOnTheOrderOfOverwrites) {
+  ClientList clients;
+  clients.push_back(make_client("current", record_));
+  clients.push_back(make_client("stale", record_));
+  const ObjectPointer object = make_contended_overwrite_object("object", clients);
+  apply_updates(*object, stale_client_, 1);
+  apply_updates(*object, client_, 2);
+  object->observe(client_);
+  EXPECT_THAT(check_calls(load_calls()), IsEmpty());
+  object->observe(stale_client_);
+  EXPECT_THAT(find_violated_rules("open-read"), ElementsAre("invalid-state"));
+}
+
 TEST_F(WorkloadCheckTest, RecordsTheFileTimeOfEachUpdate) {
   apply_updates(*make_file_time_object("object"), client_, 4);
   EXPECT_EQ(count_calls("change-stat"), 4);

@@ -28,6 +28,7 @@ ObjectPointer make_replace_object(std::string directory, std::size_t size);
 // Replaces the file with one call of FileSystem::publish_file.
 ObjectPointer make_atomic_replace_object(std::string directory, std::size_t size);
 ObjectPointer make_contended_replace_object(std::string directory, const ClientList& clients);
+ObjectPointer make_contended_overwrite_object(std::string directory, const ClientList& clients);
 ObjectPointer make_rewrite_object(std::string directory);
 ObjectPointer make_hole_object(std::string directory, std::size_t size);
 ObjectPointer make_overwrite_object(std::string directory, std::size_t size, std::size_t writes_per_sync = 1);
