@@ -14,6 +14,12 @@ class LeaderClocks {
  public:
   void record_reply(SetId set_id, const pb::LeaderTime& time, MonotonicTime received_at) {
     samples_[set_id] = {time.leader_id(), Duration(time.time_ns()), received_at};
+    wall_time_offset_ = Duration(time.agreed_time()) - received_at.time_since_epoch();
+  }
+
+  // Extrapolates the wall time in the latest reply to `time`.
+  [[nodiscard]] Duration estimate_wall_time(MonotonicTime time) const {
+    return time.time_since_epoch() + wall_time_offset_;
   }
 
   [[nodiscard]] bool has_reply_since(SetId set_id, MonotonicTime time) const {
@@ -37,6 +43,7 @@ class LeaderClocks {
   };
 
   absl::flat_hash_map<SetId, Sample> samples_;
+  Duration wall_time_offset_{};
 };
 
 }  // namespace shoal

@@ -106,6 +106,10 @@ class Router {
   // The greatest timestamp seen. Requests carry it, so their effects get greater timestamps.
   [[nodiscard]] Timestamp get_clock() const { return clock_; }
   void observe_clock(Timestamp timestamp) { clock_ = std::max(clock_, timestamp); }
+  // Comparable with file times. It does not depend on this host's wall clock.
+  [[nodiscard]] Duration estimate_server_time() const {
+    return leader_clocks_.estimate_wall_time(loop_.now());
+  }
 
   [[nodiscard]] const VolumeLayout& get_layout() const { return layout_; }
   [[nodiscard]] const RouterStatistics& get_statistics() const { return statistics_; }

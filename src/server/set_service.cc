@@ -294,7 +294,10 @@ class ReplicaSetService final : public SetService {
     if (machine_.get_state().store.has_failed()) reply = make_reply(ErrorCode::kUnavailable);
     pb::SetResponse& response = reply.response;
     if (leader_) response.set_leader_token(leader_->proposer.get_leader_token());
-    if (leader_) *response.mutable_leader_time() = leader_->context.deadlines.get_time();
+    if (leader_) {
+      *response.mutable_leader_time() = leader_->context.deadlines.get_time();
+      response.mutable_leader_time()->set_agreed_time(leader_->context.log.get_agreed_time_ns());
+    }
     // A proxy's reply has the owner's clock.
     response.set_clock(std::max(response.clock(), machine_.get_state().get_clock()));
     if (reply.get_code() == ErrorCode::kStaleLayout) {
