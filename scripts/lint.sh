@@ -38,10 +38,12 @@ check_module_includes() {
 }
 
 check_with_clang_tidy() {
-  build_targets shoal_proto || return # The generated headers and compile_commands.json.
+  # For the generated headers and compile_commands.json. A separate directory lets a build run meanwhile.
+  local directory=$REPOSITORY_ROOT/build-lint
+  configure_build "$directory" && run_build "$directory" shoal_proto || return
   # clang-tidy prints the number of suppressed warnings in system headers even with --quiet.
   list_files "${sources[@]}" |
-    xargs -0 --max-args=1 --max-procs="$(get_job_count)" clang-tidy-19 --quiet -p "$BUILD_DIRECTORY" 2>&1 |
+    xargs -0 --max-args=1 --max-procs="$(get_job_count)" clang-tidy-19 --quiet -p "$directory" 2>&1 |
     sed -E '/^[0-9]+ warnings? generated\.$/d'
 }
 
