@@ -113,7 +113,8 @@ int shoal_utimens(shoal_client* client, const char* path, const struct timespec*
 int shoal_lutimens(shoal_client* client, const char* path, const struct timespec* times);
 int shoal_futimens(shoal_file* file, const struct timespec* times);
 
-/* Extended attributes in the "user." namespace, as in xattr(7). A size of 0 asks for the result's length. */
+/* Extended attributes in the "user." namespace, and the ACLs "system.posix_acl_access" and
+ * "system.posix_acl_default", as in xattr(7). A size of 0 asks for the result's length. */
 
 ssize_t shoal_getxattr(shoal_client* client, const char* path, const char* name, void* buffer, size_t size);
 ssize_t shoal_fgetxattr(shoal_file* file, const char* name, void* buffer, size_t size);
