@@ -245,6 +245,23 @@ std::vector<Transition> list_truncation_transitions(ModelState state, const Oper
   return transitions;
 }
 
+std::vector<Transition> list_step_transitions(const ModelState& state, const Operation& operation,
+                                              const ModelOptions& options) {
+  if (operation.code != kOk && !operation.is_indeterminate() && !may_stop_early(operation)) return {};
+  if (is_namespace_mutation(operation)) return list_namespace_transitions(state, operation);
+  if (state.file_system.find_inode(operation.inode_id) == nullptr) return {};
+  if (operation.is_write()) return list_write_transitions(state, operation);
+  if (operation.type == kAppend) return list_append_transitions(state, operation);
+  if (operation.type == kTruncate) return list_truncation_transitions(state, operation);
+  if (operation.type != kList || !options.has_wide_directories ||
+      state.partial_listings.contains(operation.id)) {
+    return {};
+  }
+  Transition transition{state, false};
+  transition.state.partial_listings[operation.id].listing = &operation;
+  return {std::move(transition)};
+}
+
 }  // namespace
 
 bool take_observing_steps(ModelState& state, const Operation& operation, const ModelOptions& options) {
@@ -265,19 +282,10 @@ bool take_observing_steps(ModelState& state, const Operation& operation, const M
 
 std::vector<Transition> list_transitions(const ModelState& state, const Operation& operation,
                                          const ModelOptions& options) {
-  if (operation.code != kOk && !operation.is_indeterminate() && !may_stop_early(operation)) return {};
-  if (is_namespace_mutation(operation)) return list_namespace_transitions(state, operation);
-  if (state.file_system.find_inode(operation.inode_id) == nullptr) return {};
-  if (operation.is_write()) return list_write_transitions(state, operation);
-  if (operation.type == kAppend) return list_append_transitions(state, operation);
-  if (operation.type == kTruncate) return list_truncation_transitions(state, operation);
-  if (operation.type != kList || !options.has_wide_directories ||
-      state.partial_listings.contains(operation.id)) {
-    return {};
-  }
-  Transition transition{state, false};
-  transition.state.partial_listings[operation.id].listing = &operation;
-  return {std::move(transition)};
+  std::vector<Transition> transitions = list_step_transitions(state, operation, options);
+  if (operation.has_returned() && operation.code == kTimeout)
+    transitions.push_back(stop_write(state, operation));
+  return transitions;
 }
 
 }  // namespace shoal::simulation

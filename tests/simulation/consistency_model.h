@@ -4,10 +4,11 @@
 // - A read takes one step for each chunk, in any order.
 // - A write takes one step for each chunk after the first, and then one for the first chunk and the size.
 //   Until then, its bytes beyond the file size are invisible, and may be discarded and written again.
-//   If it was never synced or ran out of space, it may end after any step.
+//   If it ran out of space, it may end after any step.
 //   Punching a hole is a write of zeros that keeps the size.
 // - A listing of a wide directory may omit a mutation that was not acknowledged when the listing began. It
 //   then omits all later mutations of that client and of those names.
+// An operation that timed out may end after any step, or before its first.
 // An operation on a removed inode may fail, and a mutation other than a removal may fail with kNoSpace.
 #pragma once
 

@@ -101,7 +101,7 @@ bool Operation::is_mutation() const { return type <= kRename || type >= kWrite; 
 std::string Operation::describe() const {
   using Seconds = std::chrono::duration<double>;
   return fmt::format("#{} client {} [{:.6f}, {:.6f}] {}{} -> {}", id, client_index,
-                     Seconds(call_time).count(), is_indeterminate() ? INFINITY : Seconds(return_time).count(),
+                     Seconds(call_time).count(), has_returned() ? Seconds(return_time).count() : INFINITY,
                      describe_call(*this), keeps_file_open ? " (open file)" : "", describe_result(*this));
 }
 
@@ -114,11 +114,7 @@ Operation& History::record_call(Operation operation, Duration now) {
 
 void History::record_return(Operation& operation, ErrorCode code, Duration now) {
   operation.code = code;
-  if (code == ErrorCode::kTimeout ||
-      (code == ErrorCode::kIo && operation.is_mutation() && operation.type >= kWrite)) {
-    indeterminate_count_ += operation.is_mutation() ? 1 : 0;
-    return;
-  }
+  if (code == ErrorCode::kTimeout && operation.is_mutation()) ++indeterminate_count_;
   operation.return_order = ++last_order_;
   operation.return_time = now;
 }

@@ -32,11 +32,13 @@ enum class OperationType : std::uint8_t {
 constexpr std::size_t kOperationTypeCount = 17;
 constexpr std::uint32_t kInitialPermissions = 0755;
 
-// The return order of an operation whose outcome is unknown. It may take effect at any later time.
+// The return order of an operation whose client was killed. It may take effect at any later time.
 constexpr std::uint64_t kNeverReturned = UINT64_MAX;
 
 struct Operation {
-  [[nodiscard]] bool is_indeterminate() const { return return_order == kNeverReturned; }
+  [[nodiscard]] bool has_returned() const { return return_order != kNeverReturned; }
+  // An operation that timed out has taken effect before its return, or never does.
+  [[nodiscard]] bool is_indeterminate() const { return !has_returned() || code == ErrorCode::kTimeout; }
   [[nodiscard]] bool is_mutation() const;
   [[nodiscard]] bool is_write() const {
     return type == OperationType::kWrite || type == OperationType::kPunchHole;
@@ -82,7 +84,6 @@ class History {
  public:
   // The reference stays valid.
   Operation& record_call(Operation operation, Duration now);
-  // It stays indeterminate after a timeout, and if it is a write that failed because its lease was fenced.
   void record_return(Operation& operation, ErrorCode code, Duration now);
 
   // The number of mutations that have ended without a known outcome.

@@ -50,7 +50,7 @@ class Search {
       for (Transition& transition : list_transitions(configuration.state, *operation, options_)) {
         Configuration next{std::move(transition.state), configuration.called_count, configuration.unfinished,
                            configuration.penalty};
-        if (transition.is_unlikely || operation->is_indeterminate()) next.penalty += kUnlikelyStepPenalty;
+        if (transition.is_unlikely || !operation->has_returned()) next.penalty += kUnlikelyStepPenalty;
         if (transition.finishes_operation) std::erase(next.unfinished, operation);
         push_configuration(std::move(next));
       }
@@ -59,7 +59,7 @@ class Search {
 
   void push_configuration(Configuration configuration) {
     advance(configuration);
-    if (configuration.unfinished.empty() || configuration.unfinished.front()->is_indeterminate()) {
+    if (configuration.unfinished.empty() || !configuration.unfinished.front()->has_returned()) {
       is_linearized_ = true;
       return;
     }

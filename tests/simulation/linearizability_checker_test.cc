@@ -56,8 +56,25 @@ TEST_F(LinearizabilityTest, RejectsMissAfterAcknowledgedCreateAndNamesBothOperat
               testing::AllOf(testing::HasSubstr("lookup 1/file"), testing::HasSubstr("create 1/file")));
 }
 
-TEST_F(LinearizabilityTest, IndeterminateOperationTakesEffectAtMostOnce) {
+TEST_F(LinearizabilityTest, RejectsRemovalThatTakesEffectAfterItsTimeout) {
   run({.type = kUnlink, .location = locate("file")}, kTimeout);
+  run({.type = kCreate, .location = locate("file"), .file_type = S_IFREG}, kExists);
+  EXPECT_TRUE(is_linearizable());
+  create(locate("file"), 101);
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, WriteTakesEffectBeforeItsTimeoutOrNever) {
+  run({.type = kWrite, .inode_id = kFileId, .content = "a"}, kTimeout);
+  run({.type = kWrite, .inode_id = kFileId, .content = "b"}, kTimeout);
+  read(0, 1, "a");
+  EXPECT_TRUE(is_linearizable());
+  read(0, 1, "b");
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LinearizabilityTest, IndeterminateOperationTakesEffectAtMostOnce) {
+  call({.type = kUnlink, .location = locate("file")});
   run({.type = kCreate, .location = locate("file"), .file_type = S_IFREG}, kExists);
   create(locate("file"), 101);
   EXPECT_TRUE(is_linearizable());

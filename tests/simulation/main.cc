@@ -96,6 +96,19 @@ void parse_seed_range(const std::string& text, RunOptions& options) {
   }
 }
 
+// The seed must pass with the rule, so that no other defect can have caused its failure.
+bool check_expected_failure(const Scenario& scenario, const RunOptions& options) {
+  const std::vector<std::uint64_t> seeds = run_seeds(scenario, options);
+  if (seeds.empty()) {
+    fmt::print("no failure matches --expect-failure\n");
+    return false;
+  }
+  const SafetyRule rule = std::exchange(disabled_safety_rule, SafetyRule::kNone);
+  const bool passes_with_rule = run_seeds(scenario, {.first_seed = seeds[0], .last_seed = seeds[0]}).empty();
+  disabled_safety_rule = rule;
+  return passes_with_rule;
+}
+
 int run_command(int argument_count, char** arguments) {
   const std::map<std::string, std::vector<Scenario>> scenarios = get_scenarios_by_name();
   const std::map<std::string, SafetyRule> rules = get_rules_by_name();
@@ -118,19 +131,19 @@ int run_command(int argument_count, char** arguments) {
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare the traces");
   app.add_option("--expect-failure", expected_failure,
-                 "Exit with 0 only if a seed fails with output that matches this regular expression");
+                 "Exit with 0 only if a seed fails with output that matches this regular expression, "
+                 "and passes with the rule")
+      ->needs("--disable-rule");
   CLI11_PARSE(app, argument_count, arguments);
 
   if (!rule_name.empty()) disabled_safety_rule = rules.at(rule_name);
   if (is_verbose) options.log_level = spdlog::level::debug;
   if (expected_failure) options.expected_failure.emplace(*expected_failure);
-  std::vector<std::string> failures;
+  bool has_passed = true;
   for (const Scenario& scenario : scenarios.at(scenario_name))
-    std::ranges::move(run_seeds(scenario, options), std::back_inserter(failures));
-  if (!expected_failure) return failures.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
-  if (has_expected_failure(failures, options)) return EXIT_SUCCESS;
-  fmt::print("expected a failure that matches \"{}\"\n", *expected_failure);
-  return EXIT_FAILURE;
+    has_passed &=
+        expected_failure ? check_expected_failure(scenario, options) : run_seeds(scenario, options).empty();
+  return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 }  // namespace

@@ -56,20 +56,15 @@ std::string report_failure(const Scenario& scenario, const Child& child, int wai
 
 }  // namespace
 
-bool has_expected_failure(const std::vector<std::string>& failures, const RunOptions& options) {
-  return std::ranges::any_of(failures, [&](const std::string& output) {
-    return options.expected_failure && std::regex_search(output, *options.expected_failure);
-  });
-}
-
-std::vector<std::string> run_seeds(const Scenario& scenario, const RunOptions& options) {
+std::vector<std::uint64_t> run_seeds(const Scenario& scenario, const RunOptions& options) {
   std::map<pid_t, Child> children;
   std::uint64_t started_count = 0;
-  std::vector<std::string> failures;
+  std::size_t failure_count = 0;
+  std::vector<std::uint64_t> failed_seeds;
   std::chrono::duration<double> cpu_time{0};
   while (true) {
     while (started_count <= options.last_seed - options.first_seed && children.size() < options.job_count &&
-           !has_expected_failure(failures, options)) {
+           (!options.expected_failure || failed_seeds.empty())) {
       const Child child{options.first_seed + started_count++, memfd_create("output", 0)};
       const pid_t pid = fork();
       SHOAL_CHECK(child.output_descriptor >= 0 && pid >= 0, "cannot start a child: {}", std::strerror(errno));
@@ -82,13 +77,18 @@ std::vector<std::string> run_seeds(const Scenario& scenario, const RunOptions& o
     const Child child = children.extract(wait4(-1, &wait_status, 0, &usage)).mapped();
     for (const timeval& time : {usage.ru_utime, usage.ru_stime})
       cpu_time += time.tv_sec * 1s + time.tv_usec * 1us;
-    if (wait_status != 0) failures.push_back(report_failure(scenario, child, wait_status));
+    if (wait_status != 0) {
+      ++failure_count;
+      const std::string output = report_failure(scenario, child, wait_status);
+      if (!options.expected_failure || std::regex_search(output, *options.expected_failure))
+        failed_seeds.push_back(child.seed);
+    }
     close(child.output_descriptor);
   }
-  fmt::print("{}: {} seeds, {} failed, {:.3f} s of CPU a seed\n", scenario.name, started_count,
-             failures.size(), cpu_time.count() / started_count);
+  fmt::print("{}: {} seeds, {} failed, {:.3f} s of CPU a seed\n", scenario.name, started_count, failure_count,
+             cpu_time.count() / started_count);
   std::fflush(stdout);
-  return failures;
+  return failed_seeds;
 }
 
 }  // namespace shoal::simulation

@@ -22,9 +22,7 @@ struct RunOptions {
   spdlog::level::level_enum log_level = spdlog::level::off;
 };
 
-bool has_expected_failure(const std::vector<std::string>& failures, const RunOptions& options);
-
-// Prints each failure and a summary. Returns the output of each failed seed.
-std::vector<std::string> run_seeds(const Scenario& scenario, const RunOptions& options);
+// Prints each failure and a summary. Returns the seeds that failed, with `expected_failure` if that is set.
+std::vector<std::uint64_t> run_seeds(const Scenario& scenario, const RunOptions& options);
 
 }  // namespace shoal::simulation

@@ -68,10 +68,7 @@ void WorkloadDriver::restart_worker(Worker& worker) {
 }
 
 void WorkloadDriver::start_worker(Worker& worker) {
-  // A write that timed out may take effect after its lock was released.
-  Client& client = cluster_.start_client(worker.machine, worker.role == WorkerRole::kLocker
-                                                             ? RouterOptions().request_timeout
-                                                             : options_.request_timeout);
+  Client& client = cluster_.start_client(worker.machine, options_.request_timeout);
   simulator::Process& process = worker.machine.get_process();
   worker.has_open_file = false;
   worker.burst_started = &process.emplace<Notifier>(process.get_loop());
