@@ -23,7 +23,8 @@ add_test(NAME Simulation.random-without-short-leases
          COMMAND shoal_simulate --scenario random-without-short-leases --seeds 1..100)
 add_test(NAME Simulation.determinism COMMAND shoal_simulate --seeds 1001..1030 --check-determinism)
 add_test(NAME Simulation.corrupt-requests COMMAND shoal_simulate --scenario corrupt-requests --seeds 1..30)
-add_test(NAME Simulation.directed COMMAND shoal_simulate --scenario directed --seeds 1..5)
+add_test(NAME Simulation.directed COMMAND shoal_simulate --scenario directed --seeds 1..5 --jobs 5)
+set_tests_properties(Simulation.directed PROPERTIES PROCESSORS 5)
 # These seeds include the overfilled members of journal/overfilled-members.md.
 foreach(scenario interleaved-removals removal-of-remote-chunks)
   add_test(NAME Simulation.${scenario} COMMAND shoal_simulate --scenario ${scenario} --seeds 4100..4107)

@@ -1,3 +1,4 @@
+#include "layout/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -45,6 +46,23 @@ void run_late_commit(Simulation& simulation) {
   test_bed.expect_success({.type = kLookup, .location = rename.location});
   gate.release();
   test_bed.wait_for_return(record);
+  test_bed.verify_convergence();
+}
+
+// The same request arrives after the record of the abort has expired.
+void run_commit_after_abort_expiry(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
+  const Operation rename = prepare_rename(test_bed);
+  const ClientConnection renamer = test_bed.connect_client("renamer");
+  PacketGate gate(simulation, is_commit);
+  test_bed.start_operation(renamer, rename);
+  gate.expect_packet();
+  simulation.run_for(10ms);
+  test_bed.expect_success({.type = kLookup, .location = rename.location});
+  simulation.run_for(kRetryRetention + 10min);
+  gate.release();
+  simulation.run_for(1s);
+  test_bed.expect_success({.type = kList, .inode_id = kRootInodeId});
   test_bed.verify_convergence();
 }
 
@@ -272,6 +290,7 @@ void run_deposed_leader_and_rollback(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"late-commit", run_late_commit<false>},
                                    {"late-parallel-commit", run_late_commit<true>},
+                                   {"commit-after-abort-expiry", run_commit_after_abort_expiry},
                                    {"late-resolution", run_late_resolution<false>},
                                    {"late-parallel-resolution", run_late_resolution<true>},
                                    {"late-attachment", run_late_attachment},

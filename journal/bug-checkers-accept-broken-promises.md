@@ -1,0 +1,29 @@
+# The checkers accepted broken promises
+
+A model that read the journal and the checkers independently listed these gaps. They explain part of why 9 million checked calls showed none of the bugs of 7691dfe.
+
+## Simulator
+
+| Row | Verdict |
+|---|---|
+| K56, contradiction 2 | Fixed. A timed-out operation had no return in the history, so it could take effect at any later time. It now returns, with an unknown outcome. Lock holders use the short timeout too, and a write's `EIO` is no longer indeterminate. 2,000 random seeds passed with the stricter model. Tests: `RejectsRemovalThatTakesEffectAfterItsTimeout`, `WriteTakesEffectBeforeItsTimeoutOrNever`. File times are still compared only by the clock scenarios and the promise checker |
+| K59 | Fixed. A rule's test took any matching failure as proof. The same seed must now pass with the rule |
+| K63 | Fixed for the records of aborts: `commit-after-abort-expiry` shows both names of a rename once the check of `retry_floor` and the request's deadline are both removed. `defragmentation-of-full-volume` reaches defragmentation |
+| K55 | A limit of the random faults. `proxy-failover` fails without `WaitOutPreviousProxy`, and CTest checks that |
+| K58 | A limit: two damaged members are outside P1, so a random run could assert nothing of the data. `unreadable-log`, `revival-after-damage`, `damaged-survivor` and the fault tests `two-damaged-logs-roll-back-set` and `read-error-erases-set` damage two or three |
+| K54 | A limit of CTest's 400 seeds. The three seeds that failed are directed scenarios now |
+
+`IndeterminateOperationTakesEffectAtMostOnce` used a timed-out removal that took effect late. It now uses one whose client was killed.
+
+## Promise checker
+
+| Row | Verdict |
+|---|---|
+| K60, K121 | Fixed. `stalled-call` sums the documented delays of the faults during a call, and allows 15 s more for load. `EIO` needs an isolation of 12 s, and a killed mount's `ENOTCONN` is excused for 45 s only. Test: `StallCheckTest` |
+| K61 | Fixed. `hot-name` took any listed name for its own, and now compares it. `replace-striped` does report damage (`ReportsDamageInTheLastChunkOfAReplacedFile`); it replaces its file about every 0.4 s, so the planted damage was probably gone before it was read. `contended-replace` and `contended-overwrite` race different contents |
+| K62, the rest of K121 | Limits of this checker. Partial byte ranges, inode reuse, timeouts, a failed `fsync`, divergence and one set's outage are checked by the simulator and the fault tests; AIO, `io_uring`, `getcwd`, mount points, default ACLs and `page_cache` by the mount and fault tests |
+
+**A mistake on the way.** When write buffering was removed, `EIO` was allowed for `lock` and `locked-read` only, and the full plan failed on an `unlock`.
+F10 promises `EIO` for all I/O and lock calls on a file whose locks have expired, so the rule now names `unlock` and `locked-write` too.
+
+**Cost.** A rule's test runs one more seed.
