@@ -72,11 +72,13 @@ Status run_node(const NodeSettings& settings, Options options) {
   const auto open_disk = [&] { return LocalDisk::open(loop, settings.data_directory); };
   SHOAL_ASSIGN(const auto disk, wait_for_release(ErrorCode::kWouldBlock, open_disk));
   const Result<HostMemory> host_memory = HostMemory::open(settings.data_directory);
-  if (host_memory) {
-    options.replica.host_memory = host_memory->get_words();
-  } else {
-    spdlog::error("no restart will have proof that the disk is current: {}", host_memory.error().to_string());
+  if (!host_memory) {
+    return make_error(
+        host_memory.code(),
+        "cannot create the host mark, which proves after a restart that the disk is current: {}",
+        host_memory.error().message);
   }
+  options.replica.host_memory = host_memory->get_words();
   options.authority = tls_context.get_authority_name();
   TcpTransport transport(loop, std::move(tls_context),
                          {.admission_budget_bytes = std::min(settings.memory / 2, kMaxAdmissionBudget)});
