@@ -91,6 +91,11 @@ void SetState::record_revivals(const pb::SetCommand& command) {
     counters_.set_revival_version(command.revival_version());
     counters_.set_last_id(counters_.last_id() + kMaxLostIdCount);
     if (command.has_revival_count()) counters_.set_revived_at(get_clock());
+    if (identity_.has_slots_imported_after_revival()) {
+      identity_.clear_slots_imported_after_revival();
+      identity_.clear_last_imported_at();
+      put_record(store, make_key(Table::kIdentity), identity_);
+    }
   }
   // The lost history may itself have skipped ids, or have acquired the counter of another revived set.
   if (command.revival_count() > counters_.revival_count()) {
@@ -135,8 +140,15 @@ Status SetState::check_ownership(const pb::SetRequest& request) const {
 }
 
 Status SetState::change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
-  if (owner_id == set_id_) identity_.clear_last_imported_at();
-  return save_owner(slots, owner_id, epoch);
+  if (owner_id != set_id_) return save_owner(slots, owner_id, epoch);
+  if (counters_.revived_at() == 0) {
+    identity_.clear_last_imported_at();
+    return save_owner(slots, owner_id, epoch);
+  }
+  SlotSet imported_slots(identity_.slots_imported_after_revival());
+  imported_slots.add(slots);
+  *identity_.mutable_slots_imported_after_revival() = imported_slots.to_slot_list();
+  return adopt_owner(slots, owner_id, epoch);
 }
 
 Status SetState::adopt_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {

@@ -60,7 +60,7 @@ Result<Timestamp> get_attach_time(SetState& state, InodeId directory_id) {
   return get_integer_record(state.store, make_key(Table::kAttachment, directory_id));
 }
 
-// An adopted move brings no entries that a restoration could replace.
+// A restoration omits the slots that were imported after the revival, and an adopted move brings no entries.
 Result<bool> is_current(SetState& state, const pb::Attachment& attachment, bool is_restoration = false) {
   const pb::SetIdentity& identity = state.get_identity();
   const Timestamp acquired_at = is_restoration && identity.has_last_imported_at()
@@ -202,11 +202,14 @@ Status install_entries(SetState& state, const pb::InstallEntries& request, const
     fence_pending_fetches(state, directory_id);
   }
   state.directory_versions.record_change(directory_id, state.get_clock());
+  const SlotSet omitted_slots =
+      request.is_restoration() ? SlotSet(state.get_identity().slots_imported_after_revival()) : SlotSet();
   for (const pb::NamedEntry& named_entry : request.entries()) {
     pb::Entry entry;
     entry.set_inode_id(named_entry.inode_id());
     entry.set_file_type(named_entry.file_type());
     const EntryKeyParts parts{directory_id, hash_name(directory_id, named_entry.name()), named_entry.name()};
+    if (omitted_slots.contains(get_slot(parts.hash))) continue;
     put_record(state.store, make_entry_key(Table::kWideEntry, parts), entry);
   }
   return {};
