@@ -11,9 +11,8 @@ namespace {
 // of a write.
 constexpr Duration kQuietPeriod = 3s;
 
-// A wrong clock only changes the choice between direct I/O and the page cache. Both are coherent.
-bool is_before_quiet_period(const EventLoop& loop, std::int64_t time_ns) {
-  return time_ns * 1ns <= static_cast<std::int64_t>(loop.get_wall_time_ns()) * 1ns - kQuietPeriod;
+bool is_before_quiet_period(const Router& router, std::int64_t time_ns) {
+  return time_ns * 1ns <= router.estimate_server_time() - kQuietPeriod;
 }
 
 }  // namespace
@@ -25,7 +24,8 @@ Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {
   may_have_changed_ |= !is_read_only;
   SHOAL_CO_TRY(co_await renew_watch(is_read_only && size_ <= WatchOptions::kMaxContentSize));
   // The watch of the previous open has been reused, and it has no attributes.
-  if (is_read_only && attributes_.version == 0 && is_before_quiet_period(kernel_.loop, last_change_time_)) {
+  if (is_read_only && attributes_.version == 0 &&
+      is_before_quiet_period(client_.get_router(), last_change_time_)) {
     SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_.get_attributes(inode_id_));
     record_attributes(attributes);
   }
@@ -39,7 +39,7 @@ Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {
 bool CachedFile::is_quiet() const {
   return attributes_.version != 0 && positional_write_handle_count_ + append_handle_count_ == 0 &&
          !attributes_.has_open_writes && !attributes_.has_writable_pages &&
-         is_before_quiet_period(kernel_.loop, attributes_.change_time);
+         is_before_quiet_period(client_.get_router(), attributes_.change_time);
 }
 
 std::uint64_t CachedFile::get_page_version() const {

@@ -17,6 +17,7 @@ namespace {
 
 // Identifying a synchronous call only saves the search of the submission queues.
 constexpr Duration kCallDetectionTimeout = 200us;
+constexpr std::string_view kRingMappingName = "anon_inode:[io_uring]";
 
 struct SubmissionQueue {
   std::vector<io_uring_sqe> entries;  // A consumed entry stays until it is reused.
@@ -28,7 +29,7 @@ std::map<ino_t, SubmissionQueue> read_submission_queues(pid_t thread_id) {
   std::map<ino_t, SubmissionQueue> queues;
   std::ifstream text(make_thread_file_path(thread_id, "maps"));
   for (std::string line; std::getline(text, line);) {
-    if (!line.ends_with("anon_inode:[io_uring]")) continue;
+    if (!line.ends_with(kRingMappingName)) continue;
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
     std::uint64_t offset = 0;
@@ -101,7 +102,26 @@ Task<bool> is_at_file_position(EventLoop& loop, KernelCaller& kernel, DirectTran
   co_return entry_count != 0;
 }
 
+// Blocks, as read_submission_queues does. A program that has loaded liburing may create its ring later.
+bool has_io_uring_mapping(pid_t thread_id) {
+  std::ifstream text(make_thread_file_path(thread_id, "maps"));
+  for (std::string line; std::getline(text, line);) {
+    if (line.ends_with(kRingMappingName) || line.find("/liburing") != std::string::npos) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+Task<bool> may_lose_file_position(KernelCaller& kernel, pid_t thread_id) {
+  if (kernel.advances_file_position()) co_return false;
+  if (read_system_call_text(thread_id).empty()) co_return true;
+  const std::function<int()> search_mappings = [thread_id] {
+    return has_io_uring_mapping(thread_id) ? 1 : 0;
+  };
+  const int result = co_await kernel.call_as_application(search_mappings);
+  co_return result != 0;
+}
 
 Task<Status> FilePositionGuard::check_transfer(EventLoop& loop, KernelCaller& kernel,
                                                DirectTransfer transfer) {

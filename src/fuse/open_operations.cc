@@ -29,7 +29,7 @@ bool FileSystem::uses_direct_io(int flags) const {
   return !reads_through_page_cache();
 }
 
-Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& /*request*/, NodeId node_id,
+Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeId node_id,
                                                          Attributes permissions, int flags) {
   fuse_file_info info = {};
   info.fh = files_.add_handle(node_id, permissions, flags);
@@ -37,8 +37,14 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& /*request*/, N
   const std::shared_ptr<CachedFile> cache = files_.find_cache(permissions.inode_id);
   info.direct_io = uses_direct_io(flags);
   SHOAL_CO_TRY(map_missing_inode(co_await cache->prepare_open(flags, !info.direct_io)));
+  // A cached read is not atomic, so the page cache is only for a handle that direct I/O could break, or that
+  // no program reads (journal/bug-torn-cached-read.md).
+  if (info.direct_io && !is_writable(flags) && (flags & O_DIRECT) == 0 && cache->is_quiet()) {
+    bool uses_page_cache = !can_map_direct_io_ || (flags & kOpenForExecution) != 0;
+    if (!uses_page_cache) uses_page_cache = co_await may_lose_file_position(kernel_, request.get_thread_id());
+    info.direct_io = !uses_page_cache;
+  }
   std::move(remove_handle).Cancel();
-  if (!is_writable(flags) && (flags & O_DIRECT) == 0 && cache->is_quiet()) info.direct_io = 0;
   if (NodeState* node = nodes_.find_state(node_id)) {
     if (is_writable(flags)) node->page_version = 0;
     cache->adopt_pages(node->page_version);

@@ -1,12 +1,15 @@
-// Files that have not changed for some seconds are read through the page cache, which outlasts their
-// descriptors.
+// A process with an io_uring reads files that have not changed for some seconds through the page cache, which
+// outlasts their descriptors.
+#include <linux/io_uring.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <future>
 #include <latch>
 
 #include "cluster/metrics_client.h"
+#include "mount/kernel_features.h"
 #include "mount/page_cache_test.h"
 
 namespace shoal::mount_test {
@@ -52,6 +55,15 @@ std::vector<Change> list_changes() {
        }}};
 }
 
+// While the result exists, this process gets cached handles of quiet files. Null if the kernel does not need
+// those.
+std::shared_ptr<void> map_io_uring() {
+  if (advances_file_position()) return nullptr;
+  io_uring_params parameters = {};
+  const FileDescriptor ring(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters)));
+  return ring ? std::make_shared<Mapping>(ring, kPageSize) : nullptr;
+}
+
 // With the parameter true, so many mounts use each file that proxies lease it.
 class QuietFileTest : public MountTest, public testing::WithParamInterface<bool> {
  protected:
@@ -85,6 +97,7 @@ class QuietFileTest : public MountTest, public testing::WithParamInterface<bool>
         metrics_address_)["shoal_mount_request_duration_seconds_count{operation=\"" + operation + "\"}"];
   }
 
+  const std::shared_ptr<void> ring_ = map_io_uring();
   const std::string content_ = generate_content(kFileSize, 1);
   std::vector<path> readers_;
   std::string metrics_address_;
@@ -93,6 +106,7 @@ class QuietFileTest : public MountTest, public testing::WithParamInterface<bool>
 INSTANTIATE_TEST_SUITE_P(Popular, QuietFileTest, testing::Bool());
 
 TEST_P(QuietFileTest, PagesOutlastTheirDescriptors) {
+  if (can_map_direct_io() && !ring_) GTEST_SKIP() << "this kernel needs no cached handles";
   create_quiet_files({"file"});
   std::this_thread::sleep_for(2s);
   const double initial_count = count_requests("read");
@@ -205,6 +219,7 @@ TEST_P(QuietFileTest, ACutOffMountAnswersNoRead) {
 }
 
 TEST_F(MountTest, ACachedReadFailsAfterItsLockHasExpired) {
+  const std::shared_ptr<void> ring = map_io_uring();
   write_file(second_ / "file", "old");
   std::this_thread::sleep_for(kQuietPeriod);
   const FileDescriptor file = open_file(first_ / "file", O_RDONLY);

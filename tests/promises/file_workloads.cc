@@ -48,13 +48,11 @@ class FileObject : public TestObject {
     return decode_content(content, max_size_);
   }
   [[nodiscard]] virtual bool is_atomic() const { return max_size_ <= kAtomicSize; }
-  [[nodiscard]] virtual bool is_changed_in_place() const { return true; }
 
   [[nodiscard]] std::string get_path() const { return get_directory() + "/file"; }
   [[nodiscard]] Probe get_probe() const {
     return {.path = get_path(),
-            .kind = is_atomic() ? CallKind::kObservation : CallKind::kNonAtomicObservation,
-            .needs_atomic_read = is_atomic() && is_changed_in_place()};
+            .kind = is_atomic() ? CallKind::kObservation : CallKind::kNonAtomicObservation};
   }
 
   [[nodiscard]] Decoder<std::string> get_content_decoder() const {
@@ -76,7 +74,6 @@ class ReplaceObject : public FileObject {
   Status change_file(const RecordingClient& client, Version version) override {
     return publish_file(client, get_path(), version, get_content(version));
   }
-  [[nodiscard]] bool is_changed_in_place() const override { return false; }
   [[nodiscard]] bool is_atomic() const override { return true; }
 };
 
@@ -151,7 +148,6 @@ class ContendedFileObject final : public FileObject {
   [[nodiscard]] std::string get_content(Version version) const override {
     return get_client_content(version, 0);
   }
-  [[nodiscard]] bool is_changed_in_place() const override { return is_changed_in_place_; }
 
   const ClientList& clients_;
   bool is_changed_in_place_;
@@ -309,8 +305,7 @@ class TruncateObject : public ResizingObject {
   std::size_t size_unit_;
 };
 
-// Observers hold a descriptor for seconds. sendfile, and read without O_DIRECT, can use the page cache, and
-// are not atomic.
+// Observers hold a descriptor for seconds. sendfile uses the page cache, and is not atomic.
 template <typename Base>
 class CachedObject final : public Base {
  public:
@@ -320,9 +315,8 @@ class CachedObject final : public Base {
     if (this->get_recent_version() == 0) return this->verify(client);
     ReadOptions options{.read_count = 1 + generate_random(200), .read_interval = 25ms};
     auto probe = this->get_probe();
-    if (client.is_mount() && generate_random(3) != 0) {
-      if (generate_random(2) == 0) options.access_method = AccessMethod::kSendfile;
-      probe.needs_atomic_read = false;
+    if (client.is_mount() && generate_random(3) == 0) {
+      options.access_method = AccessMethod::kSendfile;
       probe.kind = CallKind::kNonAtomicObservation;
     }
     this->observe_open_file(client, probe, this->get_max_size(), this->get_content_decoder(), options);
@@ -339,7 +333,7 @@ class QuietObject final : public Base {
 
   void observe(const RecordingClient& client) override {
     if (!client.is_mount() || generate_random(10) == 0) return Base::observe(client);
-    const typename Base::Probe probe{.path = this->get_path(), .kind = CallKind::kNonAtomicObservation};
+    const typename Base::Probe probe = this->get_probe();
     if (!holds_descriptor_ || this->get_recent_version() == 0)
       return this->observe_content(client, probe, this->get_max_size(), this->get_content_decoder());
     this->observe_open_file(client, probe, this->get_max_size(), this->get_content_decoder(),
@@ -530,8 +524,7 @@ class RegionObject final : public TestObject {
     const bool is_atomic = options_.offset % kAtomicSize + kRegionSize <= kAtomicSize;
     const Probe probe{.path = options_.path,
                       .kind = is_atomic ? CallKind::kObservation : CallKind::kNonAtomicObservation,
-                      .offset = options_.offset,
-                      .needs_atomic_read = is_atomic};
+                      .offset = options_.offset};
     observe_content(client, probe, kRegionSize - 1, [&](const std::string& content) {
       return content.find_first_not_of('\0') == std::string::npos ? VersionSet{{0}}
                                                                   : decode_content(content, kRegionSize);

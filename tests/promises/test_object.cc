@@ -25,10 +25,6 @@ std::string describe_result(const std::vector<std::string>& names) {
   return fmt::format("name_count={}", names.size());
 }
 
-int get_direct_flag(const RecordingClient& client, bool needs_atomic_read) {
-  return needs_atomic_read && client.is_mount() ? O_DIRECT : 0;
-}
-
 // Only the open may report a missing file.
 Result<std::string> read_file(FileSystem& file_system, const std::string& path, int flags,
                               std::uint64_t offset, std::uint64_t length) {
@@ -211,11 +207,10 @@ void TestObject::observe_status(const RecordingClient& client, const Probe& prob
 
 void TestObject::observe_content(const RecordingClient& client, const Probe& probe, std::size_t max_size,
                                  const Decoder<std::string>& decode) {
-  const int flags = O_RDONLY | get_direct_flag(client, probe.needs_atomic_read);
   observe_result<std::string>(
       client, "open-read", probe,
       [&](FileSystem& file_system) {
-        return read_file(file_system, probe.path, flags, probe.offset, max_size + 1);
+        return read_file(file_system, probe.path, O_RDONLY, probe.offset, max_size + 1);
       },
       decode);
 }
@@ -226,8 +221,7 @@ void TestObject::observe_open_file(const RecordingClient& client, const Probe& p
   constexpr std::array kOperationNames = {"read", "sendfile", "load"};
   const char* const operation = kOperationNames.at(static_cast<std::size_t>(options.access_method));
   const Result<std::unique_ptr<File>> file =
-      open_file(client, probe.path, options.open_flags | get_direct_flag(client, probe.needs_atomic_read),
-                options.access_method);
+      open_file(client, probe.path, options.open_flags, options.access_method);
   const auto read_content = [&](FileSystem&) { return (*file)->read(probe.offset, max_size + 1); };
   for (std::size_t read_index = 0; file && read_index < options.read_count; ++read_index) {
     if (!observe_result<std::string>(client, operation, probe, read_content, decode)) return;

@@ -67,8 +67,7 @@ class TestObject {
     std::string path;
     VersionSet missing_versions = {{0}};  // The versions in which `path` does not exist.
     CallKind kind = CallKind::kObservation;
-    std::uint64_t offset = 0;        // Of a read.
-    bool needs_atomic_read = false;  // On a mount, that takes O_DIRECT.
+    std::uint64_t offset = 0;  // Of a read.
   };
 
   void pause_between_reads(Duration duration) const;

@@ -66,7 +66,7 @@ class WalkObject final : public TestObject {
     });
     if (!is_complete) return;
     for (const std::string& name : names_) {
-      const Probe probe{.path = fmt::format("{}/{}", parent_, name), .needs_atomic_read = true};
+      const Probe probe{.path = fmt::format("{}/{}", parent_, name)};
       const Version file_index = std::stoull(name);
       observe_status(client, probe, [&](const FileStatus& status) {
         return status.size > kBaseSize ? find_versions(file_index, status.size - kBaseSize) : VersionSet();

@@ -39,7 +39,6 @@ ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit)
 ObjectPointer make_cached_overwrite_object(std::string directory);
 ObjectPointer make_cached_append_object(std::string directory);
 ObjectPointer make_cached_truncate_object(std::string directory);
-// Mounts read these without O_DIRECT, and so through the page cache if the updates are over 3 s apart.
 enum class ContentChange : std::uint8_t { kOverwrite, kAppend, kTruncate };
 ObjectPointer make_quiet_file_object(std::string directory, ContentChange change, bool holds_descriptor);
 ObjectPointer make_file_time_object(std::string directory);
