@@ -22,6 +22,7 @@ namespace {
 
 constexpr std::size_t kMaxReplyThreadCount = 4096;
 constexpr std::uint64_t kMaxLoweringCount = 16;
+constexpr std::uint64_t kMaxBackgroundLoweringCount = 4;
 constexpr Duration kPollInterval = 1ms;
 
 // The threads that are in call_as_application.
@@ -57,11 +58,18 @@ std::function<int()> make_invalidation(int device, std::uint64_t node_id,
   };
 }
 
+// The kernel raises the size, then waits for the last page's lock, and then fails to copy the stored byte.
+int write_size_notification(int device, std::uint64_t size, std::uint64_t node_id) {
+  const fuse_notify_store_out body{.nodeid = node_id, .offset = size - 1, .size = 1};
+  return write_notification(device, FUSE_NOTIFY_STORE, body, body.size);
+}
+
 }  // namespace
 
 KernelCaller::KernelCaller(AsioEventLoop& loop)
     : loop_(loop),
       lowering_permits_(loop, kMaxLoweringCount),
+      background_lowering_permits_(loop, kMaxBackgroundLoweringCount),
       reply_threads_(loop, "reply-writer", kMaxReplyThreadCount),
       threads_(loop) {}
 
@@ -196,13 +204,48 @@ void KernelCaller::cancel_retrievals() {
   for (const auto& [id, retrieval] : std::exchange(retrievals_, {})) retrieval.set_value({});
 }
 
-// The kernel raises the size, then waits for the last page's lock, and then fails to copy the stored byte.
 Task<> KernelCaller::raise_size(std::uint64_t node_id, std::uint64_t size) {
-  const fuse_notify_store_out body{.nodeid = node_id, .offset = size - 1, .size = 1};
-  const std::function<int()> notify = [device = device_.get(), body] {
-    return write_notification(device, FUSE_NOTIFY_STORE, body, body.size);
-  };
+  const std::function<int()> notify = std::bind_front(write_size_notification, device_.get(), size, node_id);
   co_await notify_until_blocked(notify);
+}
+
+Task<std::size_t> KernelCaller::notify_nodes_until_blocked(std::vector<std::uint64_t> node_ids,
+                                                           std::function<int(std::uint64_t)> notify) {
+  struct Progress {
+    std::atomic<pid_t> thread_id;
+    std::atomic<bool> is_cancelled;
+    std::atomic<std::size_t> finished_count;
+  };
+  const auto progress = std::make_shared<Progress>();
+  const std::function<int()> notify_nodes = [progress, node_ids = std::move(node_ids),
+                                             notify = std::move(notify)] {
+    progress->thread_id = ::gettid();
+    for (const std::uint64_t node_id : node_ids) {
+      if (progress->is_cancelled) break;
+      notify(node_id);
+      ++progress->finished_count;
+    }
+    return 0;
+  };
+  // run_until_blocked checks the thread again after the cancellation, so no notification starts after its
+  // return.
+  const std::function<bool()> cancel_if_blocked = [progress] {
+    if (progress->thread_id != 0 && !is_runnable(progress->thread_id)) progress->is_cancelled = true;
+    return progress->is_cancelled.load();
+  };
+  co_await run_until_blocked(notify_nodes, cancel_if_blocked, /*ends_thread=*/false);
+  co_return progress->finished_count.load();
+}
+
+Task<std::size_t> KernelCaller::try_invalidate_files(std::vector<std::uint64_t> node_ids) {
+  return notify_nodes_until_blocked(std::move(node_ids), [device = device_.get()](std::uint64_t node_id) {
+    return write_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, 0, 0});
+  });
+}
+
+Task<std::size_t> KernelCaller::try_raise_sizes(std::vector<std::uint64_t> node_ids, std::uint64_t size) {
+  return notify_nodes_until_blocked(std::move(node_ids),
+                                    std::bind_front(write_size_notification, device_.get(), size));
 }
 
 }  // namespace shoal

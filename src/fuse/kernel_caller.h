@@ -48,6 +48,8 @@ class KernelCaller {
   [[nodiscard]] static bool is_own_thread(pid_t thread_id);
   // The expiry of many watches must not start the threads of all their lowerings at once; see size_lowerer.h.
   Semaphore& get_lowering_permits() { return lowering_permits_; }
+  // Limits the lowerings after an expiry for which no call waits, so that the others find a free permit.
+  Semaphore& get_background_lowering_permits() { return background_lowering_permits_; }
   // For blocking work that needs the descriptors of the process.
   WorkerPool& get_thread_pool() { return reply_threads_; }
 
@@ -67,6 +69,10 @@ class KernelCaller {
   Task<bool> try_invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges);
   // Raises the size that the kernel has for a file, and changes no page.
   Task<> raise_size(std::uint64_t node_id, std::uint64_t size);
+  // These handle whole files in order on one thread, and stop at the first that waits. They return the number
+  // of files before that one.
+  Task<std::size_t> try_invalidate_files(std::vector<std::uint64_t> node_ids);
+  Task<std::size_t> try_raise_sizes(std::vector<std::uint64_t> node_ids, std::uint64_t size);
 
   // Returns the content of the valid pages at the start of `range`, without locking them.
   Task<std::string> retrieve_content(std::uint64_t node_id, ByteRange range);
@@ -85,6 +91,8 @@ class KernelCaller {
   Task<std::optional<int>> run_until_blocked(std::function<int()> function,
                                              std::function<bool()> has_taken_effect, bool ends_thread);
   Task<std::optional<int>> notify_until_blocked(std::function<int()> notify);
+  Task<std::size_t> notify_nodes_until_blocked(std::vector<std::uint64_t> node_ids,
+                                               std::function<int(std::uint64_t)> notify);
 
   AsioEventLoop& loop_;
   FileDescriptor device_;
@@ -95,6 +103,7 @@ class KernelCaller {
   std::uint64_t last_retrieval_id_ = 0;
   std::map<std::uint64_t, Promise<std::string>> retrievals_;
   Semaphore lowering_permits_;
+  Semaphore background_lowering_permits_;
   WorkerPool reply_threads_;
   KernelThreadPool threads_;
 };

@@ -39,6 +39,10 @@ constexpr int kMemoryDescriptor = 1;
 constexpr int kDeviceDescriptor = 2;
 constexpr Duration kMaxCheckPeriod = 100ms;
 constexpr Duration kMinCheckPeriod = 10ms;
+// Passing a notification to a thread costs more than the notification, so this many files share one job.
+constexpr std::size_t kMaxBatchSize = 128;
+// The removal of more would delay the other files of a batch.
+constexpr std::uint64_t kMaxBatchedCacheSize = 256 * kKiB;
 // The mount ends after this many consecutive watchdogs have not started, or have not reached kMinLifetime.
 constexpr int kMaxFailedStartCount = 20;
 constexpr Duration kMinLifetime = 1s;
@@ -66,21 +70,51 @@ void mark_size_expired(const KernelCaller& kernel, WatchdogEntry& entry, std::si
   queue_expiry_marker(kernel, entry, index);
 }
 
-Task<> raise_expired_size(KernelCaller& kernel, WatchdogEntry& entry, MonotonicTime expiry_time) {
+struct Expiry {
+  std::size_t entry_index;
+  MonotonicTime time;
+};
+
+void spawn_batches(TaskScope& tasks, std::span<const Expiry> expiries, const auto& handle_batch) {
+  while (!expiries.empty()) {
+    const std::span batch = expiries.first(std::min(expiries.size(), kMaxBatchSize));
+    tasks.spawn(handle_batch(std::vector(batch.begin(), batch.end())));
+    expiries = expiries.subspan(batch.size());
+  }
+}
+
+Task<> finish_raise(KernelCaller& kernel, WatchdogEntry& entry, std::uint64_t node_id) {
+  co_await kernel.raise_size(node_id, kUnknownFileSize);
+  entry.size_state = WatchdogEntry::SizeState::kRaised;
+}
+
+Task<> raise_expired_sizes(KernelCaller& kernel, Watchdog::SharedMemory& memory, TaskScope& tasks,
+                           std::vector<Expiry> expiries) {
   using enum WatchdogEntry::SizeState;
-  if (auto state = kExpired; !entry.size_state.compare_exchange_strong(state, kRaising)) co_return;
-  const std::uint64_t node_id = entry.node_id;
-  const bool is_raised = entry.expiry_time.load() == expiry_time;
-  if (is_raised) co_await kernel.raise_size(node_id, kUnknownFileSize);
-  entry.size_state = is_raised ? kRaised : kExpired;
+  std::vector<WatchdogEntry*> entries;
+  std::vector<std::uint64_t> node_ids;
+  for (const Expiry& expiry : expiries) {
+    WatchdogEntry& entry = memory.entries[expiry.entry_index];
+    if (auto state = kExpired; !entry.size_state.compare_exchange_strong(state, kRaising)) continue;
+    const std::uint64_t node_id = entry.node_id;
+    if (entry.expiry_time.load() != expiry.time) {
+      entry.size_state = kExpired;
+      continue;
+    }
+    entries.push_back(&entry);
+    node_ids.push_back(node_id);
+  }
+  const std::size_t raised_count = co_await kernel.try_raise_sizes(node_ids, kUnknownFileSize);
+  for (WatchdogEntry* entry : std::span(entries).first(raised_count)) entry->size_state = kRaised;
+  for (std::size_t index = raised_count; index < entries.size(); ++index)
+    tasks.spawn(finish_raise(kernel, *entries[index], node_ids[index]));
 }
 
 // A former watchdog may have ended between publishing a step and making it.
 Task<> repeat_interrupted_steps(KernelCaller& kernel, WatchdogEntry& entry, std::size_t index) {
   if (entry.is_marker_queued) queue_expiry_marker(kernel, entry, index);
-  if (entry.size_state != WatchdogEntry::SizeState::kRaising) co_return;
-  co_await kernel.raise_size(entry.node_id, kUnknownFileSize);
-  entry.size_state = WatchdogEntry::SizeState::kRaised;
+  if (entry.size_state == WatchdogEntry::SizeState::kRaising)
+    co_await finish_raise(kernel, entry, entry.node_id);
 }
 
 // The mount then reads the requests that a former watchdog has forwarded.
@@ -110,10 +144,20 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
                      Notifier& entry_added) {
   ExpiredPageRemover remover(loop, kernel, memory.requests, mount_device);
   std::vector<RemovalProgress> removals;
-  const auto run_removal = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
-    removals[index].started = expiry_time;
-    co_await remove_pages(kernel, memory.entries[index].node_id);
-    removals[index].finished = std::max(removals[index].finished, expiry_time);
+  const auto record_removal = [&](Expiry expiry) {
+    removals[expiry.entry_index].finished = std::max(removals[expiry.entry_index].finished, expiry.time);
+  };
+  const auto run_removal = [&](Expiry expiry) -> Task<> {
+    co_await remove_pages(kernel, memory.entries[expiry.entry_index].node_id);
+    record_removal(expiry);
+  };
+  const auto run_removals = [&](TaskScope& scope, std::vector<Expiry> expiries) -> Task<> {
+    std::vector<std::uint64_t> node_ids;
+    node_ids.reserve(expiries.size());
+    for (const Expiry& expiry : expiries) node_ids.push_back(memory.entries[expiry.entry_index].node_id);
+    const std::size_t removed_count = co_await kernel.try_invalidate_files(node_ids);
+    for (const Expiry& expiry : std::span(expiries).first(removed_count)) record_removal(expiry);
+    for (const Expiry& expiry : std::span(expiries).subspan(removed_count)) scope.spawn(run_removal(expiry));
   };
   const auto run_bisection = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
     removals[index].bisection_started = expiry_time;
@@ -131,11 +175,19 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
   wake_mount(kernel, memory);
   for (std::size_t index = 0; index < memory.entry_count; ++index)
     tasks.spawn(repeat_interrupted_steps(kernel, memory.entries[index], index));
+  std::vector<Expiry> due_removals;
+  std::vector<Expiry> due_raises;
   const auto handle_expiry = [&](std::size_t index, MonotonicTime expiry_time, Duration age) {
     WatchdogEntry& entry = memory.entries[index];
-    const RemovalProgress& removal = removals[index];
+    RemovalProgress& removal = removals[index];
     const SizeUse use = entry.size_use;
-    if (removal.started != expiry_time) tasks.spawn(run_removal(index, expiry_time));
+    if (std::exchange(removal.started, expiry_time) != expiry_time) {
+      if (entry.cached_end - entry.cached_begin <= kMaxBatchedCacheSize) {
+        due_removals.push_back({index, expiry_time});
+      } else {
+        tasks.spawn(run_removal({index, expiry_time}));
+      }
+    }
     if (age < kPreparationDelay) return;
     if (use.has_appenders) blocker.block_appends(entry.inode_id);
     if (removal.finished != expiry_time && removal.bisection_started != expiry_time) {
@@ -147,7 +199,7 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
     // Before the removal, the greater size would expose the padding of the last page.
     const bool has_no_padding = removal.finished == expiry_time || removal.padding_removed == expiry_time;
     if (use.has_readers && has_no_padding && entry.size_state == WatchdogEntry::SizeState::kExpired)
-      tasks.spawn(raise_expired_size(kernel, entry, expiry_time));
+      due_raises.push_back({index, expiry_time});
   };
   while (true) {
     Duration delay = kMaxCheckPeriod;
@@ -158,6 +210,10 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
       if (now >= expiry_time) handle_expiry(index, expiry_time, now - expiry_time);
       delay = std::min(delay, expiry_time - now);
     }
+    spawn_batches(tasks, std::exchange(due_removals, {}),
+                  std::bind_front(std::cref(run_removals), std::ref(tasks)));
+    spawn_batches(tasks, std::exchange(due_raises, {}),
+                  std::bind_front(raise_expired_sizes, std::ref(kernel), std::ref(memory), std::ref(tasks)));
     co_await wait_for_used_entry(memory, entry_added);
     co_await sleep_for(loop, std::max(delay, kMinCheckPeriod));
   }
