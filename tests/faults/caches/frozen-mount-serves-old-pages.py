@@ -1,0 +1,32 @@
+"""A load must not give old bytes after another mount's write has returned, although the mount's watchdog is stopped too.
+
+With --control, only the mount is stopped.
+"""
+# Properties: seconds=15 timeout=170
+import mmap
+import os
+import signal
+import subprocess
+
+from harness import IS_CONTROL, LocalCluster, list_children, run_test, write_file
+
+
+def check_load():
+    cluster = LocalCluster(3)
+    writer, mapper = cluster.add_mount(), cluster.add_mount()
+    write_file(writer.path + "/file", b"old")
+    process_ids = [*([] if IS_CONTROL else list_children(mapper.process_id)), mapper.process_id]
+    command = f"read line; sleep 3; kill -CONT {' '.join(map(str, process_ids))}"
+    resumer = subprocess.Popen(["sh", "-c", command], stdin=subprocess.PIPE)
+    mapping = mmap.mmap(os.open(mapper.path + "/file", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    assert mapping[:] == b"old"
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    os.pwrite(os.open(writer.path + "/file", os.O_WRONLY), b"new", 0)
+    resumer.stdin.close()
+    content = mapping[:]
+    resumer.wait()
+    return content != b"new" and f"a load gave {content} after the write returned"
+
+
+run_test(check_load)
