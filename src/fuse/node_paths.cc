@@ -68,17 +68,20 @@ FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::
 }
 
 FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
-                                 std::optional<InodeId> inode_id) {
+                                 std::optional<InodeId> inode_id,
+                                 const std::function<bool(const FileDescriptor&)>& is_usable) {
   const std::string name = make_private_name(node_id);
-  if (FileDescriptor node = open_names(mount_point, {name}); node || (errno != ENODEV && errno != EACCES))
+  const auto is_accepted = [&](const FileDescriptor& node) { return !is_usable || is_usable(node); };
+  if (FileDescriptor node = open_names(mount_point, {name});
+      node ? is_accepted(node) : errno != ENODEV && errno != EACCES)
     return node;
   int error_number = ENODEV;
   for (const path& process_path : list_process_paths(mount_point.device)) {
     FileDescriptor file(::open(process_path.c_str(), O_PATH | O_CLOEXEC));
     const auto [device, found_inode_id] = get_file_id(file.get(), "");
     if (device != mount_point.device) continue;
-    if (found_inode_id == inode_id) return file;
-    if (FileDescriptor node = open_name(file, name)) return node;
+    if (found_inode_id == inode_id && is_accepted(file)) return file;
+    if (FileDescriptor node = open_name(file, name); node && is_accepted(node)) return node;
     if (errno == ESTALE) error_number = ESTALE;
   }
   errno = error_number;

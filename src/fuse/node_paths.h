@@ -26,9 +26,10 @@ FileDescriptor open_name(const FileDescriptor& directory, const std::string& nam
 FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::string>& names);
 // Opens a node by its private name. If the root has no path or may not be searched, this uses a directory
 // that a process in /proc has reached, or a descriptor of `inode_id`, which can be of another node of that
-// inode. Fails with ENODEV if there is neither.
+// inode. Fails with ENODEV if there is neither. It skips the descriptors that `is_usable` rejects.
 FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
-                                 std::optional<InodeId> inode_id = std::nullopt);
+                                 std::optional<InodeId> inode_id = std::nullopt,
+                                 const std::function<bool(const FileDescriptor&)>& is_usable = nullptr);
 // Opens a file through each of its descriptors in /proc, which needs the lock of no directory of this mount.
 // Returns true as soon as `function` does.
 bool visit_process_descriptors(const MountPoint& mount_point, InodeId inode_id,

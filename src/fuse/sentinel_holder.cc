@@ -28,6 +28,11 @@ bool is_in_mount_table(const FileDescriptor& directory) {
          parse_mount_records(text).contains(static_cast<int>(status.stx_mnt_id));
 }
 
+// False on a read-only mount point. A bind mount of the same file system can be writable.
+bool is_writable(const FileDescriptor& directory) {
+  return ::faccessat(directory.get(), "", W_OK, AT_EMPTY_PATH | AT_EACCESS) == 0 || errno != EROFS;
+}
+
 // Moves `directory` to a detached copy of its mount, without CAP_SYS_ADMIN: a child process reopens it in a
 // new mount namespace, and exits. Returns false if user namespaces are not permitted.
 bool try_detach_directory(const FileDescriptor& directory) {
@@ -63,10 +68,11 @@ FileDescriptor SentinelHolder::open_directory(const MountPoint& mount_point, con
   if (holder != nullptr && holder->is_dirty()) {
     FileDescriptor directory(::open(holder->directory_path_.c_str(), O_PATH | O_CLOEXEC));
     // The thread of `holder` may have ended.
-    if (get_file_id(directory.get(), "") == FileId(mount_point.device, kSentinelDirectoryId))
+    if (get_file_id(directory.get(), "") == FileId(mount_point.device, kSentinelDirectoryId) &&
+        is_writable(directory))
       return directory;
   }
-  return open_private_name(mount_point, kSentinelDirectoryId);
+  return open_private_name(mount_point, kSentinelDirectoryId, /*inode_id=*/std::nullopt, is_writable);
 }
 
 int SentinelHolder::hold_sentinel(const MountPoint& mount_point, NodeId node_id, bool skips_fsync,

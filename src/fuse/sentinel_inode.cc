@@ -10,7 +10,6 @@
 #include <thread>
 #include <utility>
 
-#include "fuse/kernel_caller.h"
 #include "fuse/node_paths.h"
 #include "fuse/thread_start.h"
 
@@ -72,7 +71,7 @@ int SentinelFile::run_steps(const FileDescriptor& file, bool skips_fsync) {
   const off_t page_size = get_page_size();
   int write_error_number = 0;
   std::jthread writer = start_thread([&] {
-    write_error_number = skips_fsync ? writer_process_.write_in_process(file_, file) : write_sentinel(file);
+    write_error_number = writer_process_.write_in_process(file_, file);
     if (write_error_number != 0) ::ioctl(file.get(), kFinishSteps, nullptr);
   });
   const bool is_lowered = ::ioctl(file.get(), kWaitForWrite, nullptr) == 0 &&
@@ -158,13 +157,9 @@ void SentinelInode::handle_request(const fuse_in_header& header) {
                          fuse_attr_out{.attr_valid = kAttributeTimeoutSeconds, .attr = get_attributes()});
     case FUSE_GETXATTR:
       return send_reply(request_id, {}, ENODATA);
-    case FUSE_OPEN: {
-      // Only the close of a SentinelFile may clean the inode. A fanotify listener opens the file too.
-      const bool is_first_own_open =
-          KernelCaller::is_own_thread(static_cast<pid_t>(header.pid)) && !std::exchange(is_opened_, true);
-      const std::uint32_t flush_flag = is_first_own_open ? 0 : FOPEN_NOFLUSH;
-      return send_struct(request_id, fuse_open_out{.open_flags = FOPEN_KEEP_CACHE | flush_flag});
-    }
+    case FUSE_OPEN:
+      // Only the end of the SentinelWriter may clean the inode.
+      return send_struct(request_id, fuse_open_out{.open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH});
     case FUSE_WRITE:
       write_request_id_ = request_id;
       break;

@@ -9,7 +9,7 @@
 // 3. An empty reply to a READ of the second page lowers the size.
 // 4. The first READ is answered. The writer raises the size again, which proves that the inode is dirty.
 //
-// Invariant: a dirty sentinel has a descriptor, or if it is bad a mapping, whose removal writes it back. The
+// Invariant: a dirty sentinel has a mapping in a SentinelWriter, whose removal writes it back. The
 // kernel prints a warning, or panics, if it evicts a dirty FUSE inode.
 //
 // With the mount option sync, the write ends with an fsync, which would clean the inode. So with
@@ -34,7 +34,7 @@ constexpr NodeId kSentinelDirectoryId = kSentinelBit;
 // Makes the write of step 1. Returns an error number or 0.
 int write_sentinel(const FileDescriptor& file);
 
-// The descriptor that the invariant requires. Every member function blocks, and so does the destructor.
+// The mapping that the invariant requires. Every member function blocks, and so does the destructor.
 // The thread must not have the FUSE device open; see sentinel_holder.h.
 class SentinelFile {
  public:
@@ -92,7 +92,6 @@ class SentinelInode {
   NodeId node_id_;
   int writeback_error_number_;
   bool is_bad_ = false;
-  bool is_opened_ = false;
   bool has_finished_steps_ = false;
   bool has_writeback_begun_ = false;
   // The unanswered requests, or 0.

@@ -1,6 +1,9 @@
-// A child process that makes the write of a sentinel (sentinel_inode.h) that will be marked as bad.
+// A child process that makes the write of a sentinel (sentinel_inode.h), and keeps it mapped.
 //
-// close does not write a bad inode back, but the removal of a mapping does. The mount's own process must not
+// Unlike close, the removal of a mapping writes even a bad inode back, and records a failure for syncfs. So
+// syncfs fails once the mount has died with an armed barrier.
+//
+// The mount's own process must not
 // map the file: its exit could then wait for a reply while it still has the FUSE device open. The child maps
 // the file before its write, so its exit cleans the inode whenever it is killed.
 #pragma once

@@ -84,9 +84,8 @@ SentinelInode& SyncBarrier::add_sentinel(int writeback_error_number) {
 void SyncBarrier::finish_attempt(int error_number) {
   is_arming_ = false;
   if (std::exchange(attempt_error_number_, error_number) == 0 && error_number != 0) {
-    loop_.get_logger().warn(
-        "writes are not buffered, and page faults fail in files that are open with O_RDWR: {}",
-        make_system_error(error_number, "arming the sync barrier").to_string());
+    loop_.get_logger().warn("page faults fail in files that are open with O_RDWR: {}",
+                            make_system_error(error_number, "arming the sync barrier").to_string());
   }
   changed_.notify_all();
 }
@@ -158,22 +157,33 @@ void SyncBarrier::start_error_report(int error_number) {
 }
 
 Task<> SyncBarrier::report_queued_errors() {
-  while (queued_error_number_ != 0) co_await report_error(std::exchange(queued_error_number_, 0));
+  bool has_warned = false;
+  while (const int error_number = std::exchange(queued_error_number_, 0)) {
+    const int result = co_await report_error(error_number);
+    if (result == 0) continue;
+    if (!std::exchange(has_warned, true))
+      loop_.get_logger().warn("{}",
+                              make_system_error(result, "recording lost stores for syncfs").to_string());
+    queued_error_number_ = error_number;
+    co_await sleep_for(loop_, kRetryInterval);
+  }
   is_reporting_ = false;
   changed_.notify_all();
 }
 
-Task<> SyncBarrier::report_error(int error_number) {
+Task<int> SyncBarrier::report_error(int error_number) {
+  int result = 0;
   for (const bool skips_fsync : {false, true}) {
     const NodeId node_id = add_sentinel(error_number).get_node_id();
     const std::function<int(const FileDescriptor&)> write_back =
         [node_id, skips_fsync](const FileDescriptor& directory) {
-          return SentinelFile(directory, node_id).write_back_inode(skips_fsync);
+          return directory ? SentinelFile(directory, node_id).write_back_inode(skips_fsync) : errno;
         };
-    const int result = co_await call_during_writeback(write_back);
+    result = co_await call_during_writeback(write_back);
     sentinels_.erase(node_id);
     if (result == 0) break;
   }
+  co_return result;
 }
 
 Task<std::optional<int>> SyncBarrier::sync_node(NodeId node_id) {

@@ -80,7 +80,8 @@ class SyncBarrier {
   Task<> run_holder(std::shared_ptr<SentinelHolder> holder, NodeId node_id, int failure_count);
   void finish_attempt(int error_number);
   [[nodiscard]] bool needs_close(const SentinelHolder& holder) const;
-  Task<> report_error(int error_number);
+  // Returns the error number of a failed attempt, or 0.
+  Task<int> report_error(int error_number);
   Task<> report_queued_errors();
 
   EventLoop& loop_;
