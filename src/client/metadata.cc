@@ -1,6 +1,7 @@
 // The Client operations on one inode's attributes, symbolic link target and extended attributes.
 #include "client/client.h"
 #include "client/lock_grant.h"
+#include "client/lookup.h"
 #include "client/page_lease.h"
 #include "client/session.h"
 
@@ -53,12 +54,28 @@ Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const 
   co_return session.import_attributes(reply.response.outcome().attributes());
 }
 
+// The writeback of a mapping's earlier stores replaces the modification time in `attributes`. So this recalls
+// every page, and then sets that time again.
+Task<Result<Attributes>> restore_modification_time(Session& session, Attributes attributes) {
+  const std::shared_ptr<PageLease> lease = PageLease::get_instance(session, attributes.inode_id);
+  SHOAL_CO_TRY(co_await lease->pin_pages(get_pages(0), PageLease::Purpose::kAccess));
+  SHOAL_CO_ASSIGN(const pb::Attributes current, co_await fetch_attributes(session, attributes.inode_id));
+  if (current.modification_time() == attributes.modification_time) co_return attributes;
+  const AttributeChanges changes{.modification_time = attributes.modification_time};
+  co_return co_await send_changes(session, attributes.inode_id, changes, /*grant=*/nullptr);
+}
+
 }  // namespace
 
 Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChanges changes) {
   const std::shared_ptr<LockGrant> grant = changes.size ? find_lock_grant(*session_, inode_id) : nullptr;
   const auto start = [&] { return send_changes(*session_, inode_id, changes, grant); };
-  if (!changes.size) co_return co_await start();
+  if (!changes.size) {
+    SHOAL_CO_ASSIGN(const Attributes attributes, co_await start());
+    if (!attributes.has_writable_pages || changes.modification_time.value_or(kCurrentTime) == kCurrentTime)
+      co_return attributes;
+    co_return co_await restore_modification_time(*session_, attributes);
+  }
   const std::shared_ptr<PageLease> lease = get_page_lease(inode_id);
   co_return co_await lease->run_access(get_pages(*changes.size), start, PageLease::Purpose::kTruncation);
 }

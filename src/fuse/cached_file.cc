@@ -138,6 +138,9 @@ void CachedFile::record_unconditional_reply(pid_t thread_id) {
   unconditional_reply_time_ = kernel_.loop.now();
   reply_size_ = size_;
   is_truncation_unconfirmed_ = true;
+  does_reply_keep_size_ = size_before_truncation_.value_or(size_) == size_ && !is_raise_pending() &&
+                          !is_kernel_size_greater_ && !has_lowering_failed_ && greater_sizes_.empty() &&
+                          !may_raise_late();
   truncating_thread_id_ = thread_id;
   truncation_barrier_deadline_.reset();
 }
@@ -298,12 +301,15 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   };
   if (size > size_) SHOAL_CO_TRY(co_await prepare_growing_truncation());
   const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
+  // After a reply that raises its size, the kernel discards the new range with the stores made meanwhile.
+  const bool raises_before_reply = size > size_ && allows_writable_mapping();
   unconfirmed_sizes_.clear();
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
   ++truncation_count_;
   size_before_truncation_ = std::exchange(size_, attributes.size);
   update_size_use();
   raised_size_ = std::min(raised_size_, size_);
+  is_kernel_size_smaller_ |= raises_before_reply;
   reply_size_ = 0;
   record_attributes(attributes);
   add_attributes(attributes_);

@@ -144,6 +144,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // Answers a READ into the page cache.
   Task<Status> fill_pages(Request& request, OpenFile& file, std::uint64_t offset, std::size_t length);
   Task<Status> write_back(OpenFile& file, std::uint64_t offset, Bytes content);
+  // Writes back the earlier stores to mappings, for a request whose caller holds the inode's lock.
+  Task<> save_modified_pages();
   Task<Status> write_content(OpenFile& file, KernelWrite write);
   Task<Status> allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
                               AllocationMode mode);
@@ -194,6 +196,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // For a caller that may block the lowering with a page's lock or the file's writeback. Fails with kBusy.
   Task<Status> wait_until_growth_is_safe(Duration timeout);
   Task<Status> prepare_growing_truncation();
+  // Returns the bytes of the last page that lie beyond `size`.
+  static PageRange get_padding(std::uint64_t size);
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
   void repeat_raise_later();
   [[nodiscard]] bool has_appenders() const { return append_handle_count_ != 0 || has_appended_; }
@@ -245,6 +249,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<> wait_for_sent_writeback(PageRanges pages);
   Task<> remove_changed_pages(PageRange pages);
   Task<> remove_written_pages(const KernelWrite& write, bool has_failed);
+  Task<Status> write_leased_content(OpenFile& file, std::uint64_t offset, Bytes content);
   Task<Status> apply_write(OpenFile& file, KernelWrite write);
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
   Task<Status> try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease);
@@ -311,6 +316,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
 
   PageRanges clipped_pages_;  // Filled without their content beyond size_.
   bool is_truncation_unconfirmed_;
+  bool does_reply_keep_size_ = false;  // The last unconditional reply had the kernel's own size.
   pid_t truncating_thread_id_;
   LoweringReplies lowering_replies_;
   bool is_truncation_barrier_overdue_ = false;

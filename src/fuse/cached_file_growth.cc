@@ -38,9 +38,12 @@ void CachedFile::poll_truncation_barrier() {
     truncation_barrier_deadline_ = now + kTruncationBarrierTimeout;
   const bool is_pending = !truncated_sizes_.get_sizes().empty();
   if (!is_pending && truncated_sizes_.has_acquired_lock()) return confirm_truncation();
-  const bool has_probably_returned = is_repeated_poll &&
-                                     now >= unconditional_reply_time_ + kThreadCheckDelay &&
-                                     has_applied_reply(truncating_thread_id_);
+  const bool is_woken = is_repeated_poll && now >= unconditional_reply_time_ + kThreadCheckDelay;
+  // A caller does not sleep while it applies a reply that keeps the kernel's size.
+  if (is_woken && does_reply_keep_size_ && !kernel_file_.has_size_expired() &&
+      (is_uninterruptible(truncating_thread_id_) || has_applied_reply(truncating_thread_id_)))
+    return confirm_truncation();
+  const bool has_probably_returned = is_woken && has_applied_reply(truncating_thread_id_);
   if (now < truncation_barrier_deadline_ && !has_probably_returned) return;
   is_truncation_unconfirmed_ = false;
   is_truncation_barrier_overdue_ = is_pending;
@@ -122,10 +125,14 @@ Task<Status> CachedFile::prepare_growing_truncation() {
   co_return {};
 }
 
+PageRange CachedFile::get_padding(std::uint64_t size) {
+  return {size, size == 0 ? 0 : get_kernel_pages(size - 1, 1).upper()};
+}
+
 bool CachedFile::may_have_been_zeroed(const KernelWrite& write) const {
   const PageRange written(write.offset, write.offset + write.content.size());
   return std::ranges::any_of(lowered_sizes_.get_sizes(), [&](std::uint64_t size) {
-    const PageRange zeroed = written & PageRange(size, size == 0 ? 0 : get_kernel_pages(size - 1, 1).upper());
+    const PageRange zeroed = written & get_padding(size);
     return !is_empty(zeroed) &&
            write.content.view().find('\0', zeroed.lower() - write.offset) < zeroed.upper() - write.offset;
   });

@@ -204,10 +204,43 @@ Task<> CachedFile::remove_accessed_pages(PageRanges pages) {
 
 Task<> CachedFile::remove_changed_pages(PageRange pages) { return remove_accessed_pages(PageRanges(pages)); }
 
+Task<> CachedFile::save_modified_pages() {
+  const PageRanges all_pages(get_pages(0));
+  if (!lease_->is_writable()) co_return;
+  std::optional<bool> is_written;
+  const auto run_writeback = [&]() -> Task<> {
+    is_written = co_await probe_.write_back_pages();
+    changed_.notify_all();
+  };
+  TaskScope writeback;
+  writeback.spawn(run_writeback());
+  for (MonotonicTime deadline = kernel_.loop.now() + kProbeTimeout;
+       !is_written && kernel_.loop.now() < deadline;) {
+    co_await changed_.wait_for(kResumeTimeout);
+    if (has_activity(Activity::Type::kWriteback, all_pages)) deadline = kernel_.loop.now() + kProbeTimeout;
+  }
+  // A removal needs no descriptor, but writes back one page at a time.
+  if (!is_written.value_or(false)) co_await kernel_file_.remove_pages(all_pages);
+  if (!kernel_.caller.waits_for_writeback()) co_await wait_for_sent_writeback(all_pages);
+}
+
 Task<Status> CachedFile::write_back(OpenFile& file, std::uint64_t offset, Bytes content) {
-  const PageRange pages = get_pages(offset, content.size());
-  const ActivityGuard writeback = start_activity(Activity::Type::kWriteback, pages);
+  const ActivityGuard writeback =
+      start_activity(Activity::Type::kWriteback, get_pages(offset, content.size()));
   ++writeback_count_;
+  while (true) {
+    SHOAL_CO_TRY(co_await write_leased_content(file, offset, content));
+    if (!kernel_.caller.waits_for_writeback()) co_return {};
+    // Stores wait for the writeback, so only a direct read that has pinned a page can have changed it. A
+    // removal would discard those bytes after the reply.
+    std::string cached = co_await kernel_.caller.retrieve_content(inode_id_, {offset, content.size()});
+    if (content.view().starts_with(cached)) co_return {};
+    content = Bytes(std::move(cached));
+  }
+}
+
+Task<Status> CachedFile::write_leased_content(OpenFile& file, std::uint64_t offset, Bytes content) {
+  const PageRange pages = get_pages(offset, content.size());
   // A write through the page cache makes whole pages valid without a READ.
   const PageRanges unleased_pages = PageRanges(pages) - lease_->get_held_pages();
   if (!unleased_pages.empty() && !has_activity(Activity::Type::kCachedWrite, unleased_pages)) {
@@ -333,6 +366,10 @@ Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, st
   ActivityGuard extension =
       mode.keeps_size ? nullptr : start_activity(Activity::Type::kExtension, {offset, offset + length});
   if (mode.zeroes_range) co_await remove_changed_pages(pages);
+  // See truncate_file. The removal discards the stores beyond the end of the file.
+  const bool raises_before_reply = extension && offset + length > size_ && allows_writable_mapping();
+  if (const PageRange padding = get_padding(size_); raises_before_reply && !is_empty(padding))
+    co_await remove_changed_pages(get_kernel_pages(size_, 1));
   SHOAL_CO_TRY(co_await file.allocate_range(offset, length, mode));
   const std::uint64_t former_size = size_;
   is_kernel_size_smaller_ |= !mode.keeps_size && offset + length > size_;
@@ -345,7 +382,8 @@ Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, st
   if (!mode.zeroes_range) change.reset();
   const Status status = co_await lease_->wait_for_deferred_watchers();
   if (!status) add_former_size(former_size);
-  if (is_kernel_size_greater_ || !status) request_synchronization();
+  if (is_kernel_size_greater_ || raises_before_reply || !status) request_synchronization();
+  if (raises_before_reply) co_await wait_for_pass(/*may_block_removal=*/false);
   co_await restore_size_for_appends();
   co_return status;
 }

@@ -142,6 +142,9 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
   }
   files_.confirm_truncation(inode_id);
   const std::shared_ptr<CachedFile> cache = files_.find_cache(inode_id);
+  // A later writeback would replace the requested time.
+  if (cache && !changes.size && changes.modification_time.value_or(kCurrentTime) != kCurrentTime)
+    co_await cache->save_modified_pages();
   bool keeps_size = false;
   if (is_open_for_writing && changes.size)
     keeps_size = co_await may_follow_failed_write(loop_, *cache, thread_id, *changes.size);

@@ -95,6 +95,8 @@ CreatingCall to_creating_call(const std::optional<SystemCall>& call) {
 
 bool is_runnable(pid_t thread_id) { return read_thread_state(thread_id) == 'R'; }
 
+bool is_uninterruptible(pid_t thread_id) { return read_thread_state(thread_id) == 'D'; }
+
 bool has_applied_reply(pid_t thread_id) {
   if (const std::optional<char> state = read_thread_state(thread_id)) return state != 'R' && state != 'D';
   return is_visible_in_proc(thread_id) && ::kill(thread_id, 0) != 0 && errno == ESRCH;

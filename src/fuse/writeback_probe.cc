@@ -16,10 +16,7 @@ namespace {
 constexpr std::uint64_t kMaxReadLength = 1024 * kMiB;
 
 // Blocks. Returns an error number or 0.
-int read_into_null_buffer(const FileDescriptor& node, const PageRanges& pages) {
-  const FileDescriptor file(
-      ::open(fmt::format("/proc/thread-self/fd/{}", node.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (!file) return errno;
+int read_into_null_buffer(const FileDescriptor& file, const PageRanges& pages) {
   for (const PageRange& range : pages) {
     for (std::uint64_t offset = range.lower(); offset < range.upper(); offset += kMaxReadLength) {
       const std::uint64_t length = std::min(range.upper() - offset, kMaxReadLength);
@@ -32,13 +29,27 @@ int read_into_null_buffer(const FileDescriptor& node, const PageRanges& pages) {
 }  // namespace
 
 Task<bool> WritebackProbe::confirm_no_writeback(PageRanges pages) {
+  return call_with_file(
+      [pages = std::move(pages)](const FileDescriptor& file) { return read_into_null_buffer(file, pages); });
+}
+
+Task<bool> WritebackProbe::write_back_pages() {
+  return call_with_file([](const FileDescriptor& file) {
+    return ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0 ? 0 : errno;
+  });
+}
+
+Task<bool> WritebackProbe::call_with_file(std::function<int(const FileDescriptor&)> function) {
   std::erase_if(thread_ids_, [](const auto& thread_id) { return thread_id.expired(); });
   const auto thread_id = std::make_shared<std::atomic<pid_t>>(-1);
   thread_ids_.push_back(thread_id);
   const auto error_number = std::make_shared<std::atomic<int>>();
-  const NodeOpener::NodeFunction probe_node = [pages, thread_id, error_number](const FileDescriptor& node) {
+  const NodeOpener::NodeFunction probe_node = [function, thread_id,
+                                               error_number](const FileDescriptor& node) {
     *thread_id = ::gettid();
-    *error_number = read_into_null_buffer(node, pages);
+    const FileDescriptor file(::open(fmt::format("/proc/thread-self/fd/{}", node.get()).c_str(),
+                                     O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    *error_number = file ? function(file) : errno;
     return true;
   };
   const bool is_called = co_await opener_.call_with_node(probe_node);

@@ -24,10 +24,15 @@ class WritebackProbe {
   // Returns true if the file has no writeback of `pages`, and false if it cannot be opened.
   // If there is writeback, it waits for the inode's lock, so the caller must be able to cancel it.
   Task<bool> confirm_no_writeback(PageRanges pages);
+  // Writes back the modified pages, without the inode's lock. Returns false on failure.
+  Task<bool> write_back_pages();
   // The GETATTR of such a thread must neither wait nor change the kernel's attributes.
   [[nodiscard]] bool is_probing_thread(pid_t thread_id) const;
 
  private:
+  // Returns true if an own thread has opened the file, and `function` has returned 0.
+  Task<bool> call_with_file(std::function<int(const FileDescriptor&)> function);
+
   NodeOpener& opener_;
   std::vector<std::weak_ptr<std::atomic<pid_t>>> thread_ids_;
 };

@@ -24,6 +24,20 @@ TEST_F(MappedStoresTest, AreNotReportedAsHoles) {
   }
 }
 
+TEST_F(MappedStoresTest, DoNotReplaceALaterModificationTime) {
+  enable_shared_mappings();
+  constexpr timespec kTime{.tv_sec = 1'500'000'000};
+  const std::array times{kTime, kTime};
+  write_file(first_ / "file", "old");
+  const Mapping mapping(open_file(first_ / "file", O_RDWR), kPageSize);
+  for (const path& mount_point : {first_, second_}) {
+    mapping.store_bytes(0, "new");
+    ASSERT_EQ(get_errno(::utimensat(AT_FDCWD, (mount_point / "file").c_str(), times.data(), 0)), 0);
+    ASSERT_EQ(mapping.sync_pages(), 0);
+    EXPECT_EQ(get_status(open_file(second_ / "file", O_RDONLY)).st_mtime, kTime.tv_sec);
+  }
+}
+
 TEST_F(MappedStoresTest, AreSavedOnSigterm) {
   enable_shared_mappings();
   const std::string content = generate_content(64 * kPageSize, 1);
