@@ -10,6 +10,7 @@
 #include "server/client_traffic_meter.h"
 #include "server/deferred_renewal.h"
 #include "server/operation.h"
+#include "server/read_only_clock.h"
 #include "server/record_prefetch.h"
 #include "server/record_reads.h"
 #include "server/reply_size.h"
@@ -207,6 +208,8 @@ class ReplicaSetService final : public SetService {
     if (status) status = check_recipient(*request);
     if (status && leader_ && peer.role == Role::kReadOnlyClient)
       status = leader_->page_leases.check_read_only_request(*request);
+    if (status && leader_ && peer.role == Role::kReadOnlyClient)
+      status = co_await limit_read_only_clock(leader_->context, *request);
     if (!status) co_return send_refusal(context, *request, status);
 
     request->clear_volume_id();
