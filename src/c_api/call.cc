@@ -1,7 +1,10 @@
 #include "c_api/call.h"
 
+#include <pthread.h>
+
 #include <array>
 #include <climits>
+#include <cstdlib>
 #include <cstring>
 
 namespace shoal::c_api {
@@ -10,7 +13,31 @@ namespace {
 // Not a std::string, since it also reports that memory has run out.
 thread_local std::array<char, PATH_MAX> last_error_message;
 
+// Several times the thread-local variables of this library and of the C++ runtime.
+constexpr std::size_t kThreadStorageBytes = 32 * kKiB;
+
+// The key's value is the thread's last_error_message, or null before that is allocated.
+pthread_key_t get_error_message_key() {
+  static const pthread_key_t kKey = [] {
+    pthread_key_t key = 0;
+    SHOAL_CHECK(::pthread_key_create(&key, nullptr) == 0);
+    return key;
+  }();
+  return kKey;
+}
+
 }  // namespace
+
+bool try_allocate_thread_storage() noexcept {
+  if (::pthread_getspecific(get_error_message_key()) != nullptr) return true;
+  // NOLINTBEGIN(cppcoreguidelines-no-malloc): a failed operator new would use the exception state.
+  void* volatile memory = std::malloc(kThreadStorageBytes);
+  if (memory == nullptr) return false;
+  std::free(memory);
+  // NOLINTEND(cppcoreguidelines-no-malloc)
+  static_cast<void>(std::current_exception());
+  return ::pthread_setspecific(get_error_message_key(), last_error_message.data()) == 0;
+}
 
 int report_error(const Error& error) { return report_error(to_errno(error.code), error.message); }
 
@@ -64,4 +91,8 @@ Result<RenameMode> parse_rename_flags(unsigned flags) {
 
 }  // namespace shoal::c_api
 
-const char* shoal_get_last_error() { return shoal::c_api::last_error_message.data(); }
+const char* shoal_get_last_error() {
+  if (!shoal::c_api::try_allocate_thread_storage()) return "out of memory";
+  // The compiler may compute the address of a thread-local variable before the check above.
+  return static_cast<const char*>(::pthread_getspecific(shoal::c_api::get_error_message_key()));
+}

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <cerrno>
 #include <initializer_list>
 
 #include "c_api/loop_thread.h"
@@ -27,6 +28,10 @@ struct Connection {
   Volume volume;
 };
 
+// After dlopen, a thread's first use of a thread-local variable allocates it, and glibc ends the process if
+// that fails. This makes the first use, or returns false if there is no memory for it.
+bool try_allocate_thread_storage() noexcept;
+
 // Saves the message for shoal_get_last_error, and returns the negative errno.
 int report_error(const Error& error);
 int report_error(int error_number, std::string_view message);
@@ -44,6 +49,7 @@ inline ssize_t report_result(ssize_t number) { return number; }
 // Runs the body of an exported function, which contains all of its code that can throw.
 template <typename Body>
 auto run_call(const Body& body) noexcept -> decltype(report_result(body())) {
+  if (!try_allocate_thread_storage()) return -ENOMEM;
   try {
     return report_result(body());
   } catch (...) {

@@ -1,5 +1,6 @@
 // The exported functions on a client as a whole.
 #include <openssl/crypto.h>
+#include <sys/mman.h>
 
 #include "c_api/call.h"
 #include "client/file_status.h"
@@ -9,11 +10,22 @@ namespace shoal::c_api {
 namespace {
 
 constexpr Duration kDisconnectTimeout = 2s;
+// Several times what OpenSSL allocates for the first credential of a process.
+constexpr std::size_t kTlsInitializationBytes = 4 * kMiB;
 
 // OpenSSL's exit handler would free state that the threads of a connected client use. Only the first
 // initialization in a process decides whether it is registered.
 [[gnu::constructor]] void disable_openssl_exit_handler() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
+// OpenSSL builds the process's algorithm tables at their first use, and leaves them incomplete for good if an
+// allocation fails meanwhile.
+void require_tls_initialization_memory() {
+  void* memory =
+      ::mmap(nullptr, kTlsInitializationBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  ::munmap(memory, kTlsInitializationBytes);
 }
 
 Task<Status> open_connection(shoal_client& handle, TlsContext tls_context, const ClientSettings& settings,
@@ -39,6 +51,7 @@ extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal
     SHOAL_TRY(check_not_null({{"config_path", config_path}, {"client", static_cast<void*>(client)}}));
     if (timeout_ms == 0) return Error{ErrorCode::kInvalidArgument, "timeout_ms must be greater than 0"};
     SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(config_path));
+    require_tls_initialization_memory();
     SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
     SHOAL_ASSIGN(const Caller identity, get_process_identity(tls_context.get_role()));
     std::unique_ptr<shoal_client, shoal_client::Deleter> handle(new shoal_client);

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "common/escape.h"
 #include "common/hash.h"
@@ -22,6 +23,8 @@ Error add_file_context(const Error& error, std::string_view kind, const std::fil
 
 // Runs after OpenSSL's own checks. Every peer needs a role, and the accepting side the server role.
 int verify_peer(int is_verified, X509_STORE_CTX* store) {
+  // OpenSSL reports a key that it had no memory to decode as a defect of the certificate.
+  if (is_verified == 0 && errno == ENOMEM) X509_STORE_CTX_set_error(store, X509_V_ERR_OUT_OF_MEM);
   if (is_verified == 0 || X509_STORE_CTX_get_error_depth(store) != 0) return is_verified;
   const auto* session =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));

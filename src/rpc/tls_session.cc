@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 
 #include <array>
+#include <cerrno>
 
 #include "proto/credentials.pb.h"
 
@@ -123,6 +124,7 @@ int TlsSession::find_ticket(SSL* ssl, const unsigned char* identity, std::size_t
 Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string& output) {
   input_ = &input;
   output_ = &output;
+  errno = 0;  // The verification of the peer's certificate examines it.
   const int result = SSL_do_handshake(ssl_.get());
   if (result != 1) {
     SHOAL_TRY(check_failure(result));
@@ -166,7 +168,7 @@ Status TlsSession::encrypt(std::string_view plaintext, std::string& output) {
 Status TlsSession::check_failure(int result) const {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return {};
   if (const long verify_result = SSL_get_verify_result(ssl_.get());
-      verify_result != X509_V_OK && !has_used_ticket()) {
+      verify_result != X509_V_OK && verify_result != X509_V_ERR_OUT_OF_MEM && !has_used_ticket()) {
     ERR_clear_error();
     return make_error(ErrorCode::kAccessDenied, "the peer's certificate {} ({})",
                       verify_result == X509_V_ERR_INVALID_PURPOSE ? "does not have the required role"
