@@ -88,6 +88,16 @@ Task<Status> list_credentials(const AdminContext& context) {
   co_return {};
 }
 
+// A server that does not answer this command may still be serving clients.
+Status check_revocation_complete(const RevocationChange& change, const RevocationResult& result) {
+  if (!change.is_revoked || change.is_dry_run || result.failures.empty()) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the revocation is incomplete: the failed servers, such as {}, may still accept {}. Repeat "
+      "the command once they answer or are removed",
+      result.failures.begin()->first, change.name);
+}
+
 Task<Status> run_change(const AdminContext& context, RevocationChange change) {
   // At the end of a rotation, the previous authority has no connection, but is still in the caller's file.
   SHOAL_CO_ASSIGN(const TlsContext credential, TlsContext::load_file(context.settings.credential));
@@ -97,6 +107,7 @@ Task<Status> run_change(const AdminContext& context, RevocationChange change) {
   SHOAL_CO_ASSIGN(const RevocationResult result,
                   co_await change_revocation(context.client.get_transport(), targets, change));
   const std::size_t server_count = targets.config_addresses.size() + targets.storage_addresses.size();
+  const Status status = check_revocation_complete(change, result);
   if (context.prints_json) {
     print_json({{"dry_run", change.is_dry_run},
                 {"name", change.name},
@@ -104,7 +115,7 @@ Task<Status> run_change(const AdminContext& context, RevocationChange change) {
                 {"disconnected_hosts", result.disconnected_hosts},
                 {"server_count", server_count},
                 {"failed_servers", make_failures_json(result.failures)}});
-    co_return {};
+    co_return status;
   }
   print_failures(result.failures);
   if (change.is_revoked) fmt::print("Hosts that lose access: {}\n", format_hosts(result.disconnected_hosts));
@@ -115,7 +126,7 @@ Task<Status> run_change(const AdminContext& context, RevocationChange change) {
                server_count - result.failures.size(), server_count,
                result.failures.empty() ? "" : " The others fetch the change when they return.");
   }
-  co_return {};
+  co_return status;
 }
 
 void add_revocation_command(CLI::App& group, const std::string& name, const std::string& summary,

@@ -71,8 +71,10 @@ TEST_F(CredentialsTest, ServerThatWasDownRefusesFromItsFirstAnswerWhileTheStoreI
   files.issue_file("client", "node17");
   cluster.kill_nodes({"server-1"});
   cluster.signal_nodes(config_servers, SIGSTOP);
-  EXPECT_THAT(run_credentials({"revoke", "node17", "--allow-unused", "--request-timeout", "3s"}),
-              Prints("on 2 of 6 servers"));
+  EXPECT_THAT(
+      run_credentials({"revoke", "node17", "--allow-unused", "--request-timeout", "3s"}),
+      testing::AllOf(FailsWith(1, "the revocation is incomplete"),
+                     testing::Field(&CommandResult::output, testing::HasSubstr("on 2 of 6 servers"))));
   const std::jthread starter([this] { EXPECT_THAT(cluster.start(), Succeeds()); });
   for (const Address& address : settings.servers)
     EXPECT_THAT(request_layout("node17", address), IsError(ErrorCode::kAccessDenied, "is revoked"));
@@ -84,7 +86,7 @@ TEST_F(CredentialsTest, StoreAndSetThatBothMissedARevocationFetchIt) {
   ASSERT_THAT(cluster.grow(4), Succeeds());
   ASSERT_THAT(cluster.run_admin({"rebalance", "wait"}), Succeeds());
   ASSERT_THAT(run_credentials({"revoke", "node17", "--allow-unused"}), Prints("on 10 of 10 servers"));
-  // Four of seven storage servers keep the name, which is enough for the command to succeed.
+  // Four of seven storage servers keep the name, which is enough for the command to report it as stored.
   std::vector<std::string> names = config_servers;
   names.insert(names.end(), {"server-1", "server-2", "server-3"});
   cluster.kill_nodes(names);
