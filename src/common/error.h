@@ -65,6 +65,8 @@ enum class ErrorCode : std::uint8_t {
 struct Error {
   ErrorCode code = ErrorCode::kIo;
   std::string message;  // May be empty for expected results such as kNotFound.
+  // In the result of Transport::start_call: no connection could be established, so the call has not run.
+  bool is_connect_failure = false;
 
   // Returns the message, or the description of the code if there is none.
   [[nodiscard]] std::string to_string() const;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "common/hash.h"
 #include "layout/outcome.h"
 #include "node/directory_owner.h"
 #include "node/disk_job.h"
@@ -36,9 +37,18 @@ RevocationService::RevocationService(TcpTransport& transport, Disk& disk, Addres
   }
   if (status && list_.merge_entries(stored)) enforce_list();
   saved_digest_ = list_.get_digest();
+  wall_clocks_.set_reference(Duration(loop_.get_wall_time_ns()), loop_.now());
+  transport_.set_wall_clock([this] { return get_agreed_time(); });
 }
 
-RevocationService::~RevocationService() { transport_.set_handler(Service::kRevocation, nullptr); }
+RevocationService::~RevocationService() {
+  transport_.set_handler(Service::kRevocation, nullptr);
+  transport_.set_wall_clock(nullptr);
+}
+
+Duration RevocationService::get_agreed_time() {
+  return wall_clocks_.get_agreed_time(Duration(loop_.get_wall_time_ns()), loop_.now());
+}
 
 Task<> RevocationService::catch_up(std::vector<Address> config_addresses) {
   config_addresses_ = std::move(config_addresses);
@@ -73,26 +83,32 @@ Task<> RevocationService::fetch_lists(std::vector<Address> peer_addresses, Durat
   std::set addresses(peer_addresses.begin(), peer_addresses.end());
   if (addresses.empty()) addresses.insert(config_addresses_.begin(), config_addresses_.end());
   addresses.erase(address_);
-  std::vector<Task<Status>> calls;
+  std::vector<Task<Result<raft::WallClocks::Sample>>> calls;
   calls.reserve(addresses.size());
   for (const Address& address : addresses) calls.push_back(fetch_list(address, timeout));
-  co_await await_all(loop_, std::move(calls));
+  // Together, because the first sample of a poll expires all those of the previous one.
+  for (const Result<raft::WallClocks::Sample>& sample : co_await await_all(loop_, std::move(calls))) {
+    if (sample) wall_clocks_.add_sample(*sample);
+  }
   static_cast<void>(co_await save_list());
 }
 
-Task<Status> RevocationService::fetch_list(Address address, Duration timeout) {
+Task<Result<raft::WallClocks::Sample>> RevocationService::fetch_list(Address address, Duration timeout) {
+  const MonotonicTime send_time = loop_.now();
   pb::RevocationRequest request;
   request.set_known_digest(list_.get_digest());
   SHOAL_CO_ASSIGN(const pb::RevocationResponse response,
-                  co_await call_revocation_service(transport_, std::move(address), request, timeout));
+                  co_await call_revocation_service(transport_, address, request, timeout));
   if (list_.merge_entries(response.list())) enforce_list();
-  co_return {};
+  co_return raft::WallClocks::Sample{hash_bytes(address), Duration(response.wall_time()), send_time,
+                                     loop_.now()};
 }
 
 Task<> RevocationService::serve_request(Peer peer, Bytes body, Responder responder) {
   pb::RevocationResponse response;
   const Status status = co_await execute_request(peer, std::move(body), response);
   set_status(*response.mutable_outcome(), status);
+  response.set_wall_time(loop_.get_wall_time_ns());
   responder(encode_message(response));
 }
 

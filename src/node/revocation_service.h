@@ -1,5 +1,6 @@
 // A server's copy of the revocation list. It stores the list in the data directory, has the transport enforce
 // it, answers Service::kRevocation, and polls other servers for entries that it has missed.
+// Credentials expire by the median of those servers' clocks and this one's.
 // Invariants: only an administrator adds entries by a request; entries from servers are only those that this
 // server asked for. A change is acknowledged once it is durable. journal/credentials.md has the reasons.
 #pragma once
@@ -7,6 +8,7 @@
 #include <functional>
 #include <vector>
 
+#include "raft/wall_clocks.h"
 #include "rpc/revocation_list.h"
 #include "rpc/tcp_transport.h"
 #include "runtime/disk.h"
@@ -32,11 +34,12 @@ class RevocationService {
  private:
   Task<> poll_periodically(std::function<std::vector<Address>()> list_peers);
   Task<> fetch_lists(std::vector<Address> peer_addresses, Duration timeout);
-  Task<Status> fetch_list(Address address, Duration timeout);
+  Task<Result<raft::WallClocks::Sample>> fetch_list(Address address, Duration timeout);
   Task<> serve_request(Peer peer, Bytes body, Responder responder);
   Task<Status> execute_request(Peer peer, Bytes body, pb::RevocationResponse& response);
   Status check_change(const Peer& peer, const pb::Revocation& change) const;
   void list_uses(const pb::RevocationRequest& request, pb::RevocationResponse& response) const;
+  Duration get_agreed_time();
   void enforce_list();
   Task<Status> save_list();
 
@@ -47,6 +50,7 @@ class RevocationService {
   std::vector<Address> config_addresses_;  // From the settings.
   RevocationList list_;
   std::uint64_t saved_digest_ = 0;
+  raft::WallClocks wall_clocks_;
   TaskScope tasks_;
 };
 

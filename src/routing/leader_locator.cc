@@ -4,6 +4,7 @@
 
 #include "layout/outcome.h"
 #include "routing/layout_merge.h"
+#include "routing/seed_query.h"
 #include "rpc/message_codec.h"
 #include "runtime/timer_queue.h"
 
@@ -78,7 +79,7 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   Result<Message> reply = co_await attempt.reply.get_future();
   if (!reply || &state.attempts.front() == &attempt) state.is_leader_slow = false;
   track_refusal(state, address, reply);
-  may_have_run |= reply.code() != ErrorCode::kAccessDenied;
+  may_have_run |= reply || (reply.code() != ErrorCode::kAccessDenied && !reply.error().is_connect_failure);
 
   // A rejected credential may be a fault of this one server. It is no result of the request either, which an
   // earlier attempt may have committed.
@@ -331,13 +332,23 @@ Address LeaderLocator::choose_layout_source() {
 }
 
 Task<Result<pb::VolumeUsage>> LeaderLocator::fetch_layout_once() {
-  const Address address = choose_layout_source();
+  Address address = choose_layout_source();
   if (address.empty()) co_return Error{ErrorCode::kUnavailable, "no server address is known"};
-  pb::LayoutRequest request;
-  request.set_layout_version(layout_.get_version());
-  SHOAL_CO_ASSIGN(const Message reply,
-                  co_await transport_.call(address, Channel::kDefault, Service::kLayout,
-                                           encode_message(request), kLayoutFetchTimeout));
+  Message reply;
+  if (layout_.get_sets().empty()) {
+    std::set addresses{address};
+    for (std::size_t count = 1; count < kSeedQueryAddressCount; ++count)
+      addresses.insert(choose_layout_source());
+    SHOAL_CO_ASSIGN(SeedReply seed,
+                    co_await query_seeds(transport_, std::move(addresses), kLayoutFetchTimeout));
+    address = std::move(seed.address);
+    reply = std::move(seed.message);
+  } else {
+    pb::LayoutRequest request;
+    request.set_layout_version(layout_.get_version());
+    SHOAL_CO_ASSIGN(reply, co_await transport_.call(address, Channel::kDefault, Service::kLayout,
+                                                    encode_message(request), kLayoutFetchTimeout));
+  }
   SHOAL_CO_ASSIGN(const auto response, decode_body<pb::LayoutResponse>(reply.body));
   if (layout_.is_other_volume(response.layout_delta().volume_id())) {
     const Error error =

@@ -5,7 +5,6 @@
 #include <cerrno>
 
 #include "rpc/message_codec.h"
-#include "rpc/revocation_list.h"
 
 namespace shoal {
 namespace {
@@ -66,6 +65,8 @@ void Connection::send_frame(const Frame& frame) {
   send_queue_.append_frame(frame);
   if (is_established()) schedule_flush();
 }
+
+void Connection::send_notice(const pb::CredentialNotice& notice) { send_frame(make_notice_frame(notice)); }
 
 void Connection::set_read_enabled(bool enabled) {
   is_read_enabled_ = enabled;
@@ -139,7 +140,7 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
   if (!step.is_complete) return fail(step.is_complete.error());
   if (!write_status) return fail(write_status.error());
   watch_->set_read_enabled(true);
-  if (!*step.is_complete) return;
+  if (!*step.is_complete) return observer_->handle_handshake_wait();
   set_silence_timeout(socket_, kEstablishedSilenceTimeout);
   state_ = State::kEstablished;
   setup_timer_.cancel();
@@ -161,10 +162,11 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
 
 Status Connection::check_peer_credential() {
   const CredentialIdentity& credential = get_peer_credential();
-  if (context_.revocations) SHOAL_TRY(context_.revocations->check_credential(credential));
+  SHOAL_TRY(context_.revocations->check_credential(credential));
   if (credential.expiry_time == 0) return {};
-  const std::chrono::seconds remaining_time(credential.expiry_time -
-                                            Duration(context_.loop.get_wall_time_ns()) / 1s);
+  const Duration wall_time =
+      context_.get_wall_time ? context_.get_wall_time() : Duration(context_.loop.get_wall_time_ns());
+  const std::chrono::seconds remaining_time(credential.expiry_time - wall_time / 1s);
   if (remaining_time <= 0s) {
     return make_error(ErrorCode::kAccessDenied, "credential {} expired at {}", credential.name,
                       format_expiry_time(credential.expiry_time));
@@ -191,15 +193,37 @@ void Connection::refuse_peer(const Error& reason) {
     return fail(make_error(reason.code, "refused the server: {}", reason.message));
   pb::CredentialNotice notice;
   notice.set_refusal(reason.message);
+  fail_with_notice(reason, notice);
+}
+
+void Connection::fail_with_notice(const Error& error, const pb::CredentialNotice& notice) {
   send_queue_.append_frame(make_notice_frame(notice, max_request_call_id_));
   if (std::string ciphertext = unsent_ciphertext_; encrypt_batch(ciphertext))
     static_cast<void>(write_socket(ciphertext));
-  fail(reason);
+  fail(error);
 }
 
 void Connection::store_ticket(std::string identity, std::string key) {
   if (session_->get_context() == context_.tls_context)
     context_.session_ticket = {std::move(identity), std::move(key), get_peer_credential()};
+}
+
+void Connection::merge_revocations(const pb::RevocationList& changes) {
+  bool has_changed = false;
+  for (const pb::Revocation& entry : changes.entries()) {
+    // With a high version, such an entry would exempt the sender from a later revocation.
+    if (!entry.is_revoked() && applies_to(entry, get_peer_credential())) continue;
+    has_changed |= context_.received_revocations.merge_entry(entry);
+  }
+  if (has_changed && context_.on_revocations_received) context_.on_revocations_received();
+}
+
+void Connection::send_revocations(const pb::RevocationList& changes) {
+  // A refused peer could not learn of a reinstatement, if the entry also made it refuse this server.
+  if (!is_established() || is_peer_refused_ || get_peer_credential().role == Role::kServer) return;
+  pb::CredentialNotice notice;
+  *notice.mutable_revocations() = changes;
+  send_notice(notice);
 }
 
 void Connection::handle_readable() {

@@ -22,6 +22,8 @@ class ConnectionObserver {
 
   // An accepted socket has input. It holds no TLS state, and is not read, until admit_handshake().
   virtual void handle_handshake_request() {}
+  // The handshake has processed its input, and needs more from the peer.
+  virtual void handle_handshake_wait() {}
   virtual void handle_established(Role peer_role) = 0;
   virtual void handle_frame(Frame frame) = 0;
   // Follows each successful read and each write after the handshake, whether or not it completed a frame.
@@ -44,6 +46,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // The message must be within the limits. Never calls the observer.
   void send_frame(const Frame& frame);
+  void send_notice(const pb::CredentialNotice& notice);
   // Requires an established connection.
   void set_read_enabled(bool enabled);
   // From now on, reads and writes share the time that the context's IoSchedulers allow.
@@ -55,11 +58,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Keeps a ticket from the peer for later connections, unless this side's credential has changed since the
   // handshake.
   void store_ticket(std::string identity, std::string key);
+  // Merges the revocations that the peer has sent. That may close any connection, including this one.
+  void merge_revocations(const pb::RevocationList& changes);
+  // Sends `changes` of the context's list, if the peer is a caller that is no server and is not refused.
+  void send_revocations(const pb::RevocationList& changes);
 
   // Discards unsent frames. The observer is not called again.
   void close();
   // Closes the connection and reports `error` to the observer, unless it is already closed.
   void fail(const Error& error);
+  // As fail(), after one attempt to send the queued frames and `notice`.
+  void fail_with_notice(const Error& error, const pb::CredentialNotice& notice);
 
   [[nodiscard]] bool is_established() const { return state_ == State::kEstablished; }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }

@@ -2,7 +2,6 @@
 
 #include "common/escape.h"
 #include "rpc/connection.h"
-#include "rpc/revocation_list.h"
 #include "runtime/async.h"
 
 namespace shoal {
@@ -45,7 +44,9 @@ Status CredentialReloader::check_replacement(const TlsContext& replacement) cons
     return make_error(ErrorCode::kInvalidArgument, "the file has the role {}, expected {}",
                       get_role_name(replacement.get_role()), get_role_name(role));
   }
-  if (context_.revocations) SHOAL_TRY(context_.revocations->check_credential(replacement.get_identity()));
+  // A received list is outdated while the servers refuse the current credential.
+  if (context_.received_revocations.size() == 0)
+    SHOAL_TRY(context_.revocations->check_credential(replacement.get_identity()));
   for (const Connection* connection : context_.established_connections) {
     const std::string& authority = connection->get_peer_credential().authority;
     if (replacement.has_authority(authority)) continue;

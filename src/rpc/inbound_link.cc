@@ -1,5 +1,7 @@
 #include "rpc/inbound_link.h"
 
+#include "rpc/message_codec.h"
+
 namespace shoal {
 namespace {
 
@@ -63,7 +65,7 @@ InboundLink::InboundLink(TransportContext& context, InboundLinkOwner& owner, Adm
 InboundLink::~InboundLink() { connection_->close(); }
 
 void InboundLink::admit_handshake() {
-  is_handshake_running_ = true;
+  has_handshake_slot_ = true;
   connection_->admit_handshake();
 }
 
@@ -86,11 +88,21 @@ std::optional<ConnectionInfo> InboundLink::describe_connection() const {
 
 void InboundLink::handle_handshake_request() { owner_.request_handshake(peer_.connection_id); }
 
+void InboundLink::handle_handshake_wait() { release_handshake_slot(); }
+
+void InboundLink::release_handshake_slot() {
+  if (std::exchange(has_handshake_slot_, false)) owner_.finish_first_handshake_step();
+}
+
 void InboundLink::handle_established(Role peer_role) {
   peer_.role = peer_role;
   if (peer_role != Role::kServer) connection_->limit_io_time();
-  is_handshake_running_ = false;
-  owner_.finish_handshake();
+  release_handshake_slot();
+  if (const std::optional<std::size_t> limit = owner_.register_peer(peer_)) {
+    pb::CredentialNotice notice;
+    notice.set_reached_connection_limit(*limit);
+    connection_->fail_with_notice({ErrorCode::kUnavailable, "too many client connections"}, notice);
+  }
 }
 
 void InboundLink::handle_frame(Frame frame) {
@@ -101,6 +113,7 @@ void InboundLink::handle_frame(Frame frame) {
       return context_.dispatch_message(frame.service, peer, std::move(frame.message), std::move(response));
     }
     case FrameKind::kOneWay:
+      if (frame.service == Service::kCredentialNotice) return handle_notice(frame);
       return context_.dispatch_message(frame.service, Peer(peer_), std::move(frame.message), nullptr);
     case FrameKind::kKeepalive:
       return connection_->send_frame({.kind = FrameKind::kKeepalive});
@@ -110,6 +123,16 @@ void InboundLink::handle_frame(Frame frame) {
     case FrameKind::kNoResponse:
       return connection_->fail({ErrorCode::kUnavailable, "received a response on an inbound connection"});
   }
+}
+
+void InboundLink::handle_notice(const Frame& frame) {
+  const auto notice = decode_body<pb::CredentialNotice>(frame.message.body);
+  if (!notice) return fail(notice.error());
+  // Each repetition could queue the whole list.
+  if (std::exchange(has_received_digest_, true))
+    return fail({ErrorCode::kUnavailable, "received a second credential notice"});
+  if (notice->known_revocation_digest() != context_.revocations->get_digest())
+    connection_->send_revocations(context_.revocations->get_entries());
 }
 
 void InboundLink::handle_signal(const Frame& frame) {
@@ -134,7 +157,7 @@ void InboundLink::handle_bytes_sent() {
 }
 
 void InboundLink::handle_failure(const Error& error) {
-  if (is_handshake_running_) owner_.finish_handshake();
+  release_handshake_slot();
   owner_.remove_link(peer_.connection_id, remote_address_, error);
 }
 

@@ -16,8 +16,10 @@ class InboundLinkOwner {
 
   // The owner answers, now or later, with InboundLink::admit_handshake.
   virtual void request_handshake(ConnectionId connection_id) = 0;
-  // Follows each admission, whether the handshake succeeded or not.
-  virtual void finish_handshake() = 0;
+  // Follows each admission, once the peer's first input has been processed, or the connection has failed.
+  virtual void finish_first_handshake_step() = 0;
+  // Returns the limit of connections that this one exceeds, if any.
+  virtual std::optional<std::size_t> register_peer(const Peer& peer) = 0;
   virtual void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) = 0;
 };
 
@@ -34,17 +36,22 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   void fail(const Error& error);
   // Returns no value unless the connection is established.
   [[nodiscard]] std::optional<ConnectionInfo> describe_connection() const;
+  [[nodiscard]] const Address& get_peer_address() const { return remote_address_; }
+  [[nodiscard]] MonotonicTime get_accept_time() const { return accept_time_; }
 
  private:
   class PendingResponse;
 
   void handle_handshake_request() override;
+  void handle_handshake_wait() override;
   void handle_established(Role peer_role) override;
   void handle_frame(Frame frame) override;
   void handle_bytes_received() override;
   void handle_bytes_sent() override;
   void handle_failure(const Error& error) override;
 
+  void release_handshake_slot();
+  void handle_notice(const Frame& frame);
   void handle_signal(const Frame& frame);
   void send_response(Frame frame, std::size_t request_cost);
   bool is_within_limits(const Message& message);
@@ -55,9 +62,11 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   InboundLinkOwner& owner_;
   AdmissionController& admission_;  // Owned through shared_ptr.
   const Address remote_address_;
+  const MonotonicTime accept_time_ = context_.loop.now();
   const std::shared_ptr<Connection> connection_;
   Peer peer_;
-  bool is_handshake_running_ = false;
+  bool has_handshake_slot_ = false;
+  bool has_received_digest_ = false;
   bool is_paused_ = false;
   std::size_t unanswered_cost_ = 0;  // The estimated memory of the unanswered requests.
   MonotonicTime last_send_time_;

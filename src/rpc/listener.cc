@@ -1,5 +1,11 @@
 #include "rpc/listener.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "rpc/credential_identity.h"
+
 namespace shoal {
 namespace {
 
@@ -7,6 +13,18 @@ constexpr int kMaxAcceptCountPerIteration = 16;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // A misconfigured peer reconnects many times a second, which must not fill the log.
 constexpr Duration kWarningInterval = 10s;
+// For the files that storage keeps open, about 640, and for outbound connections to 400 servers.
+constexpr std::size_t kReservedDescriptorCount = 2048;
+// The accepted connections that clients leave for servers, administrators and handshakes.
+constexpr std::size_t kReservedConnectionCount = 2048;
+// In a burst at the descriptor limit, connections would otherwise evict each other before any has finished.
+constexpr Duration kMinEvictionAge = 250ms;
+
+std::size_t get_max_connection_count(const TcpTransportOptions& options) {
+  const auto limit =
+      std::min(static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX)), options.max_descriptor_count);
+  return limit - std::min(kReservedDescriptorCount, limit / 4 * 3);
+}
 
 }  // namespace
 
@@ -14,7 +32,9 @@ Listener::Listener(TransportContext& context, FileDescriptor socket)
     : context_(context),
       socket_(std::move(socket)),
       watch_(context.loop.watch_descriptor(socket_.get(), [this] { accept_connections(); })),
+      max_connection_count_(get_max_connection_count(context.options)),
       retry_timer_(context.loop),
+      admission_timer_(context.loop),
       admission_(std::make_shared<AdmissionController>(context.loop,
                                                        static_cast<AdmissionControllerOwner&>(*this),
                                                        context.options.admission_budget_bytes)) {}
@@ -55,9 +75,25 @@ void Listener::request_handshake(ConnectionId connection_id) {
   admit_handshakes();
 }
 
-void Listener::finish_handshake() {
+void Listener::finish_first_handshake_step() {
   --pending_handshake_count_;
-  admit_handshakes();
+  // An admission may evict the calling link, so it leaves that link's call stack.
+  if (!handshake_requests_.empty()) admission_timer_.start(0s, [this] { admit_handshakes(); });
+}
+
+std::optional<std::size_t> Listener::register_peer(const Peer& peer) {
+  unauthenticated_connections_.remove_connection(peer.connection_id);
+  started_handshakes_.remove_connection(peer.connection_id);
+  if (!is_client_role(peer.role)) return std::nullopt;
+  const std::size_t limit =
+      max_connection_count_ - std::min(kReservedConnectionCount, max_connection_count_ / 4);
+  if (client_connection_ids_.size() >= limit) {
+    log_warning(
+        fmt::format("refused a client: the descriptor limit allows only {} client connections", limit));
+    return limit;
+  }
+  client_connection_ids_.insert(peer.connection_id);
+  return std::nullopt;
 }
 
 void Listener::admit_handshakes() {
@@ -68,6 +104,11 @@ void Listener::admit_handshakes() {
     if (position == links_.end()) continue;
     ++pending_handshake_count_;
     position->second->admit_handshake();
+    started_handshakes_.add_connection(position->first, position->second->get_peer_address());
+    if (started_handshakes_.size() > context_.options.max_unfinished_handshake_count) {
+      links_.at(started_handshakes_.get_eviction_candidate())
+          ->fail({ErrorCode::kUnavailable, "too many unfinished handshakes"});
+    }
   }
   watch_->set_read_enabled(handshake_requests_.empty());
 }
@@ -80,6 +121,9 @@ void Listener::remove_link(ConnectionId connection_id, const Address& remote_add
     context_.loop.get_logger().debug(message);
   }
   admission_->remove_connection(connection_id);
+  unauthenticated_connections_.remove_connection(connection_id);
+  started_handshakes_.remove_connection(connection_id);
+  client_connection_ids_.erase(connection_id);
   links_.erase(connection_id);
   if (context_.on_disconnect) context_.on_disconnect(connection_id);
 }
@@ -94,18 +138,33 @@ void Listener::close_stalled_connection(ConnectionId connection_id) {
 
 void Listener::accept_connections() {
   for (int count = 0; count < kMaxAcceptCountPerIteration; ++count) {
-    Result<FileDescriptor> socket = accept_socket(socket_);
-    if (!socket) {
-      log_warning(socket.error().message);
-      watch_->set_read_enabled(false);
-      return retry_timer_.start(kAcceptRetryDelay, [this] { watch_->set_read_enabled(true); });
+    if (links_.size() >= max_connection_count_ && !try_evict_connection()) {
+      return pause_accepting(
+          fmt::format("the descriptor limit allows only {} accepted connections", max_connection_count_));
     }
+    Result<FileDescriptor> socket = accept_socket(socket_);
+    if (!socket) return pause_accepting(socket.error().message);
     if (!*socket) return;
     const ConnectionId connection_id = ++context_.last_connection_id;
     links_.emplace(connection_id,
                    std::make_shared<InboundLink>(context_, static_cast<InboundLinkOwner&>(*this), *admission_,
                                                  connection_id, *std::move(socket)));
+    unauthenticated_connections_.add_connection(connection_id, links_.at(connection_id)->get_peer_address());
   }
+}
+
+bool Listener::try_evict_connection() {
+  if (unauthenticated_connections_.size() == 0) return false;
+  InboundLink& link = *links_.at(unauthenticated_connections_.get_eviction_candidate());
+  if (context_.loop.now() - link.get_accept_time() < kMinEvictionAge) return false;
+  link.fail({ErrorCode::kUnavailable, "the handshake is unfinished at the descriptor limit"});
+  return true;
+}
+
+void Listener::pause_accepting(std::string_view reason) {
+  log_warning(reason);
+  watch_->set_read_enabled(false);
+  retry_timer_.start(kAcceptRetryDelay, [this] { watch_->set_read_enabled(true); });
 }
 
 void Listener::log_warning(std::string_view message) {

@@ -13,7 +13,9 @@ namespace {
 constexpr int kMaxChecksPerProbe = 16;
 // Thousands of clients may share a revoked credential, and their handshakes must not delay those of others.
 constexpr Duration kMinRefusalDelay = 100ms;
-constexpr Duration kMaxRefusalDelay = 10s;
+// With the delays of a search for a leader, a client resumes within 10 s of a reinstatement.
+constexpr Duration kMaxRefusalDelay = 5s;
+constexpr Duration kConnectionLimitDelay = 1s;
 constexpr Duration kIdleWaitTimeout = 2s;
 constexpr Duration kIdlePollInterval = 20ms;
 // Exceeds Raft's heartbeat intervals. Two followers that lose their leader's connection together elect
@@ -71,6 +73,14 @@ void OutboundLink::handle_notice(const Frame& frame) {
     connection_->store_ticket(notice->ticket().identity(), notice->ticket().key());
   } else if (notice->has_reconnect_window_ms()) {
     schedule_reconnect(notice->reconnect_window_ms() * 1ms);
+  } else if (notice->has_revocations()) {
+    if (context_.receives_revocations()) connection_->merge_revocations(notice->revocations());
+  } else if (notice->has_reached_connection_limit()) {
+    next_connect_time_ = context_.loop.now() + kConnectionLimitDelay;
+    peer_ = {};  // It counts as a failure to connect.
+    connection_->fail(make_error(ErrorCode::kUnavailable,
+                                 "the server's descriptor limit allows only {} client connections",
+                                 notice->reached_connection_limit()));
   } else if (notice->has_refusal()) {
     calls_.fail_calls_through(frame.call_id,
                               make_error(ErrorCode::kUnavailable, "{}: {}", address_, notice->refusal()));
@@ -121,6 +131,11 @@ void OutboundLink::send_frame(const Frame& frame) {
   if (!connection_) {
     connection_ = std::make_shared<Connection>(context_, static_cast<ConnectionObserver&>(*this));
     connect_timer_.start(next_connect_time_ - context_.loop.now(), [this] { resolve_and_connect(); });
+    if (context_.receives_revocations()) {
+      pb::CredentialNotice notice;
+      notice.set_known_revocation_digest(context_.received_revocations.get_digest());
+      connection_->send_notice(notice);
+    }
   }
   connection_->send_frame(frame);
 }
@@ -193,10 +208,11 @@ void OutboundLink::handle_bytes_sent() {
 }
 
 void OutboundLink::handle_failure(const Error& error) {
-  const Error call_error = make_error(error.code, "{}: {}", address_, error.message);
+  Error call_error = make_error(error.code, "{}: {}", address_, error.message);
+  call_error.is_connect_failure = !is_established();
   context_.loop.get_logger().debug("outbound connection failed: {}", call_error.message);
   if (peer_.connection_id == 0 || error.code == ErrorCode::kAccessDenied) {
-    next_connect_time_ = context_.loop.now() + context_.options.reconnect_delay;
+    next_connect_time_ = std::max(next_connect_time_, context_.loop.now() + context_.options.reconnect_delay);
     ++failed_connect_count_;
   }
   if (error.code != ErrorCode::kAccessDenied) {

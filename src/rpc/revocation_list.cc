@@ -50,4 +50,14 @@ pb::RevocationList RevocationList::get_entries() const {
   return list;
 }
 
+pb::RevocationList RevocationList::get_changes(const RevocationList& previous) const {
+  pb::RevocationList changes;
+  for (const auto& [key, entry] : entries_) {
+    const pb::Revocation previous_entry = previous.get_entry(entry.kind(), entry.name());
+    if (entry.version() != previous_entry.version() || entry.is_revoked() != previous_entry.is_revoked())
+      *changes.add_entries() = entry;
+  }
+  return changes;
+}
+
 }  // namespace shoal

@@ -1,4 +1,4 @@
-// The names of the credentials and authorities that servers refuse.
+// The names of the credentials and authorities that servers and clients refuse.
 // Invariant: an entry is never removed. Of two entries for one name, the one with the greater version is
 // kept, and at equal versions the revoked one. Copies therefore converge, in whatever order they are merged.
 #pragma once
@@ -26,6 +26,8 @@ class RevocationList {
   // The entry of an unlisted name has version 0 and is not revoked.
   [[nodiscard]] pb::Revocation get_entry(pb::Revocation::Kind kind, const std::string& name) const;
   [[nodiscard]] pb::RevocationList get_entries() const;
+  // Returns the entries that `previous` lacks, or has in another state.
+  [[nodiscard]] pb::RevocationList get_changes(const RevocationList& previous) const;
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
   // Equal for lists with the same entries.
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }

@@ -23,6 +23,7 @@ class StreamThreads::Worker {
           thread_.get_loop().set_spin_options({.max_duration = 0s});
           TcpTransportOptions options = context.options;
           options.credential_poll_interval = 0s;
+          options.receives_revocations = false;
           transport_.emplace(thread_.get_loop(), tls_context, options, context.resolver);
           transport_->set_revocations(revocations);
         });
@@ -54,12 +55,12 @@ StreamThreads::StreamThreads(const TransportContext& context) : context_(context
 StreamThreads::~StreamThreads() {
   workers_.clear();
   for (const auto& [call_id, reply] : *replies_) {
-    reply.set_value(Error{ErrorCode::kUnavailable, "the transport was destroyed"});
+    reply.promise.set_value(Error{ErrorCode::kUnavailable, "the transport was destroyed"});
   }
 }
 
 void StreamThreads::start_call(const Address& address, Service service, Message request, Duration timeout,
-                               Promise<Result<Message>> reply) {
+                               PendingReply reply) {
   workers_[worker_indexes_.at(address)]->start_call(
       {address, service, std::move(request), timeout, add_reply(std::move(reply))});
 }
@@ -80,13 +81,17 @@ bool StreamThreads::assign_thread(const Address& address) {
   return true;
 }
 
-absl::AnyInvocable<void(Result<Message>)> StreamThreads::add_reply(Promise<Result<Message>> reply) {
+absl::AnyInvocable<void(Result<Message>)> StreamThreads::add_reply(PendingReply reply) {
   replies_->emplace(++last_call_id_, std::move(reply));
   return [&loop = context_.loop, weak_replies = std::weak_ptr(replies_),
           call_id = last_call_id_](Result<Message> result) {
     loop.post_from_other_thread([weak_replies, call_id, result = std::move(result)]() mutable {
-      if (const auto replies = weak_replies.lock())
-        replies->extract(call_id).mapped().set_value(std::move(result));
+      const auto replies = weak_replies.lock();
+      if (!replies) return;
+      PendingReply pending = std::move(replies->extract(call_id).mapped());
+      const bool is_unreachable =
+          result.code() == ErrorCode::kUnavailable && result.error().is_connect_failure;
+      if (!is_unreachable || !pending.try_fallback()) pending.promise.set_value(std::move(result));
     });
   };
 }

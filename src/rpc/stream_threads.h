@@ -16,6 +16,12 @@ namespace shoal {
 
 class StreamThreads {
  public:
+  struct PendingReply {
+    Promise<Result<Message>> promise;
+    // Runs if the thread could not connect. Returns true if it has started the call elsewhere.
+    absl::AnyInvocable<bool()> try_fallback;
+  };
+
   explicit StreamThreads(const TransportContext& context);
   ~StreamThreads();
 
@@ -23,16 +29,16 @@ class StreamThreads {
   bool assign_thread(const Address& address);
   // As in Transport. Requires that assign_thread(address) has succeeded.
   void start_call(const Address& address, Service service, Message request, Duration timeout,
-                  Promise<Result<Message>> reply);
+                  PendingReply reply);
   // Runs `update` on each thread, with its transport.
   void update_transports(const std::function<void(TcpTransport&)>& update);
 
  private:
   class Worker;
-  using ReplyMap = absl::flat_hash_map<std::uint64_t, Promise<Result<Message>>>;
+  using ReplyMap = absl::flat_hash_map<std::uint64_t, PendingReply>;
 
   // Returns a function that any thread may call with the result for `reply`.
-  absl::AnyInvocable<void(Result<Message>)> add_reply(Promise<Result<Message>> reply);
+  absl::AnyInvocable<void(Result<Message>)> add_reply(PendingReply reply);
 
   const TransportContext& context_;
   // By call id. A result that is already posted to the loop can outlive this object.

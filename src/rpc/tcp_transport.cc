@@ -65,6 +65,9 @@ TcpTransport::TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTrans
                            std::shared_ptr<HostResolver> resolver)
     : state_(std::make_unique<State>(loop, std::move(tls_context), options, std::move(resolver))) {
   raise_descriptor_limit();
+  state_->context.on_revocations_received = [this] {
+    set_revocations(std::make_shared<RevocationList>(state_->context.received_revocations));
+  };
   if (options.credential_poll_interval > 0s && !state_->context.tls_context.get_path().empty())
     state_->credential_reloader.emplace(state_->context,
                                         std::bind_front(&TcpTransport::replace_credential, this));
@@ -99,13 +102,21 @@ void TcpTransport::replace_credential(const TlsContext& tls_context) {
 }
 
 void TcpTransport::set_revocations(const std::shared_ptr<const RevocationList>& revocations) {
+  const pb::RevocationList changes = revocations->get_changes(*state_->context.revocations);
   state_->context.revocations = revocations;
   state_->stream_threads.update_transports(
       [revocations](TcpTransport& transport) { transport.set_revocations(revocations); });
   std::vector<std::shared_ptr<Connection>> connections;
   for (Connection* connection : state_->context.established_connections)
     connections.push_back(connection->shared_from_this());
-  for (const std::shared_ptr<Connection>& connection : connections) connection->recheck_peer_credential();
+  for (const std::shared_ptr<Connection>& connection : connections) {
+    connection->recheck_peer_credential();
+    connection->send_revocations(changes);
+  }
+}
+
+void TcpTransport::set_wall_clock(std::function<Duration()> get_wall_time) {
+  state_->context.get_wall_time = std::move(get_wall_time);
 }
 
 const CredentialIdentity& TcpTransport::get_credential() const {
@@ -124,7 +135,15 @@ void TcpTransport::start_call(const Address& address, Channel channel, Service s
                               Duration timeout, Promise<Result<Message>> reply) {
   const bool is_stream = channel == Channel::kStream;
   if (is_stream && state_->stream_threads.assign_thread(address)) {
-    return state_->stream_threads.start_call(address, service, std::move(request), timeout, std::move(reply));
+    // A process that has run out of descriptors continues on the connection that it has.
+    auto try_default_link = [this, address, service, request, timeout, reply] {
+      OutboundLink& link = state_->get_link(address, Channel::kDefault);
+      if (!link.is_established()) return false;
+      link.start_call(Channel::kStream, service, request, timeout, reply);
+      return true;
+    };
+    return state_->stream_threads.start_call(address, service, std::move(request), timeout,
+                                             {std::move(reply), std::move(try_default_link)});
   }
   OutboundLink& link = is_stream || channel == Channel::kBulk ? state_->get_bulk_link(address, service)
                                                               : state_->get_link(address, channel);

@@ -4,6 +4,7 @@
 // Lifetime: the destructor closes every connection and fails outstanding calls with kUnavailable.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "rpc/credentials.h"
@@ -33,12 +34,18 @@ struct TcpTransportOptions {
   std::size_t admission_budget_bytes = kMaxAdmissionBudget;
   // Handshakes run off the loop, on threads that exist only while there are handshakes.
   std::size_t handshake_thread_count = 2;
-  // Further inbound handshakes wait their turn, without TLS state.
+  // The inbound handshakes whose first input is being processed. Further ones wait, without TLS state.
   std::size_t max_pending_handshake_count = 256;
+  // The inbound handshakes with TLS state, including those that wait for the peer. A further one evicts one.
+  std::size_t max_unfinished_handshake_count = 4096;
+  // Accepted connections get a share of this, or of RLIMIT_NOFILE if that is lower.
+  std::size_t max_descriptor_count = SIZE_MAX;
   // The most threads that run the calls of Channel::kStream. At least 1.
   std::size_t stream_thread_count = 4;
   // The credential's file, if any, is read again at this interval. 0: never.
   Duration credential_poll_interval = 2s;
+  // Unless this side is a server, it refuses the servers that other servers report as revoked.
+  bool receives_revocations = true;
 };
 
 class TcpTransport final : public Transport {
@@ -56,7 +63,11 @@ class TcpTransport final : public Transport {
   // gradually.
   void replace_credential(const TlsContext& tls_context);
   // Closes the connections of the listed credentials in both directions, and refuses their new ones.
+  // Sends the list to the callers that are no servers, which then refuse the listed servers.
   void set_revocations(const std::shared_ptr<const RevocationList>& revocations);
+  // Credentials expire by `get_wall_time`, a time since the Unix epoch, or by this host's clock if it is
+  // empty.
+  void set_wall_clock(std::function<Duration()> get_wall_time);
   [[nodiscard]] const CredentialIdentity& get_credential() const;
   // Returns the connections that peers have opened.
   [[nodiscard]] std::vector<ConnectionInfo> list_connections() const;

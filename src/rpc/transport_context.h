@@ -4,11 +4,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "rpc/io_scheduler.h"
+#include "rpc/revocation_list.h"
 #include "rpc/tcp_transport.h"
 #include "runtime/worker_pool.h"
 
@@ -28,6 +30,11 @@ struct TransportContext {
     (*handler)(peer, std::move(message), std::move(responder));
   }
 
+  // Whether the servers that this side calls determine `revocations`.
+  [[nodiscard]] bool receives_revocations() const {
+    return options.receives_revocations && tls_context.get_role() != Role::kServer;
+  }
+
   AsioEventLoop& loop;
   TlsContext tls_context;  // For new connections.
   const TcpTransportOptions options;
@@ -37,7 +44,11 @@ struct TransportContext {
   ConnectionId last_connection_id = 0;
   // From the last server that checked this side's certificate. New connections offer it.
   std::optional<SessionTicket> session_ticket;
-  std::shared_ptr<const RevocationList> revocations;  // May be null.
+  std::shared_ptr<const RevocationList> revocations = std::make_shared<RevocationList>();
+  RevocationList received_revocations;            // See receives_revocations().
+  std::function<void()> on_revocations_received;  // May be empty.
+  // The time since the Unix epoch by which credentials expire. Empty: this host's clock.
+  std::function<Duration()> get_wall_time;
   absl::flat_hash_set<Connection*> established_connections;
   MonotonicTime next_heartbeat_reconnect_time;
 

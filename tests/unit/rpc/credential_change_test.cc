@@ -129,6 +129,59 @@ TEST_F(CredentialChangeTest, CallerRefusesARevokedServer) {
   EXPECT_THAT(call_on_stream(), IsError(ErrorCode::kAccessDenied, "servers is revoked"));
 }
 
+TEST_F(CredentialChangeTest, ClientRefusesAServerThatAnotherReportsAsRevoked) {
+  const Address other_address = std::exchange(address_, "127.0.0.1:0");
+  const std::unique_ptr<TcpTransport> other_server = std::move(server_);
+  start_server(
+      *TlsContext::parse_credential(*issue_credential(authority_pem_, Role::kServer, {.name = "leaked"})));
+  const auto own_reinstatement = std::make_shared<RevocationList>();
+  own_reinstatement->merge_entry(make_entry("leaked", false, UINT64_MAX));
+  server_->set_revocations(own_reinstatement);
+  client_->prepare_connection(other_address, Channel::kDefault);
+  ASSERT_TRUE(call_echo() && call_on_stream());
+  const auto is_refused = [&] {
+    const auto matcher = IsError(ErrorCode::kAccessDenied, "leaked is revoked");
+    return testing::Value(call_echo(), matcher) && testing::Value(call_on_stream(), matcher);
+  };
+  other_server->set_revocations(make_revocations("leaked"));
+  ASSERT_TRUE(wait_until(loop_, is_refused));
+
+  start_client_with(client_pem_);
+  const Reply reply(loop_);
+  client_->start_call(other_address, Channel::kDefault, Service::kSet, {}, 1min, reply);
+  ASSERT_THAT(wait_for_reply(reply), IsOk());
+  EXPECT_TRUE(is_refused()) << "the list precedes the first reply";
+
+  const auto reinstatement = std::make_shared<RevocationList>();
+  reinstatement->merge_entry(make_entry("leaked", false, 2));
+  other_server->set_revocations(reinstatement);
+  EXPECT_TRUE(wait_until(loop_, [&] { return call_echo() && call_on_stream(); }));
+}
+
+TEST_F(CredentialChangeTest, ClientResumesAfterItsAuthorityIsReinstated) {
+  ASSERT_THAT(call_echo(), IsOk());
+  for (const bool is_revoked : {true, false}) {
+    pb::Revocation entry = make_entry(client_->get_credential().authority, is_revoked, is_revoked ? 1 : 2);
+    entry.set_kind(pb::Revocation::AUTHORITY);
+    const auto list = std::make_shared<RevocationList>();
+    list->merge_entry(entry);
+    server_->set_revocations(list);
+    EXPECT_TRUE(wait_until(loop_, [&] { return !call_echo() == is_revoked; }));
+  }
+}
+
+TEST_F(CredentialChangeTest, RefusalDelayStaysBelowTheTimeToResume) {
+  int refusal_count = 0;
+  server_->set_disconnect_handler([&](ConnectionId) { ++refusal_count; });
+  server_->set_revocations(make_revocations("node17"));
+  // Without a limit, the delay after the eighth refusal would be 6.4 s.
+  ASSERT_TRUE(wait_until(loop_, [&] { return !call_echo() && refusal_count >= 8; }));
+  server_->set_disconnect_handler(nullptr);
+  server_->set_revocations(std::make_shared<RevocationList>());
+  run_for(5s);
+  EXPECT_THAT(call_echo(), IsOk());
+}
+
 TEST_F(CredentialChangeTest, ExpiryEndsAConnection) {
   start_client_with(*issue_credential(authority_pem_, Role::kClient, {"guest", std::time(nullptr) + 2}));
   EXPECT_TRUE(wait_until(loop_, [&] { return !call_echo(); }));

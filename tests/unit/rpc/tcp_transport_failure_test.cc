@@ -1,8 +1,10 @@
 // Peers that restart, stall or violate the protocol.
 #include <array>
 #include <cerrno>
+#include <deque>
 
 #include "rpc/connection.h"
+#include "rpc/pending_connections.h"
 #include "unit/rpc/tcp_transport_fixture.h"
 
 namespace shoal {
@@ -150,6 +152,62 @@ TEST_F(TcpTransportTest, SilentSocketsDoNotCountAsHandshakes) {
   start_server({.handshake_timeout = 1h, .max_pending_handshake_count = 1});
   const PlainClient silent_client(address_);
   EXPECT_THAT(call_echo(), IsOk());
+}
+
+TEST_F(TcpTransportTest, NewHandshakeEvictsTheOldestStalledOne) {
+  start_server(
+      {.handshake_timeout = 1h, .max_pending_handshake_count = 1, .max_unfinished_handshake_count = 4});
+  std::deque<PlainClient> stalled_clients;
+  for (int index = 0; index < 16; ++index) {
+    PlainClient& client = stalled_clients.emplace_back(address_);
+    ASSERT_TRUE(wait_until(loop_, [&] { return client.send_bytes("\x16"); }));
+  }
+  EXPECT_THAT(call_echo(), IsOk());
+  EXPECT_TRUE(wait_until(loop_, [&] { return stalled_clients.front().is_closed_by_peer(); }));
+}
+
+TEST_F(TcpTransportTest, SilentSocketsAreEvictedAtTheDescriptorLimit) {
+  start_server({.handshake_timeout = 1h, .max_descriptor_count = 32});
+  std::deque<PlainClient> silent_clients;
+  for (int index = 0; index < 16; ++index) silent_clients.emplace_back(address_);
+  EXPECT_THAT(call_echo(), IsOk());
+  EXPECT_TRUE(wait_until(loop_, [&] { return silent_clients.front().is_closed_by_peer(); }));
+}
+
+TEST_F(TcpTransportTest, ClientsLeaveConnectionsForServers) {
+  start_server({.handshake_timeout = 1h, .max_descriptor_count = 16});
+  std::vector<std::unique_ptr<TcpTransport>> clients;
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_THAT(call_echo(), IsOk());
+    clients.push_back(std::move(client_));
+    start_client();
+  }
+  EXPECT_EQ(call_echo().code(), ErrorCode::kUnavailable);
+  client_ = std::make_unique<TcpTransport>(loop_, authority_.issue_context(Role::kServer), kOptions);
+  EXPECT_TRUE(wait_until(loop_, [&] { return static_cast<bool>(call_echo()); }));
+  clients.pop_back();
+  start_client();
+  EXPECT_TRUE(wait_until(loop_, [&] { return static_cast<bool>(call_echo()); }));
+}
+
+TEST(PendingConnectionsTest, EvictsTheOldestConnectionOfTheHostWithTheMost) {
+  PendingConnections connections;
+  connections.add_connection(1, "first:1000");
+  connections.add_connection(2, "second:1000");
+  connections.add_connection(3, "second:1001");
+  for (const ConnectionId expected_id : {2, 1, 3}) {
+    ASSERT_EQ(connections.get_eviction_candidate(), expected_id);
+    connections.remove_connection(expected_id);
+  }
+  EXPECT_EQ(connections.size(), 0);
+}
+
+TEST_F(TcpTransportTest, OnlyACallThatWasNeverSentIsAConnectFailure) {
+  const Reply reply = start_call(Service::kNode);
+  ASSERT_TRUE(wait_until_received(1));
+  server_.reset();
+  EXPECT_FALSE(wait_for_reply(reply).error().is_connect_failure);
+  EXPECT_TRUE(call_echo().error().is_connect_failure);
 }
 
 TEST_F(TcpTransportTest, ServerClosesAPlaintextConnection) {
