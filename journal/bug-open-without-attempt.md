@@ -13,10 +13,7 @@ Models that tested the system independently found these. Each has a fault test o
 | `read-only-root-with-writable-bind` | The `syncfs` barrier cannot be armed through a read-only mount point (K96) |
 | `unprivileged-mount-loses-moved-directory` | The mount cannot follow a move below a directory that it may not search |
 | `unmapped-acl-entry-gives-einval`, `capabilities-ignored-after-remote-chown` | Calls in a user namespace fail |
-| `connections-exhaust-descriptors` | Clients' connections take the descriptors that a server's storage needs |
-| `stream-threads-take-last-descriptors`, `connect-without-memory-breaks-tls` | The library does not recover from a shortage |
 | `idle-listing-makes-ls-depose-leaders` | An idle listing retains every removed entry, and a later one scans them in one step |
-| `one-wrong-clock-blocks-expiring-credentials` | One wrong wall clock makes a set refuse credentials that expire |
 | `idle-client-loses-cluster`, `empty-set-cannot-be-removed`, `partitioned-leader-blocks-replacement`, `store-adopts-storage-server` | A change of servers strands a client, never ends, or adopts the wrong node |
 | `delayed-lock-waiter-starves` | A waiter loses its position after a fixed 500 ms |
 | `growth-beside-futimens-deadlocks` | Two mounts wait for each other for 15 s |

@@ -25,5 +25,4 @@ A chained new-handler stops the thread before anything unwinds. The buffer pool 
 threads need their locks. For the remaining exceptions, the linker's `--wrap` redirects only the library's own calls of `std::terminate`. A thread without a handler, as in a server or
 a mount, still aborts. The test fails every allocation from the Nth on, for every N of a session that connects, writes and disconnects.
 
-Not covered: a `noexcept` function inside another shared library, glibc's abort when it cannot allocate a thread's
-thread-local storage after `dlopen`, and the kernel's out-of-memory killer.
+Not covered: a `noexcept` function inside another shared library, and the kernel's out-of-memory killer.

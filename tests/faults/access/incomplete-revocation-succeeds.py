@@ -22,7 +22,7 @@ def test_revocation():
         cluster[name].start()
     usage = subprocess.run([SHOAL, "du", "--config", config, "shoal:/"], capture_output=True, text=True)
     require(usage.returncode == 0 or "job is revoked" in usage.stderr, usage.stderr)
-    return result.returncode == 0 and usage.returncode == 0 and "the command succeeded, but the set accepts the credential"
+    return result.returncode == 0 and usage.returncode == 0 and "revoke succeeded, but the set accepts the credential"
 
 
 run_test(test_revocation)
