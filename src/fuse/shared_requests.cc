@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "fuse/node_table.h"
 #include "runtime/monotonic_clock.h"
 
 namespace shoal {
@@ -26,6 +27,21 @@ std::optional<PageRead> parse_page_read(const char* request) {
   const auto body = load_unaligned<fuse_read_in>(request + sizeof(header));
   if ((body.read_flags & FUSE_READ_LOCKOWNER) != 0) return std::nullopt;
   return PageRead{header.nodeid, body.offset, body.size};
+}
+
+bool is_page_writeback(const char* request) {
+  return load_unaligned<fuse_in_header>(request).opcode == FUSE_WRITE &&
+         (load_unaligned<fuse_write_in>(request + sizeof(fuse_in_header)).write_flags & FUSE_WRITE_CACHE) !=
+             0;
+}
+
+bool is_sentinel_writeback(const fuse_in_header& header) {
+  return header.opcode == FUSE_SETATTR && (header.nodeid & kSentinelBit) != 0;
+}
+
+void fail_request(int device, std::uint64_t request_id, int error_number) {
+  const fuse_out_header reply{sizeof(reply), -error_number, request_id};
+  std::ignore = ::write(device, &reply, sizeof(reply));
 }
 
 }  // namespace
@@ -51,18 +67,34 @@ std::vector<PageRead> list_unanswered_reads(SharedRequests& shared, int device) 
   for (const SharedRequests::Slot& slot : std::span(shared.slots).first(shared.slot_count)) {
     const std::uint64_t request_id = slot.request_id;
     const PageRead read = slot.read;
-    if (request_id != 0 && slot.request_id == request_id) reads.push_back(read);
+    if (request_id != 0 && read.length != 0 && slot.request_id == request_id) reads.push_back(read);
   }
   return reads;
+}
+
+void fail_listed_requests(const SharedRequests& shared, int device) {
+  for (std::uint64_t offset = shared.consumed_size; offset != shared.forwarded_size;) {
+    const auto header = load_unaligned<fuse_in_header>(&shared.ring[offset % SharedRequests::kRingSize]);
+    if (!is_sentinel_writeback(header)) fail_request(device, header.unique, ENOTCONN);
+    offset += header.len;
+  }
+  for (const SharedRequests::Slot& slot : std::span(shared.slots).first(shared.slot_count)) {
+    if (slot.request_id != 0) fail_request(device, slot.request_id, ENOTCONN);
+  }
+}
+
+bool fail_queued_requests(int device, std::span<char> buffer, bool keeps_sync_barrier) {
+  while (::read(device, buffer.data(), buffer.size()) > 0) {
+    const auto header = load_unaligned<fuse_in_header>(buffer.data());
+    if (!keeps_sync_barrier || !is_sentinel_writeback(header)) fail_request(device, header.unique, ENOTCONN);
+  }
+  return errno != ENODEV;
 }
 
 void finish_interrupted_drain(SharedRequests& shared, int device) {
   char* request = &shared.ring[shared.forwarded_size % SharedRequests::kRingSize];
   const auto header = load_unaligned<fuse_in_header>(request);
-  if (header.unique != 0 && header.opcode != FUSE_NOTIFY_REPLY) {
-    const fuse_out_header reply{sizeof(reply), -EIO, header.unique};
-    std::ignore = ::write(device, &reply, sizeof(reply));
-  }
+  if (header.unique != 0 && header.opcode != FUSE_NOTIFY_REPLY) fail_request(device, header.unique, EIO);
   std::memset(request, 0, sizeof(header));
   shared.drain_deadline = MonotonicTime();
 }
@@ -99,7 +131,9 @@ ssize_t RequestReader::read_next_request(std::span<char> buffer) {
 
 ssize_t RequestReader::read_request(std::span<char> buffer) {
   const ssize_t size = read_next_request(buffer);
-  const std::optional<PageRead> read = size > 0 ? parse_page_read(buffer.data()) : std::nullopt;
+  if (size <= 0) return size;
+  const std::optional<PageRead> read =
+      is_page_writeback(buffer.data()) ? PageRead{} : parse_page_read(buffer.data());
   if (!read || slot_indexes_.size() == shared_.slots.size()) return size;
   if (free_slot_indexes_.empty()) free_slot_indexes_.push_back(shared_.slot_count++);
   const std::size_t index = free_slot_indexes_.back();

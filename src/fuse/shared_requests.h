@@ -36,7 +36,7 @@ struct SharedRequests {
 
   struct Slot {
     std::atomic<std::uint64_t> request_id;  // 0 if the slot is unused.
-    PageRead read;
+    PageRead read;                          // Empty for a WRITE of modified pages.
   };
 
   std::atomic<std::size_t> slot_count;
@@ -50,6 +50,12 @@ struct SharedRequests {
 
 // For the watchdog. The caller must then queue a request, which wakes the mount.
 std::vector<PageRead> list_unanswered_reads(SharedRequests& shared, int device);
+// For the watchdog, once the mount has ended. These fail requests with ENOTCONN.
+// Fails the forwarded requests, and those of the page cache that the mount has read, but no sentinel's
+// SETATTR.
+void fail_listed_requests(const SharedRequests& shared, int device);
+// Empties the kernel's queue. Returns false once the connection has ended.
+bool fail_queued_requests(int device, std::span<char> buffer, bool keeps_sync_barrier);
 // For the mount, once the watchdog has ended. A request that it has read but not forwarded may be incomplete,
 // and fails with EIO.
 void finish_interrupted_drain(SharedRequests& shared, int device);

@@ -48,6 +48,8 @@ constexpr int kMaxFailedStartCount = 20;
 constexpr Duration kMinLifetime = 1s;
 constexpr Duration kRestartDelay = 10ms;
 constexpr Duration kReapPeriod = 100ms;
+// A removal can wait for a request that the dead mount has read and not listed, such as a truncation.
+constexpr Duration kSyncBarrierTimeout = 1s;
 
 Watchdog::SharedMemory* map_memory(int descriptor) {
   void* address =
@@ -228,21 +230,11 @@ Task<> expire_all_entries(KernelCaller& kernel, Watchdog::SharedMemory& memory) 
   }
 }
 
-// Returns false once the connection has ended.
-bool fail_requests(int device, std::vector<char>& buffer) {
-  while (::read(device, buffer.data(), buffer.size()) > 0) {
-    const fuse_out_header reply{sizeof(reply), -ENOTCONN,
-                                reinterpret_cast<const fuse_in_header*>(buffer.data())->unique};
-    std::ignore = ::write(device, &reply, sizeof(reply));
-  }
-  return errno != ENODEV;
-}
-
 Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory,
                    int mount_device) {
+  // Closing it ends the requests that the mount has read.
+  FileDescriptor device(mount_device);
   {
-    // Closing it ends the requests that the mount has read.
-    const FileDescriptor device(mount_device);
     Notifier entry_added(loop);
     TaskScope checks;
     checks.spawn(check_entries(loop, kernel, memory, mount_device, entry_added));
@@ -257,7 +249,14 @@ Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMe
   TaskScope removals;
   removals.spawn(expire_all_entries(kernel, memory));
   std::vector<char> buffer(kRequestBufferSize);
-  while (fail_requests(kernel.get_device(), buffer) &&
+  // syncfs waits for the barrier, so the writeback of the modified pages must fail first.
+  const MonotonicTime deadline = loop.now() + kSyncBarrierTimeout;
+  fail_listed_requests(memory.requests, mount_device);
+  while (fail_queued_requests(mount_device, buffer, /*keeps_sync_barrier=*/true) && !removals.empty() &&
+         loop.now() < deadline)
+    co_await sleep_for(loop, 1ms);
+  device = {};
+  while (fail_queued_requests(kernel.get_device(), buffer, /*keeps_sync_barrier=*/false) &&
          (::getppid() == memory.mount_process_id || kernel.has_running_calls() || !removals.empty()))
     co_await sleep_for(loop, 1ms);
 }
