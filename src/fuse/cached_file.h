@@ -198,6 +198,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Status> prepare_growing_truncation();
   // Returns the bytes of the last page that lie beyond `size`.
   static PageRange get_padding(std::uint64_t size);
+  // Discards the stores that a mapping made beyond the end of the file, once the size has risen over them.
+  Task<> zero_padding(PageRange padding);
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
   void repeat_raise_later();
   [[nodiscard]] bool has_appenders() const { return append_handle_count_ != 0 || has_appended_; }

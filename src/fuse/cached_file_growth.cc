@@ -129,6 +129,14 @@ PageRange CachedFile::get_padding(std::uint64_t size) {
   return {size, size == 0 ? 0 : get_kernel_pages(size - 1, 1).upper()};
 }
 
+Task<> CachedFile::zero_padding(PageRange padding) {
+  if (!kernel_file_.may_have_pages(padding)) co_return;
+  const std::string cached =
+      co_await kernel_.caller.retrieve_content(inode_id_, {padding.lower(), length(padding)});
+  if (cached.find_first_not_of('\0') != std::string::npos)
+    co_await kernel_.caller.store_zeros(inode_id_, {padding.lower(), cached.size()});
+}
+
 bool CachedFile::may_have_been_zeroed(const KernelWrite& write) const {
   const PageRange written(write.offset, write.offset + write.content.size());
   return std::ranges::any_of(lowered_sizes_.get_sizes(), [&](std::uint64_t size) {

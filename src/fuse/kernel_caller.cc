@@ -36,13 +36,12 @@ ApplicationThreads& get_application_threads() {
   return threads;
 }
 
-// The body is followed by `unreadable_size` bytes at a null address, which a sanitizer's writev would refuse.
+// The body is followed by `content`. Its address can be null, which a sanitizer's writev would refuse.
 template <typename Body>
-int write_notification(int device, fuse_notify_code code, Body body, std::uint32_t unreadable_size = 0) {
+int write_notification(int device, fuse_notify_code code, Body body, iovec content = {}) {
   fuse_out_header header = {.error = code};
-  header.len = sizeof(header) + sizeof(body) + unreadable_size;
-  const std::array<iovec, 3> parts{
-      {{&header, sizeof(header)}, {&body, sizeof(body)}, {nullptr, unreadable_size}}};
+  header.len = sizeof(header) + sizeof(body) + content.iov_len;
+  const std::array<iovec, 3> parts{{{&header, sizeof(header)}, {&body, sizeof(body)}, content}};
   return ::syscall(SYS_writev, device, parts.data(), parts.size()) < 0 ? errno : 0;
 }
 
@@ -61,7 +60,7 @@ std::function<int()> make_invalidation(int device, std::uint64_t node_id,
 // The kernel raises the size, then waits for the last page's lock, and then fails to copy the stored byte.
 int write_size_notification(int device, std::uint64_t size, std::uint64_t node_id) {
   const fuse_notify_store_out body{.nodeid = node_id, .offset = size - 1, .size = 1};
-  return write_notification(device, FUSE_NOTIFY_STORE, body, body.size);
+  return write_notification(device, FUSE_NOTIFY_STORE, body, {nullptr, body.size});
 }
 
 }  // namespace
@@ -246,6 +245,16 @@ Task<std::size_t> KernelCaller::try_invalidate_files(std::vector<std::uint64_t> 
 Task<std::size_t> KernelCaller::try_raise_sizes(std::vector<std::uint64_t> node_ids, std::uint64_t size) {
   return notify_nodes_until_blocked(std::move(node_ids),
                                     std::bind_front(write_size_notification, device_.get(), size));
+}
+
+Task<> KernelCaller::store_zeros(std::uint64_t node_id, ByteRange range) {
+  const fuse_notify_store_out body{
+      .nodeid = node_id, .offset = range.offset, .size = static_cast<std::uint32_t>(range.length)};
+  const std::function<int()> notify = [device = device_.get(), body] {
+    std::vector<char> zeros(body.size);
+    return write_notification(device, FUSE_NOTIFY_STORE, body, {zeros.data(), zeros.size()});
+  };
+  co_await notify_until_blocked(notify);
 }
 
 }  // namespace shoal

@@ -38,6 +38,18 @@ TEST_F(MappedStoresTest, DoNotReplaceALaterModificationTime) {
   }
 }
 
+TEST_F(MappedStoresTest, BeyondTheEndAreDiscardedByGrowth) {
+  enable_shared_mappings();
+  write_file(first_ / "file", "old");
+  const FileDescriptor file = open_file(first_ / "file", O_RDWR);
+  const Mapping mapping(file, kPageSize);
+  mapping.store_bytes(0, "newer");
+  ASSERT_EQ(get_errno(::ftruncate(file.get(), 5)), 0);
+  mapping.store_bytes(5, "xx");
+  ASSERT_EQ(get_errno(::fallocate(file.get(), 0, 6, 1)), 0);
+  EXPECT_EQ(read_file(second_ / "file"), "new" + std::string(4, '\0'));
+}
+
 TEST_F(MappedStoresTest, AreSavedOnSigterm) {
   enable_shared_mappings();
   const std::string content = generate_content(64 * kPageSize, 1);
