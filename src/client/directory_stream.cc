@@ -23,6 +23,8 @@ namespace {
 constexpr std::size_t kMaxUnpinnedEntryCount = 32768;
 // Short pages would multiply the kernel's requests.
 constexpr std::size_t kMinPageSize = 1024;
+// The first renewal logs the listing's timestamp. Until then, the sets keep every removed entry.
+constexpr Duration kFirstRenewalDelay = 1s;
 
 using Page = std::vector<DirectoryEntry>;
 
@@ -127,7 +129,7 @@ class Listing final : public DirectoryStream {
   void start_pinned_scan(pb::ListWideDirectory request, Timestamp timestamp) {
     request.set_timestamp(timestamp);
     pinned_scan_.emplace(session_.router, request, shares_);
-    renewal_.spawn(renew_pins());
+    renewal_.spawn(renew_pins(timestamp));
   }
 
   Task<Status> fill_page(DirectoryScan& scan, std::size_t min_entry_count) {
@@ -142,18 +144,19 @@ class Listing final : public DirectoryStream {
     co_return {};
   }
 
-  Task<Status> pin_directory() {
+  Task<Status> pin_directory(Timestamp snapshot_timestamp = 0) {
     pb::SetRequest request;
     *request.mutable_pin_listing() = id_;
+    request.mutable_pin_listing()->set_snapshot_timestamp(snapshot_timestamp);
     co_return to_status(co_await session_.router.call_owners(pinned_slots_, std::move(request)));
   }
 
   // A set that does not answer delays no renewal on another.
-  Task<> renew_pins() {
+  Task<> renew_pins(Timestamp snapshot_timestamp) {
     TaskScope renewals;
-    while (true) {
-      co_await sleep_for(session_.get_loop(), kListingPinTimeout / 5);
-      renewals.spawn(pin_directory());
+    for (Duration delay = kFirstRenewalDelay;; delay = kListingPinTimeout / 5) {
+      co_await sleep_for(session_.get_loop(), delay);
+      renewals.spawn(pin_directory(snapshot_timestamp));
     }
   }
 

@@ -77,7 +77,7 @@ Status change_entry(SetState& state, const pb::EntryName& name, EntryChange chan
   } else {
     state.store.remove(make_entry_key(name));
   }
-  if (change.previous && state.pins.find_oldest(name.directory_id())) {
+  if (change.previous && state.pins.may_list_entry(name.directory_id(), change.previous->created_at())) {
     put_record(state.store, make_removed_entry_key(name, change.timestamp), *change.previous);
   }
   if (name.wide()) return update_wide_directory(state, name, change);

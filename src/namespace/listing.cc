@@ -33,19 +33,30 @@ Status scan_page(SetState& state, Table table, const pb::ListWideDirectory& requ
   const EntryKeyParts start = to_key_parts(request.listing().directory_id(), request.start());
   std::uint32_t name_count = 0;
   std::string previous_name;
-  return scan_entries(state, table, start, request.is_narrow() ? kAllSlots : slots,
-                      [&](std::string_view key, std::string_view value) {
-                        const EntryKeyParts parts = parse_entry_key(key);
-                        if (!is_in_page(parts, page)) return false;
-                        // A page never ends between two versions of one name.
-                        if (parts.name != previous_name && name_count++ == request.limit()) {
-                          *page.mutable_next_cursor() = to_cursor(parts);
-                          return false;
-                        }
-                        if (holds_removed_entries(table)) previous_name = parts.name;
-                        visit(key, parse_record<pb::Entry>(value));
-                        return true;
-                      });
+  std::string seek_key;
+  const auto visit_record = [&](std::string_view key, std::string_view value) {
+    const EntryKeyParts parts = parse_entry_key(key);
+    if (!is_in_page(parts, page)) return false;
+    // A page never ends between two versions of one name.
+    const bool is_first_version = parts.name != previous_name;
+    if (is_first_version && name_count++ == request.limit()) {
+      *page.mutable_next_cursor() = to_cursor(parts);
+      return false;
+    }
+    visit(key, parse_record<pb::Entry>(value));
+    if (holds_removed_entries(table)) previous_name = parts.name;
+    if (is_first_version) return true;
+    // Of any number of versions, only the first that was removed after the snapshot can be part of it.
+    seek_key = key.substr(0, key.size() - sizeof(Timestamp));
+    append_big_endian(seek_key,
+                      parse_removal_time(key) <= request.timestamp() ? request.timestamp() + 1 : UINT64_MAX);
+    return false;
+  };
+  do {
+    SHOAL_TRY(scan_entries(state, table, start, request.is_narrow() ? kAllSlots : slots, visit_record,
+                           std::exchange(seek_key, {})));
+  } while (!seek_key.empty());
+  return {};
 }
 
 Timestamp get_change_time(const SetState& state, InodeId directory_id) {
@@ -129,7 +140,7 @@ bool is_before(const EntryKeyParts& parts, const pb::ListingCursor& cursor) {
 }
 
 Status scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
-                    ScanVisitor visitor) {
+                    ScanVisitor visitor, const std::string& min_key) {
   // Each scan ends at the first key outside `slots`, and the next starts at the following interval.
   const Interval* interval = slots.find_next(get_slot(start.hash));
   if (interval == nullptr) return {};
@@ -138,8 +149,9 @@ Status scan_entries(SetState& state, Table table, const EntryKeyParts& start, co
                               ? get_prefix_end(make_key(table, start.directory_id))
                               : make_key(table, start.directory_id, get_first_hash(end_slot));
   for (bool has_next_interval = true; std::exchange(has_next_interval, false);) {
-    const std::string begin = std::max(make_entry_key(table, start),
-                                       make_key(table, start.directory_id, get_first_hash(interval->begin)));
+    const std::string begin =
+        std::max({min_key, make_entry_key(table, start),
+                  make_key(table, start.directory_id, get_first_hash(interval->begin))});
     SHOAL_TRY(state.store.scan(begin, end, [&](std::string_view key, std::string_view value) {
       const Slot slot = get_slot(parse_entry_key(key).hash);
       if (slot >= interval->end) interval = slots.find_next(slot);

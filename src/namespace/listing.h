@@ -9,9 +9,9 @@ EntryKeyParts to_key_parts(InodeId directory_id, const pb::ListingCursor& cursor
 pb::ListingCursor to_cursor(const EntryKeyParts& parts);
 bool is_before(const EntryKeyParts& parts, const pb::ListingCursor& cursor);
 
-// Visits the keys of an entry table from `start` on, in order, whose hashes are in `slots`.
+// Visits the keys of an entry table from `start` and `min_key` on, in order, whose hashes are in `slots`.
 Status scan_entries(SetState& state, Table table, const EntryKeyParts& start, const SlotSet& slots,
-                    ScanVisitor visitor);
+                    ScanVisitor visitor, const std::string& min_key = {});
 
 // Returns all entries, or a snapshot timestamp if they exceed one page. Requires that no intent is on them.
 Status list_narrow_entries(SetState& state, const pb::Attributes& directory, pb::ListingPage& page);

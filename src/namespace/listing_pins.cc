@@ -24,7 +24,12 @@ void ListingPins::save(pb::ListingPin pin) {
 
 void ListingPins::add(pb::ListingPin pin) {
   SlotSet slots(pin.slots());
-  if (find_covering(get_pin_id(pin), slots) != nullptr) return;
+  if (const pb::ListingPin* covering = find_covering(get_pin_id(pin), slots)) {
+    if (pin.snapshot_timestamp() <= covering->snapshot_timestamp()) return;
+    pb::ListingPin updated = *covering;
+    updated.set_snapshot_timestamp(pin.snapshot_timestamp());
+    return save(std::move(updated));
+  }
   if (const auto existing = pins_.find(get_pin_id(pin)); existing != pins_.end()) {
     slots.add(SlotSet(existing->second.slots()));
     *pin.mutable_slots() = slots.to_slot_list();
@@ -39,6 +44,7 @@ void ListingPins::add(const pb::ListingId& listing, const pb::SlotList& slots, T
   pin.set_listing_id(listing.listing_id());
   *pin.mutable_slots() = slots;
   pin.set_pinned_at(pinned_at);
+  pin.set_snapshot_timestamp(listing.snapshot_timestamp());
   add(std::move(pin));
 }
 
@@ -62,6 +68,14 @@ const pb::ListingPin* ListingPins::find_covering(PinId pin_id, const SlotSet& sl
   const auto position = pins_.find(pin_id);
   if (position == pins_.end() || !SlotSet(position->second.slots()).contains(slots)) return nullptr;
   return &position->second;
+}
+
+bool ListingPins::may_list_entry(InodeId directory_id, Timestamp created_at) const {
+  return std::any_of(pins_.lower_bound({directory_id, 0}), pins_.upper_bound({directory_id, UINT64_MAX}),
+                     [created_at](const auto& item) {
+                       const Timestamp timestamp = item.second.snapshot_timestamp();
+                       return timestamp == 0 || created_at <= timestamp;
+                     });
 }
 
 std::optional<Timestamp> ListingPins::find_oldest(InodeId directory_id) const {

@@ -1,5 +1,6 @@
 // The open listings of wide directories. It writes through to the Store, and mirrors the pins in memory.
-// Invariant: for a pin's slots, every entry of its directory that was removed after pinned_at is kept.
+// Invariant: for a pin's slots, every entry of its directory that was removed after pinned_at is kept,
+// unless it was created after the pin's snapshot_timestamp.
 #pragma once
 
 #include <map>
@@ -30,6 +31,8 @@ class ListingPins {
 
   // Returns the pin if it covers `slots`, otherwise null.
   [[nodiscard]] const pb::ListingPin* find_covering(PinId pin_id, const SlotSet& slots) const;
+  // True if a listing of the directory may return an entry that was created at `created_at`.
+  [[nodiscard]] bool may_list_entry(InodeId directory_id, Timestamp created_at) const;
   // Returns the earliest pinned_at of the directory's pins.
   [[nodiscard]] std::optional<Timestamp> find_oldest(InodeId directory_id) const;
   [[nodiscard]] const std::map<PinId, pb::ListingPin>& get_all() const { return pins_; }

@@ -12,9 +12,10 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   leader.garbage_collector.renew_pin(call.request.pin_listing());
+  const pb::ListingPin* pin = leader.context.state.pins.find_covering(
+      ListingPins::get_pin_id(call.request.pin_listing()), SlotSet(call.request.slots()));
   const bool is_renewal =
-      leader.context.state.pins.find_covering(ListingPins::get_pin_id(call.request.pin_listing()),
-                                              SlotSet(call.request.slots())) != nullptr;
+      pin != nullptr && pin->snapshot_timestamp() >= call.request.pin_listing().snapshot_timestamp();
   return is_renewal ? leader.gate.wait_until_runnable(call.request, true) : serve_proposal(leader, call);
 }
 

@@ -97,6 +97,32 @@ TEST_F(ListingTest, AVersionIsValidUntilAnEntryChanges) {
   EXPECT_THAT(*list_names(format_version()), IsEmpty());
 }
 
+TEST_F(ListingTest, EachSnapshotHasOneOfManyVersionsOfAName) {
+  std::vector<std::pair<std::string, std::vector<std::string>>> snapshots;
+  for (int round = 0; round < 8; ++round) {
+    const std::vector<std::string> names = create_files(3);
+    snapshots.emplace_back(pin_directory(), names);
+    for (const std::string& name : names) remove_file(name);
+    snapshots.emplace_back(pin_directory(), std::vector<std::string>());
+  }
+  for (const auto& [snapshot, names] : snapshots)
+    EXPECT_THAT(*list_names(snapshot, /*limit=*/2), UnorderedElementsAreArray(names));
+}
+
+TEST_F(ListingTest, APinWithATimestampKeepsOnlyTheEntriesOfItsSnapshot) {
+  create_file("name");
+  const std::string snapshot = pin_directory();
+  ASSERT_TRUE(set_.call("slots {{ bounds: {} }} pin_listing {{ directory_id: 1 snapshot_{} }}",
+                        kAllSlotBounds, snapshot)
+                  .get_status());
+  for (int round = 0; round < 8; ++round) {
+    remove_file("name");
+    create_file("name");
+  }
+  EXPECT_EQ(set_.list_keys(Table::kRemovedEntry).size(), 1);
+  EXPECT_THAT(*list_names(snapshot), UnorderedElementsAre("name"));
+}
+
 TEST_F(ListingTest, APageIsReusedOnlyUntilAnEntryChanges) {
   create_file("first");
   const std::string version = fmt::format("version {{ set_id: 1 changed_at: {} }}", UINT64_MAX);
