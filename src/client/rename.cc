@@ -67,19 +67,12 @@ class Rename {
       insert.mutable_insert_entry()->set_replaced_inode_id(replaced_id);
       co_return co_await move_directory(transaction, std::move(insert), entry.inode_id(), replaced_id);
     }
-    start_touch();
     co_return record_refusal(transaction, co_await transaction.commit({std::move(insert)}));
   }
 
-  // Call it only after the transaction has released its locks: another transaction that holds the inode may
-  // be waiting for them.
-  Task<> wait_for_touches() {
-    while (!touches_.empty()) co_await touch_finished_.wait();
-  }
-
-  // Updates the change time of the renamed inode, if no server has. The rename does not depend on it.
-  void start_touch() {
-    if (untouched_inode_id_ != 0) touches_.spawn(touch_inode(std::exchange(untouched_inode_id_, 0)));
+  // After the commit, updates the change time of the renamed inode if no server has.
+  Task<> touch_inode() {
+    if (untouched_inode_id_ != 0) static_cast<void>(co_await client_.set_attributes(untouched_inode_id_, {}));
   }
 
   Task<> announce_move() {
@@ -95,21 +88,12 @@ class Rename {
     return S_ISDIR(entry.file_type()) && source_.directory_id != destination_.directory_id;
   }
 
-  Task<> touch_inode(InodeId inode_id) {
-    static_cast<void>(co_await client_.set_attributes(inode_id, {}));
-    touch_finished_.notify_all();
-  }
-
   Task<Status> rename_in_parallel(Transaction& transaction, pb::Step remove, pb::Step insert) {
-    const InodeId inode_id = source_hint_->inode_id();
-    const bool is_inode_remote = !session_.is_same_set(get_step_slot(remove), get_slot(inode_id));
-    remove.mutable_remove_entry()->set_removed_inode_id(inode_id);
+    remove.mutable_remove_entry()->set_removed_inode_id(source_hint_->inode_id());
     *insert.mutable_insert_entry()->mutable_entry() = *source_hint_;
-    untouched_inode_id_ = is_inode_remote ? inode_id : 0;
-    start_touch();
     SHOAL_CO_TRY(co_await transaction.commit_in_parallel(std::move(remove), std::move(insert)));
     renamed_directory_id_ = transaction.get_outcome().renamed_directory_id();
-    if (!is_inode_remote) untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
+    untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
     co_return {};
   }
 
@@ -164,8 +148,6 @@ class Rename {
   InodeId untouched_inode_id_ = 0;
   InodeId renamed_directory_id_ = 0;
   InodeId replaced_directory_id_ = 0;
-  Notifier touch_finished_{session_.get_loop()};
-  TaskScope touches_;
 };
 
 }  // namespace
@@ -180,12 +162,12 @@ Task<Status> Client::rename(Location source, Location destination, RenameMode mo
   Rename rename(*this, *session_, source, destination, mode, checked);
   const Status status = co_await Transaction::run(
       *session_, [&](Transaction& transaction) { return rename.try_once(transaction); });
-  if (status) rename.start_touch();
-  co_await rename.wait_for_touches();
   // Two links of one file both stay, as POSIX specifies.
   if (status.code() == ErrorCode::kSameFile) co_return {};
-  if (status) co_await rename.announce_move();
-  co_return status;
+  SHOAL_CO_TRY(status);
+  co_await rename.touch_inode();
+  co_await rename.announce_move();
+  co_return {};
 }
 
 }  // namespace shoal

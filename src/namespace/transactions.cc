@@ -68,7 +68,11 @@ Status prepare_step(SetState& state, const pb::Prepare& request, std::uint32_t p
     SHOAL_TRY(check_removal_is_local(request.step(), outcome));
     set_decision_time(state, outcome);
   }
-  SHOAL_TRY(touch_renamed_inode(state, context));
+  if (state.command_version < 2) {
+    SHOAL_TRY(touch_renamed_inode(state, context));
+  } else if (context.renamed_entry) {
+    outcome.set_untouched_inode_id(context.renamed_entry->inode_id());  // The rename may yet fail.
+  }
   pb::Intent intent;
   *intent.mutable_transaction() = request.transaction();
   *intent.mutable_step() = request.step();
