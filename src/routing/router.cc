@@ -178,8 +178,9 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
         request.mutable_retry_id()->set_started_at(clock_);
         break;
       default:
-        if (!delivery) co_return make_reply(delivery.error());
-        co_return reply;
+        if (delivery) co_return reply;
+        // A transport error is no refusal, because this or an earlier attempt may have taken effect.
+        if (!is_mutation(request)) co_return make_reply(delivery.error());
     }
     const bool is_overloaded = delivery && reply.get_code() == ErrorCode::kUnavailable;
     if (++refusal_count > 1) co_await (is_overloaded ? overload_backoff : backoff).wait();

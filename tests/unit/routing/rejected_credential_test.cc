@@ -7,7 +7,7 @@ namespace shoal {
 namespace {
 
 // The processes at "foreign*" have another cluster's credential, and the one at "failing" loses every reply.
-// Any other answers with an empty message.
+// The one at "incompatible" has another wire version. Any other answers with an empty message.
 class ForeignServerTransport final : public Transport {
  public:
   explicit ForeignServerTransport(EventLoop& loop) : loop_(loop) {}
@@ -15,6 +15,7 @@ class ForeignServerTransport final : public Transport {
   void start_call(const Address& address, Channel /*channel*/, Service /*service*/, Message /*request*/,
                   Duration /*timeout*/, Promise<Result<Message>> reply) override {
     if (address == "failing") return reply.set_value(ErrorCode::kUnavailable);
+    if (address == "incompatible") return reply.set_value(ErrorCode::kUnsupported);
     reply.set_value(address.starts_with("foreign") ? Result<Message>(ErrorCode::kAccessDenied) : Message());
   }
   void send(const Address& /*address*/, Channel /*channel*/, Service /*service*/,
@@ -85,6 +86,12 @@ TEST_F(RejectedCredentialTest, MutationThatMayHaveRunWaitsForItsDeadline) {
   const MonotonicTime start_time = router_.get_loop().now();
   EXPECT_EQ(send_mutation(), ErrorCode::kTimeout);
   EXPECT_GE(router_.get_loop().now() - start_time, router_.get_request_timeout());
+}
+
+TEST_F(RejectedCredentialTest, TransportErrorIsNoRefusalOfAMutation) {
+  set_members({"incompatible"});
+  router_.set_session_id(1);
+  EXPECT_EQ(send_mutation(), ErrorCode::kTimeout);
 }
 
 }  // namespace
