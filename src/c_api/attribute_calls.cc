@@ -19,7 +19,7 @@ Result<AttributeChanges> make_mode_change(mode_t mode) {
 }
 
 Result<AttributeChanges> make_owner_change(uid_t uid, gid_t gid) {
-  AttributeChanges changes;
+  AttributeChanges changes{.is_chown = true};
   if (uid != static_cast<uid_t>(-1)) changes.uid = uid;
   if (gid != static_cast<gid_t>(-1)) changes.gid = gid;
   return changes;

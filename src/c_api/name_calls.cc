@@ -9,9 +9,8 @@ namespace {
 Status get_file_status(shoal_client* client, const char* path, LastSymlink last_symlink,
                        struct stat* status) {
   SHOAL_TRY(check_not_null({{"client", client}, {"path", path}, {"status", status}}));
-  SHOAL_ASSIGN(const Attributes inode, client->run_path_task([&](Volume& volume) {
-    return volume.get_attributes(path, last_symlink);
-  }));
+  SHOAL_ASSIGN(const Attributes inode,
+               client->run_path_task([&](Volume& volume) { return volume.get_status(path, last_symlink); }));
   *status = to_stat(inode);
   return {};
 }

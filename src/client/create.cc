@@ -1,5 +1,6 @@
 // Client::create and Client::link.
 #include "client/client.h"
+#include "client/lookup.h"
 #include "client/steps.h"
 #include "layout/inode_version.h"
 #include "routing/reachability.h"
@@ -67,6 +68,14 @@ Task<Status> create_in_other_slot(Transaction& transaction, Slot slot, pb::Entry
   co_return {};
 }
 
+// A full set refuses a new name without examining it, but kExists takes precedence.
+Task<Status> run_insertion(Session& session, const Location& location, Transaction::Plan plan) {
+  const Status status = co_await Transaction::run(session, plan);
+  if (status.code() != ErrorCode::kNoSpace) co_return status;
+  const Result<pb::Outcome> existing = co_await fetch_entry(session, location);
+  co_return existing ? ErrorCode::kExists : status;
+}
+
 }  // namespace
 
 Task<Result<Attributes>> Client::create(Location location, NewFile file) {
@@ -94,7 +103,7 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
     if (attributes.inode_id() != 0) co_return status;
     co_return placer.record_result(placement, status.code()) ? ErrorCode::kNeedsTransaction : status;
   };
-  SHOAL_CO_TRY(co_await Transaction::run(*session_, plan));
+  SHOAL_CO_TRY(co_await run_insertion(*session_, location, plan));
   co_return session_->import_attributes(attributes);
 }
 
@@ -113,7 +122,7 @@ Task<Result<Attributes>> Client::link(InodeId inode_id, Location location) {
     attributes.set_link_count(attributes.link_count() + 1);
     co_return {};
   };
-  SHOAL_CO_TRY(co_await Transaction::run(*session_, plan));
+  SHOAL_CO_TRY(co_await run_insertion(*session_, location, plan));
   // A write can precede the commit, so `attributes` must not get its version. The link exists even if this
   // fails.
   Result<Attributes> current = co_await get_attributes(inode_id);

@@ -106,8 +106,9 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
   result.has_writable_pages = attributes.has_writable_pages();
   if (attributes.directory().has_subdirectory_count())
     result.subdirectory_count = attributes.directory().subdirectory_count();
-  if (attributes.directory().spread() != pb::SPREAD_WIDE) return result;
-  result.is_wide = true;
+  result.is_wide = attributes.directory().spread() == pb::SPREAD_WIDE;
+  result.has_exact_times = !result.is_wide && !attributes.directory().has_undecided_change();
+  if (!result.is_wide) return result;
   if (const DirectoryChange change = wide_directories_[result.inode_id];
       change.timestamp > attributes.directory().modified_at()) {
     result.modification_time = change.file_time;

@@ -49,8 +49,11 @@ class Session {
   // Uses the layout that the directory is known to have; a server answers kDirectoryIsWide if it is wrong.
   pb::EntryName make_entry_name(const Location& location);
   bool is_wide(InodeId directory_id) { return wide_directories_.find(directory_id) != nullptr; }
-  // `change` is the commit of this session's change of the directory, which its home learns later.
+  // `change` is the commit of a change of the directory, which its home learns later.
   void record_wide_directory(InodeId directory_id, const pb::Decision& change = {});
+  Timestamp get_last_change(InodeId wide_directory_id) {
+    return wide_directories_[wide_directory_id].timestamp;
+  }
   // Also records a directory's layout.
   Attributes import_attributes(const pb::Attributes& attributes);
 

@@ -36,6 +36,7 @@ struct Attributes {
   std::uint64_t version = 0;
   bool has_open_writes = false;
   bool has_writable_pages = false;
+  bool has_exact_times = true;  // See Client::complete_times.
   // Covers the fields that the call states to be current. Its key is the inode's, or for a directory possibly
   // that with kDirectoryAttributesName.
   LeaseRef lease;
@@ -75,7 +76,8 @@ struct AttributeChanges {
   std::optional<std::string> access_acl;  // Empty to remove it.
   std::optional<std::string> default_acl;
   std::optional<std::uint32_t>
-      checked_uid;  // The change fails with kConflict if the inode has another owner.
+      checked_uid;        // The change fails with kConflict if the inode has another owner.
+  bool is_chown = false;  // A chown clears setuid and setgid even without a uid or gid.
 };
 
 struct DirectoryEntry {

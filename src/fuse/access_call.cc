@@ -28,28 +28,53 @@ std::optional<AccessCall> parse_access_call(const SystemCall& call) {
                     call.number == SYS_faccessat2 ? get_integer(3) : 0};
 }
 
-FileId find_access_target(pid_t thread_id, const AccessCall& call) {
-  const std::optional<std::filesystem::path> path = read_caller_path(thread_id, call.path_address);
-  if (!path) return {};
+std::optional<AccessCall> parse_stat_call(const SystemCall& call) {
+  if (call.is_io_uring_worker) return std::nullopt;
+  const auto get_integer = [&](std::size_t index) { return static_cast<int>(call.arguments.at(index)); };
+  switch (call.number) {
+#ifdef SYS_stat
+    case SYS_stat:
+      return AccessCall{AT_FDCWD, call.arguments[0]};
+    case SYS_lstat:
+      return AccessCall{AT_FDCWD, call.arguments[0], 0, AT_SYMLINK_NOFOLLOW};
+#endif
+    case SYS_fstat:
+      return AccessCall{get_integer(0)};
+    case SYS_newfstatat:
+      return AccessCall{get_integer(0), call.arguments[1], 0, get_integer(3)};
+    case SYS_statx:
+      return AccessCall{get_integer(0), call.arguments[1], 0, get_integer(2)};
+    default:
+      return std::nullopt;
+  }
+}
+
+FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
+                           int flags) {
   std::string start_name =
-      call.directory_descriptor == AT_FDCWD ? "cwd" : "fd/" + std::to_string(call.directory_descriptor);
+      directory_descriptor == AT_FDCWD ? "cwd" : "fd/" + std::to_string(directory_descriptor);
   open_how how{.flags = O_PATH | O_CLOEXEC};
-  if ((call.flags & AT_SYMLINK_NOFOLLOW) != 0) how.flags |= O_NOFOLLOW;
-  if (path->is_absolute()) {
+  if ((flags & AT_SYMLINK_NOFOLLOW) != 0) how.flags |= O_NOFOLLOW;
+  if (path.is_absolute()) {
     start_name = "root";
     how.resolve = RESOLVE_IN_ROOT;
   }
   const FileDescriptor start(
       ::open(make_thread_file_path(thread_id, start_name).c_str(), O_PATH | O_CLOEXEC));
-  if (path->empty()) return get_file_id(start.get(), "");
+  if (path.empty()) return get_file_id(start.get(), "");
   FileDescriptor target(
-      static_cast<int>(::syscall(SYS_openat2, start.get(), path->c_str(), &how, sizeof(how))));
+      static_cast<int>(::syscall(SYS_openat2, start.get(), path.c_str(), &how, sizeof(how))));
   // RESOLVE_IN_ROOT refuses ".." during any rename on the host, so repeating it might never succeed. Without
   // it, the result differs only for a caller with another root directory.
   if (target.get() < 0 && errno == EAGAIN)
-    target =
-        FileDescriptor(::openat(start.get(), path->relative_path().c_str(), static_cast<int>(how.flags)));
+    target = FileDescriptor(::openat(start.get(), path.relative_path().c_str(), static_cast<int>(how.flags)));
   return get_file_id(target.get(), "");
+}
+
+FileId find_access_target(pid_t thread_id, const AccessCall& call) {
+  const std::optional<std::filesystem::path> path = read_caller_path(thread_id, call.path_address);
+  if (!path) return {};
+  return resolve_caller_path(thread_id, call.directory_descriptor, *path, call.flags);
 }
 
 bool uses_io_uring(const SystemCall& call) {

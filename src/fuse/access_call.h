@@ -8,7 +8,7 @@
 
 namespace shoal {
 
-// The arguments of access, faccessat and faccessat2.
+// The arguments of access, stat and their variants.
 struct AccessCall {
   int directory_descriptor = 0;
   std::uint64_t path_address = 0;
@@ -17,7 +17,11 @@ struct AccessCall {
 };
 
 std::optional<AccessCall> parse_access_call(const SystemCall& call);
-// Resolves the path as the caller does, and so blocks. Returns zeros on failure.
+// `path_address` is 0 for fstat.
+std::optional<AccessCall> parse_stat_call(const SystemCall& call);
+// These resolve a path as the caller does, and so block. They return zeros on failure.
+FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
+                           int flags);
 FileId find_access_target(pid_t thread_id, const AccessCall& call);
 
 // Such a call can perform any operation.

@@ -1,8 +1,6 @@
 // A GETATTR can be the only sign of a system call; see access_call.h.
 #include <sys/stat.h>
 
-#include <algorithm>
-
 #include "fuse/access_call.h"
 #include "fuse/file_system.h"
 
@@ -28,14 +26,13 @@ Task<Status> FileSystem::check_squashed_call(const Request& request, NodeId node
       check_access(caller, inode, access ? access->access_mask : get_required_access(*call, inode.mode));
   if (status || !access || !S_ISDIR(inode.mode)) co_return status;
   // The mask does not apply to a directory that the path only passes through.
-  const std::function<int()> compare_target = [thread_id, access = *access, inode_id = inode.inode_id,
-                                               device = kernel_.get_mount_point().device] {
-    const FileId target = find_access_target(thread_id, access);
-    // The kernel reports the inode number 0 until the root's first GETATTR.
-    return target.first == device && std::max<InodeId>(target.second, kRootInodeId) == inode_id ? 1 : 0;
+  const auto target = std::make_shared<FileId>();
+  const std::function<int()> resolve_target = [target, thread_id, access = *access] {
+    *target = find_access_target(thread_id, access);
+    return 0;
   };
-  const int match_count = co_await kernel_.call_as_application(compare_target);
-  co_return match_count != 0 ? status : Status();
+  co_await kernel_.call_as_application(resolve_target);
+  co_return to_inode_id(*target) == inode.inode_id ? status : Status();
 }
 
 Task<Status> FileSystem::check_and_get_attributes(Request& request, NodeId node_id) {

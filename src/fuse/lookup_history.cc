@@ -40,6 +40,11 @@ void LookupHistory::record_other_request(CallingThread thread) {
               .previous_node_id = state->node_id};
 }
 
+NodeId LookupHistory::find_last_node(CallingThread thread, const NodeLocation& location) {
+  const FoundNode* found = found_nodes_.find(hash_lookup(thread, location));
+  return found != nullptr ? found->node_id : 0;
+}
+
 std::optional<NodeId> LookupHistory::take_found_node(CallingThread thread, const NodeLocation& location,
                                                      MonotonicTime now) {
   const std::size_t hash = hash_lookup(thread, location);

@@ -35,6 +35,8 @@ class LookupHistory {
   // Call it when the kernel has checked a rename, or has been told to resolve its paths again.
   void finish_rename(CallingThread thread) { threads_.erase(thread.get_key()); }
 
+  // Returns the node that the thread last found at `location`, or 0.
+  NodeId find_last_node(CallingThread thread, const NodeLocation& location);
   // Removes and returns the node that the thread last found at `location`, which is the one that the kernel
   // has locked and checked for a removal or rename.
   std::optional<NodeId> take_found_node(CallingThread thread, const NodeLocation& location,

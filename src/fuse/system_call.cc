@@ -65,6 +65,15 @@ bool SystemCall::only_checks_permissions() const {
   return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
 }
 
+bool SystemCall::is_chown() const {
+  constexpr auto kNumbers = std::to_array<long>({
+#ifdef SYS_chown
+      SYS_chown, SYS_lchown,
+#endif
+      SYS_fchown, SYS_fchownat});
+  return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
+}
+
 bool SystemCall::is_fstat() const {
   const std::uint64_t flags = number == SYS_statx ? arguments[2] : arguments[3];
   const bool has_empty_path =

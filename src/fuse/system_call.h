@@ -28,6 +28,7 @@ struct SystemCall {
   // True for the frequent calls that resolve paths and return no attributes.
   [[nodiscard]] bool only_checks_permissions() const;
   [[nodiscard]] bool removes_name() const;
+  [[nodiscard]] bool is_chown() const;
   [[nodiscard]] bool is_fstat() const;
   [[nodiscard]] bool changes_working_directory() const;
   // True for the calls that check a permission or read attributes through a descriptor, and resolve no path.

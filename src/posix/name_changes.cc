@@ -7,8 +7,10 @@ namespace shoal::posix {
 namespace {
 
 // EEXIST takes precedence, which programs that create a path's missing directories rely on.
-Task<Status> check_new_name(Client& client, const Caller& caller, const Name& name) {
-  const Status access = check_access(caller, name.directory, W_OK | X_OK);
+Task<Status> check_new_name(Client& client, const Caller& caller, const Name& name,
+                            Status source_access = {}) {
+  const Status access =
+      source_access ? check_access(caller, name.directory, W_OK | X_OK) : std::move(source_access);
   if (access) co_return {};
   const Result<Resolved> existing = co_await client.resolve(name.get_location());
   co_return existing ? ErrorCode::kExists : access;
@@ -76,8 +78,9 @@ Task<Result<Attributes>> create_inode(Client& client, const Caller& caller, cons
 
 Task<Result<Attributes>> create_link(Client& client, const Caller& caller, const Attributes& inode,
                                      const Name& name) {
-  SHOAL_CO_TRY(check_link_source(caller, inode));
-  SHOAL_CO_TRY(co_await check_new_name(client, caller, name));
+  const Status source_access =
+      S_ISDIR(inode.mode) ? ErrorCode::kNotPermitted : check_link_source(caller, inode);
+  SHOAL_CO_TRY(co_await check_new_name(client, caller, name, source_access));
   co_return co_await client.link(inode.inode_id, name.get_location());
 }
 

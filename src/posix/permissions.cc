@@ -112,7 +112,7 @@ std::uint32_t get_bits_cleared_by_write(const Caller& caller, const Attributes& 
 
 bool is_empty(const AttributeChanges& changes) {
   return !changes.permissions && !changes.uid && !changes.gid && !changes.size && !changes.access_time &&
-         !changes.modification_time && !changes.access_acl && !changes.default_acl;
+         !changes.modification_time && !changes.access_acl && !changes.default_acl && !changes.is_chown;
 }
 
 Result<AttributeChanges> authorize_changes(const Caller& caller, const Attributes& inode,
@@ -130,8 +130,11 @@ Result<AttributeChanges> authorize_changes(const Caller& caller, const Attribute
   }
   if (changes.permissions) return changes;
   std::uint32_t cleared_bits = changes.size ? get_bits_cleared_by_write(caller, inode) : 0;
-  if ((changes.uid || changes.gid) && !S_ISDIR(inode.mode)) cleared_bits = get_privilege_bits(caller, inode);
+  const bool has_ids = changes.uid || changes.gid;
+  if ((has_ids || changes.is_chown) && !S_ISDIR(inode.mode)) cleared_bits = get_privilege_bits(caller, inode);
   if (cleared_bits == 0) return changes;
+  // The kernel checks no permission for a chown without ids.
+  if (changes.is_chown && !has_ids && !caller.is_owner_or_root(inode)) return ErrorCode::kNotPermitted;
   changes.kept_permissions = ALLPERMS & ~cleared_bits;
   changes.permissions = inode.mode & changes.kept_permissions;
   return changes;

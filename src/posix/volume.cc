@@ -29,6 +29,11 @@ Task<Result<Attributes>> Volume::get_attributes(std::string_view path, LastSymli
   co_return co_await walker.get_inode(last_symlink);
 }
 
+Task<Result<Attributes>> Volume::get_status(std::string_view path, LastSymlink last_symlink) {
+  SHOAL_CO_ASSIGN(Attributes inode, co_await get_attributes(path, last_symlink));
+  co_return map_missing_inode(co_await client_.complete_times(std::move(inode)));
+}
+
 Task<Result<std::string>> Volume::read_symlink(std::string_view path) {
   SHOAL_CO_ASSIGN(const Attributes inode, co_await get_attributes(path, LastSymlink::kNoFollow));
   co_return map_missing_inode(co_await client_.read_symlink(inode.inode_id));
@@ -100,7 +105,6 @@ Task<Result<Attributes>> Volume::create_inode(std::string_view path, NewFile fil
 
 Task<Status> Volume::create_link(std::string_view old_path, std::string_view new_path) {
   SHOAL_CO_ASSIGN(const Attributes inode, co_await get_attributes(old_path, LastSymlink::kNoFollow));
-  if (S_ISDIR(inode.mode)) co_return ErrorCode::kNotPermitted;
   SHOAL_CO_ASSIGN(const PathWalker walker, co_await walk_to_parent(new_path));
   SHOAL_CO_TRY(check_new_name(walker, inode.mode));
   const Name name = walker.get_name();

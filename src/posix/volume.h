@@ -13,6 +13,8 @@ class Volume {
 
   Task<Result<PathWalker>> walk_to_parent(std::string_view path);
   Task<Result<Attributes>> get_attributes(std::string_view path, LastSymlink last_symlink);
+  // As get_attributes, with the exact times of a directory.
+  Task<Result<Attributes>> get_status(std::string_view path, LastSymlink last_symlink);
   Task<Result<std::string>> read_symlink(std::string_view path);
   Task<Result<std::unique_ptr<DirectoryStream>>> open_directory(std::string_view path);
 

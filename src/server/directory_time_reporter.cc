@@ -10,7 +10,6 @@ namespace {
 // With the time that a report takes, this keeps a wide directory's modification time within 1 s.
 constexpr Duration kReportPeriod = 400ms;
 constexpr std::size_t kScanPageSize = 1024;
-constexpr Duration kFinalReportTimeout = 5s;
 
 }  // namespace
 
@@ -62,9 +61,7 @@ void DirectoryTimeReporter::start_pending_report() {
 }
 
 Task<> DirectoryTimeReporter::wait_until_reported() {
-  const MonotonicTime deadline = context_.loop.now() + kFinalReportTimeout;
-  while (!tasks_.empty() && context_.loop.now() < deadline)
-    co_await sleep_for(context_.loop, kReportPeriod / 8);
+  while (!tasks_.empty()) co_await sleep_for(context_.loop, kReportPeriod / 8);
 }
 
 Task<> DirectoryTimeReporter::report_changes() {

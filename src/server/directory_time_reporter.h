@@ -17,7 +17,7 @@ class DirectoryTimeReporter {
 
   // Cheap if nothing has changed.
   void start_pending_report();
-  // For a set that has handed off its last slot. It waits a few seconds at most for a home that is down.
+  // For a set that has handed off its last slot. It also waits for a home that is down.
   Task<> wait_until_reported();
   // Ends the deferral unless the directory has changed since the last report or poll.
   Result<pb::DirectoryTime> answer_poll(InodeId directory_id);

@@ -29,6 +29,15 @@ bool creates_openable_file(const pb::SetRequest& request) {
   });
 }
 
+SlotSet get_complement(const SlotSet& slots) {
+  SlotSet other_slots;
+  Slot begin = 0;
+  for (const Interval& interval : slots.get_intervals())
+    other_slots.add({std::exchange(begin, interval.end), interval.begin});
+  other_slots.add({begin, kSlotCount});
+  return other_slots;
+}
+
 }  // namespace
 
 std::map<std::uint64_t, SlotSet> find_unrecorded_slots(const LeaderContext& context) {
@@ -110,11 +119,7 @@ void FileUseLog::merge_excess_gaps() {
 }
 
 void FileUseLog::erase_slots(const SlotSet& slots) {
-  SlotSet other_slots;
-  Slot begin = 0;
-  for (const Interval& interval : slots.get_intervals())
-    other_slots.add({std::exchange(begin, interval.end), interval.begin});
-  other_slots.add({begin, kSlotCount});
+  const SlotSet other_slots = get_complement(slots);
   for (Gap& gap : gaps_) gap.slots = gap.slots.intersect(other_slots);
   std::erase_if(gaps_, [](const Gap& gap) { return gap.slots.empty(); });
   std::erase_if(uses_, [&](const FileUse& use) { return slots.contains(get_slot(use.inode_id)); });
@@ -160,6 +165,12 @@ std::optional<pb::FileUses> FileUseLog::export_uses(const SlotSet& slots, SetId 
     *exported_gap.mutable_slots() = gap_slots.to_slot_list();
     exported_gap.set_age_ms(get_age_ms(gap.time));
     exported_gap.set_last_id(gap.last_id);
+  }
+  // The set's next leader may begin with slots whose acquisition this one has not applied.
+  if (successor_id == context_.state.get_set_id() && slots != kAllSlots) {
+    pb::FileUses::Gap& exported_gap = *exported.add_gaps();
+    *exported_gap.mutable_slots() = get_complement(slots).to_slot_list();
+    exported_gap.set_last_id(UINT64_MAX);
   }
   absl::btree_map<std::uint64_t, ConnectionId> connection_ids;  // By session.
   for (const FileUse& use : uses_) {

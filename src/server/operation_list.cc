@@ -23,6 +23,7 @@ std::span<const Operation* const> list_operations() {
       &kFindLockConflictOperation,
       &kGetActivityOperation,
       &kGetAttributesOperation,
+      &kGetDirectoryTimeOperation,
       &kGetInodeOperation,
       &kGetManyAttributesOperation,
       &kGetPermissionsOperation,

@@ -22,6 +22,7 @@ extern const Operation kFetchDirectoryOperation;
 extern const Operation kFindLockConflictOperation;
 extern const Operation kGetActivityOperation;
 extern const Operation kGetAttributesOperation;
+extern const Operation kGetDirectoryTimeOperation;
 extern const Operation kGetInodeOperation;
 extern const Operation kGetManyAttributesOperation;
 extern const Operation kGetPermissionsOperation;

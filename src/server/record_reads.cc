@@ -29,8 +29,9 @@ Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) 
   // An intent whose decision cannot be fetched may have committed, so it counts as a change of its directory.
   for (const auto& [key, intent] : state.transactions.get_intents()) {
     const pb::EntryName* name = find_entry_name(intent.step());
-    if (name != nullptr && name->directory_id() == inode_id)
-      update_modification_time(state, *outcome.mutable_attributes(), intent.prepared_at());
+    if (name == nullptr || name->directory_id() != inode_id || name->wide()) continue;
+    update_modification_time(state, *outcome.mutable_attributes(), intent.prepared_at());
+    outcome.mutable_attributes()->mutable_directory()->set_has_undecided_change(true);
   }
   return {};
 }

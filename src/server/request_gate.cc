@@ -267,16 +267,18 @@ Task<> RequestGate::recover(pb::Transaction transaction) {
   recovering_.erase(transaction_id);
 }
 
+// The permitted age doubles with each attempt, so that a transaction with many slow steps still finishes.
 Task<> RequestGate::recover_abandoned_transactions() {
-  absl::btree_set<TransactionId> previous_ids;
+  std::map<TransactionId, int> check_counts;
   while (true) {
-    absl::btree_set<TransactionId> present_ids;
+    std::map<TransactionId, int> previous_counts = std::exchange(check_counts, {});
     for (const auto& [key, intent] : context_.state.transactions.get_intents()) {
       const TransactionId transaction_id = get_transaction_id(intent.transaction());
-      present_ids.insert(transaction_id);
-      if (previous_ids.contains(transaction_id)) start_recovery(intent.transaction());
+      const int previous_count = previous_counts[transaction_id];
+      check_counts[transaction_id] = previous_count + 1;
+      if (previous_count >= 1 << std::min(intent.transaction().attempt_index(), 4U))
+        start_recovery(intent.transaction());
     }
-    previous_ids = std::move(present_ids);
     co_await sleep_for(context_.loop, kAbandonmentCheckPeriod);
   }
 }

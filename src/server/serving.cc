@@ -58,6 +58,14 @@ Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_f
 
 }  // namespace
 
+Task<Status> raise_clock(LeaderContext& context, Timestamp timestamp) {
+  if (context.state.get_clock() >= timestamp) co_return {};
+  pb::SetCommand command;
+  command.mutable_request()->set_clock(timestamp);
+  command.mutable_raise_clock();
+  co_return to_status((co_await context.propose(command)).outcome());
+}
+
 Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
   if (call.request.has_watch_interest()) leader.file_watches.grant_watches(call.request, call.connection_id);

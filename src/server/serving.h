@@ -5,6 +5,9 @@
 
 namespace shoal {
 
+// Logs a command unless the set's clock has reached `timestamp`.
+Task<Status> raise_clock(LeaderContext& context, Timestamp timestamp);
+
 // Waits until nothing blocks the request, and grants the file watches that it asks for.
 Task<Status> begin_read(SetLeader& leader, LeaderCall& call);
 // Calls begin_read and Operation::read, and grants a read lease. The state does not change after that read.

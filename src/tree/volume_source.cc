@@ -56,7 +56,8 @@ class VolumeExtentReader final : public ExtentReader {
 
 // Checks the permission to read the inode's content too.
 Task<Result<Metadata>> read_metadata(Client& client, const Caller& caller, const Attributes& inode) {
-  Metadata metadata{.attributes = inode};
+  Metadata metadata;
+  SHOAL_CO_ASSIGN(metadata.attributes, co_await client.complete_times(inode));
   SHOAL_CO_ASSIGN(const Acl acl, get_access_acl(inode));
   metadata.attributes.access_acl = encode_acl(acl);
   if (S_ISLNK(inode.mode)) {

@@ -27,6 +27,12 @@ TEST_F(LibraryAttributesTest, ChangesModeAndSize) {
   EXPECT_EQ(shoal_fchmod(nullptr, 0), -EINVAL);
 }
 
+TEST_F(LibraryAttributesTest, ChownWithoutIdsClearsSetuidAndSetgid) {
+  ASSERT_EQ(publish_file("file", "", 06755), 0);
+  EXPECT_EQ(shoal_chown(client_, "file", -1, -1), 0);
+  EXPECT_EQ(get_status("file").st_mode, S_IFREG | 0755);
+}
+
 TEST_F(LibraryAttributesTest, ChangesTheOwnerAndClearsSetuid) {
   if (::geteuid() != 0) GTEST_SKIP() << "only root can change the owner of a file";
   ASSERT_EQ(publish_file("file", "", 04755), 0);

@@ -77,6 +77,7 @@ TEST_F(LibraryTest, LinksRenamesAndRemovesNames) {
   EXPECT_EQ(shoal_link(client_, "first", "directory/link"), 0);
   EXPECT_EQ(get_status("first").st_nlink, 2);
   EXPECT_EQ(shoal_link(client_, "directory", "other"), -EPERM);
+  EXPECT_EQ(shoal_link(client_, "directory", "directory"), -EEXIST);
   EXPECT_EQ(shoal_rename(client_, "first", "second", SHOAL_NOREPLACE), -EEXIST);
   EXPECT_EQ(shoal_rename(client_, "first", "second", 0), 0);
   EXPECT_EQ(read_file("second"), "1");

@@ -129,6 +129,15 @@ TEST_F(PermissionsTest, SetuidThatFollowsBufferedWritesStays) {
   EXPECT_EQ(get_status(first_ / "program").st_mode, S_IFREG | 04755);
 }
 
+TEST_F(PermissionsTest, ChownWithoutIdsClearsSetuidAndSetgid) {
+  create_inode("program", S_IFREG | 0755);
+  ASSERT_EQ(call_as(kOwner, [] { return ::chmod("program", 06755); }), 0);
+  const auto change_owner = [] { return ::chown("program", -1, -1); };
+  EXPECT_EQ(call_as(kOther, change_owner), EPERM);
+  EXPECT_EQ(call_as(kOwner, change_owner), 0);
+  EXPECT_EQ(get_status(first_ / "program").st_mode, S_IFREG | 0755);
+}
+
 TEST_F(PermissionsTest, ModeOfAFifoOrSocketApplies) {
   create_inode("fifo", S_IFIFO | 0660);
   create_inode("socket", S_IFSOCK | 0660);

@@ -57,6 +57,17 @@ void run_removal_after_exit(Simulation& simulation) {
 void run_removal_after_handover(Simulation& simulation) {
   check_removal_after(simulation, [&](TestBed& test_bed, InodeId /*inode_id*/) {
     Node& leader = *test_bed.get_cluster().find_leader(1);
+    const Slot foreign_slot = get_slot(create_unrecorded_directory_on_set(test_bed, 2));
+    const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+      const auto has_foreign_slot = [&](const pb::FileUses::Gap& gap) {
+        return SlotSet(gap.slots()).contains(foreign_slot);
+      };
+      if (packet.is_request(pb::SetRequest::kTransferFileUses) && packet.request.set_id() == 1) {
+        expect_true(std::ranges::any_of(packet.request.transfer_file_uses().gaps(), has_foreign_slot),
+                    "a leader's file uses are complete for a slot that it does not own");
+      }
+      return 0s;
+    });
     Cluster::stop_node(leader, [] {});
     expect_true(simulation.run_until([&] { return !leader.machine.is_running(); }, 1min),
                 "the leader did not stop");

@@ -164,6 +164,8 @@ void run_entries_on_full_set(Simulation& simulation) {
   occupy_disks(98);
   expect_code(simulation.run_task(client.create({full_id, "second"}, {})), ErrorCode::kNoSpace,
               "creating an entry in the last half of the reserve");
+  expect_code(simulation.run_task(client.create({full_id, "first"}, {.mode = S_IFDIR})), ErrorCode::kExists,
+              "mkdir of an existing name on a full set");
   expect_value(simulation.run_task(client.unlink({full_id, "first"})), "unlink");
   occupy_disks(0);
   test_bed.verify_convergence();

@@ -9,15 +9,6 @@
 namespace shoal {
 namespace {
 
-Task<Status> raise_clock(LeaderContext& context, Timestamp timestamp) {
-  if (context.state.get_clock() >= timestamp || !is_enforced(SafetyRule::kRaiseClockBeforeListing))
-    co_return {};
-  pb::SetCommand command;
-  command.mutable_request()->set_clock(timestamp);
-  command.mutable_raise_clock();
-  co_return to_status((co_await context.propose(command)).outcome());
-}
-
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
   const pb::ListWideDirectory& listing = request.list_wide_directory();
   SHOAL_TRY(require(listing.limit() != 0, "a listing has limit=0"));
@@ -43,7 +34,8 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   if (const pb::ListWideDirectory& listing = call.request.list_wide_directory(); listing.has_timestamp()) {
     leader.garbage_collector.renew_pin(listing.listing());
-    SHOAL_CO_TRY(co_await raise_clock(leader.context, listing.timestamp()));
+    if (is_enforced(SafetyRule::kRaiseClockBeforeListing))
+      SHOAL_CO_TRY(co_await raise_clock(leader.context, listing.timestamp()));
   }
   co_return co_await serve_read(leader, call);
 }

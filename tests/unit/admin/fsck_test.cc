@@ -315,6 +315,17 @@ TEST_F(FsckTest, ReportsNoFaultUnderLoad) {
   for (int run_index = 0; run_index < 50; ++run_index) ASSERT_THAT(find_faults(), IsEmpty());
 }
 
+TEST_F(FsckTest, ARenamedFileThatEveryScanMissesIsUnverifiedAndNotLost) {
+  volume.remove_entry(wide_id, "file");
+  volume.set_load([&] {
+    volume.edit_attributes(file_id,
+                           [](pb::Attributes& file) { file.set_change_time(file.change_time() + 1); });
+  });
+  const FsckReport report = volume.run_fsck();
+  EXPECT_THAT(get_fault_names(report), IsEmpty());
+  EXPECT_EQ(report.unverified_count, 1);
+}
+
 TEST_F(FsckTest, FindsAFaultUnderLoad) {
   start_load();
   volume.remove_entry(wide_id, "file");
