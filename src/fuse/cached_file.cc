@@ -73,8 +73,9 @@ Task<Status> CachedFile::renew_watch(bool reads_content) {
 
 void CachedFile::record_attributes(const Attributes& attributes) {
   // An open write can change content until it expires, and its expiry keeps the version.
+  // So does the start of a writable lease, whose attributes can overtake those of an earlier unleased write.
   if (attributes.version > attributes_.version || attributes.has_open_writes || attributes_.has_open_writes ||
-      attributes.has_writable_pages) {
+      attributes.has_writable_pages || attributes_.has_writable_pages) {
     has_outdated_pages_ = true;
     may_have_changed_ |=
         attributes_.version != 0 || attributes.has_open_writes || attributes.has_writable_pages;
@@ -177,11 +178,13 @@ void CachedFile::request_synchronization() {
 }
 
 Task<> CachedFile::wait_until_applied() {
+  const std::shared_ptr<void> waiter = register_waiter();
   const std::uint64_t count = requested_synchronization_count_;
   while (finished_synchronization_count_ < count) co_await changed_.wait();
 }
 
 Task<> CachedFile::wait_for_pass(bool may_block_removal) {
+  const std::shared_ptr<void> waiter = register_waiter();
   const std::uint64_t count = requested_synchronization_count_;
   const MonotonicTime deadline = kernel_.loop.now() + kBlockedRemovalTimeout;
   while (attempted_synchronization_count_ < count) {
@@ -220,16 +223,26 @@ bool CachedFile::is_truncating_file() const {
   return has_activity(Activity::Type::kTruncation, PageRanges(get_pages(0)));
 }
 
+Task<> CachedFile::remove_outdated_pages(PageRanges pages) {
+  is_removing_outdated_pages_ = true;
+  co_await kernel_file_.remove_pages(std::move(pages));
+  is_removing_outdated_pages_ = false;
+}
+
 Task<> CachedFile::lower_kernel_size() {
   if (kernel_file_.has_size_expired()) co_await restore_expired_size();
   if (std::exchange(may_have_shrunk_, false)) co_await fetch_size();
   if (unapplied_sizes_.start_expiry()) co_await unapplied_sizes_.wait_for_expiry();
+  const Semaphore::Permit permit = co_await acquire_background_permit();
   // Every pass checks the kernel's size until the caller has applied its reply.
   bool needs_check = may_raise_late();
   // The lowering could wait for a READ that waits for the change, and then zero the new bytes.
   while ((std::exchange(needs_check, false) || is_kernel_size_greater_) && !is_extending_file()) {
     const std::uint64_t size = size_;
     const std::uint64_t request_count = lowering_request_count_;
+    // The lowering zeroes the rest of this page in place, where a pipe or socket may still refer to it.
+    if (has_outdated_pages_)
+      co_await remove_outdated_pages(PageRanges(get_kernel_pages(size, 1)) - lease_->get_held_pages());
     co_await raise_kernel_size();
     const auto is_outdated = [&] { return size != size_ || is_extending_file() || is_raise_pending(); };
     const std::function<bool()> is_cancelled = [&] {
@@ -272,9 +285,7 @@ Task<bool> CachedFile::synchronize_once() {
     const bool is_leased = lease_->is_writable() || !std::exchange(has_unleased_change_, false);
     const PageRanges unleased_pages =
         PageRanges(get_pages(0)) - (is_leased ? lease_->get_held_pages() : PageRanges());
-    is_removing_outdated_pages_ = true;
-    co_await kernel_file_.remove_pages(unleased_pages);
-    is_removing_outdated_pages_ = false;
+    co_await remove_outdated_pages(unleased_pages);
   }
   poll_lowering();
   const bool defers_growth = size > size_ && !prepare_growth();

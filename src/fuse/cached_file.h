@@ -205,6 +205,10 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool has_appenders() const { return append_handle_count_ != 0 || has_appended_; }
   // Ends the expiry of the size, unless the watch cannot be renewed.
   Task<> restore_expired_size();
+  // For the lowering of the watchdog's size. Returns null instead once a call needs the file.
+  Task<Semaphore::Permit> acquire_background_permit();
+  // Keep the result while waiting for a synchronization.
+  [[nodiscard]] std::shared_ptr<void> register_waiter();
   // Fails with kBusy if the kernel has taken the append's position from an expired size that is wrong.
   Task<Status> check_append_position(const KernelWrite& write);
   void update_size_use();
@@ -216,6 +220,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // page's lock or the file's writeback, so that the wait for the pass's removal of pages needs a timeout.
   Task<> wait_for_pass(bool may_block_removal);
   Task<> fetch_size();
+  Task<> remove_outdated_pages(PageRanges pages);
   Task<> lower_kernel_size();
   Task<> raise_kernel_size();
   // True while a change by this mount may raise size_.
@@ -333,6 +338,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   PageRange writable_pages_;  // Includes every page that a mapping can have modified.
   std::vector<std::pair<PageRange, Reply>> recent_fills_;
   Reply truncation_reply_;
+  std::shared_ptr<void> waiter_registration_ = std::make_shared<int>();
+  Notifier background_wait_ended_{kernel_.loop};
   Notifier changed_;
   Timer raise_timer_;
   TaskScope background_tasks_;

@@ -34,6 +34,27 @@ Task<> CachedFile::restore_expired_size() {
   replace_size(size);
 }
 
+std::shared_ptr<void> CachedFile::register_waiter() {
+  background_wait_ended_.notify_all();
+  return waiter_registration_;
+}
+
+// The watches of all open files expire together, and a call must not wait for the lowerings of the other
+// files.
+Task<Semaphore::Permit> CachedFile::acquire_background_permit() {
+  Semaphore::Permit permit;
+  const auto is_needed = [this] { return waiter_registration_.use_count() > 1 || has_appenders(); };
+  if (!greater_sizes_.contains(kUnknownFileSize) || is_needed()) co_return std::move(permit);
+  const auto acquire_permit = [&]() -> Task<> {
+    permit = co_await kernel_.caller.get_background_lowering_permits().acquire_permit();
+    background_wait_ended_.notify_all();
+  };
+  TaskScope acquisition;
+  acquisition.spawn(acquire_permit());
+  while (!permit && !is_needed()) co_await background_wait_ended_.wait();
+  co_return std::move(permit);
+}
+
 Task<> CachedFile::restore_size_for_appends() {
   while (has_appenders() && (!kernel_file_.is_size_current_at(kernel_.loop.now() + kLockHandoverTimeout) ||
                              (was_size_unknown_ && is_kernel_size_greater_))) {
