@@ -23,6 +23,9 @@ void CheckpointServer::handle_request(const wire::CheckpointRequest& request, Re
 
 Result<std::shared_ptr<Checkpoint>> CheckpointServer::find_checkpoint(
     MemberId member_id, const wire::CheckpointRequest& request) {
+  // The copy's digest would decide the dispute for this replica.
+  if (node_.memberships.get_latest().is_disputed())
+    return Error{ErrorCode::kUnavailable, "no checkpoint while the state is disputed"};
   auto found = sessions_.find(member_id);
   if (found == sessions_.end() || found->second.id != request.session_id()) {
     const LogIndex applied_index = node_.applier.get_applied_index();
