@@ -4,6 +4,7 @@
 
 #include "common/safety_rule.h"
 #include "layout/file_lock_rules.h"
+#include "layout/protocol_limits.h"
 #include "namespace/inodes.h"
 #include "namespace/stripe_state.h"
 
@@ -17,6 +18,14 @@ OpenWriteDeadlines::File& OpenWriteDeadlines::refresh_file(const pb::Attributes&
   if (!file.slot_epoch || *file.slot_epoch < slot_epoch) {
     file.slot_epoch = slot_epoch;
     file.inherited_data_epoch = stripes.data_epoch();
+    // Only the former leader or owner knew the deadlines of these writes, so the default timeout applies.
+    if (stripes.has_open_writes() || !stripes.fenced_epochs().empty()) {
+      const Duration slot_age = context_.estimate_age(context_.state.get_identity().last_acquired_at());
+      const MonotonicTime now = context_.loop.now();
+      MonotonicTime& deadline = file.deadlines_by_epoch[0];
+      deadline =
+          std::max(deadline, now - std::min(slot_age, now - start_time_) + RouterOptions().request_timeout);
+    }
   }
   if (!stripes.has_open_writes() || file.inherited_data_epoch != stripes.data_epoch())
     file.inherited_data_epoch.reset();
@@ -104,20 +113,23 @@ MonotonicTime OpenWriteDeadlines::find_exposure_deadline(const pb::SetRequest& r
 }
 
 bool OpenWriteDeadlines::may_drop_fenced_epoch(const pb::SetRequest& request) {
-  const auto file = files_.find(find_written_inode(request));
-  if (!request.set_attributes().has_size() || file == files_.end()) return false;
-  const Result<pb::Inode> inode = get_inode(context_.state, file->first);
+  if (!request.set_attributes().has_size()) return false;
+  const Result<pb::Inode> inode = get_inode(context_.state, find_written_inode(request));
   if (!inode) return false;
   const pb::StripeState& stripes = inode->attributes().stripes();
+  const File& file = refresh_file(inode->attributes(), request.slot_epoch());
+  if (!stripes.has_open_writes() && file.writes.empty()) return false;
   // The count includes `request`.
-  const auto resize_count = static_cast<int>(file->second.resize_token.use_count());
-  const int dropped_count = stripes.fenced_epochs_size() + resize_count - kMaxFencedEpochCount;
+  const auto resize_count = static_cast<int>(file.resize_token.use_count());
+  // Open writes also expire, which cannot wait.
+  const auto expiry_count = static_cast<int>(RouterOptions().request_timeout / kOpenWriteTimeout);
+  const int dropped_count = stripes.fenced_epochs_size() + resize_count + expiry_count - kMaxFencedEpochCount;
   if (dropped_count <= 0) return false;
   const std::uint64_t last_dropped_epoch = dropped_count > stripes.fenced_epochs_size()
                                                ? UINT64_MAX
                                                : stripes.fenced_epochs(dropped_count - 1).epoch();
   // A reservation can be applied in a later epoch than that of its proposal.
-  const auto& deadlines = file->second.deadlines_by_epoch;
+  const auto& deadlines = file.deadlines_by_epoch;
   return std::any_of(deadlines.begin(), deadlines.upper_bound(last_dropped_epoch),
                      [&](const auto& item) { return item.second > context_.loop.now(); });
 }

@@ -65,6 +65,7 @@ class OpenWriteDeadlines {
   void remove_idle_files();
 
   LeaderContext& context_;
+  MonotonicTime start_time_ = context_.loop.now();
   std::map<InodeId, File> files_;
   std::size_t sweep_threshold_ = kMinSweepThreshold;
 };

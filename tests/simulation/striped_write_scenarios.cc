@@ -1,5 +1,6 @@
 // Writes beyond the first chunk that stall between their requests, and the space of their chunks.
 #include "layout/protocol_limits.h"
+#include "namespace/stripe_state.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -71,6 +72,33 @@ void run_truncated_open_write(Simulation& simulation) {
   file.test_bed.wait_for_return(write);
   file.expect_content(std::string(length, 'a'));
   file.test_bed.verify_convergence();
+}
+
+// A slow write is fenced, and under the next leader so are more writes than the inode can list.
+void run_fenced_write_across_failover(Simulation& simulation) {
+  StripedFile file(simulation);
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(Request::kWriteInode); });
+  std::vector<const Operation*> operations;
+  for (int index = 0; index <= kMaxFencedEpochCount; ++index) {
+    operations.push_back(&file.test_bed.start_operation(file.writer, file.make_write("a")));
+    simulation.run_for(200ms);
+    operations.push_back(&file.test_bed.start_operation(
+        file.writer, {.type = kTruncate, .inode_id = file.inode_id, .offset = kChunkSize + 8}));
+    simulation.run_for(200ms);
+    if (index > 0) continue;
+    file.test_bed.wait_for_return(*operations.back());
+    file.test_bed.get_cluster()
+        .find_leader(file.test_bed.find_owner(get_slot(file.inode_id)))
+        ->machine.crash();
+    simulation.run_for(5s);
+  }
+  simulation.run_for(2 * kOpenWriteTimeout);
+  gate.release();
+  for (const Operation* operation : operations) {
+    file.test_bed.wait_for_return(*operation);
+    expect_true(operation->code == ErrorCode::kOk, "expected success: {}", operation->describe());
+  }
 }
 
 // The chunk write of a fenced, dead writer arrives after another client has read the chunk.
@@ -203,6 +231,7 @@ void run_huge_sparse_file(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"overwritten-open-write", run_overwritten_open_write},
                                    {"truncated-open-write", run_truncated_open_write},
+                                   {"fenced-write-across-failover", run_fenced_write_across_failover},
                                    {"late-fenced-write", run_late_fenced_write},
                                    {"chunk-write-after-timeout", run_chunk_write_after_timeout},
                                    {"extension-after-timeout", run_extension_after_timeout},
