@@ -35,6 +35,8 @@ pb::ReplicaSet make_replica_set(const pb::SetRecord& set, std::uint64_t version)
   pb::ReplicaSet replica_set;
   replica_set.set_id(set.id());
   replica_set.set_version(version);
+  if (set.revival().has_unfinished_move())
+    *replica_set.mutable_move_at_revival() = set.revival().unfinished_move();
   for (const auto* members : {&set.members(), &set.departing_members()}) {
     for (const pb::RaftMember& member : *members) {
       if (std::ranges::count(replica_set.servers(), member.name(), &pb::ServerEndpoint::name) > 0) continue;

@@ -137,9 +137,6 @@ Status Controller::handle_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId
 }
 
 Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::ConfigResponse& response) {
-  if (request.revive_set().accepts_data_loss() && !request.dry_run() &&
-      !configuration_.get_volume().is_reconciling())
-    SHOAL_CO_TRY(co_await rebalancer_.record_transfer(request.revive_set().set_id()));
   const std::set<std::string> reserved_names = co_await fetch_reserved_spares(transport_, monitor_, request);
   const Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) -> Status {
     response.Clear();

@@ -91,9 +91,11 @@ class SetRepairPlanner {
     set.set_converged_version(set.membership_version());
     set.clear_departing_members();
     if (set.has_revival()) {
-      const std::uint64_t revival_version = set.revival().version();
-      set.clear_revival();
-      set.mutable_revival()->set_version(revival_version);
+      pb::Revival& revival = *set.mutable_revival();
+      revival.clear_survivor();
+      revival.clear_revoked_members();
+      revival.clear_survivor_last_index();
+      revival.clear_known_committed_index();
     }
     return true;
   }

@@ -14,10 +14,11 @@ constexpr Duration kRetryDelay = 50ms;
 // The batches of concurrent moves queue ahead of the destination's own commits.
 constexpr int kMaxMoveCountPerDestination = 2;
 
-// A revival of such a set can lose what is moved to it. Requires that it has a leader.
+// A move to such a set cannot finish. False for a set without a leader.
 bool is_degraded(const ServerMonitor& monitor, SetId set_id) {
-  return std::ranges::count_if(monitor.find_leader(set_id)->replica().members(), is_working_voter) <
-         kReplicaCount;
+  const pb::Heartbeat* leader = monitor.find_leader(set_id);
+  return leader != nullptr &&
+         std::ranges::count_if(leader->replica().members(), is_working_voter) < kReplicaCount;
 }
 
 void plan_move_completion(const pb::Move& move, pb::ConfigurationChange& change) {
@@ -61,24 +62,6 @@ Task<Status> Rebalancer::run_pass() {
   co_return {};
 }
 
-Task<Status> Rebalancer::record_transfer(SetId source_id) {
-  const std::map<SetId, pb::Move>& moves = configuration_.get_moves();
-  if (!moves.contains(source_id) || monitor_.find_leader(source_id) != nullptr) co_return {};
-  const pb::Move move = moves.at(source_id);
-  // The destination may need a revival too.
-  if (monitor_.find_leader(move.destination().id()) == nullptr) co_return {};
-  pb::SetRequest request;
-  request.mutable_describe_set();
-  const SetReply reply = co_await call_set(move.destination().id(), std::move(request));
-  SHOAL_CO_TRY(reply.get_status());
-  if (!has_taken_over(reply.response.description().identity().assignments(), move)) co_return {};
-  co_return co_await store_.commit_change([&](pb::ConfigurationChange& change) {
-    if (moves.contains(source_id) && moves.at(source_id).epoch() == move.epoch())
-      plan_move_completion(move, change);
-    return Status();
-  });
-}
-
 void Rebalancer::plan_completion(SetId set_id, pb::ConfigurationChange& change) const {
   const Operation& operation = operations_.at(set_id);
   if (!is_due(set_id, operation)) return;
@@ -118,14 +101,15 @@ void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) {
 
 void Rebalancer::plan_balancing_moves(std::span<const pb::PlannedMove> planned_moves,
                                       pb::ConfigurationChange& change) const {
-  // A set that is receiving slots cannot pass them on yet. If it cannot finish a handoff, it must make space.
+  // A set that is receiving slots cannot pass them on yet. If it cannot finish the move, it must make space.
   std::set<SetId> busy_source_ids;
   std::map<SetId, int> incoming_move_counts;
   for (const auto& [source_id, move] : configuration_.get_moves()) {
     busy_source_ids.insert(source_id);
     // Only the source can finish or cancel a move, so its destination must not wait for a failed one.
     if (monitor_.find_leader(source_id) == nullptr) continue;
-    if (!move_monitor_.get_progress(move).is_handoff_stalled())
+    const pb::MoveProgress progress = move_monitor_.get_progress(move);
+    if (!progress.is_handoff_stalled() && progress.error().empty())
       busy_source_ids.insert(move.destination().id());
     ++incoming_move_counts[move.destination().id()];
   }
@@ -144,8 +128,8 @@ void Rebalancer::plan_balancing_moves(std::span<const pb::PlannedMove> planned_m
                                          move_monitor_.get_max_slot_count(destination_id)});
     if (slot_count == 0 || space.is_full(destination_id) ||
         incoming_move_count >= kMaxMoveCountPerDestination || !can_start_move(source_id) ||
-        !can_start_move(destination_id) || busy_source_ids.contains(source_id) ||
-        !slots_by_owner.contains(source_id)) {
+        !can_start_move(destination_id) || is_degraded(monitor_, destination_id) ||
+        busy_source_ids.contains(source_id) || !slots_by_owner.contains(source_id)) {
       return;
     }
     SlotSet candidates = slots_by_owner.at(source_id);
@@ -359,6 +343,15 @@ std::vector<pb::MoveProgress> Rebalancer::get_move_progress() const {
     moves.emplace_back(move_monitor_.get_progress(move)).set_is_paused(is_paused(move));
   }
   return moves;
+}
+
+void Rebalancer::add_warnings(pb::ClusterStatus& status) const {
+  move_monitor_.add_warnings(status);
+  for (const pb::SetStatus& set : status.sets()) {
+    if (set.slot_count() >= set.target_slot_count() || !is_degraded(monitor_, set.id())) continue;
+    status.add_warnings(fmt::format(
+        "the rebalance waits for set {}, which needs three working members to receive slots", set.id()));
+  }
 }
 
 }  // namespace shoal

@@ -24,12 +24,9 @@ class Rebalancer {
 
   // Records what has finished, records the next moves, and starts what is due. One call at a time.
   Task<Status> run_pass();
-  // Records the move from `source_id` as finished if its destination owns the slots. Call it before the
-  // source is revived: a survivor that lacks the handoff would otherwise serve them again.
-  Task<Status> record_transfer(SetId source_id);
 
   [[nodiscard]] std::vector<pb::MoveProgress> get_move_progress() const;
-  void add_warnings(pb::ClusterStatus& status) const { move_monitor_.add_warnings(status); }
+  void add_warnings(pb::ClusterStatus& status) const;
 
  private:
   enum class OperationKind : std::uint8_t { kInitialize, kMove, kVerifyEmpty };

@@ -190,6 +190,12 @@ class Reconciler {
       set.set_is_initialized(observed.description.identity().set_id() == set_id);
       set.set_is_draining(set.is_draining() && has_undrained_set());
       if (leader.revival_version() != 0) set.mutable_revival()->set_version(leader.revival_version());
+      if (set.has_revival()) {
+        set.mutable_revival()->clear_unfinished_move();
+        const auto move = std::ranges::find(change.moves(), set_id, &pb::Move::source_set_id);
+        if (move != change.moves().end() && move->epoch() < set.revival().version())
+          *set.mutable_revival()->mutable_unfinished_move() = *move;
+      }
       set.clear_departing_members();
       for (const pb::MemberStatus& status : leader.members()) {
         if (!has_member(set, status.member().id())) *set.add_departing_members() = status.member();

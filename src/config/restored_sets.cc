@@ -131,10 +131,6 @@ pb::ServerUpdate make_reconciling_reply(const ServerMonitor& monitor, const pb::
   update.set_volume_id(configuration.get_volume().id());
   for (const pb::MemberStatus& status : replica.members()) *update.add_member_addresses() = status.member();
   update_member_addresses(monitor, *update.mutable_member_addresses());
-  if (set->revival().has_survivor()) {
-    // A finished move is never undone. The layout may lack later ones, so it has no version.
-    (*update.mutable_layout_delta() = configuration.get_layout().get_delta(0)).clear_version();
-  }
 
   const std::uint64_t member_id = heartbeat.server().member_id();
   const bool is_survivor = set->revival().survivor().id() == member_id;

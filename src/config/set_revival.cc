@@ -99,6 +99,8 @@ class RevivalPlanner {
     set.clear_revival();
     pb::Revival& revival = *set.mutable_revival();
     revival.set_version(version);
+    if (const auto& moves = monitor_.get_configuration().get_moves(); moves.contains(set.id()))
+      *revival.mutable_unfinished_move() = moves.at(set.id());
     *set.add_members() = *revival.mutable_survivor() = make_member(survivor_->server());
     revival.set_survivor_last_index(survivor_->replica().last_index());
     set.set_membership_version(version);

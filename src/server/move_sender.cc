@@ -77,7 +77,7 @@ Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request)
   if (!is_transferred(move) && (!outgoing || outgoing->move().epoch() != move.epoch()))
     co_return ErrorCode::kConflict;
   status.set_transferred(is_transferred(move));
-  status.set_is_handed_off(is_in_phase(pb::MOVE_PHASE_HANDED_OFF));
+  status.set_is_handed_off(is_in_phase(pb::MOVE_PHASE_HANDED_OFF) && !transfer_.is_taken_over);
   status.set_copied_bytes(exported_bytes_ - exported_bytes_at_start_);
   set_status(*status.mutable_last_batch_outcome(), transfer_.last_batch_status);
   co_return status;
@@ -93,38 +93,47 @@ bool MoveSender::try_reserve_write_budget(const pb::SetRequest& request, const s
                                      (payloads.empty() ? 0 : payloads.front().size()));
 }
 
-bool MoveSender::may_have_lost_handoff() const {
-  if (!is_in_phase(pb::MOVE_PHASE_COPYING)) return false;
-  const std::uint64_t epoch = context_.moves.get_outgoing()->move().epoch();
-  return epoch < context_.log.get_revival_version() && epoch != verified_epoch_;
-}
-
+// A request can read slots that it does not name, as a path resolution does.
 Status MoveSender::check_ownership_is_known(const pb::SetRequest& request) const {
-  if (context_.log.get_revival_version() == 0 || (has_adopted_missed_moves_ && !may_have_lost_handoff()))
+  if (context_.log.get_revival_version() == 0 || is_ownership_verified_ || get_request_slots(request).empty())
     return {};
-  SlotSet slots = get_request_slots(request);
-  if (has_adopted_missed_moves_)
-    slots = slots.intersect(SlotSet(context_.moves.get_outgoing()->move().slots()));
-  if (slots.empty()) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "replica set {} was revived, and may have handed off these slots",
+  return make_error(ErrorCode::kUnavailable, "replica set {} was revived, and may have handed off slots",
                     context_.state.get_set_id());
 }
 
-Task<Status> MoveSender::recover_lost_handoff() {
-  const pb::Move move = context_.moves.get_outgoing()->move();
+Task<Status> MoveSender::verify_ownership() {
+  const std::uint64_t revival_version = context_.log.get_revival_version();
+  if (revival_version == 0 || is_ownership_verified_) co_return {};
+  // An earlier layout may lack moves. A restored store publishes none before it has asked every set.
+  const pb::ReplicaSet* set = context_.layout.find_set(context_.state.get_set_id());
+  if (context_.layout.get_version() < revival_version || set == nullptr) co_return ErrorCode::kUnavailable;
+  const pb::Move move_at_revival = set->move_at_revival();
+  SHOAL_CO_TRY(co_await adopt_missed_moves());
+  const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
+  if (is_in_phase(pb::MOVE_PHASE_COPYING) && outgoing->move().epoch() < revival_version)
+    SHOAL_CO_TRY(co_await recover_lost_handoff(outgoing->move()));
+  if (move_at_revival.epoch() != 0) SHOAL_CO_TRY(co_await recover_lost_handoff(move_at_revival));
+  is_ownership_verified_ = true;
+  transfer_.last_batch_status = {};
+  co_return {};
+}
+
+Task<Status> MoveSender::recover_lost_handoff(pb::Move move) {
+  SHOAL_CO_ASSIGN(const bool is_cancelled, context_.moves.is_cancelled(move));
+  if (is_cancelled || context_.moves.has_passed(move)) co_return {};
   context_.layout.merge_set(move.destination());
   // A layout that has the removal also has every finished move to that set.
-  if (context_.layout.is_removed(move.destination().id()) && !context_.layout.has_recorded(move))
-    co_return co_await advance(pb::MOVE_PHASE_CANCELLED);
+  if (context_.layout.is_removed(move.destination().id()) && !context_.layout.has_recorded(move)) {
+    min_copying_epoch_ = std::max(min_copying_epoch_, move.epoch() + 1);
+    co_return {};
+  }
   pb::SetRequest request;
   request.mutable_describe_set();
   const SetReply reply = co_await context_.router.call_set(move.destination().id(), std::move(request));
+  transfer_.last_batch_status = reply.get_status();
   SHOAL_CO_TRY(reply.get_status());
-  if (has_taken_over(reply.response.description().identity().assignments(), move))
-    co_return co_await adopt_move(move);
-  verified_epoch_ = move.epoch();
-  co_return {};
+  if (!has_taken_over(reply.response.description().identity().assignments(), move)) co_return {};
+  co_return co_await adopt_move(std::move(move));
 }
 
 Task<Status> MoveSender::adopt_move(pb::Move move) {
@@ -135,27 +144,24 @@ Task<Status> MoveSender::adopt_move(pb::Move move) {
 
 Task<> MoveSender::run_outgoing_moves() {
   while (true) {
-    if (!co_await adopt_missed_moves()) {
+    Status status = co_await verify_ownership();
+    if (status) status = co_await adopt_missed_moves();
+    if (!status) {
       co_await sleep_for(context_.loop, kRetryDelay);
       continue;
     }
     const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
-    has_adopted_missed_moves_ = true;
     const bool is_copying = is_in_phase(pb::MOVE_PHASE_COPYING);
     if (!is_copying || is_paused_ || !transfer_.last_batch_status) remove_client_limits();
     const bool must_cancel = is_copying && outgoing->move().epoch() < min_copying_epoch_;
-    if (!outgoing || (is_paused_ && is_copying && !must_cancel && !may_have_lost_handoff())) {
+    if (!outgoing || (is_paused_ && is_copying && !must_cancel)) {
       transfer_.last_batch_status = {};
       // A move that an earlier request proposed may be applied without waking this task.
       co_await phase_changed_.wait_for(5s);
       continue;
     }
-    Status status;
     if (must_cancel) {
       status = co_await advance(pb::MOVE_PHASE_CANCELLED);
-    } else if (may_have_lost_handoff()) {
-      status = co_await recover_lost_handoff();
-      transfer_.last_batch_status = status;
     } else if (outgoing->phase() >= pb::MOVE_PHASE_TRANSFERRED) {
       transfer_ = {};
       status = co_await purge_batch();
@@ -203,6 +209,9 @@ Task<Status> MoveSender::send_batch() {
   *request.mutable_import_batch() = std::move(output.batch);
   const SetReply reply =
       co_await context_.router.call_set(destination.id(), std::move(request), std::move(payloads));
+  transfer_.is_taken_over = reply.response.move_status().transferred();
+  // Makes the next batch empty. It repeats the question, and a revived destination answers with its progress.
+  if (transfer_.is_taken_over) transfer_.progress.set_discard_cursor("");
   SHOAL_CO_TRY(reply.get_status());
   exported_bytes_ += output.byte_count;
 

@@ -23,7 +23,7 @@ class MoveSender {
   bool try_reserve_write_budget(const pb::SetRequest& request, const std::vector<Bytes>& payloads);
   Task<> wait_for_write_budget() { return pacer_.wait_for_period(); }
 
-  // Fails with kUnavailable if a revival may have lost the handoff of a slot of `request`.
+  // Fails with kUnavailable if `request` names a slot, and a revival may have lost the handoff of any slot.
   [[nodiscard]] Status check_ownership_is_known(const pb::SetRequest& request) const;
 
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return exported_bytes_; }
@@ -34,6 +34,7 @@ class MoveSender {
     pb::ImportProgress progress;
     ScanHistory scan_history;
     Status last_batch_status;
+    bool is_taken_over = false;  // The destination serves the slots, but a voter of it may lack them.
     std::optional<MonotonicTime> handoff_time;  // When this leader last proposed the handoff.
     // The unsent changes after the last batch that did not catch up, and how often they have not decreased.
     std::uint64_t backlog_change_count = UINT64_MAX;
@@ -44,11 +45,12 @@ class MoveSender {
   [[nodiscard]] bool is_in_phase(pb::MovePhase phase) const;
   Task<Status> apply_order(const pb::SetRequest& request);
   Task<> run_outgoing_moves();
-  // Has no effect unless the set has been revived.
+  // These two have no effect unless the set has been revived.
   Task<Status> adopt_missed_moves();
-  [[nodiscard]] bool may_have_lost_handoff() const;
-  // Asks the destination of the outgoing move whether it has taken over, and if so adopts the move.
-  Task<Status> recover_lost_handoff();
+  // Succeeds once no other set can own a slot that this set's state has.
+  Task<Status> verify_ownership();
+  // Asks the destination of `move` whether it has taken over, and if so adopts the move.
+  Task<Status> recover_lost_handoff(pb::Move move);
   Task<Status> adopt_move(pb::Move move);
   Task<Status> send_batch();
   // `batch_change_id` was the last change id when the last batch was built.
@@ -68,9 +70,7 @@ class MoveSender {
   Transfer transfer_;
   bool is_paused_ = true;  // A new leader knows neither the pause nor the rate limit until it gets an order.
   bool has_stopped_grants_ = false;
-  bool has_adopted_missed_moves_ = false;
-  std::uint64_t verified_epoch_ =
-      0;  // Of the move whose destination has reported that it has not taken over.
+  bool is_ownership_verified_ = false;
   std::uint64_t min_copying_epoch_ = 0;  // An earlier move is cancelled, unless it has been handed off.
   std::uint64_t exported_bytes_ = 0;
   std::uint64_t exported_bytes_at_start_ = 0;

@@ -2,6 +2,7 @@
 #include "admin/fsck.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
 
 namespace shoal::simulation {
@@ -101,10 +102,11 @@ class RevivalTestBed {
     lost_nodes_.pop_back();
   }
 
-  // Connects a new client, as the procedure requires.
-  void revive_set() {
+  // Starts all nodes but `stopped_nodes`, and connects a new client, as the procedure requires.
+  void revive_set(const NodeList& stopped_nodes = {}) {
     for (Node* node : lost_nodes_) Cluster::erase_disk(*node);
     cluster.start_all_nodes();
+    for (Node* node : stopped_nodes) node->machine.crash();
     simulation_.run_for(10s);
     pb::ConfigRequest request;
     request.mutable_revive_set()->set_set_id(set_id_);
@@ -112,6 +114,15 @@ class RevivalTestBed {
     expect_value(run_task(cluster.get_admin().call(request)), "reviving a set");
     simulation_.run_for(30s);
     client = &test_bed.connect_client(fmt::format("reconnected{}", ++revival_count_)).client;
+  }
+
+  void wait_for_warning(std::string_view text) {
+    const Duration deadline = simulation_.now() + 10min;
+    const auto has_text = [&](const std::string& warning) { return warning.find(text) != std::string::npos; };
+    while (std::ranges::none_of(cluster.fetch_status().warnings(), has_text)) {
+      expect_true(simulation_.now() < deadline, "the status has no warning with \"{}\"", text);
+      simulation_.run_for(1s);
+    }
   }
 
   FsckReport check_volume() {
@@ -172,18 +183,21 @@ void run_revival_after_widening_and_move(Simulation& simulation) {
   bed.stop_survivor(2);
   bed.create_files(directory_id, "lost", kWideningThreshold);
   bed.expect_success(bed.cluster.drain_set(3), "draining a set");
-  while (!bed.cluster.fetch_status().is_balanced()) simulation.run_for(1s);
-  bed.revive_set();
+  simulation.run_for(1min);
+  // Set 2 imports slots before the directory's home can send its entries again.
+  bed.revive_set(bed.cluster.list_members(1));
+  bed.cluster.start_all_nodes();
+  bed.cluster.wait_until_healthy();
   bed.expect_content(locations);
 }
 
-// Returns once the survivor of set 1 has logged the start of the move, and has stopped.
-std::vector<Location> start_slow_move(RevivalTestBed& bed, const std::string& content) {
+// Returns once the survivor of `set_id` has logged the start of a move from set 1 to set 2, and has stopped.
+std::vector<Location> start_slow_move(RevivalTestBed& bed, const std::string& content, SetId set_id = 1) {
   std::vector<Location> locations = bed.create_spread_files(content);
   bed.update_rebalance(false, 64 * kKiB);
   bed.expect_success(bed.cluster.add_servers(1, 0), "adding a set");
   while (bed.cluster.fetch_status().moves().empty()) bed.test_bed.get_simulation().run_for(100ms);
-  bed.stop_survivor(1);
+  bed.stop_survivor(set_id);
   return locations;
 }
 
@@ -203,21 +217,22 @@ void run_revival_of_copying_source(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
-// The survivor of `set_id` misses a whole move from set 1 to set 2.
-std::vector<Location> revive_after_move(RevivalTestBed& bed, SetId set_id) {
-  std::vector<Location> locations = bed.create_spread_files("content");
+// The survivor of `set_id` stops before a move from set 1 to set 2 is due.
+std::vector<Location> grow_without_survivor(RevivalTestBed& bed, SetId set_id, const std::string& content) {
+  std::vector<Location> locations = bed.create_spread_files(content);
   bed.update_rebalance(true);
   bed.expect_success(bed.cluster.add_servers(1, 0), "adding a set");
   bed.stop_survivor(set_id);
-  bed.update_rebalance(false);
-  while (!bed.cluster.fetch_status().is_balanced()) bed.test_bed.get_simulation().run_for(1s);
-  bed.revive_set();
+  bed.test_bed.get_simulation().run_for(10s);  // The store learns of the failure.
+  bed.update_rebalance(false, 64 * kKiB);
   return locations;
 }
 
 void run_revival_of_former_owner(Simulation& simulation) {
   RevivalTestBed bed(simulation, 1);
-  const std::vector<Location> locations = revive_after_move(bed, 1);
+  const std::vector<Location> locations = grow_without_survivor(bed, 1, "content");
+  while (!bed.cluster.fetch_status().is_balanced()) simulation.run_for(1s);
+  bed.revive_set();
   bed.cluster.expect_clean_fsck();
   for (const Location& location : locations) bed.write_file(bed.look_up_inode(location), "changed");
   bed.expect_success(bed.cluster.drain_set(2), "draining a set");
@@ -239,15 +254,73 @@ void run_revival_after_unrecorded_handoff(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
-void run_revival_of_new_owner(Simulation& simulation) {
+// The survivor has missed the whole move, and the store's orders do not reach the revived set.
+void run_revival_after_unrecorded_move(Simulation& simulation) {
   RevivalTestBed bed(simulation, 1);
-  revive_after_move(bed, 2);
+  const std::string content(512 * kKiB, 'n');
+  const std::vector<Location> locations = grow_without_survivor(bed, 1, std::string(content.size(), 'o'));
+  while (bed.cluster.fetch_status().moves().empty()) simulation.run_for(100ms);
+  simulation.run_for(2s);
+  const NodeList destination_nodes = bed.cluster.list_members(2);
+  for (Node* node : bed.cluster.list_config_nodes()) node->machine.crash();
+  simulation.run_for(5min);
+  std::vector<InodeId> inode_ids;
+  for (const Location& location : locations)
+    bed.write_file(inode_ids.emplace_back(bed.look_up_inode(location)), content);
+  PacketGate orders(simulation,
+                    [](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kRunMove); });
+  bed.revive_set(destination_nodes);
+  Client& reader = bed.test_bed.connect_client("reader", 5s).client;
+  for (const InodeId inode_id : inode_ids) {
+    const std::unique_ptr<OpenFile> file = reader.open_file(inode_id);
+    const Result<Bytes> bytes = bed.run_task(file->read(0, 1));
+    expect_true(!bytes, "the revived set served inode {:x} before the destination of its move had answered",
+                inode_id);
+  }
+  bed.cluster.start_all_nodes();
+  const auto is_current = [&](const Location& location) { return bed.read_file(location) == content; };
+  expect_true(std::ranges::count_if(locations, is_current) > 0, "the moved files have their old content");
+  orders.open();
+  bed.cluster.wait_until_healthy();
+  bed.cluster.expect_clean_fsck();
+}
+
+void expect_no_loss_at_destination(RevivalTestBed& bed, const std::vector<Location>& old_locations,
+                                   const std::string& content) {
+  bed.revive_set();
+  bed.update_rebalance(false);
+  bed.expect_content(old_locations, content);
   const std::vector<Location> locations = bed.create_files(kRootInodeId, "new", 2 * kWideningThreshold);
-  expect_true(std::ranges::count(bed.check_volume().faults, FaultKind::kSlotOwnership, &Fault::kind) == 0,
-              "some slots have no owner");
+  bed.cluster.wait_until_healthy();
+  bed.cluster.expect_clean_fsck();
   bed.expect_success(bed.cluster.drain_set(2), "draining a set");
   bed.cluster.wait_until_healthy();
+  bed.expect_content(old_locations, content);
   bed.expect_content(locations);
+}
+
+void run_revival_of_new_owner(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  const std::string content(512 * kKiB, 'o');
+  const std::vector<Location> locations = start_slow_move(bed, content, 2);
+  bed.wait_for_warning("a member of set 2 lacks committed changes");
+  // The next leader of the source must wait too.
+  if (simulation.get_random().generate_bool()) bed.cluster.find_leader(1)->machine.crash();
+  simulation.run_for(1min);
+  expect_true(bed.cluster.fetch_status().is_serving(), "the status reports slots without an owner");
+  bed.expect_content(locations, content);
+  const FsckReport report = bed.check_volume();
+  expect_true(report.faults.empty() && !report.may_have_missed_slots, "fsck reports the waiting move");
+  expect_no_loss_at_destination(bed, locations, content);
+}
+
+void run_revival_of_degraded_destination(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  const std::vector<Location> locations = grow_without_survivor(bed, 2, "content");
+  simulation.run_for(1min);
+  expect_true(bed.cluster.fetch_status().moves().empty(), "a move to a degraded set has started");
+  bed.wait_for_warning("the rebalance waits for set 2");
+  expect_no_loss_at_destination(bed, locations, "content");
 }
 
 void run_repeated_revival(Simulation& simulation) {
@@ -318,7 +391,9 @@ const DirectedScenarios kScenarios{{"revival-of-widened-home", run_revival_of_wi
                                    {"revival-of-copying-source", run_revival_of_copying_source},
                                    {"revival-of-former-owner", run_revival_of_former_owner},
                                    {"revival-after-unrecorded-handoff", run_revival_after_unrecorded_handoff},
+                                   {"revival-after-unrecorded-move", run_revival_after_unrecorded_move},
                                    {"revival-of-new-owner", run_revival_of_new_owner},
+                                   {"revival-of-degraded-destination", run_revival_of_degraded_destination},
                                    {"repeated-revival", run_repeated_revival},
                                    {"fsck-after-lost-content", run_fsck_after_lost_content},
                                    {"removal-of-dangling-names", run_removal_of_dangling_names}};

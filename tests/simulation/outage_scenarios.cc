@@ -70,8 +70,8 @@ void run_late_initial_member(Simulation& simulation) {
   Node& late_node = *simulation.get_random().choose_element(spares);
   late_node.machine.lose_power();
   expect_value(simulation.run_task(cluster.add_set_from_spares()), "growth");
-  while (!cluster.fetch_status().is_balanced()) {
-    expect_true(simulation.now() < 10min, "two initial members did not get their slots");
+  while (cluster.fetch_status().sets(1).health() != pb::SetStatus::DEGRADED) {
+    expect_true(simulation.now() < 10min, "two initial members did not initialize their set");
     simulation.run_for(100ms);
   }
   Cluster::destroy_node(choose_member(test_bed, 2));

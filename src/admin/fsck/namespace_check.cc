@@ -32,27 +32,36 @@ struct Suspect {
   int repeat_count = 0;
 };
 
-bool is_handing_off(const pb::SetDescription& description) {
-  return description.outgoing_move().phase() == pb::MOVE_PHASE_HANDED_OFF;
+// True if the destination of the set's move has not taken over the slots that the set has handed off.
+bool is_handing_off(const SetDescriptions& descriptions, SetId set_id) {
+  const pb::OutgoingMove& outgoing = descriptions.at(set_id).outgoing_move();
+  if (outgoing.phase() != pb::MOVE_PHASE_HANDED_OFF) return false;
+  const auto destination = descriptions.find(outgoing.move().destination().id());
+  return destination == descriptions.end() ||
+         !has_taken_over(destination->second.identity().assignments(), outgoing.move());
 }
 
-bool is_unchanged(const SetDescriptions::value_type& before, const SetDescriptions::value_type& after) {
-  return before.first == after.first && before.second.counters().clock() == after.second.counters().clock() &&
-         !is_handing_off(after.second);
+bool is_unchanged(const SetDescriptions& before, const SetDescriptions& after) {
+  return std::ranges::equal(before, after, [&after](const auto& earlier, const auto& later) {
+    return earlier.first == later.first &&
+           earlier.second.counters().clock() == later.second.counters().clock() &&
+           !is_handing_off(after, later.first);
+  });
 }
 
 bool has_common_handoff(const SetDescriptions& before, const SetDescriptions& after) {
-  return std::ranges::any_of(before, [&after](const auto& earlier) {
+  return std::ranges::any_of(before, [&](const auto& earlier) {
     const auto later = after.find(earlier.first);
-    return later != after.end() && is_handing_off(earlier.second) && is_handing_off(later->second) &&
+    return later != after.end() && is_handing_off(before, earlier.first) &&
+           is_handing_off(after, earlier.first) &&
            earlier.second.outgoing_move().move().epoch() == later->second.outgoing_move().move().epoch();
   });
 }
 
 // True if every slot had the same owner throughout, so that a scan in between has read it exactly once.
 bool has_stable_owners(const SetDescriptions& before, const SetDescriptions& after) {
-  return std::ranges::equal(before, after, [](const auto& earlier, const auto& later) {
-    return !is_handing_off(later.second) &&
+  return std::ranges::equal(before, after, [&after](const auto& earlier, const auto& later) {
+    return !is_handing_off(after, later.first) &&
            earlier.second.identity().SerializeAsString() == later.second.identity().SerializeAsString();
   });
 }
@@ -73,12 +82,11 @@ Task<Result<Scan>> scan_objects(Router& router, std::uint32_t page_size, Selecto
   };
   SHOAL_CO_TRY(co_await scan_volume(router, page_size, count_references));
   SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
-  co_return Scan{
-      .findings = counter.get_findings(),
-      .oldest_intent_time = counter.get_oldest_intent_time(),
-      .is_snapshot = !counter.get_oldest_intent_time() && std::ranges::equal(before, after, is_unchanged),
-      .spans_handoff = has_common_handoff(before, after),
-      .has_all_slots = has_stable_owners(before, after)};
+  co_return Scan{.findings = counter.get_findings(),
+                 .oldest_intent_time = counter.get_oldest_intent_time(),
+                 .is_snapshot = !counter.get_oldest_intent_time() && is_unchanged(before, after),
+                 .spans_handoff = has_common_handoff(before, after),
+                 .has_all_slots = has_stable_owners(before, after)};
 }
 
 // Decides, scan by scan, which findings are faults.

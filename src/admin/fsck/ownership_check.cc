@@ -28,6 +28,16 @@ std::vector<SlotState> get_slot_states(const VolumeLayout& recorded_layout,
     for (Slot slot = slots.begin; slot < slots.end; ++slot) states[slot].recorded_set_id = owner.set_id;
   });
   for (const auto& [set_id, description] : descriptions) {
+    // The store records a move only when every voter of its destination has the slots.
+    if (const pb::OutgoingMove& outgoing = description.outgoing_move();
+        outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF) {
+      recorded_layout.get_slot_map().visit(
+          SlotSet(outgoing.move().slots()), [&](Interval slots, const SlotOwner& owner) {
+            if (owner.epoch >= outgoing.move().epoch()) return;
+            for (Slot slot = slots.begin; slot < slots.end; ++slot)
+              states[slot].recorded_set_id = outgoing.move().destination().id();
+          });
+    }
     for (const pb::SlotAssignment& assignment : description.identity().assignments()) {
       if (assignment.set_id() != set_id) continue;
       for (Slot slot = assignment.begin(); slot < std::min(assignment.end(), kSlotCount); ++slot) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "server/field_validation.h"
+#include "server/full_replication.h"
 #include "server/operation_list.h"
 #include "server/serving.h"
 
@@ -46,9 +47,12 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   if (leader.context.moves.has_passed(call.request.import_batch().move()))
     call.request.mutable_import_batch()->set_uses_reserve(true);
   SHOAL_CO_TRY(co_await serve_proposal(leader, call));
-  if (uses && call.reply.response.move_status().transferred())
-    leader.file_uses.import_moved_uses(*uses, call.request.import_batch().move());
-  co_return {};
+  const pb::ImportBatch& batch = call.request.import_batch();
+  if (!call.reply.response.move_status().transferred()) co_return {};
+  if (uses) leader.file_uses.import_moved_uses(*uses, batch.move());
+  if (!batch.is_handed_off()) co_return {};
+  // After a successful reply the source removes its copy, and cannot send it again to a revived set.
+  co_return co_await wait_for_full_replication(leader.context);
 }
 
 }  // namespace

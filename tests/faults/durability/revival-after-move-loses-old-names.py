@@ -1,4 +1,5 @@
-"""A member of set 2 is down while a directory of set 1 widens and set 3 is drained. Set 2 is then revived from it.
+"""A member of set 2 is down while a directory of set 1 widens and a drain of set 3 starts. Set 2 is then revived
+from it, and receives its share of the drained slots.
 Checks only files that are stored on set 1 and whose names never were on set 3. With --control, nothing is drained.
 """
 # Properties: seconds=30
@@ -24,7 +25,7 @@ def check_promise():
     require(paths, "the directory is not wide")
     if not IS_CONTROL:
         cluster.run_checked("drain-set", 3)
-        require(wait_until(lambda: cluster.get_set(3) is None, 60, 1), "the drain did not finish")
+        require(wait_until(lambda: cluster.get_set(1)["slot_count"] == 32768, 60, 1), "set 1 did not get its share")
     for node in lost_members:
         node.erase_disk()
     for node in (*lost_members, survivor):
@@ -32,6 +33,7 @@ def check_promise():
     arguments = ["revive-set", 2, "--accept-data-loss"]
     require(wait_until(lambda: cluster.run_admin(*arguments, is_quiet=True).returncode == 0, 40, 1), "no revival")
     require(cluster.wait_until_healthy(), "the revived set is not healthy")
+    require(IS_CONTROL or wait_until(lambda: cluster.get_set(3) is None, 60, 1), "the drain did not finish")
     time.sleep(5)
     log("fsck:", *cluster.run_admin("fsck", is_quiet=True, timeout=40).stdout.splitlines()[-1:])
     counts = count_read_results(cluster, paths)
