@@ -6,10 +6,10 @@
 
 **Cause.** An acquisition of slots forbids the restoration, since it may bring newer entries. An adopted move brings none, but counted as one.
 
-**Fix.** The set keeps the time of its last real import, and the restoration compares with that.
+**Fix.** The set keeps the time of its last import before the revival, and the restoration compares with that. It omits the slots that were imported later.
 
-**Cost.** One field in the set's identity.
+**Cost.** Two fields in the set's identity.
 
-**Open, from reading.** A real import, or the removal of a wide directory in the same detach bucket, between the revival and the restoration still prevents it.
+**Open, from reading.** The removal of a wide directory in the same detach bucket between the revival and the restoration still prevents it.
 
 **Tests.** That script, and the scenario `revival-after-widening-and-move`.

@@ -11,6 +11,7 @@ Models that tested the system under load and with packet delay found `write-burs
 | The client's loops had no total timeout | A fenced write or append is not repeated after `request_timeout` |
 
 The deadlines are in the leader's memory, so no log entry changed. After a failover each write can be fenced once more.
+A new leader or owner gives the writes that it inherits the default timeout of 5 minutes. Changes of size leave 30 entries of the list to the expiries of that time.
 
 ## Options that were rejected
 
@@ -19,8 +20,8 @@ Protecting every first attempt until its deadline would send no byte twice. But 
 ## Cost and limits
 
 In the script's burst, 448 MiB took 62 s and 712 MiB of traffic, where the link needs 40 s. A writer that dies in a repetition delays an append by up to 10 s.
-A write that needs over 10 s beside continuous appends ends with `ETIMEDOUT`. 256 fences by appends, or a failover, can still drop a live writer's epoch, which gives it `EIO`.
+A write that needs over 10 s beside continuous appends ends with `ETIMEDOUT`. 256 fences by appends can still drop a live writer's epoch, which gives it `EIO`.
 
 ## Tests
 
-The three scripts.
+The three scripts, and the scenario `fenced-write-across-failover`.

@@ -39,4 +39,4 @@ so a revival loses entries that could have been assembled from two disks.
 | K5: a machine restored with its memory, or a confirmed old disk | A limit outside the fault model. Nothing on the host differs from a current one, so only a peer's mark can refute it |
 | K6: no command extracts a diverged member's changes | A limit. The data is kept, and the conflict needs K5 first |
 | K24: a member with a full disk discards its state after 10 minutes | Open, and unchanged. The other two hold that state, one of them offline. erasure.md has the alternatives |
-| A server that cannot create its host mark has no proof after a restart | A limit that loses nothing. docs/guarantees.md now states it |
+| A server that cannot create its host mark has no proof after a restart | Fixed; see bug-server-without-host-mark.md |

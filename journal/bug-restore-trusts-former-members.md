@@ -15,8 +15,12 @@ saves its revocation, which therefore survives a restart.
 
 **Tests.** The scenarios `restore-beside-former-members` and `restore-after-revival`.
 
-**K11** is narrowed, and the rest is a limit. Two former members that have never reached the store or the survivor see exactly what two members see
-after a power loss, when they must serve.
+**K11** is narrowed, and the rest has no possible fix. Two former members that have never reached the store or the survivor see exactly what two members see
+after a power loss, when they must serve. A lease from the store would silence them, but file I/O must work without the store.
+`durability/isolated-former-members-confirm-writes` shows the lost write, and is expected to fail.
+
+**K13** is a limit, from reading. Emptied configuration servers that list only each other are step 2 of a restore, so they must form a store. It has no volume,
+publishes nothing, and refuses to create one while a live server holds another's data.
 
 **Leads.** A restore recorded a move's destination as removed if all its servers ran on empty directories: it now waits (no test). A reconciling store can
 report a version that was used before: it publishes no layout, and a revival starts a new generation, so that breaks no promise. A proxy's lease can outlast

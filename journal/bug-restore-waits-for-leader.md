@@ -10,6 +10,6 @@ and the revival for the restore (K29, fixed).
 **Fix.** It records the reported members without waiting for a leader, and sends them each other's addresses. These carry no membership, which an old backup
 could have wrong. It accepts `revive-set` and new spares.
 
-**Cost.** A set that is revived during a restore learns of the moves that it missed only from the layouts that the former store published, or once the restore ends.
+**Cost.** A set that is revived during a restore serves only once the restore ends.
 
 **Tests.** The scenarios `restore-at-new-addresses` and `revival-during-restore`.

@@ -7,10 +7,9 @@
 **Cause.** The destination's progress did not say which history of the source it had copied, and nothing compared a revived set's slots with the layout.
 
 **Fix.** Batches carry the source's revival version. The destination removes its copy of the slots when an import starts or that version rises. A revived set
-adopts the moves that the layout records. Before a revival, the store records a move whose destination has taken over.
+adopts the moves that the layout records.
 No leveling move starts towards a degraded set: the scenario `fsck-after-lost-content` lost a directory to one.
 
-**Cost.** Each import starts with a scan of the destination. A destination whose survivor missed a finished move has lost that data, and serves the slots
-without it. Growth and drains still move slots to a degraded set, since a full volume may depend on them.
+**Cost.** Each import starts with a scan of the destination. bug-revival-loses-moved-files.md covers a destination whose survivor missed the move.
 
 **Tests.** The scenarios `revival-of-copying-source`, `revival-of-former-owner`, `revival-after-unrecorded-handoff` and `revival-of-new-owner`.

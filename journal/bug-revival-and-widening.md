@@ -13,6 +13,6 @@ sets attach again. The home keeps its narrow entries until every voter of every 
 Refusing to widen while a member is down was rejected, since a large cluster nearly always has one.
 
 **Cost.** One more request to each set for a widening. While a member is down, a home with such entries sends at most 10 requests a second. A revived set does not
-copy again if it has since acquired slots, or detached from a directory with the same detach bucket; `fsck` then reports the files without names.
+copy again if it has since detached from a directory with the same detach bucket; `fsck` then reports the files without names.
 
 **Tests.** The scenarios `revival-of-widened-home` and `revival-of-widened-share`.

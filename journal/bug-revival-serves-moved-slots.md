@@ -7,13 +7,11 @@ and its synced write was purged later.
 
 **Cause.** A reconciling store ordered the revival without a layout. And a survivor that was still copying served the move's slots until a batch reached the destination.
 
-**Fix.** A reconciling store records the finished moves of the servers' latest layout, and sends them to a revived set. A revived set's leader serves no slot before it has
-adopted the missed moves. It serves the slots of a move from before the revival only after the destination has described its own.
+**Fix.** A revived set serves no slot until it has a published layout that is as recent as its revival, and has adopted the moves in it. A restored store publishes none before it has asked
+every set. The layout also names the move from the set that was running at the revival, whose destination must first say whether it has taken over.
 
-**Cost.** Those slots are unavailable while the destination has no leader.
+**Failed attempt.** At first the set asked only about a move that its own log showed, and refused only that move's slots. A survivor can miss the whole move.
 
-**Open.** A survivor that also missed the start of the move, whose end no layout records, learns of it only from the store's next order or the end of the restore.
-A destination whose survivor missed a finished move still loses those files. Delaying the source's purge would not be enough, because nothing copies them again, and it would
-block the source's next move while any member of the destination is down. Neither fix was tried.
+**Cost.** The set is unavailable until a restore ends. While that move is unfinished, each new leader of the set also waits for an answer of the destination.
 
-**Tests.** Both scripts.
+**Tests.** Both scripts, and the scenario `revival-after-unrecorded-move`.

@@ -40,7 +40,7 @@ a leader applies nothing, and its applied state can be empty.
 
 ## Not solved
 
-A survivor that lagged rolls its set back alone. Names in other sets can dangle, and a missed move of slots is not repaired.
+A survivor that lagged rolls its set back alone. Names in other sets can dangle, and a rename between sets can be half done.
 
 At first the id counter was rolled back too, and a new file could have inherited a lost one's chunks on other sets. Each
 command now carries the group's revival version, and the first with a new one advances the counter by 2^32.

@@ -1,0 +1,23 @@
+# A revival lost the files that had been moved to the set
+
+**Found by** a model that read the code (the rest of K2).
+
+**How it showed.** In `durability/revival-loses-moved-files` 29 of 60 files from before the move gave `EIO`.
+
+**Cause.** The source deleted its copy when a majority of the destination had the slots, and a revival can continue from the third member.
+
+**Fix.** The destination reports success for the last batch only when every voter has it. It serves the slots meanwhile. The source stays in its handoff, from
+which it already sent again whatever a revived destination lacked. No move starts towards a degraded set, since it would hold up its source. `fsck` accepts the waiting state.
+
+Delaying only the purge was rejected by reasoning, because nothing would copy the slots again. A check before the handoff would not cover the last batch.
+
+**Cost.** Growth and drains wait, and free no space, while a member of the destination is down or lags by over 1 s. The status says so. A waiting move logs one small entry a second.
+A degraded set with such a move cannot finish its own drain, so it needs its member or a spare.
+
+**Open, from reading.** A revived source that missed the handoff removes its outdated copy without this wait. If the destination is then revived from a member that missed it too, the files are lost.
+That takes four lost disks and two lagging survivors, and has no test.
+
+**Tests.** That script, and the scenarios `revival-of-new-owner` and `revival-of-degraded-destination`.
+
+**Changed tests.** `revival-of-new-owner`, `revival-after-widening-and-move` and `durability/revival-after-move-loses-old-names` waited for a move to a degraded set to finish,
+which was the bug. They now finish it after the revival. The first also requires every old file and a clean `fsck`.
