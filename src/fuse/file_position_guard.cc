@@ -119,7 +119,7 @@ Task<bool> may_lose_file_position(KernelCaller& kernel, pid_t thread_id) {
   const std::function<int()> search_mappings = [thread_id] {
     return has_io_uring_mapping(thread_id) ? 1 : 0;
   };
-  const int result = co_await kernel.call_as_application(search_mappings);
+  const int result = co_await kernel.call_on_shared_thread(search_mappings);
   co_return result != 0;
 }
 

@@ -104,6 +104,10 @@ Task<int> KernelCaller::call(std::function<int()> function) {
   return run_job(std::move(function), /*ends_thread=*/true);
 }
 
+Task<int> KernelCaller::call_on_shared_thread(std::function<int()> function) {
+  return run_job(std::move(function), /*ends_thread=*/false);
+}
+
 Task<int> KernelCaller::run_job(std::function<int()> function, bool ends_thread, Callback on_start) {
   const Promise<int> finished(loop_);
   const auto result = std::make_shared<int>();

@@ -57,6 +57,8 @@ class KernelCaller {
   Task<int> call(std::function<int()> function);
   // As call, but is_own_thread is false for the thread, so its requests get the answers of any caller.
   Task<int> call_as_application(std::function<int()> function);
+  // As call, for a `function` that sends no request and changes no state of its thread, which is then reused.
+  Task<int> call_on_shared_thread(std::function<int()> function);
   // Also returns, with no value, if the thread sleeps while `has_taken_effect` returns true.
   Task<std::optional<int>> call_until_blocked(std::function<int()> function,
                                               std::function<bool()> has_taken_effect);
