@@ -46,7 +46,7 @@ only when the lock has been released after its replacement.
 |---|---|
 | The truncation passes for untraceable or 32-bit callers | Fixed: an unidentified caller changes no size |
 | Serial writes of untraceable callers get `EBUSY` | Not reproduced. Its likely cause is gone: an own truncation or extending write now removes the former sizes |
-| In Linux 6.12, a reply that grows the size discards concurrent stores to the new range | Open, not tried |
+| In Linux 6.12, a reply that grows the size discards concurrent stores to the new range | Fixed; see `bug-growth-discards-stores.md` |
 | An append gets `EBUSY` during a failover | Open, not reproduced |
 | An append at the watchdog's size raises `SIGXFSZ` under `ulimit -f` | Open, not tried |
 | One `SIGBUS` and one `EBUSY` beside a growing truncation, with callers outside the PID namespace | Open, not tried |

@@ -38,8 +38,8 @@ FUSE evicts an inode with its last dentry, and `fuse_evict_inode` has `WARN_ON(i
 |---|---|
 | An unanswered RELEASE (the first version) | It does not make `umount` fail, and passed every test, because none read the kernel's log. xfstests does: `umount` aborts the request and evicts the inode before `sync_filesystem`, so it warned |
 | An inotify watch | Rejected on paper. `SIGKILL` removes it without a writeback |
-| A descriptor of a thread (chosen) | `fuse_flush` calls `write_inode_now`, also at exit. `__writeback_single_inode` clears the flags before the SETATTR, and does not restore them if that fails. A child process is unnecessary: a thread can have a descriptor table without the FUSE device |
-| A mapping in a child process (with the option `sync`) | `fuse_flush` skips a bad inode, and `fuse_vma_close` does not. The child also makes the write, so it cannot be killed between the two |
+| A descriptor of a thread (replaced; see `bug-syncfs-misses-dead-mount.md`) | `fuse_flush` calls `write_inode_now`, also at exit. `__writeback_single_inode` clears the flags before the SETATTR, and does not restore them if that fails. A child process is unnecessary: a thread can have a descriptor table without the FUSE device |
+| A mapping in a child process (chosen) | `fuse_flush` skips a bad inode, and `fuse_vma_close` does not. The child also makes the write, so it cannot be killed between the two |
 
 The descriptor is opened before the inode becomes dirty. It is read-only, because a writer makes `remount,ro` fail.
 `syncfs` skips an inode that a `close` is writing back, so the mount saves before it closes the sentinel.

@@ -51,7 +51,7 @@ def check_syncfs():
     results = [call.result(timeout=60) for call in calls]
     signal_servers(cluster, signal.SIGCONT)
     if IS_CONTROL:
-        return require(not any(results), f"syncfs failed without a kill: results={results}")
+        return any(results) and f"syncfs failed without a kill: results={results}"
     return 0 in results and f"syncfs succeeded, but none of {len(mappings)} mappings was saved: results={results}"
 
 
