@@ -72,7 +72,7 @@ Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
   if (!flags.is_lookup && !flags.may_be_asynchronous)
     lookup_history_.record_other_request({context.pid, context.uid});
   if (flags.holds_directory_lock) anonymous_lookups_.record_lock(flags.node_id);
-  return {loop_, handle, make_caller(context, flags, options_.squashes_root)};
+  return {loop_, handle, make_caller(context, flags, options_.squashes_root), flags.is_repeated};
 }
 
 bool FileSystem::is_own_request(const Request& request) const {

@@ -146,14 +146,21 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
   if (cache && !changes.size && changes.modification_time.value_or(kCurrentTime) != kCurrentTime)
     co_await cache->save_modified_pages();
   bool keeps_size = false;
-  if (is_open_for_writing && changes.size)
+  if (is_open_for_writing && changes.size && !request.is_repeated())
     keeps_size = co_await may_follow_failed_write(loop_, *cache, thread_id, *changes.size);
   Task<Result<Attributes>> change =
       keeps_size
           ? truncate_to_same_size(client_, request.get_caller(), *cache, inode_id, changes.size.value_or(0))
-          : change_attributes(request.get_caller(), std::move(inode), changes);
+          : change_attributes(request.get_caller(), std::move(inode),
+                              request.is_repeated() ? AttributeChanges() : changes);
   Attributes attributes;
-  if (cache && changes.size) {
+  if (cache && changes.size && request.is_repeated()) {
+    // For the kernel, this reply is a truncation to the size that the file has by now.
+    SHOAL_CO_ASSIGN(const Attributes current, co_await change);
+    Task<Result<Attributes>> truncation = make_ready_task(Result<Attributes>(current));
+    SHOAL_CO_ASSIGN(attributes,
+                    co_await cache->truncate_file(thread_id, std::move(truncation), current.size));
+  } else if (cache && changes.size) {
     SHOAL_CO_ASSIGN(attributes, co_await cache->truncate_file(thread_id, std::move(change), *changes.size));
   } else {
     SHOAL_CO_ASSIGN(attributes, co_await change);

@@ -86,10 +86,11 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
   SHOAL_CO_TRY(kernel_.attach_device(descriptor, mount_point));
   SHOAL_CO_TRY(watchdog_.start_process(descriptor, kernel_.get_mount_point().device));
   request_reader_.emplace(watchdog_.get_shared_requests(), descriptor);
-  size_reply_guard_.emplace(loop_, watchdog_, descriptor, [this](SizeReplyGuard::GetattrRequest request) {
+  size_reply_guard_.emplace(loop_, watchdog_, descriptor, [this](std::string message) {
     if (!watch_) return;
-    fuse_buf buffer = {.size = sizeof(request), .mem = &request};
+    fuse_buf buffer = {.size = message.size(), .mem = message.data()};
     request_flags_ = extract_request_flags(buffer);
+    request_flags_.is_repeated = true;
     fuse_session_process_buf(session_, &buffer);
   });
   watch_ = loop_.watch_descriptor(descriptor, [this] { read_requests(); });

@@ -35,9 +35,13 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
   if (options_.squashes_root) {
     SHOAL_CO_ASSIGN(source, co_await get_permissions(node_id));
   }
-  SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
-  SHOAL_CO_ASSIGN(const Attributes attributes,
-                  co_await posix::create_link(client_, request.get_caller(), source, name));
+  Attributes attributes;
+  if (request.is_repeated()) {
+    SHOAL_CO_ASSIGN(attributes, co_await client_.get_attributes(source.inode_id));
+  } else {
+    SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
+    SHOAL_CO_ASSIGN(attributes, co_await posix::create_link(client_, request.get_caller(), source, name));
+  }
   files_.confirm_truncation(source.inode_id);
   SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), attributes));
   files_.record_unconditional_reply(source.inode_id, request.get_thread_id());

@@ -1,7 +1,5 @@
 #include "fuse/size_reply_guard.h"
 
-#include <unistd.h>
-
 #include <cerrno>
 
 #include "client/file_cache.h"
@@ -21,8 +19,7 @@ void SizeReplyGuard::record_request(const fuse_in_header* header) {
   switch (header->opcode) {
     case FUSE_GETATTR:
       // Without a handle, the caller uses the reply's size and not the inode's.
-      request.repetition = {*header, *static_cast<const fuse_getattr_in*>(body)};
-      if ((request.repetition->body.getattr_flags & FUSE_GETATTR_FH) == 0) return;
+      if ((static_cast<const fuse_getattr_in*>(body)->getattr_flags & FUSE_GETATTR_FH) == 0) return;
       break;
     case FUSE_LINK:
       request.node_id = static_cast<const fuse_link_in*>(body)->oldnodeid;
@@ -32,7 +29,8 @@ void SizeReplyGuard::record_request(const fuse_in_header* header) {
     default:
       return;
   }
-  requests_[header->unique] = request;
+  request.message.assign(reinterpret_cast<const char*>(header), header->len);
+  requests_[header->unique] = std::move(request);
 }
 
 std::optional<ssize_t> SizeReplyGuard::try_write_reply(std::span<const iovec> parts) {
@@ -46,20 +44,15 @@ std::optional<ssize_t> SizeReplyGuard::try_write_reply(std::span<const iovec> pa
   if (const auto size =
           writer_.write_before(expiry_time + kSizeGracePeriod - kReplyMargin, descriptor_, parts))
     return size;
-  if (request.repetition) {
-    requests_[header->unique] = {.node_id = request.node_id, .thread_id = request.thread_id};
-    repetitions_.spawn(repeat_later(*request.repetition));
-  } else {
-    const fuse_out_header failure{sizeof(failure), -ETIMEDOUT, header->unique};
-    std::ignore = ::write(descriptor_, &failure, sizeof(failure));
-  }
+  repetitions_.spawn(repeat_later(request.message));
   errno = ENOENT;
   return -1;
 }
 
-Task<> SizeReplyGuard::repeat_later(GetattrRequest request) {
+Task<> SizeReplyGuard::repeat_later(std::string message) {
   co_await sleep_for(loop_, 1ms);  // libfuse is still sending the first reply.
-  repeat_request_(request);
+  record_request(reinterpret_cast<const fuse_in_header*>(message.data()));
+  repeat_request_(std::move(message));
 }
 
 }  // namespace shoal

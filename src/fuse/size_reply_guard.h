@@ -1,14 +1,15 @@
 // Withholds the replies that would be wrong after the watchdog has expired a file's size.
 //
-// The kernel applies the size from SETATTR and LINK even if it has been raised meanwhile. Such a
-// late reply becomes ETIMEDOUT. It discards the size from a GETATTR, after which lseek would return the
-// watchdog's. That request is handled once more.
+// The kernel applies the size from SETATTR and LINK even if it has been raised meanwhile. It discards the
+// size from a GETATTR, after which lseek would return the watchdog's. Such a request is handled again,
+// without its change.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <linux/fuse.h>
 
 #include <functional>
+#include <string>
 
 #include "fuse/deadline_writer.h"
 #include "fuse/watchdog.h"
@@ -18,11 +19,7 @@ namespace shoal {
 
 class SizeReplyGuard {
  public:
-  struct GetattrRequest {
-    fuse_in_header header;
-    fuse_getattr_in body;
-  };
-  using RepeatFunction = std::function<void(GetattrRequest)>;
+  using RepeatFunction = std::function<void(std::string message)>;
 
   SizeReplyGuard(EventLoop& loop, const Watchdog& watchdog, int descriptor, RepeatFunction repeat_request)
       : loop_(loop),
@@ -40,10 +37,10 @@ class SizeReplyGuard {
   struct GuardedRequest {
     std::uint64_t node_id = 0;
     pid_t thread_id = 0;
-    std::optional<GetattrRequest> repetition;
+    std::string message;  // The header and the body.
   };
 
-  Task<> repeat_later(GetattrRequest request);
+  Task<> repeat_later(std::string message);
 
   EventLoop& loop_;
   const Watchdog& watchdog_;

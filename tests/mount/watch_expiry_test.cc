@@ -204,9 +204,20 @@ TEST_P(WatchExpiryTest, AnUnansweredReadKeepsNoOtherPageAndNoOldSize) {
   ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
 }
 
-TEST_P(WatchExpiryTest, ALateTruncationReplyFailsAndRestoresNoOldSize) {
-  verify_late_reply(
-      [](const FileDescriptor& file) { EXPECT_EQ(get_errno(::ftruncate(file.get(), 3)), ETIMEDOUT); });
+TEST_P(WatchExpiryTest, ALateTruncationReplyIsRepeatedWithTheNewSize) {
+  verify_late_reply([](const FileDescriptor& file) { EXPECT_EQ(get_errno(::ftruncate(file.get(), 3)), 0); });
+}
+
+TEST_P(WatchExpiryTest, ALateChmodReplyIsRepeatedWithTheNewSize) {
+  verify_late_reply([](const FileDescriptor& file) { EXPECT_EQ(get_errno(::fchmod(file.get(), 0600)), 0); });
+  EXPECT_EQ(get_status(second_ / "file").st_mode & ALLPERMS, 0600);
+}
+
+TEST_P(WatchExpiryTest, ALateLinkReplyIsRepeatedWithTheNewSize) {
+  verify_late_reply([this](const FileDescriptor& /*file*/) {
+    EXPECT_EQ(get_errno(::link((first_ / "file").c_str(), (first_ / "link").c_str())), 0);
+  });
+  EXPECT_EQ(get_status(second_ / "link").st_nlink, 2);
 }
 
 TEST_P(WatchExpiryTest, ALateReplyToLseekIsRepeated) {
