@@ -48,6 +48,6 @@ only when the lock has been released after its replacement.
 | Serial writes of untraceable callers get `EBUSY` | Not reproduced. Its likely cause is gone: an own truncation or extending write now removes the former sizes |
 | In Linux 6.12, a reply that grows the size discards concurrent stores to the new range | Fixed; see `bug-growth-discards-stores.md` |
 | An append gets `EBUSY` during a failover | Open, not reproduced |
-| An append at the watchdog's size raises `SIGXFSZ` under `ulimit -f` | Open, not tried |
+| An append at the watchdog's size raises `SIGXFSZ` under `ulimit -f` | Reproduced and [open](bug-kernel-size-during-outage.md) |
 | One `SIGBUS` and one `EBUSY` beside a growing truncation, with callers outside the PID namespace | Open, not tried |
 | In one run of `history/append-fails-long-after-a-pause`, at a load average above 300, an append on a healthy mount apparently stalled for about 2 minutes | Open, cause unknown. Four runs that paused mounts at random, with 1,751 shared logs, did not repeat it. At a load average of 60 the test took 104 s, and 96 s on 7691dfe: it sleeps for 37 s, and then makes 14,700 contended appends |

@@ -27,7 +27,7 @@ A quiet file still gets a cached handle where a direct one would cause a worse b
 ## Cost
 
 - An earlier prototype measured small repeated reads at 36,000 a second instead of 460,000. Each `mmap` of a direct handle removes the file's pages.
-- Each read-only `open` of a quiet file reads `/proc/ID/maps` in a new thread.
+- Each read-only `open` of a quiet file reads `/proc/ID/maps`.
 - A program without `liburing` that opens a file before it creates its first ring now meets the `io_uring` bug on unchanged files too. So does one that inherits the descriptor.
 - The [loss of a direct read into a shared mapping](bug-direct-read-into-mapping.md) now applies to unchanged source files too.
 

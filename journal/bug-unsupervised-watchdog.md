@@ -17,5 +17,9 @@ saves its mappings and ends with an error. The first script and `WatchExpiryTest
   of them. `FUSE_REQUEST_TIMEOUT` would also end long lock waits. `umount -f` ends the hang. The single hang after a kill of the mount alone was not examined.
 - **K72.** Reproduced by `caches/fenced-mount-serves-lost-stores`. The kernel keeps a modified page valid until its writeback is answered. The watchdog
   cannot know whether the mount has been fenced, so failing that writeback would lose stores that a short pause keeps.
-- **K74.** The kernel applies a reply in the caller's thread, and reports nothing when it has. It was not reproduced, and has no test.
+  In a prototype, the watchdog forwarded the WRITE to the mount and acknowledged it, 6 s after the expiry. The script passed. But when the stopped mount was then
+  killed, `syncfs` and `sync_file_range` succeeded although the stores were lost, and both fail without it. That is worse, so it was discarded.
+- **K74.** The kernel applies a reply in the caller's thread, and reports nothing when it has. See [bug-kernel-size-during-outage.md](bug-kernel-size-during-outage.md).
+- **K73.** Reproduced by `caches/frozen-mount-serves-old-pages`. A load from a mapped page runs no code of the mount, and pages have no timeout. So nothing can
+  remove one while both processes are stopped.
 - From reading: a watchdog that alone gets SIGSTOP is not replaced, and it does not see open files beyond the first 4,194,304.
