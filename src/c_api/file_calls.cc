@@ -133,7 +133,8 @@ extern "C" int shoal_fsync(shoal_file* file) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"file", file}}));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
-      co_return co_await volume.get_lock_table().check_locks(file->inode.inode_id);
+      const std::shared_ptr<FileLocks> locks = volume.get_lock_table().open_locks(file->inode.inode_id);
+      co_return co_await locks->confirm_locks();
     });
   });
 }

@@ -169,6 +169,16 @@ Task<Status> FileLocks::check_locks() {
   co_return has_expired_ ? make_lock_expiry_error(inode_id_) : Status();
 }
 
+Task<Status> FileLocks::confirm_locks() {
+  SHOAL_CO_TRY(co_await check_locks());
+  if (locks_.empty()) co_return {};
+  pb::SetRequest request;
+  request.mutable_ping();
+  const Slot slot = get_slot(inode_id_);
+  SHOAL_CO_TRY(co_await session_.router.call_owners(SlotSet({slot, slot + 1}), std::move(request)));
+  co_return co_await check_locks();  // The reply may have taken longer than the term.
+}
+
 Task<Status> FileLocks::run_change(Task<Status> change) {
   while (is_changing_) co_await change_finished_.wait();
   is_changing_ = true;

@@ -47,6 +47,8 @@ class FileLocks {
 
   // Succeeds if the locks are still held. Sends a request only if their renewal is overdue.
   Task<Status> check_locks();
+  // As check_locks, but asks the set whenever there are locks, since an eviction ends them within their term.
+  Task<Status> confirm_locks();
   // False if check_locks would succeed without a request.
   [[nodiscard]] bool may_have_expired() const { return has_expired_ || is_renewal_overdue(); }
   [[nodiscard]] bool has_locks_of_owner(const pb::FileLock& lock) const;

@@ -185,7 +185,7 @@ Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id
   if (handle_id == WritebackProbe::kHandleId) co_return {};
   if (handle_id == kAllHandlesId) co_return files_.get_writeback_errors().take_mount_error();
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  const Status status = co_await check_locks(*handle->inode);
+  const Status status = handle->inode->locks ? co_await handle->inode->locks->confirm_locks() : Status();
   co_await handle->inode->cache->restore_size_for_appends();
   SHOAL_CO_TRY(
       files_.get_writeback_errors().take_error(handle->inode->permissions.inode_id, handle->error_cursor));
