@@ -35,3 +35,6 @@ A quiet file still gets a cached handle where a direct one would cause a worse b
 
 In `tests/faults`, `mount/cached-read-mixes-two-writes` and `mount/wrong-clock-mixes-two-writes` fail without the fix. `mount/io-uring-reads-quiet-file` checks the
 second row, and `mount/cached-read-mixes-two-writes.io-uring` is its expected failure.
+
+`QuietFileTest`, `MountTest.ACachedReadFailsAfterItsLockHasExpired`, `history/expired-write-leaves-stale-pages` and `programs/slow-root-call-breaks-cached-reads` now map a ring or load `liburing`,
+so that they still read through the page cache. `PagesOutlastTheirDescriptors` is skipped on kernels that need no cached handles.

@@ -23,6 +23,7 @@ def check_position():
     thread.start()
     stack_path = f"/proc/self/task/{thread.native_id}/stack"
     require_within(lambda: b"fuse_" in read_file(stack_path), 60, "the append waits for its mount")
+    require_timing(b"request_wait_answer" in read_file(stack_path), "the watchdog has blocked the append")
     if not IS_CONTROL:
         os.write(other_descriptor, b"b")
     os.kill(first.process_id, signal.SIGCONT)

@@ -3,7 +3,7 @@
 The reply has a new modification time, so the caller removes the file's pages. It waits for one whose READ waits for
 a cut-off lease holder. With --control, the caller's mount is not cut off.
 """
-# Properties: seconds=20 timeout=170
+# Properties: seconds=20 timeout=170 linux=6.16
 import mmap
 import os
 import threading

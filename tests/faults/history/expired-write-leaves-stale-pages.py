@@ -2,6 +2,7 @@
 
 With --control, the writer is killed without the second partition, so its chunk writes never arrive.
 """
+import ctypes
 import os
 import subprocess
 import sys
@@ -33,6 +34,7 @@ def check_agreement():
             names.append(str(index))
         if len(names) == FILE_COUNT:
             break
+    ctypes.CDLL("liburing.so.2")  # This process then reads quiet files through the page cache.
     time.sleep(4)
     descriptors = [os.open(f"{reader}/{name}", os.O_RDONLY) for name in names]
 
