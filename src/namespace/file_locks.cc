@@ -52,12 +52,28 @@ Result<std::optional<pb::FileLock>> find_lock_conflict(SetState& state, InodeId 
   return conflict;
 }
 
-Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id) {
+Result<Timestamp> find_locked_since(SetState& state, InodeId inode_id) {
+  Timestamp locked_since = 0;
+  SHOAL_TRY(scan_prefix(state.store, make_key(Table::kFileLocks, inode_id),
+                        [&](std::string_view /*key*/, std::string_view value) {
+                          locked_since = parse_record<pb::HeldFileLocks>(value).locked_since();
+                          return locked_since == 0;
+                        }));
+  return locked_since;
+}
+
+Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id,
+                      pb::Outcome& outcome) {
   const std::string key = make_locks_key(request.inode_id(), retry_id.session_id());
   SHOAL_ASSIGN(pb::HeldFileLocks record, get_record_or_default<pb::HeldFileLocks>(state.store, key));
   // The sender has given up on this request, and has sent a later one.
   if (record.sequence() > retry_id.sequence()) return ErrorCode::kRetryExpired;
   if (request.was_holding() && record.locks().empty()) return make_expiry_error(request.inode_id());
+  if (request.has_acquired() && state.command_version >= 2) {
+    SHOAL_ASSIGN(const Timestamp locked_since, find_locked_since(state, request.inode_id()));
+    record.set_locked_since(locked_since != 0 ? locked_since : state.get_clock());
+    outcome.set_locked_since(record.locked_since());
+  }
   if (request.has_acquired()) {
     SHOAL_ASSIGN(const std::optional<pb::FileLock> conflict,
                  find_lock_conflict(state, request.inode_id(), retry_id.session_id(), request.acquired()));
@@ -91,6 +107,7 @@ Status expire_file_locks(SetState& state, const pb::ExpireFileLocks& request) {
     // The holder of a shared lock may be writing too.
     if (state.command_version >= 2) SHOAL_TRY(expire_all_open_writes(state, inode_id));
     record->clear_locks();
+    record->clear_locked_since();
     record->set_renewed_at(state.get_clock());
     record->clear_silence_ms();
     put_record(state.store, key, *record);

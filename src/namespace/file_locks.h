@@ -23,7 +23,11 @@ Result<LocksBySession> list_held_locks(SetState& state, InodeId inode_id);
 Result<std::optional<pb::FileLock>> find_lock_conflict(SetState& state, InodeId inode_id,
                                                        std::uint64_t session_id, const pb::FileLock& lock);
 
-Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id);
+// Returns the timestamp since which the inode has been locked without a gap, or 0 if it has no lock.
+Result<Timestamp> find_locked_since(SetState& state, InodeId inode_id);
+
+Status set_file_locks(SetState& state, const pb::SetFileLocks& request, const pb::RetryId& retry_id,
+                      pb::Outcome& outcome);
 Status expire_file_locks(SetState& state, const pb::ExpireFileLocks& request);
 
 // Fails with kLockExpired for a write under locks that have expired.

@@ -18,7 +18,10 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   const pb::FindLockConflict& query = request.find_lock_conflict();
   SHOAL_ASSIGN(const std::optional<pb::FileLock> conflict,
                find_lock_conflict(context.state, query.inode_id(), query.session_id(), query.lock()));
-  if (conflict) *context.response.mutable_conflicting_lock() = *conflict;
+  if (!conflict) return {};
+  *context.response.mutable_conflicting_lock() = *conflict;
+  SHOAL_ASSIGN(const Timestamp locked_since, find_locked_since(context.state, query.inode_id()));
+  context.response.mutable_outcome()->set_locked_since(locked_since);
   return {};
 }
 

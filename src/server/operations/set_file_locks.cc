@@ -28,7 +28,7 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  return set_file_locks(context.state, request.set_file_locks(), request.retry_id());
+  return set_file_locks(context.state, request.set_file_locks(), request.retry_id(), context.outcome);
 }
 
 bool is_renewal(SetState& state, const pb::SetFileLocks& change, std::uint64_t session_id) {
