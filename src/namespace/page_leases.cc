@@ -22,6 +22,33 @@ void remove_lease(pb::Inode& inode, std::uint64_t lease_id) {
       std::ranges::any_of(leases, &pb::PageLease::is_writable));
 }
 
+pb::PageLeaseLosses& update_losses(pb::Inode& inode) {
+  pb::PageLeaseLosses& losses = *inode.mutable_attributes()->mutable_page_lease_losses();
+  losses.set_version(losses.version() + 1);
+  return losses;
+}
+
+// Call it before the leases change.
+void record_losses(pb::Inode& inode, const pb::ChangePageLease& request) {
+  for (const std::uint64_t lease_id : request.fenced_lease_ids()) {
+    pb::PageLeaseLosses& losses = update_losses(inode);
+    const pb::PageLease* fenced = find_page_lease(inode, lease_id);
+    if (fenced == nullptr || !fenced->is_writable() || fenced->bounds().empty()) continue;
+    losses.set_lost_at(std::max(losses.lost_at(), losses.suspected_at()));
+    losses.set_suspected_at(fenced->changed_at());
+    inode.set_suspected_lease_id(lease_id);
+  }
+  if (const pb::PageLease* lease = find_page_lease(inode, request.lease_id())) {
+    const Timestamp lost_at = std::min(request.lost_at(), lease->changed_at());
+    if (lease->is_writable() && lost_at > inode.attributes().page_lease_losses().lost_at())
+      update_losses(inode).set_lost_at(lost_at);
+  } else if (request.action() == pb::ChangePageLease::END && request.lost_at() == 0 &&
+             request.lease_id() != 0 && request.lease_id() == inode.suspected_lease_id()) {
+    update_losses(inode).clear_suspected_at();
+    inode.clear_suspected_lease_id();
+  }
+}
+
 Status start_lease(pb::Inode& inode, const pb::ChangePageLease& request) {
   auto& leases = *inode.mutable_page_leases();
   const auto existing = std::ranges::find(leases, request.lease_id(), &pb::PageLease::lease_id);
@@ -85,6 +112,7 @@ Status change_page_lease(SetState& state, const pb::SetRequest& request, pb::Out
   const pb::ChangePageLease& change = request.change_page_lease();
   if (!change.fenced_lease_ids().empty()) SHOAL_TRY(fence_chunk_writes(state, change.inode_id()));
   SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, change.inode_id()));
+  if (state.command_version >= 2) record_losses(inode, change);
   for (const std::uint64_t lease_id : change.fenced_lease_ids()) remove_lease(inode, lease_id);
   const Status status = apply_action(inode, change);
   for (pb::PageLease& lease : *inode.mutable_page_leases()) {
@@ -94,6 +122,7 @@ Status change_page_lease(SetState& state, const pb::SetRequest& request, pb::Out
     if (lease.lease_id() != change.lease_id()) continue;
     lease.clear_missed_renewal_count();
     lease.set_version(lease.version() + 1);
+    if (state.command_version >= 2) lease.set_changed_at(state.get_clock());
     *outcome.mutable_page_lease() = lease;
   }
   put_inode(state, inode);

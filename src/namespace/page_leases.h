@@ -5,6 +5,9 @@
 // has_writable_pages, and a session reads and changes only the pages that it holds. Changes without a lease
 // are refused here; readers see the flag. A writable lease gets no page before the earlier changes have
 // ended.
+//
+// The attributes record each fence and each loss of stores. A session whose lease started by the timestamp of
+// a loss has shared the pages with the holder that lost them.
 #pragma once
 
 #include "namespace/set_state.h"

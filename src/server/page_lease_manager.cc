@@ -12,6 +12,8 @@ constexpr Duration kRecallRepeatPeriod = 200ms;
 constexpr int kRecallRepeatCount = 5;
 // A live holder needs a few periods to find a new leader.
 constexpr int kMaxInheritedRenewalCount = kMaxMissedPageRenewalCount - 3;
+// A holder reports a stalled release after one period.
+constexpr int kMaxPartitionedPeriodCount = kMaxMissedPageRenewalCount - 1;
 // Fencing can lose stores, so without a conflict it waits this long. Until then every access needs a lease.
 constexpr int kAbandonedRenewalCount = 300;
 // A holder that is forgotten gets a new timeout when its pages are needed.
@@ -33,6 +35,7 @@ Task<> PageLeaseManager::count_missed_renewals() {
     co_await sleep_for(context_.loop, kPageRenewalPeriod);
     for (auto& [lease_id, holder] : holders_) {
       ++holder.missed_renewal_count;
+      holder.partitioned_period_count = holder.is_partitioned ? holder.partitioned_period_count + 1 : 0;
       if (std::exchange(holder.has_blocked_in_period, false)) ++holder.blocking_period_count;
     }
     std::erase_if(holders_,
@@ -46,6 +49,19 @@ void PageLeaseManager::record_contact(std::uint64_t lease_id, std::uint64_t sess
   holder.session_id = session_id;
   holder.connection_id = connection_id;
   holder.missed_renewal_count = 0;
+}
+
+Task<> PageLeaseManager::send_ping(SetId set_id) {
+  pb::SetRequest request;
+  request.mutable_ping();
+  static_cast<void>(co_await context_.router.call_set(set_id, std::move(request)));
+  pinged_set_ids_.erase(set_id);
+}
+
+bool PageLeaseManager::probe_set(SetId set_id) {
+  if (context_.layout.find_set(set_id) == nullptr) return false;
+  if (pinged_set_ids_.insert(set_id).second) tasks_.spawn(send_ping(set_id));
+  return std::ranges::count(context_.router.list_answering_sets(2 * kPageRenewalPeriod), set_id) != 0;
 }
 
 void PageLeaseManager::record_release(const pb::ChangePageLease& change) {
@@ -90,6 +106,9 @@ Status PageLeaseManager::renew_lease(ConnectionId connection_id, const pb::SetRe
   SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(context_.state, request.renew_page_lease()));
   if (!inode || find_page_lease(*inode, request.page_lease_id()) == nullptr) return ErrorCode::kLockExpired;
   record_contact(request.page_lease_id(), request.session_id(), connection_id);
+  // While a set is down for everybody, a fence would lose stores and make no page available.
+  holders_[request.page_lease_id()].is_partitioned =
+      std::ranges::any_of(request.unreachable_set_ids(), std::bind_front(&PageLeaseManager::probe_set, this));
   *outcome.mutable_attributes() = inode->attributes();
   return {};
 }
@@ -108,7 +127,8 @@ bool PageLeaseManager::recall_conflicts(pb::ChangePageLease& request, RecalledVe
     const int inherited_count = std::min<int>(lease.missed_renewal_count(), kMaxInheritedRenewalCount);
     Holder& holder =
         holders_.try_emplace(lease.lease_id(), Holder{.missed_renewal_count = inherited_count}).first->second;
-    if (holder.missed_renewal_count >= kMaxMissedPageRenewalCount) {
+    if (holder.missed_renewal_count >= kMaxMissedPageRenewalCount ||
+        (holder.is_partitioned && holder.partitioned_period_count >= kMaxPartitionedPeriodCount)) {
       if (is_conflicting || needs_space || holder.missed_renewal_count >= kAbandonedRenewalCount)
         silent_ids.push_back(lease.lease_id());
       continue;

@@ -34,12 +34,18 @@ class PageLeaseManager {
     PageRanges awaited_pages;       // Those of the oldest request that the lease still blocks.
     int blocking_period_count = 0;  // Since that request.
     bool has_blocked_in_period = false;
+    // It cannot release its recalled pages, and cannot reach a set that answers this leader.
+    bool is_partitioned = false;
+    int partitioned_period_count = 0;
   };
 
   // What a waiting request has recalled: the version of each lease, by its id.
   using RecalledVersions = std::map<std::uint64_t, std::uint64_t>;
 
   void record_contact(std::uint64_t lease_id, std::uint64_t session_id, ConnectionId connection_id);
+  // Returns true if the set has answered recently, and keeps it probed.
+  bool probe_set(SetId set_id);
+  Task<> send_ping(SetId set_id);
   void record_release(const pb::ChangePageLease& change);
   // Returns false if a live lease conflicts. Otherwise `request` names the silent ones.
   bool recall_conflicts(pb::ChangePageLease& request, RecalledVersions& recalled);
@@ -51,6 +57,7 @@ class PageLeaseManager {
   MutationProposer& proposer_;
   std::map<std::uint64_t, Holder> holders_;  // By lease id.
   std::multiset<InodeId> proposed_grants_;   // Other requests for these files wait, and so keep their order.
+  std::set<SetId> pinged_set_ids_;
   Notifier lease_changed_;
   TaskScope tasks_;
 };

@@ -16,6 +16,7 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   SHOAL_ASSIGN(*context.response.mutable_inode(), get_inode(context.state, request.get_inode()));
   // Their ids would let a read-only client act for other sessions.
   context.response.mutable_inode()->clear_page_leases();
+  context.response.mutable_inode()->clear_suspected_lease_id();
   context.response.mutable_inode()->clear_watchers();
   return {};
 }
