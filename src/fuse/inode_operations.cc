@@ -121,6 +121,12 @@ Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, pos
 
 Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                                         std::optional<std::uint64_t> handle_id) {
+  if (is_empty(changes)) {
+    // The kernel also sends an empty SETATTR before a write that clears setuid or setgid.
+    const std::optional<SystemCall> call =
+        co_await find_system_call(loop_, request.get_thread_id(), client_.get_router().get_request_timeout());
+    changes.is_chown = call && call->is_chown();
+  }
   // The kernel applies the size in the reply to an empty SETATTR too.
   if (is_empty(changes) && !S_ISREG(nodes_.find_state(node_id)->sent_permissions.mode))
     co_return co_await get_attributes(request, node_id);

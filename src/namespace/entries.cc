@@ -37,22 +37,22 @@ Status update_narrow_directory(SetState& state, InodeId directory_id, const Entr
   return {};
 }
 
-Status update_wide_directory(SetState& state, const pb::EntryName& name, const EntryChange& change) {
-  state.directory_versions.record_change(name.directory_id(), state.get_clock());
-  Timestamp& changed_at = state.changed_wide_directories[name.directory_id()];
-  changed_at = std::max(changed_at, change.timestamp);
+}  // namespace
+
+Status record_directory_time(SetState& state, InodeId directory_id, Timestamp timestamp) {
+  state.directory_versions.record_change(directory_id, state.get_clock());
+  Timestamp& changed_at = state.changed_wide_directories[directory_id];
+  changed_at = std::max(changed_at, timestamp);
   if (state.command_version == 0) return {};
-  const std::string key = make_key(Table::kDirectoryTime, name.directory_id());
+  const std::string key = make_key(Table::kDirectoryTime, directory_id);
   // Only the resolution of a transaction can be older than the record.
-  if (change.timestamp < state.get_clock()) {
+  if (timestamp < state.get_clock()) {
     SHOAL_ASSIGN(const Timestamp saved_timestamp, get_integer_record(state.store, key));
-    if (saved_timestamp >= change.timestamp) return {};
+    if (saved_timestamp >= timestamp) return {};
   }
-  state.store.put(key, encode_integer(change.timestamp));
+  state.store.put(key, encode_integer(timestamp));
   return {};
 }
-
-}  // namespace
 
 Result<std::optional<pb::Entry>> find_entry(SetState& state, const pb::EntryName& name) {
   if (!name.wide() && has_obsolete_entries(state, name.directory_id())) return std::nullopt;
@@ -80,7 +80,7 @@ Status change_entry(SetState& state, const pb::EntryName& name, EntryChange chan
   if (change.previous && state.pins.may_list_entry(name.directory_id(), change.previous->created_at())) {
     put_record(state.store, make_removed_entry_key(name, change.timestamp), *change.previous);
   }
-  if (name.wide()) return update_wide_directory(state, name, change);
+  if (name.wide()) return record_directory_time(state, name.directory_id(), change.timestamp);
   return update_narrow_directory(state, name.directory_id(), change);
 }
 

@@ -22,5 +22,7 @@ struct EntryChange {
 
 // Requires that check_directory_layout has succeeded, and that `change.previous` is the present entry.
 Status change_entry(SetState& state, const pb::EntryName& name, EntryChange change);
+// Records a change of a wide directory's entries, which this set then reports to the home.
+Status record_directory_time(SetState& state, InodeId directory_id, Timestamp timestamp);
 
 }  // namespace shoal

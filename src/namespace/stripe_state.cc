@@ -132,6 +132,9 @@ Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Out
   SHOAL_TRY(limit_range_count(state, inode, written.begin(), written.end()));
   pb::StripeState& stripes = *attributes.mutable_stripes();
   const bool is_abandoning = request.purpose() == Request::PURPOSE_ABANDON;
+  // A failed write may have changed some of its chunks.
+  if (is_abandoning && state.command_version >= 2)
+    update_modification_time(state, attributes, state.get_clock());
   // An appender must be the only writer in its epoch.
   if (is_abandoning ? request.previous_epoch() == stripes.data_epoch() : stripes.append_pending())
     SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));

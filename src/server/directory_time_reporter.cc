@@ -10,6 +10,7 @@ namespace {
 // With the time that a report takes, this keeps a wide directory's modification time within 1 s.
 constexpr Duration kReportPeriod = 400ms;
 constexpr std::size_t kScanPageSize = 1024;
+constexpr Duration kFinalReportTimeout = 5s;
 
 }  // namespace
 
@@ -61,7 +62,35 @@ void DirectoryTimeReporter::start_pending_report() {
 }
 
 Task<> DirectoryTimeReporter::wait_until_reported() {
-  while (!tasks_.empty()) co_await sleep_for(context_.loop, kReportPeriod / 8);
+  const MonotonicTime deadline = context_.loop.now() + kFinalReportTimeout;
+  while (!tasks_.empty() && context_.loop.now() < deadline)
+    co_await sleep_for(context_.loop, kReportPeriod / 8);
+  const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
+  while (!tasks_.empty() && outgoing) {
+    const Status status = co_await transfer_times(outgoing->move().destination().id());
+    if (status) co_return;
+    co_await sleep_for(context_.loop, kReportPeriod);
+  }
+}
+
+Task<Status> DirectoryTimeReporter::transfer_times(SetId successor_id) {
+  const std::string prefix = make_key(Table::kDirectoryTime);
+  for (std::string cursor = prefix; !cursor.empty();) {
+    pb::SetRequest request;
+    request.set_clock(context_.state.get_clock());
+    auto& times = *request.mutable_touch_directories()->mutable_times();
+    const auto add_time = [&](std::string_view key, std::string_view value) {
+      pb::DirectoryTime& time = *times.Add();
+      time.set_directory_id(parse_inode_id(key));
+      time.set_timestamp(read_big_endian<Timestamp>(value, 0));
+      if (times.size() == kMaxBatchItemCount) cursor = std::string(key) + '\0';
+      return cursor.empty();
+    };
+    SHOAL_CO_TRY(context_.state.store.scan(std::exchange(cursor, {}), get_prefix_end(prefix), add_time));
+    const SetReply reply = co_await context_.router.call_set(successor_id, std::move(request));
+    SHOAL_CO_TRY(reply.get_status());
+  }
+  co_return {};
 }
 
 Task<> DirectoryTimeReporter::report_changes() {

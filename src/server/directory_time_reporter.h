@@ -17,7 +17,7 @@ class DirectoryTimeReporter {
 
   // Cheap if nothing has changed.
   void start_pending_report();
-  // For a set that has handed off its last slot. It also waits for a home that is down.
+  // For a set that has handed off its last slot. If a home is down, the destination takes over the times.
   Task<> wait_until_reported();
   // Ends the deferral unless the directory has changed since the last report or poll.
   Result<pb::DirectoryTime> answer_poll(InodeId directory_id);
@@ -29,6 +29,7 @@ class DirectoryTimeReporter {
   };
 
   Task<Status> queue_inherited_changes();
+  Task<Status> transfer_times(SetId successor_id);
   Task<> report_changes();
   Task<> send_changes(std::multimap<Slot, pb::DirectoryTime> times);
   void queue_change(InodeId directory_id, Timestamp timestamp);

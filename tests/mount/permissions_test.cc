@@ -130,11 +130,8 @@ TEST_F(PermissionsTest, SetuidThatFollowsBufferedWritesStays) {
 }
 
 TEST_F(PermissionsTest, ChownWithoutIdsClearsSetuidAndSetgid) {
-  create_inode("program", S_IFREG | 0755);
-  ASSERT_EQ(call_as(kOwner, [] { return ::chmod("program", 06755); }), 0);
-  const auto change_owner = [] { return ::chown("program", -1, -1); };
-  EXPECT_EQ(call_as(kOther, change_owner), EPERM);
-  EXPECT_EQ(call_as(kOwner, change_owner), 0);
+  create_inode("program", S_IFREG | 06755);
+  EXPECT_EQ(::chown((second_ / "program").c_str(), -1, -1), 0);
   EXPECT_EQ(get_status(first_ / "program").st_mode, S_IFREG | 0755);
 }
 

@@ -1,4 +1,5 @@
 // The times of Client::complete_times have every change that has returned, and no undecided one.
+#include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -53,12 +54,34 @@ void run_exact_directory_times(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// No report or poll of a drained set reaches the directory's home.
+void run_unreported_directory_time(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
+  const InodeId directory_id = test_bed.create_directory_on_set(1).second;
+  const SetTraffic traffic(simulation, [](const SetPacket& packet) -> std::optional<Duration> {
+    if (packet.is_request(pb::SetRequest::kPollDirectoryTime) ||
+        (packet.is_request(pb::SetRequest::kTouchDirectories) && packet.request.has_slots()))
+      return std::nullopt;
+    return 0s;
+  });
+  const InodeId file_id = test_bed.create_file(test_bed.find_name_on_set(directory_id, 2));
+  expect_value(simulation.run_task(test_bed.get_cluster().drain_set(2)), "draining a set");
+  simulation.run_for(1min);
+  Client& reader = test_bed.connect_client("reader").client;
+  const auto read_time = [&](InodeId inode_id) {
+    return expect_value(simulation.run_task(fetch_status(reader, inode_id)), "stat").modification_time;
+  };
+  expect_true(read_time(directory_id) == read_time(file_id),
+              "the modification time lacks a drained set's create");
+}
+
 // The source of a rename is prepared, and its decision cannot be fetched until it is aborted.
 void run_undecided_directory_time(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 2, kNeverWideningThreshold), kNoWorkers);
-  const Location source{test_bed.create_directory_on_set(1).second, "source"};
-  const Location destination{test_bed.create_directory_on_set(2).second, "destination"};
-  const InodeId file_id = test_bed.create_file(source);
+  const Location source{create_unrecorded_directory_on_set(test_bed, 1), "source"};
+  const Location destination{create_unrecorded_directory_on_set(test_bed, 2), "destination"};
+  const InodeId file_id =
+      expect_value(simulation.run_task(test_bed.get_client().create(source, {})), "create").inode_id;
   Client& renamer = test_bed.connect_client("renamer", 5s).client;
   Client& reader = test_bed.connect_client("reader", 20s).client;
   const auto read_times = [&] {
@@ -103,6 +126,7 @@ void run_slow_directory_move(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{{"exact-directory-times", run_exact_directory_times},
+                                   {"unreported-directory-time", run_unreported_directory_time},
                                    {"undecided-directory-time", run_undecided_directory_time},
                                    {"slow-directory-move", run_slow_directory_move}};
 

@@ -10,6 +10,7 @@ namespace {
 
 void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
   reads.entry_range_lock = {.directory_id = request.detach_directory()};
+  reads.keys.push_back(make_key(Table::kDirectoryTime, request.detach_directory()));
   reads.add_prefix(make_key(Table::kWideEntry, request.detach_directory()));
 }
 

@@ -1,4 +1,7 @@
 // Raises the modification times of wide directories whose entries another set has changed.
+// In a request without slots, a drained set passes its times to this set, which reports them as its own.
+#include "layout/protocol_limits.h"
+#include "namespace/entries.h"
 #include "namespace/wide_directories.h"
 #include "server/field_validation.h"
 #include "server/operation_list.h"
@@ -8,6 +11,8 @@ namespace shoal {
 namespace {
 
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  if (!request.has_slots())
+    return validate_limit("item_count", request.touch_directories().times_size(), kMaxBatchItemCount);
   return validate_items(request, request.touch_directories().times(),
                         [](const pb::DirectoryTime& item) { return get_slot(item.directory_id()); });
 }
@@ -18,7 +23,11 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  return touch_directories(context.state, request.touch_directories());
+  if (request.has_slots() || request.has_slot())
+    return touch_directories(context.state, request.touch_directories());
+  for (const pb::DirectoryTime& time : request.touch_directories().times())
+    SHOAL_TRY(record_directory_time(context.state, time.directory_id(), time.timestamp()));
+  return {};
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
@@ -34,7 +43,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
 constinit const Operation kTouchDirectoriesOperation{
     .operation_case = pb::SetRequest::kTouchDirectories,
     .roles = kServerRoles,
-    .slot_scope = SlotScope::kSlotList,
+    .slot_scope = SlotScope::kSetOrSlotList,
     .validate = validate_fields,
     .add_reads = add_reads,
     .apply = apply_request,

@@ -1,0 +1,53 @@
+"""An overwrite crosses a chunk boundary while one set is full. If it gives ENOSPC, the file must be unchanged.
+
+With --control the overwrite lies within the first chunk.
+"""
+# Properties: seconds=15
+import os
+
+from harness import (
+    IS_CONTROL,
+    MIB,
+    LocalCluster,
+    get_call_result,
+    log,
+    make_directory_on_set,
+    require,
+    run_test,
+    write_file,
+)
+
+OLD_CONTENT = b"o" * (MIB + 8192)
+
+
+def check_promise():
+    cluster = LocalCluster(6, memory="32MiB", capacity="64MiB")
+    cluster.run_checked("rebalance", "pause")
+    client, root = cluster.connect_client(), cluster.mount_volume()
+    directory = make_directory_on_set(cluster, client, "directory", 1)
+    # Each file's second chunk is on set 2 with a probability of 1/2.
+    paths = [f"{directory}/file{index}" for index in range(24)]
+    for path in paths:
+        write_file(root + path, OLD_CONTENT)
+    size = MIB
+    for file in [client.open_file(f"{directory}/filler{index}", os.O_CREAT | os.O_RDWR) for index in range(200)]:
+        if size >= 256 and client.library.write_range(file, os.urandom(size), 0) < 0:
+            size //= 4
+
+    refused_count = changed_count = old_mtime_count = 0
+    for path in paths:
+        mtime = client.get_times(path)[0]
+        descriptor = os.open(root + path, os.O_WRONLY)
+        result = get_call_result(os.pwrite, descriptor, b"n" * (MIB // 2), MIB // 2 + (0 if IS_CONTROL else 4096))
+        os.close(descriptor)
+        refused_count += result == "ENOSPC"
+        if result == "ENOSPC" and client.read_file(path) != OLD_CONTENT:
+            changed_count += 1
+            old_mtime_count += client.get_times(path)[0] == mtime
+    require(refused_count, "no write gave ENOSPC")
+    result = f"{changed_count} changed their file, {old_mtime_count} with its old mtime"
+    log(f"{refused_count} writes gave ENOSPC; {result}")
+    return [result] if changed_count else []
+
+
+run_test(check_promise)
