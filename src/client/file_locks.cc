@@ -11,8 +11,6 @@ constexpr Duration kRenewalPeriod = kFileLockTimeout / 5;
 constexpr Duration kLocalLockTimeout = kFileLockTimeout * (100 - kMaxClockRateErrorPercent) / 100;
 constexpr Duration kMinPollInterval = 200us;
 constexpr Duration kFirstInterruptCheckDelay = 4ms;
-// Every exec closes descriptors, and must not wait for the end of an outage.
-constexpr Duration kAnnouncementTimeout = 100ms;
 // Bounds the delay of an interrupt by the last attempt.
 constexpr Duration kLastQueryTimeout = kMaxLockPollInterval / 2;
 
@@ -54,6 +52,7 @@ Task<SetReply> FileLocks::query_conflict(const pb::FileLock& lock,
 }
 
 Task<Result<std::optional<pb::FileLock>>> FileLocks::find_conflict(pb::FileLock lock) {
+  if (find_conflicting_lock(locks_, lock) != nullptr) co_await wait_for_releases();
   while (is_changing_) co_await change_finished_.wait();
   SHOAL_CO_TRY(co_await check_locks());
   if (const pb::FileLock* conflict = find_conflicting_lock(locks_, lock)) co_return std::optional(*conflict);
@@ -64,10 +63,30 @@ Task<Result<std::optional<pb::FileLock>>> FileLocks::find_conflict(pb::FileLock 
   co_return std::optional(reply.response.conflicting_lock());
 }
 
-Task<Status> FileLocks::try_lock(pb::FileLock lock) { return run_change(acquire_lock(std::move(lock))); }
+Task<Status> FileLocks::try_lock(pb::FileLock lock) {
+  if (find_conflicting_lock(locks_, lock) != nullptr) co_await wait_for_releases();
+  const Status status = co_await try_lock_once(lock);
+  if (status.code() != ErrorCode::kWouldBlock || find_conflicting_lock(locks_, lock) != nullptr)
+    co_return status;
+  // The leader polls the holder. Within run_change, two sessions could each wait for the other's release.
+  const SetReply reply = co_await query_conflict(lock, pb::FindLockConflict::NONE);
+  if (!reply.get_status() || reply.response.has_conflicting_lock()) co_return status;
+  // A lock that conflicts now was acquired during this call.
+  co_return co_await try_lock_once(lock);
+}
+
+Task<Status> FileLocks::try_lock_once(pb::FileLock lock) { return run_change(acquire_lock(std::move(lock))); }
 
 bool FileLocks::has_locks_of_owner(const pb::FileLock& lock) const {
   return std::ranges::any_of(locks_, std::bind_front(have_same_owner, std::cref(lock)));
+}
+
+std::optional<pb::FileLock> FileLocks::find_own_lock(const pb::FileLock& range) const {
+  const auto lock = std::ranges::find_if(locks_, [&](const pb::FileLock& held) {
+    return have_same_owner(held, range) && held.handle_id() == range.handle_id() &&
+           are_overlapping(held, range);
+  });
+  return lock == locks_.end() ? std::nullopt : std::optional(*lock);
 }
 
 Task<Status> FileLocks::wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted,
@@ -88,7 +107,7 @@ Task<Status> FileLocks::queue_for_lock(pb::FileLock lock, std::function<bool()> 
     if (!reply) break;
     SHOAL_CO_TRY(reply->get_status());
     if (reply->response.may_try_lock()) {
-      const Status status = co_await try_lock(lock);
+      const Status status = co_await try_lock_once(lock);
       if (status.code() != ErrorCode::kWouldBlock) co_return status;
     }
     // The leader answers at once if its queue is full, or while it fences the previous holder's writes.
@@ -101,7 +120,7 @@ Task<Status> FileLocks::queue_for_lock(pb::FileLock lock, std::function<bool()> 
       co_await query_until_interrupted(lock, pb::FindLockConflict::NONE, has_timed_out, deadline);
   if (!reply || reply->response.has_conflicting_lock()) co_return ErrorCode::kInterrupted;
   SHOAL_CO_TRY(reply->get_status());
-  const Status status = co_await try_lock(lock);
+  const Status status = co_await try_lock_once(lock);
   co_return status.code() == ErrorCode::kWouldBlock ? ErrorCode::kInterrupted : status;
 }
 
@@ -132,30 +151,25 @@ Task<Status> FileLocks::unlock(pb::FileLock range) {
 }
 
 Task<Status> FileLocks::release_handle(std::uint64_t handle_id) {
-  if (std::ranges::none_of(locks_, std::bind_front(has_handle_id, handle_id)))
-    return make_ready_task(Status());
-  return run_change(release_handle_ranges(handle_id));
+  if (std::ranges::none_of(locks_, std::bind_front(has_handle_id, handle_id))) co_return {};
+  releasing_handle_ids_.insert(handle_id);
+  const Status status = co_await run_change(release_handle_ranges(handle_id));
+  releasing_handle_ids_.erase(handle_id);
+  co_return status;
 }
 
-Task<> FileLocks::announce_release(std::uint64_t handle_id) {
-  std::map<std::uint64_t, pb::FileLock> locks_by_owner;
-  for (const pb::FileLock& lock : locks_) {
-    if (lock.handle_id() == handle_id) locks_by_owner.emplace(lock.owner_id(), lock);
-  }
-  for (const auto& [owner_id, lock] : locks_by_owner) {
-    const bool is_set_silent = unanswered_since_ && loop_.now() - *unanswered_since_ >= kAnnouncementTimeout;
-    if (has_expired_ || is_set_silent) co_return;
-    const auto answered = std::make_shared<Notifier>(loop_);
-    background_tasks_.spawn(send_announcement(lock, answered));
-    co_await answered->wait_for(kAnnouncementTimeout);
+Task<> FileLocks::wait_for_releases() {
+  if (!release_barrier_) co_return;
+  co_await release_barrier_();
+  const std::set<std::uint64_t> handle_ids = releasing_handle_ids_;
+  for (const std::uint64_t handle_id : handle_ids) {
+    while (releasing_handle_ids_.contains(handle_id)) co_await change_finished_.wait();
   }
 }
 
-Task<> FileLocks::send_announcement(pb::FileLock range, std::shared_ptr<Notifier> answered) {
-  if (!unanswered_since_) unanswered_since_ = loop_.now();
-  co_await query_conflict(range, pb::FindLockConflict::ANNOUNCE_RELEASE);
-  unanswered_since_.reset();
-  answered->notify_all();
+Task<> FileLocks::answer_poll(pb::Recall recall) {
+  co_await wait_for_releases();
+  session_.acknowledge_recall(recall);
 }
 
 bool FileLocks::is_renewal_overdue() const {
@@ -163,8 +177,19 @@ bool FileLocks::is_renewal_overdue() const {
 }
 
 Task<Status> FileLocks::check_locks() {
+  const Duration timeout = session_.router.get_request_timeout();
+  const MonotonicTime deadline = loop_.now() + timeout;
   while (!has_expired_ && is_renewal_overdue()) {
-    SHOAL_CO_TRY(co_await run_change(renew_if_due()));
+    // The renewal may have to wait for another request, which has its own timeout.
+    const Promise<Status> result(loop_);
+    background_tasks_.spawn(renew_in_background(result));
+    Timer timer(loop_);
+    timer.start(deadline - loop_.now(), [&] {
+      result.set_value(make_error(ErrorCode::kTimeout,
+                                  "the locks on inode {} could not be renewed within {} s", inode_id_,
+                                  timeout / 1s));
+    });
+    SHOAL_CO_TRY(co_await result.get_future());
   }
   co_return has_expired_ ? make_lock_expiry_error(inode_id_) : Status();
 }
@@ -180,17 +205,27 @@ Task<Status> FileLocks::confirm_locks() {
 }
 
 Task<Status> FileLocks::run_change(Task<Status> change) {
+  const MonotonicTime deadline = loop_.now() + session_.router.get_request_timeout();
   while (is_changing_) co_await change_finished_.wait();
   is_changing_ = true;
+  change_deadline_ = deadline;
   const Status status = co_await change;
   is_changing_ = false;
   change_finished_.notify_all();
   co_return status;
 }
 
+Status FileLocks::check_change_deadline() const {
+  const bool has_timed_out =
+      last_request_status_.code() == ErrorCode::kTimeout && loop_.now() >= change_deadline_;
+  return has_timed_out ? last_request_status_ : Status();
+}
+
 Task<Status> FileLocks::acquire_lock(pb::FileLock lock) {
   if (has_expired_) co_return make_lock_expiry_error(inode_id_);
   if (find_conflicting_lock(locks_, lock) != nullptr) co_return ErrorCode::kWouldBlock;
+  SHOAL_CO_TRY(check_change_deadline());
+  lock.set_is_released_asynchronously(release_barrier_ != nullptr);
   FileLockList locks = add_lock(locks_, lock);
   if (locks.size() > kMaxFileLockCount) co_return ErrorCode::kTooManyLocks;
   const auto grant = grant_ ? grant_ : std::make_shared<LockGrant>(loop_, session_.allocate_sequence());
@@ -204,6 +239,7 @@ Task<Status> FileLocks::acquire_lock(pb::FileLock lock) {
   }
   if (status) {
     locks_ = std::move(locks);
+    grant->handle_poll = [this](const pb::Recall& recall) { background_tasks_.spawn(answer_poll(recall)); };
     session_.lock_grants[inode_id_] = grant_ = grant;
   } else if (may_be_stored && !lock.is_exclusive() && has_locks_of_owner(lock)) {
     // The set may have converted an exclusive range, which a renewal must not restore.
@@ -261,7 +297,12 @@ Task<Status> FileLocks::renew_if_due() {
   co_return co_await send_locks(locks_, grant_->id);
 }
 
+Task<> FileLocks::renew_in_background(Promise<Status> result) {
+  result.set_value(co_await run_change(renew_if_due()));
+}
+
 Task<Status> FileLocks::send_locks(FileLockList locks, std::uint64_t grant_id, const pb::FileLock* acquired) {
+  SHOAL_CO_TRY(check_change_deadline());
   pb::SetRequest request;
   pb::SetFileLocks& change = *request.mutable_set_file_locks();
   change.set_inode_id(inode_id_);
@@ -272,6 +313,7 @@ Task<Status> FileLocks::send_locks(FileLockList locks, std::uint64_t grant_id, c
   const MonotonicTime sent_at = loop_.now();
   const Status status =
       (co_await session_.call_mutation(get_slot(inode_id_), std::move(request))).get_status();
+  last_request_status_ = status;
   if (status) renewed_at_ = sent_at;
   if (status.code() == ErrorCode::kLockExpired && grant_) handle_expiry();
   co_return status;

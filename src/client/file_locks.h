@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "client/lock_grant.h"
 #include "client/lock_list.h"
@@ -31,6 +32,8 @@ class FileLocks {
   Task<Result<std::optional<pb::FileLock>>> find_conflict(pb::FileLock lock);
   // Fails with kWouldBlock on a conflict, and with kTooManyLocks beyond kMaxFileLockCount.
   Task<Status> try_lock(pb::FileLock lock);
+  // As try_lock, but never waits for another holder, so the conflict may be with a closed handle.
+  Task<Status> try_lock_once(pb::FileLock lock);
   // Waits until the lock is acquired, or fails with kInterrupted soon after `is_interrupted` returns true.
   // It cannot be true before `min_interrupt_time`, which saves the periodic checks until then.
   // An owner without locks on the file yields to earlier waiters of all sessions.
@@ -41,9 +44,9 @@ class FileLocks {
   Task<Status> unlock(pb::FileLock range);
   // Unlocks the ranges that were last locked through the handle.
   Task<Status> release_handle(std::uint64_t handle_id);
-  // For a release_handle that may follow in the background. Other sessions' requests then wait briefly for
-  // it.
-  Task<> announce_release(std::uint64_t handle_id);
+  // For a session that calls release_handle after the close has returned. `barrier` must return once that
+  // call has begun for every closed handle. No conflict is then reported with such a handle's locks.
+  void set_release_barrier(std::function<Task<>()> barrier) { release_barrier_ = std::move(barrier); }
 
   // Succeeds if the locks are still held. Sends a request only if their renewal is overdue.
   Task<Status> check_locks();
@@ -52,6 +55,8 @@ class FileLocks {
   // False if check_locks would succeed without a request.
   [[nodiscard]] bool may_have_expired() const { return has_expired_ || is_renewal_overdue(); }
   [[nodiscard]] bool has_locks_of_owner(const pb::FileLock& lock) const;
+  // Returns a lock that overlaps `range`, and has its owner and handle.
+  [[nodiscard]] std::optional<pb::FileLock> find_own_lock(const pb::FileLock& range) const;
 
  private:
   Task<SetReply> query_conflict(const pb::FileLock& lock, pb::FindLockConflict::QueueChange queue_change);
@@ -62,9 +67,13 @@ class FileLocks {
                                                         pb::FindLockConflict::QueueChange queue_change,
                                                         std::function<bool()> is_interrupted,
                                                         MonotonicTime min_interrupt_time);
-  Task<> send_announcement(pb::FileLock range, std::shared_ptr<Notifier> answered);
+  // Returns once `locks_` has no lock of a handle that is closed now.
+  Task<> wait_for_releases();
+  Task<> answer_poll(pb::Recall recall);
   // Runs one change at a time, because each request carries the whole list.
   Task<Status> run_change(Task<Status> change);
+  // Fails with kTimeout if the running change has already waited a request timeout for an unanswered request.
+  [[nodiscard]] Status check_change_deadline() const;
   Task<Status> acquire_lock(pb::FileLock lock);
   Task<Status> release_range(pb::FileLock range);
   Task<Status> release_handle_ranges(std::uint64_t handle_id);
@@ -74,6 +83,7 @@ class FileLocks {
   void handle_expiry();
   [[nodiscard]] bool is_renewal_overdue() const;
   Task<Status> renew_if_due();
+  Task<> renew_in_background(Promise<Status> result);
   Task<Status> send_locks(FileLockList locks, std::uint64_t grant_id, const pb::FileLock* acquired = nullptr);
   Task<> renew_periodically();
 
@@ -81,10 +91,13 @@ class FileLocks {
   EventLoop& loop_;
   InodeId inode_id_;
   FileLockList locks_;
-  std::shared_ptr<LockGrant> grant_;               // Null exactly if `locks_` is empty.
-  bool has_expired_ = false;                       // Then `locks_` names the marked owners.
-  MonotonicTime renewed_at_;                       // When the last successful request was sent.
-  std::optional<MonotonicTime> unanswered_since_;  // Of announcements.
+  std::shared_ptr<LockGrant> grant_;  // Null exactly if `locks_` is empty.
+  bool has_expired_ = false;          // Then `locks_` names the marked owners.
+  MonotonicTime renewed_at_;          // When the last successful request was sent.
+  Status last_request_status_;
+  std::function<Task<>()> release_barrier_;
+  std::set<std::uint64_t> releasing_handle_ids_;
+  MonotonicTime change_deadline_;
   bool is_changing_ = false;
   Notifier change_finished_;
   TaskScope background_tasks_;

@@ -2,6 +2,7 @@
 // effect only if the locks have not expired, whichever locks the session takes later.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "routing/router.h"
@@ -23,6 +24,8 @@ struct LockGrant {
   std::uint64_t id;
   State state = State::kHeld;
   Notifier state_changed;
+  // Answers a Recall with `polls_locks`. It is valid while Session::lock_grants has this grant.
+  std::function<void(const pb::Recall&)> handle_poll;
 };
 
 // Returns null if the session has no locks on the file.

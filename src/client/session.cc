@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/directory_moves.h"
+#include "client/lock_grant.h"
 #include "client/page_lease.h"
 #include "layout/file_lock_rules.h"
 #include "layout/inode_version.h"
@@ -150,6 +151,9 @@ void Session::handle_recall(const pb::Recall& recall) {
     if (const auto lease = page_leases.find(recall.inode_id()); lease != page_leases.end())
       lease->second.lock()->handle_recall(recall.pages());
     return;
+  }
+  if (recall.polls_locks()) {
+    if (const auto grant = find_lock_grant(*this, recall.inode_id())) return grant->handle_poll(recall);
   }
   if (recall.has_move() && move_listener != nullptr) return move_listener->handle_announcement(recall);
   acknowledge_recall(recall);

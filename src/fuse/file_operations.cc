@@ -52,6 +52,7 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
                                    std::size_t length) {
   request.enable_abandonment();
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
+  const auto tracked_request = handle->inode->releases.track_request(is_direct_io(info) ? 0 : info.fh);
   CachedFile& cache = *handle->inode->cache;
   if (!is_direct_io(info) && cache.allows_writable_mapping()) {
     if (!co_await sync_barrier_.try_arm(client_.get_router().get_request_timeout()))
@@ -123,6 +124,7 @@ Task<Status> FileSystem::write_content(const Caller& caller, OpenDescription& ha
 Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, std::uint64_t offset,
                                     Bytes content) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  const auto tracked_request = handle->inode->releases.track_request(handle_id);
   read_buffers_.record_writeback();
   const Status status =
       map_missing_inode(co_await handle->inode->cache->write_back(*handle->file, offset, content));

@@ -100,6 +100,7 @@ class FileSystem {
 
   // Advisory locks.
   Task<Status> test_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock);
+  Task<Status> find_own_lock(Request& request, std::uint64_t handle_id, pb::FileLock range);
   Task<Status> acquire_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock, bool is_blocking);
   Task<Status> release_lock(Request& request, std::uint64_t handle_id, pb::FileLock range);
 

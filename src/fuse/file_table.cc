@@ -51,6 +51,7 @@ void FileTable::remove_handle(std::uint64_t handle_id) {
   if (const auto history = reply_histories_.find(handle.inode->permissions.inode_id);
       history != reply_histories_.end() && handle.inode->handle_count == 1)
     history->second = handle.inode->cache->get_reply_history();
+  handle.inode->releases.remove_handle(handle_id);
   handle.inode->cache->remove_handle(handle.open_flags);
   if (--handle.inode->handle_count == 0) inodes_.erase(handle.inode->permissions.inode_id);
   if (handle.inode->handle_count == 0)
@@ -111,7 +112,13 @@ void FileTable::record_unconditional_reply(InodeId inode_id, pid_t thread_id) {
 
 FileLocks& FileTable::get_locks(std::uint64_t handle_id) {
   OpenInode& inode = *get_handle(handle_id)->inode;
-  if (!inode.locks) inode.locks = client_.open_locks(inode.permissions.inode_id);
+  if (!inode.locks) {
+    inode.locks = client_.open_locks(inode.permissions.inode_id);
+    inode.locks->set_release_barrier(
+        [&inode, &kernel = kernel_.caller, node_id = get_handle(handle_id)->node_id] {
+          return inode.releases.wait_for_releases(kernel, node_id);
+        });
+  }
   inode.cache->set_locks(*inode.locks);
   return *inode.locks;
 }

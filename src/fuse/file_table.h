@@ -13,16 +13,18 @@
 #include "fuse/cached_file.h"
 #include "fuse/file_position_guard.h"
 #include "fuse/read_buffer.h"
+#include "fuse/release_barrier.h"
 #include "fuse/writeback_errors.h"
 
 namespace shoal {
 
 // What the handles of one inode share.
 struct OpenInode {
-  explicit OpenInode(EventLoop& loop) : appends(loop) {}
+  explicit OpenInode(EventLoop& loop) : releases(loop), appends(loop) {}
 
   // The mode, uid and gid that this mount saw last. They decide whether a write clears setuid and setgid.
   Attributes permissions;
+  ReleaseBarrier releases;
   std::unique_ptr<FileLocks> locks;  // Null until the first lock request.
   std::shared_ptr<CachedFile> cache;
   ReadBufferWriter::Registration mapping_registration;

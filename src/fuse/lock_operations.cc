@@ -13,15 +13,28 @@ void bind_to_handle(pb::FileLock& lock, std::uint64_t handle_id) {
   if (lock.is_flock()) lock.set_owner_id(handle_id);
 }
 
+void reply_lock(Request& request, const std::optional<pb::FileLock>& lock) {
+  struct flock range = {};
+  range.l_type = F_UNLCK;
+  if (lock) range = to_flock(*lock);
+  request.send_reply(fuse_reply_lock, &range);
+}
+
 }  // namespace
 
 Task<Status> FileSystem::test_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock) {
   SHOAL_CO_ASSIGN(const std::optional<pb::FileLock> conflict,
                   co_await files_.get_locks(handle_id).find_conflict(std::move(lock)));
-  struct flock range = {};
-  range.l_type = F_UNLCK;
-  if (conflict) range = to_flock(*conflict);
-  request.send_reply(fuse_reply_lock, &range);
+  reply_lock(request, conflict);
+  co_return {};
+}
+
+// F_OFD_GETLK with F_UNLCK.
+Task<Status> FileSystem::find_own_lock(Request& request, std::uint64_t handle_id, pb::FileLock range) {
+  FileLocks& locks = files_.get_locks(handle_id);
+  SHOAL_CO_TRY(co_await locks.check_locks());
+  bind_to_handle(range, handle_id);
+  reply_lock(request, locks.find_own_lock(range));
   co_return {};
 }
 

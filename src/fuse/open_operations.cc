@@ -90,11 +90,10 @@ Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) 
 Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
   if (info.fh == WritebackProbe::kHandleId) co_return {};
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
+  handle->inode->releases.record_close(info.fh);
   if (handle->inode->locks) {
     SHOAL_CO_TRY(
         co_await handle->inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));
-    // If this is the last close, it returns before release_file has unlocked.
-    co_await handle->inode->locks->announce_release(info.fh);
   }
   co_await handle->inode->cache->restore_size_for_appends();
   co_await handle->inode->cache->wait_for_own_threads();

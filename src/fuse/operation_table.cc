@@ -126,7 +126,8 @@ void add_file_operations(fuse_lowlevel_ops& table) {
 
 void add_lock_operations(fuse_lowlevel_ops& table) {
   table.getlk = [](fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info, struct flock* range) {
-    dispatch(request, &FileSystem::test_lock, info->fh, to_file_lock(info->lock_owner, *range));
+    dispatch(request, range->l_type == F_UNLCK ? &FileSystem::find_own_lock : &FileSystem::test_lock,
+             info->fh, to_file_lock(info->lock_owner, *range));
   };
   table.setlk = [](fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info, struct flock* range,
                    int is_blocking) {

@@ -48,6 +48,21 @@ TEST_F(LocksTest, RangesConflictAcrossMounts) {
   EXPECT_EQ(std::tuple(conflict.l_type, conflict.l_start, conflict.l_len), std::tuple(F_WRLCK, 60, 40));
 }
 
+TEST_F(LocksTest, UnlockQueryReturnsTheDescriptionsOwnLock) {
+  const FileDescriptor holder = open_shared_file(first_);
+  const FileDescriptor other_holder = open_shared_file(first_);
+  ASSERT_EQ(set_lock(other_holder, F_OFD_SETLK, F_WRLCK, 0, 10), 0);
+  ASSERT_EQ(set_lock(holder, F_OFD_SETLK, F_RDLCK, 20, 5), 0);
+  struct flock range = make_range(F_UNLCK, 0, 0);
+  const int error_number = get_errno(::fcntl(holder.get(), F_OFD_GETLK, &range));
+  if (error_number == EINVAL) GTEST_SKIP() << "the kernel refuses F_OFD_GETLK with F_UNLCK";
+  ASSERT_EQ(error_number, 0);
+  EXPECT_EQ(std::tuple(range.l_type, range.l_start, range.l_len), std::tuple(F_RDLCK, 20, 5));
+  range = make_range(F_UNLCK, 0, 20);
+  ASSERT_EQ(::fcntl(holder.get(), F_OFD_GETLK, &range), 0);
+  EXPECT_EQ(range.l_type, F_UNLCK);
+}
+
 TEST_F(LocksTest, ClosingAnyDescriptorReleasesTheLocksOfTheProcess) {
   const FileDescriptor holder = open_shared_file(first_);
   const FileDescriptor contender = open_shared_file(second_);
