@@ -77,11 +77,16 @@ struct Expiry {
   MonotonicTime time;
 };
 
-void spawn_batches(TaskScope& tasks, std::span<const Expiry> expiries, const auto& handle_batch) {
-  while (!expiries.empty()) {
-    const std::span batch = expiries.first(std::min(expiries.size(), kMaxBatchSize));
+bool has_small_cache(const WatchdogEntry& entry) {
+  return entry.cached_end - entry.cached_begin <= kMaxBatchedCacheSize;
+}
+
+template <typename Item>
+void spawn_batches(TaskScope& tasks, const std::vector<Item>& items, const auto& handle_batch) {
+  for (std::span remaining(items); !remaining.empty();) {
+    const std::span batch = remaining.first(std::min(remaining.size(), kMaxBatchSize));
     tasks.spawn(handle_batch(std::vector(batch.begin(), batch.end())));
-    expiries = expiries.subspan(batch.size());
+    remaining = remaining.subspan(batch.size());
   }
 }
 
@@ -184,7 +189,7 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
     RemovalProgress& removal = removals[index];
     const SizeUse use = entry.size_use;
     if (std::exchange(removal.started, expiry_time) != expiry_time) {
-      if (entry.cached_end - entry.cached_begin <= kMaxBatchedCacheSize) {
+      if (has_small_cache(entry)) {
         due_removals.push_back({index, expiry_time});
       } else {
         tasks.spawn(run_removal({index, expiry_time}));
@@ -221,13 +226,26 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
   }
 }
 
-Task<> expire_all_entries(KernelCaller& kernel, Watchdog::SharedMemory& memory) {
-  for (std::size_t index = 0; index < memory.entry_count; ++index) {
-    const std::uint64_t node_id = memory.entries[index].node_id;
-    if (node_id == 0) continue;
+Task<> expire_nodes(KernelCaller& kernel, std::vector<std::uint64_t> node_ids) {
+  const std::size_t removed_count = co_await kernel.try_invalidate_files(node_ids);
+  for (const std::uint64_t node_id : std::span(node_ids).subspan(removed_count))
     co_await remove_pages(kernel, node_id);
+  const std::size_t raised_count = co_await kernel.try_raise_sizes(node_ids, kUnknownFileSize);
+  for (const std::uint64_t node_id : std::span(node_ids).subspan(raised_count))
     co_await kernel.raise_size(node_id, kUnknownFileSize);
+}
+
+void expire_all_entries(KernelCaller& kernel, const Watchdog::SharedMemory& memory, TaskScope& tasks) {
+  std::vector<std::uint64_t> node_ids;
+  for (const WatchdogEntry& entry : std::span(memory.entries).first(memory.entry_count)) {
+    if (entry.node_id == 0) continue;
+    if (has_small_cache(entry)) {
+      node_ids.push_back(entry.node_id);
+    } else {
+      tasks.spawn(expire_nodes(kernel, {entry.node_id.load()}));
+    }
   }
+  spawn_batches(tasks, node_ids, std::bind_front(expire_nodes, std::ref(kernel)));
 }
 
 Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemory& memory,
@@ -247,7 +265,7 @@ Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMe
     co_await ended.get_future();
   }
   TaskScope removals;
-  removals.spawn(expire_all_entries(kernel, memory));
+  expire_all_entries(kernel, memory, removals);
   std::vector<char> buffer(kRequestBufferSize);
   // syncfs waits for the barrier, so the writeback of the modified pages must fail first.
   const MonotonicTime deadline = loop.now() + kSyncBarrierTimeout;
