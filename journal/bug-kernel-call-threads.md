@@ -16,6 +16,7 @@ The three scripts passed, in one run each. Cost: a lowering can wait up to 2 s f
 | Symptom | Cause | Fix | Before | After |
 |---|---|---|---|---|
 | Old sizes after another mount's write had returned | Each notification was a job of its own. A server leaves 0.48 s for all raises | 128 files share a job. If one blocks, the rest of its batch get their own | 1.02 s from the first raise to the last, with 16,000 files | 0.05 s |
+| The same risk after SIGKILL of the mount | The files were handled serially | The same batches, in parallel | 0.35 s, with 8,000 files | 0.07 s |
 | A call stayed blocked for a minute after the mount had resumed | Its lowering was queued behind those of all other files | A file that a call waits for skips that queue, of which only 4 run at once | 13.6 s, with 8,000 files | 0.7 s |
 
 These are single runs at a load average above 70. `caches/watchdog-late-with-many-open-files` has no marker any more. It fails without these fixes only on a slow enough host.
