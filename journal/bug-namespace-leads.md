@@ -7,10 +7,10 @@ Models that read and tested the system independently listed these.
 | Fault and cause | Fix | Test |
 |---|---|---|
 | A transport error other than a timeout counted as a refusal, so a client could abort the participants of a committed transaction | A mutation is repeated until a reply or its deadline. With a server of another wire version it therefore times out | `TransportErrorIsNoRefusalOfAMutation` |
-| Every transaction was aborted after 3 to 6 s, so a slow directory move never finished | That age doubles with each attempt, up to 48 s. A request that it blocks still aborts it after 2 s | `slow-directory-move` |
+| Every transaction was aborted after 3 to 6 s, so a slow directory move never finished | That age doubles with each attempt, up to 48 s. A request that it blocks still aborts it after 2 s | `slow-directory-move`, `namespace/slow-directory-rename-never-commits` |
 | A predecessor's file uses counted as complete for slots whose acquisition it had not applied | It reports a gap for all slots that it does not own | `removal-after-handover` checks that message. No loss was reproduced |
 | `chown(path, -1, -1)` kept setuid and setgid, because it counted as no change | It clears them. A mount recognizes it by the system call, so a caller that it may not trace still keeps them | `ChownWithoutIdsClearsSetuidAndSetgid` |
-| A full set gave `ENOSPC` for an existing name, which it never examined | The client then looks the name up | `entries-on-full-set` |
+| A full set gave `ENOSPC` for an existing name, which it never examined | The client then looks the name up | `entries-on-full-set`, `storage/full-volume-hides-eexist` |
 | `shoal_link` gave `EPERM` before `EEXIST` | The order of Linux | The library's test of links |
 
 ## Other verdicts
@@ -21,6 +21,7 @@ Models that read and tested the system independently listed these.
 | K17: a listing orders two changes during it against real time | A limit. It has every change that returned before it began, and POSIX leaves the later ones unspecified. A real-time order needs a moment at which a reader stops the writers of all sets |
 | K14, K15 and the first half of K118: a write across a chunk's or the file's end appears in parts | A documented limit, for calls that overlap in time or fail. The lost earlier part of K15 now needs a `write` that fails, since writes are not buffered |
 | K118: a mount's `O_APPEND` write of over 1,020 KiB is not atomic | Open, and reproduced by `mount/large-appends-interleave`. The kernel splits it into requests that do not show where the call ends. No fix was tried. The guarantees now agree with the POSIX page |
+| `storage/refused-write-changes-content`: a write across chunks gives `ENOSPC` and has changed a later chunk | Open. It now sets the modification time. A short count needs the chunks in sequence, and no effect needs space reserved on each set first. Neither was built |
 | K87: some holes count as data | A limit. POSIX allows it, the content is right, and data is never reported as a hole |
 | A commit stall ages open handles | Fixed earlier: bug-refused-renewal-frees-open-file.md |
 | A `link` towards a set that fails blocks the file's other names | A limit: the link count is undecided until that set answers, and the calls wait |

@@ -32,36 +32,19 @@ Task<Result<Timestamp>> poll_sets(Session& session, InodeId directory_id, Timest
   co_return least_clock;
 }
 
-// Uses no lease, because a set may have removed its record after reporting it to the home.
-Task<Result<pb::Attributes>> fetch_decided_attributes(Session& session, InodeId directory_id) {
-  const MonotonicTime deadline = session.get_loop().now() + session.router.get_request_timeout();
-  pb::SetRequest request;
-  request.set_get_attributes(directory_id);
-  Backoff backoff(session.get_loop(), 10ms, 500ms);
-  while (session.get_loop().now() < deadline) {
-    const SetReply reply = co_await session.router.call_slot(get_slot(directory_id), request);
-    SHOAL_CO_TRY(reply.get_status());
-    const pb::Attributes& attributes = reply.response.outcome().attributes();
-    if (!attributes.directory().has_undecided_change()) co_return attributes;
-    co_await backoff.wait();
-  }
-  co_return make_error(ErrorCode::kTimeout,
-                       "a change of directory {} was undecided until the request timeout", directory_id);
-}
-
 }  // namespace
 
 Task<Result<Attributes>> Client::complete_times(Attributes attributes) {
-  if (attributes.has_exact_times) co_return std::move(attributes);
+  if (!attributes.is_wide) co_return std::move(attributes);
   const InodeId directory_id = attributes.inode_id;
-  if (!attributes.is_wide) {
-    SHOAL_CO_ASSIGN(const pb::Attributes decided, co_await fetch_decided_attributes(*session_, directory_id));
-    co_return co_await complete_times(session_->import_attributes(decided));
-  }
   SHOAL_CO_ASSIGN(const Timestamp least_clock, co_await poll_sets(*session_, directory_id, 0));
-  SHOAL_CO_ASSIGN(const pb::Attributes stored, co_await fetch_decided_attributes(*session_, directory_id));
+  // This uses no lease, because a set may have removed its record after reporting it to the home.
+  pb::SetRequest request;
+  request.set_get_attributes(directory_id);
+  const SetReply reply = co_await session_->router.call_slot(get_slot(directory_id), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  const pb::Attributes& stored = reply.response.outcome().attributes();
   attributes = session_->import_attributes(stored);
-  attributes.has_exact_times = true;
   // Otherwise the next change on a set whose clock is behind would not advance the times.
   const Timestamp timestamp = std::max(get_inode_version(stored), session_->get_last_change(directory_id));
   if (least_clock < timestamp) SHOAL_CO_TRY(co_await poll_sets(*session_, directory_id, timestamp));

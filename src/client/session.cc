@@ -108,7 +108,6 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
   if (attributes.directory().has_subdirectory_count())
     result.subdirectory_count = attributes.directory().subdirectory_count();
   result.is_wide = attributes.directory().spread() == pb::SPREAD_WIDE;
-  result.has_exact_times = !result.is_wide && !attributes.directory().has_undecided_change();
   if (!result.is_wide) return result;
   if (const DirectoryChange change = wide_directories_[result.inode_id];
       change.timestamp > attributes.directory().modified_at()) {

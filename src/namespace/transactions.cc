@@ -1,10 +1,14 @@
 #include "namespace/transactions.h"
 
 #include "common/safety_rule.h"
+#include "namespace/inodes.h"
 #include "namespace/steps.h"
 
 namespace shoal {
 namespace {
+
+// Below the age from which a read counts an undecided intent as a change; see server/request_gate.cc.
+constexpr Timestamp kMinCountedIntentAgeNs = Duration(1500ms).count();
 
 DecisionId get_decision_id(const pb::Transaction& transaction) {
   return {transaction.decision_slot(), get_transaction_id(transaction)};
@@ -19,6 +23,18 @@ Status check_removal_is_local(const pb::Step& step, const pb::Outcome& outcome) 
 void set_decision_time(const SetState& state, pb::Outcome& outcome) {
   outcome.mutable_decision()->set_timestamp(state.get_clock());
   outcome.mutable_decision()->set_clock_offset(state.get_counters().clock_offset());
+}
+
+// For an aborted intent. The times of its directory must not go back.
+Status keep_counted_change(SetState& state, const pb::Intent& intent) {
+  const pb::EntryName* name = find_entry_name(intent.step());
+  if (state.command_version < 2 || name == nullptr || name->wide() ||
+      state.get_clock() < intent.prepared_at() + kMinCountedIntentAgeNs) {
+    return {};
+  }
+  return update_inode(state, name->directory_id(), [&](pb::Inode& directory) {
+    update_modification_time(state, *directory.mutable_attributes(), intent.prepared_at());
+  });
 }
 
 }  // namespace
@@ -89,6 +105,7 @@ Status resolve_intents(SetState& state, const pb::Resolve& request) {
          state.transactions.take_intents(resolution.slot(), get_transaction_id(resolution))) {
       if (!resolution.committed()) {
         SHOAL_TRY(abort_step(state, intent.step()));
+        SHOAL_TRY(keep_counted_change(state, intent));
         continue;
       }
       pb::Outcome unused_outcome;

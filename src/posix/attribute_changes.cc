@@ -14,7 +14,7 @@ Task<Result<Attributes>> read_permissions(Client& client, const Caller& caller, 
                                           const AttributeChanges& changes) {
   if (inode.permissions) co_return *inode.permissions;
   const bool may_clear_bits =
-      changes.uid || changes.gid || (changes.size && !caller.may_keep_privilege_bits());
+      changes.uid || changes.gid || changes.is_chown || (changes.size && !caller.may_keep_privilege_bits());
   if (inode.kernel_checked_uid && caller.check_scope == CheckScope::kNoInodes && !may_clear_bits)
     co_return Attributes{.inode_id = inode.inode_id, .uid = *inode.kernel_checked_uid};
   co_return co_await client.get_permissions(inode.inode_id);

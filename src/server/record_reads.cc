@@ -31,7 +31,6 @@ Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) 
     const pb::EntryName* name = find_entry_name(intent.step());
     if (name == nullptr || name->directory_id() != inode_id || name->wide()) continue;
     update_modification_time(state, *outcome.mutable_attributes(), intent.prepared_at());
-    outcome.mutable_attributes()->mutable_directory()->set_has_undecided_change(true);
   }
   return {};
 }

@@ -131,6 +131,7 @@ TEST_F(PermissionsTest, SetuidThatFollowsBufferedWritesStays) {
 
 TEST_F(PermissionsTest, ChownWithoutIdsClearsSetuidAndSetgid) {
   create_inode("program", S_IFREG | 06755);
+  EXPECT_EQ(call_as(kOther, [] { return ::chown("program", -1, -1); }), EPERM);
   EXPECT_EQ(::chown((second_ / "program").c_str(), -1, -1), 0);
   EXPECT_EQ(get_status(first_ / "program").st_mode, S_IFREG | 0755);
 }

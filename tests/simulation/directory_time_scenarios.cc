@@ -1,4 +1,4 @@
-// The times of Client::complete_times have every change that has returned, and no undecided one.
+// The times of Client::complete_times have every change that has returned, and never go back.
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
@@ -89,7 +89,7 @@ void run_undecided_directory_time(Simulation& simulation) {
                          .modification_time,
                      expect_value(simulation.run_task(fetch_status(reader, file_id)), "stat").change_time);
   };
-  const auto initial_times = read_times();
+  auto expected_times = read_times();
   {
     const SetTraffic traffic(simulation, [](const SetPacket& packet) -> std::optional<Duration> {
       if (packet.is_request(pb::SetRequest::kRecoverTransaction) ||
@@ -99,12 +99,11 @@ void run_undecided_directory_time(Simulation& simulation) {
     });
     expect_code(simulation.run_task(renamer.rename(source, destination, RenameMode::kReplace)),
                 ErrorCode::kTimeout, "rename");
-    expect_value(simulation.run_task(reader.get_attributes(source.directory_id)), "a permission check");
-    expect_code(simulation.run_task(fetch_status(reader, source.directory_id)), ErrorCode::kTimeout,
-                "stat during an undecided rename");
+    expected_times.first = read_times().first;
   }
   simulation.run_for(1min);
-  expect_true(read_times() == initial_times, "an aborted rename changed the times of its directory or file");
+  expect_true(read_times() == expected_times,
+              "an abort changed the directory's time, or its rename changed the file's");
   test_bed.verify_convergence();
 }
 
