@@ -36,7 +36,6 @@ struct Attributes {
   std::uint64_t version = 0;
   bool has_open_writes = false;
   bool has_writable_pages = false;
-  bool has_exact_times = true;  // See Client::complete_times.
   // Covers the fields that the call states to be current. Its key is the inode's, or for a directory possibly
   // that with kDirectoryAttributesName.
   LeaseRef lease;
