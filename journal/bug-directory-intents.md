@@ -16,4 +16,4 @@ A model that tested these fixes independently found two regressions:
 | `stat-waits-for-each-stalled-intent` | A recovery ended at each timeout, so the intents were never all stalled at once | A recovery lasts until its intent is resolved. A waiting `stat` starts those of all intents |
 
 Under the scripts' load the three calls took up to 0.02 s, where they had timed out after 20 s.
-The cost: a transaction that already holds locks can yield to such a waiter, and start again. K81 is open: a stalled intent still counts as a change of the modification time.
+The cost: a transaction that already holds locks can yield to such a waiter, and start again. K81 is in bug-directory-times.md.

@@ -8,6 +8,6 @@ Found by a model that tested the library and the tree commands independently: `l
 **Fix.** `shoal_readdir` and `shoal_disconnect` check the process id first. The target is opened one component at a time. The script's `-EFBIG` case
 ended with the removal of the write buffer.
 
-**Open.** `chown(path, -1, -1)` keeps setuid, and `link` reports `EPERM` before `EEXIST`. Both differ from ext4.
+bug-namespace-leads.md covers `chown(path, -1, -1)` and the order of `link`'s errors.
 
 **Tests.** The fault test.

@@ -4,14 +4,11 @@ Models that tested the system independently found these. Each has a fault test o
 
 | Script | What happens |
 |---|---|
-| `failed-rmdir-hides-directory-mtime` | A detach removes the set's record of the directory's time before the removal is decided |
-| `failed-rename-changes-ctime` | The change time is set before the rename is decided |
 | `closed-flock-conflicts-after-failover`, `locks-outlive-exit-with-many-files` | RELEASE follows the `close`. Its announcement lasts 250 ms, in the leader's memory |
 | `bind-mounted-file-goes-stale` | A bind mount has no handle, so its unlinked file is freed |
 | `running-program-can-be-overwritten` | There is no `ETXTBSY` across mounts |
 | `unprivileged-mount-loses-moved-directory` | The mount cannot follow a move below a directory that it may not search |
 | `unmapped-acl-entry-gives-einval`, `capabilities-ignored-after-remote-chown` | Calls in a user namespace fail |
-| `idle-listing-makes-ls-depose-leaders` | An idle listing retains every removed entry, and a later one scans them in one step |
 | `idle-client-loses-cluster`, `empty-set-cannot-be-removed`, `partitioned-leader-blocks-replacement`, `store-adopts-storage-server` | A change of servers strands a client, never ends, or adopts the wrong node |
 | `delayed-lock-waiter-starves` | A waiter loses its position after a fixed 500 ms |
 | `blocked-call-stalls-unrelated-calls` | The kernel holds its locks until the reply. No remedy is known |
