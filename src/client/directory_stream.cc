@@ -79,7 +79,7 @@ class Listing final : public DirectoryStream {
   Task<Status> start_narrow_scan() {
     const Slot home_slot = get_slot(id_.directory_id());
     pinned_slots_ = SlotSet({home_slot, home_slot + 1});
-    Status status = co_await pin_directory();
+    Status status = to_status(co_await pin_directory());
     if (status) status = co_await list_narrow_directory();
     if (!status || !narrow_timestamp_) {
       release_pins();
@@ -121,8 +121,9 @@ class Listing final : public DirectoryStream {
 
   Task<Status> start_wide_scan() {
     pinned_slots_ = kAllSlots;
-    SHOAL_CO_TRY(co_await pin_directory());
-    start_pinned_scan(make_scan_request(), session_.router.get_clock());
+    // Not the session's clock, which no set may have reached after a revival.
+    SHOAL_CO_ASSIGN(const Timestamp timestamp, co_await pin_directory());
+    start_pinned_scan(make_scan_request(), timestamp);
     co_return {};
   }
 
@@ -144,11 +145,16 @@ class Listing final : public DirectoryStream {
     co_return {};
   }
 
-  Task<Status> pin_directory(Timestamp snapshot_timestamp = 0) {
+  // Returns the greatest clock of the sets.
+  Task<Result<Timestamp>> pin_directory(Timestamp snapshot_timestamp = 0) {
     pb::SetRequest request;
     *request.mutable_pin_listing() = id_;
     request.mutable_pin_listing()->set_snapshot_timestamp(snapshot_timestamp);
-    co_return to_status(co_await session_.router.call_owners(pinned_slots_, std::move(request)));
+    SHOAL_CO_ASSIGN(const auto replies,
+                    co_await session_.router.call_owners(pinned_slots_, std::move(request)));
+    Timestamp clock = 0;
+    for (const SetReply& reply : replies) clock = std::max(clock, reply.response.clock());
+    co_return clock;
   }
 
   // A set that does not answer delays no renewal on another.

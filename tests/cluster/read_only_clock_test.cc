@@ -52,6 +52,11 @@ TEST_F(ReadOnlyClockTest, RaisesAClockOnlyToThatOfAnotherSet) {
   EXPECT_LT(reader.get_clock(), future_time);
   EXPECT_THAT(call_owners(reader, kAllSlots, make_listing_request(future_time)),
               IsError(ErrorCode::kInvalidArgument, "exceeds the clock of every set"));
+  pb::SetRequest time_request;
+  time_request.set_clock(future_time);
+  time_request.mutable_get_directory_time()->set_timestamp(future_time);
+  EXPECT_THAT(call_owners(reader, kAllSlots, time_request),
+              IsError(ErrorCode::kInvalidArgument, "exceeds the clock of every set"));
   EXPECT_LT(reader.get_clock(), future_time);
 
   ASSERT_THAT(call_owners(writer, SlotSet({0, 1}), make_pin_request(future_time + 1)), IsOk());
