@@ -12,3 +12,16 @@ functions. No further remedy was found. The tests are expected failures in `test
 | K104 | An append during an outage gets the watchdog's size as its offset, and fails with `EBUSY`. Under `ulimit -f` the kernel refuses it first, with `SIGXFSZ` | Open. Accepting it would silently leave a position of 2 PiB | `append-fails-during-pause` and its variant |
 | K84 | `statx` with `AT_STATX_DONT_SYNC` gives 2 PiB or old times | A limit. The caller asks for whatever the kernel has, and no request is sent | |
 | K102 | An unidentified write at the end of a file fails with `EBUSY` while another client changes the size | A documented limit with no silent result. The request does not show `RWF_APPEND`, and either guess would misplace data | |
+
+## Leads on sizes and pages
+
+These verdicts are from reading the code.
+
+| Lead | Verdict |
+|---|---|
+| `mknod`, or a changed ACL, leaves the kernel a size that the mount does not know | [Fixed](bug-evicted-size-history.md): the history starts with a node's first reply |
+| A created file has two nodes but one history | Gone: a file's node id is its inode id |
+| The start of a writable lease does not wait for a slow watcher | [Fixed](bug-write-returns-before-invalidation.md): it uses the wait of a write |
+| An abandoned write leaves stale pages | [Fixed](bug-expired-write-leaves-stale-pages.md) |
+| Attributes with writable pages overtake an unleased write | [Fixed](bug-writable-lease-hides-write.md) |
+| A plain `write` whose caller is preempted for 20 ms stays unidentified, and gets the `EBUSY` of K102 | Open, not tried |
