@@ -36,6 +36,8 @@ class OpenFile {
   virtual Task<Result<Bytes>> read_pages(std::uint64_t offset, std::uint64_t length) = 0;
   // Atomic within each chunk.
   virtual Task<Status> write(std::uint64_t offset, Bytes content) = 0;
+  // As write, for the pages that a FileCache has modified. Fails if their page lease is lost.
+  virtual Task<Status> write_pages(std::uint64_t offset, Bytes content) = 0;
   // Writes atomically at the end of the file, and returns the offset.
   virtual Task<Result<std::uint64_t>> append(Bytes content) = 0;
   // As append, but only at `expected_size`. Else kBusy, or kExists for a range of server/file_extensions.h.

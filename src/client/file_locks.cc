@@ -55,10 +55,14 @@ Task<Result<std::optional<pb::FileLock>>> FileLocks::find_conflict(pb::FileLock 
   if (find_conflicting_lock(locks_, lock) != nullptr) co_await wait_for_releases();
   while (is_changing_) co_await change_finished_.wait();
   SHOAL_CO_TRY(co_await check_locks());
-  if (const pb::FileLock* conflict = find_conflicting_lock(locks_, lock)) co_return std::optional(*conflict);
+  if (const pb::FileLock* conflict = find_conflicting_lock(locks_, lock)) {
+    conflict_locked_since_ = locked_since_;
+    co_return std::optional(*conflict);
+  }
   SetReply reply = co_await query_conflict(lock, pb::FindLockConflict::NONE);
   SHOAL_CO_TRY(reply.get_status());
   if (!reply.response.has_conflicting_lock()) co_return std::optional<pb::FileLock>();
+  conflict_locked_since_ = reply.response.outcome().locked_since();
   reply.response.mutable_conflicting_lock()->clear_process_id();
   co_return std::optional(reply.response.conflicting_lock());
 }
@@ -223,7 +227,10 @@ Status FileLocks::check_change_deadline() const {
 
 Task<Status> FileLocks::acquire_lock(pb::FileLock lock) {
   if (has_expired_) co_return make_lock_expiry_error(inode_id_);
-  if (find_conflicting_lock(locks_, lock) != nullptr) co_return ErrorCode::kWouldBlock;
+  if (find_conflicting_lock(locks_, lock) != nullptr) {
+    conflict_locked_since_ = locked_since_;
+    co_return ErrorCode::kWouldBlock;
+  }
   SHOAL_CO_TRY(check_change_deadline());
   lock.set_is_released_asynchronously(release_barrier_ != nullptr);
   FileLockList locks = add_lock(locks_, lock);
@@ -301,6 +308,15 @@ Task<> FileLocks::renew_in_background(Promise<Status> result) {
   result.set_value(co_await run_change(renew_if_due()));
 }
 
+void FileLocks::record_acquisition(const pb::FileLock& lock, const pb::Outcome& outcome) {
+  if (get_error_code(outcome) == ErrorCode::kWouldBlock) conflict_locked_since_ = outcome.locked_since();
+  if (get_error_code(outcome) != ErrorCode::kOk) return;
+  const Timestamp conflict_locked_since = std::exchange(conflict_locked_since_, 0);
+  if (!locks_.empty()) return;
+  locked_since_ =
+      lock.is_exclusive() || conflict_locked_since == 0 ? outcome.locked_since() : conflict_locked_since;
+}
+
 Task<Status> FileLocks::send_locks(FileLockList locks, std::uint64_t grant_id, const pb::FileLock* acquired) {
   SHOAL_CO_TRY(check_change_deadline());
   pb::SetRequest request;
@@ -311,8 +327,9 @@ Task<Status> FileLocks::send_locks(FileLockList locks, std::uint64_t grant_id, c
   change.set_was_holding(!locks_.empty());
   change.set_grant_id(grant_id);
   const MonotonicTime sent_at = loop_.now();
-  const Status status =
-      (co_await session_.call_mutation(get_slot(inode_id_), std::move(request))).get_status();
+  const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
+  const Status status = reply.get_status();
+  if (acquired != nullptr) record_acquisition(*acquired, reply.response.outcome());
   last_request_status_ = status;
   if (status) renewed_at_ = sent_at;
   if (status.code() == ErrorCode::kLockExpired && grant_) handle_expiry();

@@ -54,6 +54,9 @@ class FileLocks {
   Task<Status> confirm_locks();
   // False if check_locks would succeed without a request.
   [[nodiscard]] bool may_have_expired() const { return has_expired_ || is_renewal_overdue(); }
+  // Returns the timestamp since which the file has been locked without a gap, or 0 if this session has no
+  // lock.
+  [[nodiscard]] Timestamp get_locked_since() const { return locks_.empty() ? 0 : locked_since_; }
   [[nodiscard]] bool has_locks_of_owner(const pb::FileLock& lock) const;
   // Returns a lock that overlaps `range`, and has its owner and handle.
   [[nodiscard]] std::optional<pb::FileLock> find_own_lock(const pb::FileLock& range) const;
@@ -85,6 +88,7 @@ class FileLocks {
   Task<Status> renew_if_due();
   Task<> renew_in_background(Promise<Status> result);
   Task<Status> send_locks(FileLockList locks, std::uint64_t grant_id, const pb::FileLock* acquired = nullptr);
+  void record_acquisition(const pb::FileLock& lock, const pb::Outcome& outcome);
   Task<> renew_periodically();
 
   Session& session_;
@@ -98,6 +102,9 @@ class FileLocks {
   std::function<Task<>()> release_barrier_;
   std::set<std::uint64_t> releasing_handle_ids_;
   MonotonicTime change_deadline_;
+  Timestamp locked_since_ = 0;
+  // Of the last conflict. A caller that then takes a shared lock assumes that it has joined that holder.
+  Timestamp conflict_locked_since_ = 0;
   bool is_changing_ = false;
   Notifier change_finished_;
   TaskScope background_tasks_;

@@ -81,7 +81,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
     const bool is_hot = strategy == Strategy::kSequential && sequential_length_ > 2 * (end - offset);
     SHOAL_CO_ASSIGN(attributes, co_await read_attributes(is_retry, is_hot));
   }
-  if (attributes.has_writable_pages() && !is_pinned) co_return ErrorCode::kWouldBlock;
+  SHOAL_CO_TRY(co_await page_lease_.validate_read(attributes, is_pinned));
   if (std::exchange(version_, get_inode_version(attributes)) != get_inode_version(attributes)) {
     sequential_length_ = std::min(sequential_length_, end - std::min(offset, end));
   }
@@ -100,7 +100,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
     }
     // A write is atomic only within a chunk, so growth outdates no chunk that was read to its end.
     if (current.size() == attributes.size() || end % kChunkSize == 0) break;
-    if (current.has_writable_pages() && !is_pinned) co_return ErrorCode::kWouldBlock;
+    SHOAL_CO_TRY(co_await page_lease_.validate_read(current, is_pinned));
     SHOAL_CO_TRY(check_retry_deadline(retry_deadline));
     attributes = std::move(current);
     offset = end - pieces.back().size();

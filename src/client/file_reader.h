@@ -3,16 +3,18 @@
 #pragma once
 
 #include "client/chunk_range.h"
+#include "client/page_lease.h"
 #include "client/session.h"
 
 namespace shoal {
 
 class FileReader {
  public:
-  FileReader(Session& session, InodeId inode_id) : session_(session), inode_id_(inode_id) {}
+  FileReader(Session& session, InodeId inode_id, PageLease& page_lease)
+      : session_(session), inode_id_(inode_id), page_lease_(page_lease) {}
 
   // Returns fewer than `length` bytes only at the end of the file. Calls may run concurrently.
-  // Unless the pages are pinned, fails with kWouldBlock for a file with writable pages.
+  // Fails with kWouldBlock if the pages must be pinned, or if the lease of their pin is lost.
   Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length, bool is_pinned);
 
  private:
@@ -37,6 +39,7 @@ class FileReader {
 
   Session& session_;
   InodeId inode_id_;
+  PageLease& page_lease_;
   std::uint64_t next_offset_ = 0;
   std::uint64_t sequential_length_ = 0;  // Bytes read in order since the last seek or change of the file.
   Timestamp version_ = 0;

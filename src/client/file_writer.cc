@@ -215,10 +215,19 @@ Task<Result<pb::Outcome>> FileWriter::reserve_chunks(const Modification& modific
 }
 
 Task<Result<pb::Outcome>> FileWriter::call_inode(pb::SetRequest request, std::vector<Bytes> payloads) {
-  SetReply reply = co_await call_under_grant(session_, grant_, get_slot(inode_id_), std::move(request),
-                                             std::move(payloads));
+  SetReply reply = co_await call_under_page_lease(std::move(request), std::move(payloads));
   SHOAL_CO_TRY(reply.get_status());
   co_return std::move(*reply.response.mutable_outcome());
+}
+
+// Only the refused step is repeated, because other clients may have overwritten the earlier ones.
+Task<SetReply> FileWriter::call_under_page_lease(pb::SetRequest request, std::vector<Bytes> payloads) {
+  while (true) {
+    SetReply reply = co_await call_under_grant(session_, grant_, get_slot(inode_id_), request, payloads);
+    if (reply.get_code() != ErrorCode::kLockExpired) co_return reply;
+    const Status status = co_await page_lease_.replace_lost_lease(access_, reply.get_status());
+    if (!status) co_return make_reply(status);
+  }
 }
 
 Task<std::vector<Status>> FileWriter::modify_later_chunks(const Modification& modification,
@@ -275,8 +284,7 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::u
     request.mutable_append()->set_length(content.size());
     request.mutable_append()->set_attempt_index(attempt_index);
     if (expected_size) request.mutable_append()->set_expected_size(*expected_size);
-    const SetReply reply =
-        co_await call_under_grant(session_, grant_, get_slot(inode_id_), std::move(request), payloads);
+    const SetReply reply = co_await call_under_page_lease(std::move(request), payloads);
     if (reply.get_code() == ErrorCode::kConflict) continue;
     if (reply.get_code() != ErrorCode::kNeedsTransaction) {
       SHOAL_CO_TRY(reply.get_status());

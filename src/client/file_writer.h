@@ -8,6 +8,7 @@
 
 #include "client/chunk_range.h"
 #include "client/lock_grant.h"
+#include "client/page_lease.h"
 #include "client/session.h"
 
 namespace shoal {
@@ -17,8 +18,12 @@ Status check_file_range(std::uint64_t offset, std::uint64_t length);
 
 class FileWriter {
  public:
-  FileWriter(Session& session, InodeId inode_id)
-      : session_(session), inode_id_(inode_id), grant_(find_lock_grant(session, inode_id)) {}
+  FileWriter(Session& session, InodeId inode_id, PageLease& page_lease, PageLease::Access& access)
+      : session_(session),
+        inode_id_(inode_id),
+        page_lease_(page_lease),
+        access_(access),
+        grant_(find_lock_grant(session, inode_id)) {}
 
   // Both need a non-empty `content` within the size limit. The outcome has the file's attributes, and the
   // offset of an append.
@@ -52,6 +57,7 @@ class FileWriter {
   Task<Result<pb::Outcome>> reserve_chunks(const Modification& modification, Interval chunk_indexes,
                                            Purpose purpose, std::optional<std::uint64_t> previous_epoch = {});
   Task<Result<pb::Outcome>> call_inode(pb::SetRequest request, std::vector<Bytes> payloads = {});
+  Task<SetReply> call_under_page_lease(pb::SetRequest request, std::vector<Bytes> payloads);
   Task<std::vector<Status>> modify_later_chunks(const Modification& modification,
                                                 const pb::StripeState& stripes,
                                                 std::span<const ChunkRange> ranges);
@@ -62,6 +68,8 @@ class FileWriter {
 
   Session& session_;
   InodeId inode_id_;
+  PageLease& page_lease_;
+  PageLease::Access& access_;
   std::shared_ptr<LockGrant> grant_;
   MonotonicTime start_time_ = session_.get_loop().now();
 };

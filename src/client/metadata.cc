@@ -77,7 +77,15 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
     co_return co_await restore_modification_time(*session_, attributes);
   }
   const std::shared_ptr<PageLease> lease = get_page_lease(inode_id);
-  co_return co_await lease->run_access(get_pages(*changes.size), start, PageLease::Purpose::kTruncation);
+  PageLease::Access access{.pages = get_pages(*changes.size), .purpose = PageLease::Purpose::kTruncation};
+  const auto truncate_file = [&]() -> Task<Result<Attributes>> {
+    while (true) {
+      Result<Attributes> attributes = co_await start();
+      if (attributes) co_return attributes;
+      SHOAL_CO_TRY(co_await lease->replace_lost_lease(access, attributes.error()));
+    }
+  };
+  co_return co_await lease->run_access(access, truncate_file);
 }
 
 void Client::set_writer_privilege(InodeId inode_id, bool keeps_privilege_bits) {

@@ -7,20 +7,29 @@
 namespace shoal {
 namespace {
 
+// It can outlive its handle.
+Task<Status> write_back(Session& session, InodeId inode_id, PageLease& page_lease, std::uint64_t offset,
+                        Bytes content) {
+  PageLease::Access access{.purpose = PageLease::Purpose::kWriteback};
+  FileWriter writer(session, inode_id, page_lease, access);
+  co_return to_status(co_await writer.write(offset, std::move(content)));
+}
+
 class FileHandle final : public OpenFile {
  public:
   FileHandle(Session& session, InodeId inode_id)
       : session_(session),
         inode_id_(inode_id),
-        reader_(session, inode_id),
-        page_lease_(PageLease::get_instance(session, inode_id)) {
+        page_lease_(PageLease::get_instance(session, inode_id)),
+        reader_(session, inode_id, *page_lease_) {
     session_.add_handle(inode_id_);
   }
   ~FileHandle() override { session_.remove_handle(inode_id_); }
 
   Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length) override {
-    return page_lease_->run_access(get_pages(offset, length),
-                                   [=, this] { return read_pages(offset, length); });
+    PageLease::Access access{.pages = get_pages(offset, length)};
+    const auto start = [&] { return read_pages(offset, length); };
+    co_return co_await page_lease_->run_access(access, start);
   }
 
   Task<Result<Bytes>> read_pages(std::uint64_t offset, std::uint64_t length) override {
@@ -30,9 +39,22 @@ class FileHandle final : public OpenFile {
   Task<Status> write(std::uint64_t offset, Bytes content) override {
     SHOAL_CO_TRY(check_file_range(offset, content.size()));
     if (content.empty()) co_return {};
-    FileWriter writer(session_, inode_id_);
+    PageLease::Access access{.pages = get_pages(offset, content.size())};
+    FileWriter writer(session_, inode_id_, *page_lease_, access);
     const auto start = [&] { return writer.write(offset, content); };
-    co_return to_status(co_await page_lease_->run_access(get_pages(offset, content.size()), start));
+    co_return to_status(co_await page_lease_->run_access(access, start));
+  }
+
+  Task<Status> write_pages(std::uint64_t offset, Bytes content) override {
+    SHOAL_CO_TRY(check_file_range(offset, content.size()));
+    if (content.empty()) co_return {};
+    PageLease::Access access{.pages = get_pages(offset, content.size()),
+                             .purpose = PageLease::Purpose::kWriteback};
+    const auto start = [&] {
+      return page_lease_->run_until_lost(write_back(session_, inode_id_, *page_lease_, offset, content),
+                                         access.pin);
+    };
+    co_return co_await page_lease_->run_access(access, start);
   }
 
   Task<Result<std::uint64_t>> append(Bytes content) override {
@@ -44,24 +66,26 @@ class FileHandle final : public OpenFile {
   }
 
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) override {
-    FileWriter writer(session_, inode_id_);
+    PageLease::Access access{.pages = get_pages(offset, length)};
+    FileWriter writer(session_, inode_id_, *page_lease_, access);
     const auto start = [&] { return writer.allocate_range(offset, length, mode); };
-    co_return co_await page_lease_->run_access(get_pages(offset, length), start);
+    co_return co_await page_lease_->run_access(access, start);
   }
 
  private:
   Task<Result<std::uint64_t>> append_content(Bytes content, std::optional<std::uint64_t> expected_size) {
     if (content.empty()) co_return Error{ErrorCode::kInvalidArgument, "an append needs at least one byte"};
-    FileWriter writer(session_, inode_id_);
+    PageLease::Access access;
+    FileWriter writer(session_, inode_id_, *page_lease_, access);
     const auto start = [&] { return writer.append(content, expected_size); };
-    SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await page_lease_->run_access(std::nullopt, start));
+    SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await page_lease_->run_access(access, start));
     co_return outcome.offset();
   }
 
   Session& session_;
   InodeId inode_id_;
-  FileReader reader_;
   std::shared_ptr<PageLease> page_lease_;
+  FileReader reader_;
 };
 
 }  // namespace

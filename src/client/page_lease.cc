@@ -72,18 +72,18 @@ Task<Result<PageLease::Pin>> PageLease::pin_pages(PageRange pages, Purpose purpo
     if (loop.now() - start_time >= session_.router.get_request_timeout())
       co_return make_error(ErrorCode::kTimeout, "no page lease on inode {} at offset {}", inode_id_,
                            pages.lower());
-    const bool can_deadlock =
-        purpose == Purpose::kTruncation || (purpose == Purpose::kAccess && is_unusable());
+    const bool is_access = purpose == Purpose::kAccess || purpose == Purpose::kWriteback;
+    const bool can_deadlock = purpose == Purpose::kTruncation || (is_access && is_unusable());
     if (!can_deadlock || cache_removal_count_ == 0) unblocked_time = loop.now();
     // Each writeback of a removal pins its page, so a slow removal is not taken for a deadlock.
-    if (purpose == Purpose::kAccess) unblocked_time = std::max(unblocked_time, last_pin_time_);
+    if (is_access) unblocked_time = std::max(unblocked_time, last_pin_time_);
     if (loop.now() - std::max(unblocked_time, last_removal_time_) >= kDeadlockTimeout)
       co_return make_error(ErrorCode::kBusy,
                            "a change of inode {} and a recall of its pages wait for each other", inode_id_);
     SHOAL_CO_TRY(co_await request_pages(pages, purpose));
   }
   last_pin_time_ = loop.now();
-  const auto pin = pins_.insert(pins_.end(), {pages, is_fill(purpose)});
+  const auto pin = pins_.insert(pins_.end(), {pages, is_fill(purpose), loop.now()});
   co_return Pin(this, [this, pin](void* /*pointer*/) {
     if (pin->is_fill) last_fill_time_ = session_.get_loop().now();
     pins_.erase(pin);
@@ -100,6 +100,50 @@ Task<Result<PageLease::Pin>> PageLease::pin_end_of_file() {
     pinned_offset = attributes.size();
     SHOAL_CO_ASSIGN(pin, co_await pin_pages(get_pages(pinned_offset), Purpose::kAccess));
   }
+}
+
+Task<Status> PageLease::replace_pin(Access& access) {
+  access.pin.reset();
+  Task<Result<Pin>> pinning = access.pages ? pin_pages(*access.pages, access.purpose) : pin_end_of_file();
+  SHOAL_CO_ASSIGN(access.pin, co_await pinning);
+  co_return {};
+}
+
+Task<Status> PageLease::replace_lost_lease(Access& access, Status status) {
+  if (status.code() != ErrorCode::kLockExpired || !access.pin || access.purpose == Purpose::kWriteback)
+    co_return status;
+  // The expiry of file locks has the same code.
+  if (!is_lost_) static_cast<void>(co_await send_renewal());
+  if (!is_lost_) co_return status;
+  co_return co_await replace_pin(access);
+}
+
+Task<> PageLease::run_writeback(std::shared_ptr<PageLease> self, Task<Status> writeback, Pin pin,
+                                std::shared_ptr<std::optional<Status>> status) {
+  // It keeps the requests from carrying the id of a later lease, and is destroyed before `self`.
+  const Pin held_pin = std::move(pin);
+  *status = co_await writeback;
+  self->changed_.notify_all();
+}
+
+Task<Status> PageLease::run_until_lost(Task<Status> writeback, Pin pin) {
+  const auto status = std::make_shared<std::optional<Status>>();
+  session_.start_cleanup(run_writeback(shared_from_this(), std::move(writeback), pin, status));
+  while (!*status && !is_lost_) co_await changed_.wait();
+  if (*status) co_return **status;
+  co_return make_error(ErrorCode::kLockExpired, "the page lease on inode {} expired during a writeback",
+                       inode_id_);
+}
+
+Task<Status> PageLease::validate_read(const pb::Attributes& attributes, bool is_pinned) {
+  const std::uint64_t version = attributes.page_lease_losses().version();
+  if (version > losses_.version()) losses_ = attributes.page_lease_losses();
+  if (!is_pinned) co_return attributes.has_writable_pages() ? ErrorCode::kWouldBlock : Status();
+  if (!is_lost_ && version > survived_losses_version_) {
+    const SetReply reply = co_await send_renewal();
+    if (!is_lost_) co_return reply.get_status();
+  }
+  co_return is_lost_ ? ErrorCode::kWouldBlock : Status();
 }
 
 Task<Status> PageLease::request_pages(PageRange pages, Purpose purpose) {
@@ -156,6 +200,7 @@ Task<Status> PageLease::send_change(pb::ChangePageLease::Action action, PageRang
   change.set_lease_id(lease_id);
   change.set_action(action);
   *change.mutable_bounds() = to_page_bounds(pages);
+  if (lost_at_ >= started_at_) change.set_lost_at(lost_at_);
   const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
   update_lease(reply.response.outcome().page_lease());
   if (reply.get_status() || reply.get_code() == ErrorCode::kWouldBlock) co_return {};
@@ -187,6 +232,7 @@ Task<Status> PageLease::wait_for_deferred_watchers() {
 
 void PageLease::update_lease(const pb::PageLease& lease) {
   if (lease.lease_id() != get_id() || lease.version() <= lease_.version()) return;
+  if (lease_.version() == 0) started_at_ = lease.changed_at();
   lease_ = lease;
   if (is_fragmented(lease_)) request_end();
   if (const PageRanges kept_pages = get_held_pages() - recalled_pages_;
@@ -258,9 +304,33 @@ Task<> PageLease::hold_lease(std::shared_ptr<PageLease> self) {
   renewals.cancel_all();
   static_cast<void>(co_await self->send_change(pb::ChangePageLease::END));
   self->lease_.Clear();
+  self->started_at_ = 0;
   self->vacated_pages_.clear();
   self->is_ending_ = self->is_lost_ = false;
   self->changed_.notify_all();
+}
+
+bool PageLease::is_release_stalled() const {
+  // The oldest pin is the first.
+  return (is_ending_ || !recalled_pages_.empty()) && !pins_.empty() &&
+         session_.get_loop().now() - pins_.front().time >= kPageRenewalPeriod;
+}
+
+Task<SetReply> PageLease::send_renewal() {
+  pb::SetRequest request;
+  request.set_renew_page_lease(inode_id_);
+  request.set_page_lease_id(get_id());
+  request.set_session_id(session_.id);
+  if (is_release_stalled()) {
+    for (const auto& [set_id, replica_set] : session_.layout.get_sets()) {
+      if (session_.router.is_unreachable(set_id)) request.add_unreachable_set_ids(set_id);
+    }
+  }
+  SetReply reply = co_await session_.router.call_slot(get_slot(inode_id_), std::move(request));
+  if (reply.get_code() == ErrorCode::kLockExpired) handle_loss();
+  survived_losses_version_ =
+      std::max(survived_losses_version_, reply.response.outcome().attributes().page_lease_losses().version());
+  co_return reply;
 }
 
 Task<> PageLease::renew_lease() {
@@ -268,12 +338,7 @@ Task<> PageLease::renew_lease() {
   while (true) {
     co_await sleep_for(loop, kPageRenewalPeriod);
     if (lease_.version() == 0) continue;
-    pb::SetRequest request;
-    request.set_renew_page_lease(inode_id_);
-    request.set_page_lease_id(get_id());
-    request.set_session_id(session_.id);
-    const SetReply reply = co_await session_.router.call_slot(get_slot(inode_id_), std::move(request));
-    if (reply.get_code() == ErrorCode::kLockExpired) handle_loss();
+    const SetReply reply = co_await send_renewal();
     const bool is_needed = reply.response.outcome().attributes().has_writable_pages() &&
                            loop.now() - last_pin_time_ < kPageRenewalPeriod;
     if (!is_needed && !is_writable() && !is_starting_ && acquisition_count_ == 0) request_end();

@@ -20,12 +20,19 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
     kAccess,
     // The FileCache cannot write back during it, so it fails with kBusy if it waits in a cycle with a recall.
     kTruncation,
+    kWriteback,  // As kAccess, but it is not repeated under a new lease.
     kCleanFill,  // The FileCache keeps the pages.
     kWritableFill,
   };
 
   // Keeps pages from being released while it exists. The PageLease outlives it.
   using Pin = std::shared_ptr<void>;
+
+  struct Access {
+    std::optional<PageRange> pages;  // No value stands for those from the end of the file on.
+    Purpose purpose = Purpose::kAccess;
+    Pin pin;  // Only run_access and replace_lost_lease set it.
+  };
 
   // The lease ends when the last result is destroyed.
   static std::shared_ptr<PageLease> get_instance(Session& session, InodeId inode_id);
@@ -36,19 +43,26 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
 
   void set_cache(std::weak_ptr<FileCache> cache) { cache_ = std::move(cache); }
 
-  // Runs the task that `start` returns, and again with `pages` pinned if it fails with kWouldBlock.
-  // No `pages` stands for those from the end of the file on.
+  // Runs the task that `start` returns, and again with the pages pinned if it fails with kWouldBlock.
   // If there is a FileCache, it must call wait_for_deferred_watchers after each change other than writeback.
   template <typename Start>
-  std::invoke_result_t<Start> run_access(std::optional<PageRange> pages, Start start,
-                                         Purpose purpose = Purpose::kAccess) {
+  std::invoke_result_t<Start> run_access(Access& access, Start start) {
     const std::uint64_t deferred_count = deferred_notification_count_;
     const bool has_cache = !cache_.expired();
-    auto result = co_await run_pinned(pages, std::move(start), purpose);
+    auto result = co_await run_pinned(access, std::move(start));
+    access.pin.reset();
     if (result && !has_cache && deferred_count != deferred_notification_count_)
       SHOAL_CO_TRY(co_await wait_for_deferred_watchers());
     co_return result;
   }
+  // For a request of `access` that has failed with `status`. If a fence is the cause, pins the pages under a
+  // new lease and succeeds, and the request should be repeated. Otherwise returns `status`.
+  Task<Status> replace_lost_lease(Access& access, Status status);
+  // Returns the result of `writeback`, or fails once the lease is lost. The task then continues with `pin`.
+  Task<Status> run_until_lost(Task<Status> writeback, Pin pin);
+  // For the `attributes` that a read has fetched. Fails with kWouldBlock unless the stored content is
+  // current.
+  Task<Status> validate_read(const pb::Attributes& attributes, bool is_pinned);
   void count_deferred_notification() { ++deferred_notification_count_; }
   // Returns once the watchers that have deferred this session's changes have applied them. They can need
   // pages for that, so the caller must have no pin.
@@ -60,6 +74,14 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   // For changes to carry. 0 without a lease.
   [[nodiscard]] std::uint64_t get_id() const { return lease_.lease_id(); }
   [[nodiscard]] bool is_writable() const { return lease_.is_writable(); }
+  // 0 without a lease.
+  [[nodiscard]] Timestamp get_start_timestamp() const { return started_at_; }
+  // Of the latest loss of stores that a read has seen or a writeback has caused, or 0.
+  [[nodiscard]] Timestamp get_loss_timestamp() const {
+    return std::max({losses_.lost_at(), losses_.suspected_at(), lost_at_});
+  }
+  // Call it before the FileCache's removal of the pages returns.
+  void record_failed_writeback() { lost_at_ = std::max(lost_at_, lease_.changed_at()); }
   [[nodiscard]] PageRanges get_held_pages() const;
   [[nodiscard]] bool is_pinned(PageRange pages) const;
 
@@ -73,18 +95,24 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   struct PinnedRange {
     PageRange pages;
     bool is_fill = false;
+    MonotonicTime time;
   };
 
   template <typename Start>
-  std::invoke_result_t<Start> run_pinned(std::optional<PageRange> pages, Start start, Purpose purpose) {
-    if (const Pin access = try_start_unleased_access()) {
+  std::invoke_result_t<Start> run_pinned(Access& access, Start start) {
+    if (const Pin unleased_access = try_start_unleased_access()) {
       auto result = co_await start();
       if (result.code() != ErrorCode::kWouldBlock) co_return result;
     }
-    Task<Result<Pin>> pinning = pages ? pin_pages(*pages, purpose) : pin_end_of_file();
-    SHOAL_CO_ASSIGN(const Pin pin, co_await pinning);
-    co_return co_await start();
+    while (true) {
+      SHOAL_CO_TRY(co_await replace_pin(access));
+      auto result = co_await start();
+      if (result.code() != ErrorCode::kWouldBlock || !is_lost_) co_return result;
+    }
   }
+  Task<Status> replace_pin(Access& access);
+  static Task<> run_writeback(std::shared_ptr<PageLease> self, Task<Status> writeback, Pin pin,
+                              std::shared_ptr<std::optional<Status>> status);
   // The lease cannot acquire pages, and is ending.
   [[nodiscard]] bool is_unusable() const {
     return is_lost_ || is_fragmented(lease_) || (is_ending_ && lease_.version() == 0);
@@ -107,12 +135,18 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   Task<> release_pages(PageRanges pages);
   // Owns the object, which may outlive its handles, until the lease has ended.
   static Task<> hold_lease(std::shared_ptr<PageLease> self);
+  [[nodiscard]] bool is_release_stalled() const;
+  Task<SetReply> send_renewal();
   Task<> renew_lease();
 
   Session& session_;
   InodeId inode_id_;
   std::weak_ptr<FileCache> cache_;
   pb::PageLease lease_;  // The newest version seen.
+  Timestamp started_at_ = 0;
+  Timestamp lost_at_ = 0;                      // Of this session's last failed writeback, under any lease.
+  pb::PageLeaseLosses losses_;                 // The newest version that a read has seen.
+  std::uint64_t survived_losses_version_ = 0;  // The lease was valid when the losses had this version.
   bool is_starting_ = false;
   bool is_ending_ = false;
   bool is_lost_ = false;

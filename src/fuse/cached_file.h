@@ -259,7 +259,15 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Status> write_leased_content(OpenFile& file, std::uint64_t offset, Bytes content);
   Task<Status> apply_write(OpenFile& file, KernelWrite write);
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
-  Task<Status> try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease);
+  Task<Status> try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease,
+                              Duration& removal_timeout);
+  // Fails with kStaleDataEpoch if the read has delayed a removal of `pages` after `removal_timeout`. The
+  // removal then skips them, and the timeout doubles.
+  Task<Result<Bytes>> read_filled_pages(Request& request, OpenFile& file, PageRange pages,
+                                        Duration& removal_timeout);
+  // Fails if this mount has shared pages or locks with a holder whose stores were lost since. Call it after
+  // the read of each fill.
+  Status check_lost_stores();
 
   KernelAccess kernel_;
   Client& client_;
@@ -335,6 +343,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::list<Activity> activities_;
   std::uint64_t last_activity_sequence_ = 0;
   std::uint64_t writeback_count_ = 0;
+  Timestamp shared_since_ =
+      UINT64_MAX;             // The earliest start of a lease or of locks under which a page was filled.
   PageRange writable_pages_;  // Includes every page that a mapping can have modified.
   std::vector<std::pair<PageRange, Reply>> recent_fills_;
   Reply truncation_reply_;

@@ -12,6 +12,9 @@ constexpr Duration kResumeTimeout = 50ms;
 constexpr Duration kProbeTimeout = 5s;
 // A cached write can hold the lock of the page for which a lowering waits.
 constexpr Duration kGrowingCachedWriteTimeout = 250ms;
+// A READ that waits for an unreachable set must not delay other clients' changes for longer.
+constexpr Duration kFirstRemovalTimeout = 1s;
+constexpr Duration kRemovalCheckPeriod = 100ms;
 constexpr std::size_t kRecentFillCount = 64;
 
 // Writes `content` only if an append and a write at `offset` could both have that result. If another client
@@ -66,10 +69,11 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, std::uint6
   has_filled_ = true;
   const auto fill = pending_fills_.insert(pending_fills_.end(), {pages, &request});
   const absl::Cleanup finish = [&] { pending_fills_.erase(fill); };
+  Duration removal_timeout = kFirstRemovalTimeout;
   for (bool needs_lease = false; !request.is_answered();) {
     node.record_missing_pages(pages);
     SHOAL_CO_TRY(co_await renew_watch());
-    const Status status = co_await try_fill_pages(request, file, pages, needs_lease);
+    const Status status = co_await try_fill_pages(request, file, pages, needs_lease, removal_timeout);
     if (status || request.is_answered()) break;
     node.record_missing_pages(pages);
     needs_lease = status.code() == ErrorCode::kWouldBlock;
@@ -89,7 +93,43 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, std::uint6
   co_return {};
 }
 
-Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease) {
+Task<Result<Bytes>> CachedFile::read_filled_pages(Request& request, OpenFile& file, PageRange pages,
+                                                  Duration& removal_timeout) {
+  // Only a read tells the holder of a lock about lost stores.
+  if (small_content_ && pages.lower() < small_content_->second.size() && !allows_writable_mapping() &&
+      locks_ == nullptr)
+    co_return small_content_->second.slice(pages.lower(), length(pages));
+  NodePages& node = kernel_file_.get_pages();
+  bool is_skipped = false;
+  const auto unblock_removal = [&]() -> Task<> {
+    co_await sleep_for(kernel_.loop, removal_timeout);
+    while (!node.has_removal(pages)) co_await sleep_for(kernel_.loop, kRemovalCheckPeriod);
+    // After an early answer, another READ may have made the pages valid.
+    is_skipped = !request.is_answered();
+    if (is_skipped) node.record_missing_pages(pages);
+  };
+  TaskScope timeout;
+  timeout.spawn(unblock_removal());
+  SHOAL_CO_ASSIGN(Bytes content, co_await file.read_pages(pages.lower(), length(pages)));
+  if (!is_skipped) co_return content;
+  removal_timeout *= 2;
+  co_return ErrorCode::kStaleDataEpoch;
+}
+
+Status CachedFile::check_lost_stores() {
+  const Timestamp locked_since = locks_ != nullptr ? locks_->get_locked_since() : 0;
+  for (const Timestamp timestamp : {lease_->get_start_timestamp(), locked_since}) {
+    if (timestamp != 0) shared_since_ = std::min(shared_since_, timestamp);
+  }
+  if (lease_->get_loss_timestamp() < shared_since_) return {};
+  return make_error(ErrorCode::kIo,
+                    "stores to a shared mapping of inode {} may be lost; page faults fail until the file is "
+                    "closed on this mount",
+                    inode_id_);
+}
+
+Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease,
+                                        Duration& removal_timeout) {
   const PageRanges ranges(pages);
   PageLease::Pin pin;
   while (!pin || has_activity(Activity::Type::kChange, ranges) ||
@@ -117,11 +157,8 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, PageRa
     request_synchronization();
     co_await wait_for_pass(/*may_block_removal=*/true);
   }
-  Task<Result<Bytes>> read =
-      small_content_ && pages.lower() < small_content_->second.size() && !allows_writable_mapping()
-          ? make_ready_task(Result<Bytes>(small_content_->second.slice(pages.lower(), length(pages))))
-          : file.read_pages(pages.lower(), length(pages));
-  SHOAL_CO_ASSIGN(Bytes content, co_await read);
+  SHOAL_CO_ASSIGN(Bytes content, co_await read_filled_pages(request, file, pages, removal_timeout));
+  SHOAL_CO_TRY(check_lost_stores());
   if (locks_ != nullptr) SHOAL_CO_TRY(co_await locks_->check_locks());
   // The watchdog may have skipped these pages.
   if (kernel_.loop.now() - kPreparationDelay >= kernel_file_.get_expiry_time())
@@ -229,8 +266,9 @@ Task<Status> CachedFile::write_back(OpenFile& file, std::uint64_t offset, Bytes 
       start_activity(Activity::Type::kWriteback, get_pages(offset, content.size()));
   ++writeback_count_;
   while (true) {
-    SHOAL_CO_TRY(co_await write_leased_content(file, offset, content));
-    if (!kernel_.caller.waits_for_writeback()) co_return {};
+    const Status status = co_await write_leased_content(file, offset, content);
+    if (!status) lease_->record_failed_writeback();
+    if (!status || !kernel_.caller.waits_for_writeback()) co_return status;
     // Stores wait for the writeback, so only a direct read that has pinned a page can have changed it. A
     // removal would discard those bytes after the reply.
     std::string cached = co_await kernel_.caller.retrieve_content(inode_id_, {offset, content.size()});
@@ -248,7 +286,7 @@ Task<Status> CachedFile::write_leased_content(OpenFile& file, std::uint64_t offs
                          inode_id_, offset);
   }
   if (offset >= size_) co_return {};
-  co_return co_await file.write(offset, content.slice(0, size_ - offset));
+  co_return co_await file.write_pages(offset, content.slice(0, size_ - offset));
 }
 
 // The kernel may have removed a written page and filled it again before the WRITE arrived. It keeps the last

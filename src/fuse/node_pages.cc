@@ -24,6 +24,11 @@ PageRanges NodePages::find_cached_pages(const PageRanges& pages) const {
   return found;
 }
 
+bool NodePages::has_removal(PageRange pages) const {
+  return std::ranges::any_of(removals_,
+                             [&](const PageRanges& removal) { return intersects(removal, pages); });
+}
+
 Task<> NodePages::remove_pages(PageRanges pages) {
   const auto removal = removals_.insert(removals_.end(), find_cached_pages(pages));
   const absl::Cleanup finish = [&] { removals_.erase(removal); };

@@ -20,10 +20,11 @@ class NodePages {
 
   // Call it before the pages' content is read.
   void add_pages(PageRange pages) { cached_pages_ += pages; }
-  // For pages whose READ is unanswered, and has not begun to read.
+  // For pages whose READ is unanswered, and uses no content that it has begun to read.
   void record_missing_pages(PageRange pages);
   // Includes those that are being removed.
   [[nodiscard]] PageRanges find_cached_pages(const PageRanges& pages) const;
+  [[nodiscard]] bool has_removal(PageRange pages) const;
   // The kernel writes back the modified ones first.
   Task<> remove_pages(PageRanges pages);
 

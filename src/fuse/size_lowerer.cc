@@ -31,7 +31,7 @@ struct SizeLowerer::Lowering {
       return status.stx_size > size;
     };
     if (!needs_getattr()) return;
-    const std::jthread thread = start_thread([&] {
+    const auto send_getattr = [&] {
       thread_id = ::gettid();
       // The kernel discards the reply if an invalidation or another reply overtakes it.
       for (bool is_needed = true; is_needed;) {
@@ -40,7 +40,10 @@ struct SizeLowerer::Lowering {
         is_needed = (result == 0 || errno == EINTR) && is_awaited && needs_getattr();
       }
       has_returned = true;
-    });
+    };
+    const std::jthread thread = try_start_thread(send_getattr);
+    // Lowerings that wait for a second thread could occupy all those that the process may have.
+    if (!thread.joinable()) send_getattr();
     while (!has_returned && is_awaited && needs_getattr()) std::this_thread::sleep_for(kPollInterval);
     is_awaited = false;
   }

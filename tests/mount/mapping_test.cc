@@ -301,7 +301,12 @@ TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {
   ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
   EXPECT_EQ(mapping.sync_pages(), EIO);
   EXPECT_EQ(read_file(second_ / "file"), "-b--");
-  EXPECT_EQ(mapping.load_bytes(0, 4), "-b--");
+  EXPECT_EQ(Mapping(open_file(second_ / "file", O_RDWR), kPageSize).load_bytes(0, 4), "-b--");
+  ChildProcess loading_process([&] {
+    std::ignore = std::signal(SIGBUS, SIG_DFL);
+    return mapping.load_bytes(0, 4) == "-b--" ? 0 : 1;
+  });
+  EXPECT_EQ(loading_process.wait_for_exit(), -SIGBUS);
 }
 
 // The kill meets threads of the mount that wait in the kernel for its own replies.

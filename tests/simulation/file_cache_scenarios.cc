@@ -80,8 +80,10 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
     std::erase_if(
         pages_, [&](const auto& page) { return contains(pages, page.first) && removed.insert(page).second; });
     for (const auto& page : removed) {
-      const Status status = co_await file_->write(page.first, Bytes(std::string(page.second)));
-      if (!status) writeback_status_ = status;
+      const Status status = co_await file_->write_pages(page.first, Bytes(std::string(page.second)));
+      if (status) continue;
+      writeback_status_ = status;
+      lease_->record_failed_writeback();
     }
   }
 
@@ -466,6 +468,73 @@ void run_cut_off_mapper(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A fence counts as a loss for those who shared the pages, until the holder reports that it has lost no
+// store.
+void run_store_loss_after_fence(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = create_sparse_file(test_bed);
+  const bool loses_store = simulation.get_seed() / 4 % 2 == 0;
+  ModelCache& survivor = ModelCache::create(test_bed.connect_client("survivor"), inode_id);
+  ModelCache& holder = ModelCache::create(test_bed.connect_client("holder"), inode_id);
+  ModelCache& successor = ModelCache::create(test_bed.connect_client("successor"), inode_id);
+  const auto has_shared_loss = [&](ModelCache& cache) {
+    expect_value(simulation.run_task(cache.get_file().read(0, 1)), "read");
+    return cache.get_lease().get_loss_timestamp() >= cache.get_lease().get_start_timestamp();
+  };
+  expect_value(simulation.run_task(survivor.increment_byte(0)), "first store");
+  expect_value(simulation.run_task(holder.increment_byte(0)), "second store");
+  if (!loses_store) simulation.run_task(holder.remove_pages(PageRanges(get_pages(0))));
+  simulation.get_network().isolate("holder");
+  expect_value(simulation.run_task(successor.increment_byte(0)), "store after the fence");
+  move_file_authority(test_bed, inode_id);
+  expect_true(has_shared_loss(survivor), "a client that shared the page missed the fence");
+  expect_true(!has_shared_loss(successor), "a client that started after the partition sees a loss");
+  simulation.get_network().heal();
+  simulation.run_for(30s);
+  expect_true(has_shared_loss(survivor) == loses_store,
+              "wrong loss after the holder's return: loses_store={}", loses_store);
+}
+
+// A change that is sent under a fenced lease takes effect once, under a new one.
+void run_change_under_fenced_lease(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = create_sparse_file(test_bed);
+  const ClientConnection holder = test_bed.connect_client("holder");
+  ModelCache& cache = ModelCache::create(holder, inode_id);
+  const auto run_fenced_change = [&]<typename T>(Task<T> change,
+                                                 pb::SetRequest::OperationCase delayed_operation) {
+    expect_value(simulation.run_task(cache.increment_byte(0)), "store");
+    simulation.run_task(cache.remove_pages(PageRanges(get_pages(0))));
+    bool is_fenced = false;
+    bool is_finished = false;
+    const std::uint64_t lease_id = cache.get_lease().get_id();
+    bool is_change_sent = false;
+    const SetTraffic traffic(simulation, [&](const SetPacket& packet) -> std::optional<Duration> {
+      if (packet.request.page_lease_id() != lease_id) return 0s;
+      is_change_sent |= is_fenced && packet.is_request(delayed_operation);
+      if (!is_change_sent &&
+          (packet.is_request(delayed_operation) || packet.is_request(pb::SetRequest::kRenewPageLease)))
+        return std::nullopt;
+      return 0s;
+    });
+    const auto run_change = [&]() -> Task<> {
+      expect_value(co_await change, "change under a fenced lease");
+      is_finished = true;
+    };
+    holder.machine.get_process().spawn(run_change());
+    read_content(test_bed, inode_id, 0, 1);
+    is_fenced = true;
+    expect_true(simulation.run_until([&] { return is_finished; }, 1min), "the change did not finish");
+  };
+  OpenFile& file = cache.get_file();
+  run_fenced_change(file.write(3 * kChunkSize - 2, Bytes("ab")), pb::SetRequest::kWriteInode);
+  run_fenced_change(file.append(Bytes("c")), pb::SetRequest::kAppend);
+  run_fenced_change(holder.client.set_attributes(inode_id, {.size = 3 * kChunkSize + 2}),
+                    pb::SetRequest::kSetAttributes);
+  expect_true(read_content(test_bed, inode_id, 3 * kChunkSize - 2, 8) == std::string{'a', 'b', 'c', '\0'},
+              "a change was lost or repeated");
+}
+
 // Of the appends that expect one size, exactly one succeeds.
 void run_conditional_appends(Simulation& simulation) {
   constexpr std::size_t kRecordCount = 12;
@@ -560,6 +629,8 @@ const DirectedScenarios kScenarios{{"concurrent-opens", run_concurrent_opens},
                                    {"overtaken-creation-watch", run_overtaken_creation_watch},
                                    {"conditional-appends", run_conditional_appends},
                                    {"contended-pages", run_contended_pages},
+                                   {"store-loss-after-fence", run_store_loss_after_fence},
+                                   {"change-under-fenced-lease", run_change_under_fenced_lease},
                                    {"cut-off-mapper", run_cut_off_mapper}};
 
 }  // namespace
