@@ -40,10 +40,10 @@ bool LockQueues::Waiter::find_blocking_session(const LocksBySession& held_locks)
 void LockQueues::Waiter::send_reply(bool may_try_lock, MonotonicTime now) {
   if (reply) reply->set_value(may_try_lock);
   reply.reset();
-  deadline = now + kWaiterTimeout;
+  last_message_time = now;
 }
 
-Future<bool> LockQueues::wait_for_turn(const pb::FindLockConflict& query) {
+Future<bool> LockQueues::wait_for_turn(const pb::FindLockConflict& query, ConnectionId connection_id) {
   const MonotonicTime now = loop_.now();
   const Promise<bool> reply(loop_);
   Queue& queue = queues_[query.inode_id()];
@@ -61,23 +61,29 @@ Future<bool> LockQueues::wait_for_turn(const pb::FindLockConflict& query) {
   waiter->lock = query.lock();
   waiter->bypasses_queue = query.bypasses_queue();
   waiter->reply = reply;
-  waiter->deadline = now + kMaxHoldDuration;
+  waiter->connection_id = connection_id;
   check_waiter(queue.begin(), waiter, list_locks_(query.inode_id()), now);
   return reply.get_future();
 }
 
 void LockQueues::check_waiter(Queue::iterator first, Queue::iterator waiter, const LocksBySession& held_locks,
                               MonotonicTime now) {
-  const bool is_blocked = waiter->find_blocking_session(held_locks);
-  if (is_blocked) waiter->yield_start_time = now;
+  waiter->is_blocked = waiter->find_blocking_session(held_locks);
+  if (waiter->is_blocked) waiter->yield_start_time = now;
   if (!waiter->reply) return;
-  const auto is_conflicting = [&](const Waiter& earlier) {
-    return are_conflicting(earlier.lock, waiter->lock);
+  const bool yields_to_blocked = now - waiter->yield_start_time < kYieldTimeout;
+  const auto has_priority = [&](const Waiter& earlier) {
+    return (yields_to_blocked || !earlier.is_blocked) && are_conflicting(earlier.lock, waiter->lock);
   };
   const bool has_turn =
-      !is_blocked && (waiter->bypasses_queue || now - waiter->yield_start_time >= kYieldTimeout ||
-                      std::none_of(first, waiter, is_conflicting));
-  if (has_turn || now >= waiter->deadline) waiter->send_reply(has_turn, now);
+      !waiter->is_blocked && (waiter->bypasses_queue || std::none_of(first, waiter, has_priority));
+  if (has_turn || now - waiter->last_message_time >= kMaxHoldDuration) waiter->send_reply(has_turn, now);
+}
+
+bool LockQueues::has_timed_out(const Waiter& waiter, MonotonicTime now) const {
+  const Duration silence = now - waiter.last_message_time;
+  if (waiter.reply || silence < kWaiterTimeout) return false;
+  return silence >= kConnectedWaiterTimeout || !is_connected_(waiter.connection_id);
 }
 
 void LockQueues::wake_waiters(InodeId inode_id) {
@@ -85,7 +91,7 @@ void LockQueues::wake_waiters(InodeId inode_id) {
   if (position == queues_.end()) return;
   Queue& queue = position->second;
   const MonotonicTime now = loop_.now();
-  remove_waiters(queue, now, [now](const Waiter& waiter) { return !waiter.reply && now >= waiter.deadline; });
+  remove_waiters(queue, now, [&](const Waiter& waiter) { return has_timed_out(waiter, now); });
   if (queue.empty()) return;
   const LocksBySession held_locks = list_locks_(inode_id);
   const auto first_exclusive = std::ranges::find_if(queue, &pb::FileLock::is_exclusive, &Waiter::lock);
@@ -108,20 +114,6 @@ void LockQueues::remove_waiter(InodeId inode_id, std::uint64_t session_id, const
     remove_waiters(queue->second, loop_.now(),
                    [&](const Waiter& waiter) { return waiter.is_waiting_for(session_id, lock); });
   }
-}
-
-void LockQueues::record_grant(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock) {
-  remove_waiter(inode_id, session_id, lock);
-  release_deadlines_.erase({inode_id, lock.owner_id()});
-}
-
-void LockQueues::announce_release(InodeId inode_id, const pb::FileLock& lock) {
-  release_deadlines_[{inode_id, lock.owner_id()}] = loop_.now() + kReleaseTimeout;
-}
-
-MonotonicTime LockQueues::get_release_deadline(InodeId inode_id, const pb::FileLock& lock) {
-  const MonotonicTime* deadline = release_deadlines_.find({inode_id, lock.owner_id()});
-  return deadline != nullptr ? *deadline : MonotonicTime();
 }
 
 }  // namespace shoal

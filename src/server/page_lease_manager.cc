@@ -34,7 +34,7 @@ Task<> PageLeaseManager::count_missed_renewals() {
   while (true) {
     co_await sleep_for(context_.loop, kPageRenewalPeriod);
     for (auto& [lease_id, holder] : holders_) {
-      ++holder.missed_renewal_count;
+      if (!renewing_ids_.contains(lease_id)) ++holder.missed_renewal_count;
       holder.partitioned_period_count = holder.is_partitioned ? holder.partitioned_period_count + 1 : 0;
       if (std::exchange(holder.has_blocked_in_period, false)) ++holder.blocking_period_count;
     }
@@ -99,6 +99,13 @@ void PageLeaseManager::expire_leases(std::uint64_t session_id) {
   for (auto& [lease_id, holder] : holders_) {
     if (holder.session_id == session_id) holder.missed_renewal_count = kAbandonedRenewalCount;
   }
+}
+
+void PageLeaseManager::start_renewal(std::uint64_t lease_id) {
+  renewing_ids_.insert(lease_id);
+  // Only renew_lease can tell whether a lease with more missed renewals has been fenced.
+  if (const auto holder = holders_.find(lease_id); holder != holders_.end() && holder->second.missed_renewal_count < kMaxMissedPageRenewalCount)
+    holder->second.missed_renewal_count = 0;
 }
 
 Status PageLeaseManager::renew_lease(ConnectionId connection_id, const pb::SetRequest& request,

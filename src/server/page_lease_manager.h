@@ -16,6 +16,10 @@ class PageLeaseManager {
 
   // Proposes a ChangePageLease once no live lease conflicts with it, or after a timeout.
   Task<> change_lease(ConnectionId connection_id, pb::SetRequest& request, pb::SetResponse& response);
+  // Call them at the arrival of a renewal and at its reply. Its holder misses no renewal while the set delays or
+  // refuses that one.
+  void start_renewal(std::uint64_t lease_id);
+  void finish_renewal(std::uint64_t lease_id) { renewing_ids_.erase(renewing_ids_.find(lease_id)); }
   // Fails with kLockExpired if the lease has been fenced.
   Status renew_lease(ConnectionId connection_id, const pb::SetRequest& request, pb::Outcome& outcome);
   // Call it before each request of a read-only client. Fails with kLockExpired if the request would keep a
@@ -57,6 +61,7 @@ class PageLeaseManager {
   MutationProposer& proposer_;
   std::map<std::uint64_t, Holder> holders_;  // By lease id.
   std::multiset<InodeId> proposed_grants_;   // Other requests for these files wait, and so keep their order.
+  std::multiset<std::uint64_t> renewing_ids_;
   std::set<SetId> pinged_set_ids_;
   Notifier lease_changed_;
   TaskScope tasks_;

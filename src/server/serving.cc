@@ -1,7 +1,6 @@
 #include "server/serving.h"
 
 #include "layout/file_lock_rules.h"
-#include "namespace/file_locks.h"
 #include "server/operation.h"
 
 namespace shoal {
@@ -113,20 +112,6 @@ Task<Status> run_mutation(SetLeader& leader, LeaderCall& call, ProposeFunction p
 
 Task<Status> serve_mutation(SetLeader& leader, LeaderCall& call) {
   return run_mutation(leader, call, propose_mutation, Urgency::kImmediate);
-}
-
-Task<Status> wait_for_announced_releases(SetLeader& leader, InodeId inode_id, std::uint64_t session_id,
-                                         const pb::FileLock& lock) {
-  LeaderContext& context = leader.context;
-  const MonotonicTime latest_deadline = context.loop.now() + LockQueues::kReleaseTimeout;
-  while (true) {
-    SHOAL_CO_ASSIGN(const auto conflict, find_lock_conflict(context.state, inode_id, session_id, lock));
-    if (!conflict) co_return {};
-    const MonotonicTime deadline =
-        std::min(leader.lock_queues.get_release_deadline(inode_id, *conflict), latest_deadline);
-    if (deadline <= context.loop.now()) co_return {};
-    co_await context.command_applied.wait_for(deadline - context.loop.now());
-  }
 }
 
 }  // namespace shoal

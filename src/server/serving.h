@@ -25,8 +25,4 @@ Task<Status> run_mutation(SetLeader& leader, LeaderCall& call, ProposeFunction p
 // run_mutation with propose_mutation and Urgency::kImmediate.
 Task<Status> serve_mutation(SetLeader& leader, LeaderCall& call);
 
-// Waits while `lock` conflicts with a lock whose holder has announced its release.
-Task<Status> wait_for_announced_releases(SetLeader& leader, InodeId inode_id, std::uint64_t session_id,
-                                         const pb::FileLock& lock);
-
 }  // namespace shoal

@@ -1,5 +1,7 @@
 #include "server/set_leader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "namespace/file_locks.h"
 #include "server/conflicts.h"
 #include "server/operation.h"
@@ -23,12 +25,17 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       clients(context, transport, leases, proxy, page_leases),
       widener(context, leases, short_leases),
       directory_times(context),
-      lock_queues(context.loop,
-                  [this](InodeId inode_id) {
-                    // After a failed read, the waiters wake and get kUnavailable.
-                    Result<LocksBySession> locks = list_held_locks(context.state, inode_id);
-                    return locks ? *std::move(locks) : LocksBySession();
-                  }),
+      lock_queues(
+          context.loop,
+          [this](InodeId inode_id) {
+            // After a failed read, the waiters wake and get kUnavailable.
+            Result<LocksBySession> locks = list_held_locks(context.state, inode_id);
+            return locks ? *std::move(locks) : LocksBySession();
+          },
+          [&transport](ConnectionId connection_id) {
+            return transport.describe_connection(connection_id).has_value();
+          }),
+      lock_holders(context, transport),
       move_sender(context, leases, short_leases, file_uses, directory_times) {
   widener.start_pending_widenings();
   directory_times.start_pending_report();
@@ -44,7 +51,25 @@ void SetLeader::handle_applied_command() {
   directory_times.start_pending_report();
 }
 
+void SetLeader::record_handle_renewal(const LeaderCall& call) {
+  for (const InodeId inode_id : call.request.renew_handles().inode_ids())
+    garbage_collector.renew_handle(inode_id);
+  closed_files.renew_handles(call.request.renew_handles());
+  file_uses.record_reply(call.connection_id, call.request, call.reply.response);
+}
+
 Task<> SetLeader::handle_request(LeaderCall& call) {
+  // A renewal proves that its sender is alive even if it then waits, or is refused.
+  if (call.request.has_renew_handles()) record_handle_renewal(call);
+  std::optional<LockExpirer::Renewal> lock_renewal;
+  if (call.request.set_file_locks().was_holding()) lock_renewal.emplace(lock_expirer, call.request);
+  if (call.request.has_set_file_locks())
+    lock_holders.record_contact(call.request.retry_id().session_id(), call.connection_id);
+  if (call.request.has_renew_page_lease()) page_leases.start_renewal(call.request.page_lease_id());
+  const absl::Cleanup finish_page_renewal = [&] {
+    if (call.request.has_renew_page_lease()) page_leases.finish_renewal(call.request.page_lease_id());
+  };
+
   if (const Status ownership = move_sender.check_ownership_is_known(call.request); !ownership)
     co_return set_status(*call.reply.response.mutable_outcome(), ownership);
   while (!move_sender.try_reserve_write_budget(call.request, call.payloads))

@@ -14,6 +14,7 @@
 #include "server/lease_manager.h"
 #include "server/lease_proxy.h"
 #include "server/lock_expirer.h"
+#include "server/lock_holder_poller.h"
 #include "server/lock_queues.h"
 #include "server/move_announcer.h"
 #include "server/move_sender.h"
@@ -46,6 +47,7 @@ class SetLeader {
   // Waits until no transaction and no lease blocks the read `request`.
   Task<Status> wait_until_readable(const pb::SetRequest& request);
   void handle_applied_command();
+  void record_handle_renewal(const LeaderCall& call);
 
   LeaderContext context;
   RequestGate gate;
@@ -73,6 +75,7 @@ class SetLeader {
   DirectoryTimePoller directory_time_poller{context, leases};
   MutationMix mutation_mix;
   LockQueues lock_queues;
+  LockHolderPoller lock_holders;
   MoveSender move_sender;
 };
 

@@ -319,7 +319,71 @@ void run_lock_queue(Simulation& simulation) {
   expect_true(query_count <= 5 * kWaiterCount, "{} waiters sent {} queries", kWaiterCount, query_count);
 }
 
+// As in a mount, the holder's session learns of the close only when its release barrier runs.
+void run_lock_of_closed_handle(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), kNoWorkers);
+  Cluster& cluster = test_bed.get_cluster();
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const LockUser holder(test_bed, "holder", inode_id);
+  const LockUser contender(test_bed, "contender", inode_id);
+  const auto try_lock = [&](const LockUser& user, Duration timeout = 1min) {
+    return simulation.run_task(user.locks->try_lock(make_exclusive_lock()), timeout);
+  };
+  bool is_closed = false;
+  TaskScope releases;
+  holder.locks->set_release_barrier([&]() -> Task<> {
+    co_await sleep_for(holder.connection.machine.get_process().get_loop(), 1s);
+    if (std::exchange(is_closed, false)) releases.spawn(holder.locks->release_handle(0));
+  });
+  expect_value(try_lock(holder), "the first lock");
+  expect_code(try_lock(contender, 3s), ErrorCode::kWouldBlock, "locking beside an open handle");
+  simulation.run_for(2s);  // The repeated polls end.
+
+  if (simulation.get_seed() % 2 == 0) {
+    for (Node* node : cluster.list_members(test_bed.find_owner(get_slot(inode_id))))
+      node->machine.lose_power();
+    cluster.start_all_nodes();
+  }
+  is_closed = true;
+  expect_value(try_lock(contender), "locking after the close");
+  expect_value(simulation.run_task(contender.locks->unlock(make_exclusive_lock())), "the contender's unlock");
+
+  expect_value(try_lock(holder), "the second lock");
+  simulation.get_network().isolate("holder");
+  expect_code(try_lock(contender), ErrorCode::kWouldBlock, "locking beside a silent holder");
+  expect_code(try_lock(contender, 2s), ErrorCode::kWouldBlock, "locking again beside a silent holder");
+}
+
+// The changes of one file's locks run one at a time.
+void run_lock_timeouts_in_outage(Simulation& simulation) {
+  constexpr int kOwnerCount = 4;
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), kNoWorkers);
+  const LockUser holder(test_bed, "holder", test_bed.create_unrecorded_file());
+  const Duration timeout = holder.connection.client.get_router().get_request_timeout();
+  std::vector locks(kOwnerCount, make_shared_lock());
+  for (std::uint64_t owner_id = 0; pb::FileLock & lock : locks) {
+    lock.set_owner_id(++owner_id);
+    expect_value(simulation.run_task(holder.locks->try_lock(lock)), "a shared lock");
+  }
+  simulation.get_network().isolate("holder");
+  TaskScope changes;
+  for (const pb::FileLock& lock : locks) {
+    changes.spawn(holder.locks->try_lock(make_shared_lock()));
+    changes.spawn(holder.locks->unlock(lock));
+  }
+  simulation.run_for(kFileLockTimeout);
+  TaskScope checks;
+  for (int index = 0; index < kOwnerCount; ++index) checks.spawn(holder.locks->check_locks());
+  expect_true(simulation.run_until([&] { return checks.empty(); }, timeout + 1s),
+              "check_locks exceeds request_timeout");
+  expect_true(simulation.run_until([&] { return changes.empty(); }, timeout),
+              "a change exceeds twice request_timeout");
+  simulation.get_network().heal();
+}
+
 const DirectedScenarios kScenarios{
+    {"lock-of-closed-handle", run_lock_of_closed_handle},
+    {"lock-timeouts-in-outage", run_lock_timeouts_in_outage},
     {"change-of-earlier-grant", run_change_of_earlier_grant},
     {"unlock-during-write", run_unlock_during_write},
     {"late-lock-grant", run_late_lock_grant},

@@ -1,4 +1,4 @@
-// Confirms that the sender has handled recalls, file changes or directory moves.
+// Confirms that the sender has handled recalls, file changes, directory moves or polls of its locks.
 #include "server/operation_list.h"
 #include "server/serving.h"
 
@@ -10,6 +10,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   leader.file_watches.acknowledge_change(call.request);
   leader.move_announcer.acknowledge_move(call.request.session_id(), call.request.acknowledge_recall());
   leader.proxy.acknowledge_move(call.request.session_id(), call.request.acknowledge_recall());
+  leader.lock_holders.acknowledge_poll(call.request.session_id(), call.request.acknowledge_recall());
   co_return {};
 }
 

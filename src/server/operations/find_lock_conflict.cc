@@ -28,19 +28,16 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const pb::FindLockConflict& query = call.request.find_lock_conflict();
   if (query.has_lock() && query.queue_change() == pb::FindLockConflict::NONE) {
-    SHOAL_CO_TRY(
-        co_await wait_for_announced_releases(leader, query.inode_id(), query.session_id(), query.lock()));
+    co_await leader.lock_holders.wait_for_releases(query);
   } else if (query.queue_change() == pb::FindLockConflict::WAIT) {
     SHOAL_CO_TRY(leader.context.state.check_ownership(call.request));
-    const bool may_try_lock = co_await leader.lock_queues.wait_for_turn(query);
+    const bool may_try_lock = co_await leader.lock_queues.wait_for_turn(query, call.connection_id);
     call.reply.response.set_may_try_lock(may_try_lock);
   }
   SHOAL_CO_TRY(co_await serve_read(leader, call));
   if (query.queue_change() == pb::FindLockConflict::LEAVE) {
     leader.lock_queues.remove_waiter(query.inode_id(), query.session_id(), query.lock());
     leader.lock_queues.wake_waiters(query.inode_id());
-  } else if (query.queue_change() == pb::FindLockConflict::ANNOUNCE_RELEASE) {
-    leader.lock_queues.announce_release(query.inode_id(), query.lock());
   }
   co_return {};
 }

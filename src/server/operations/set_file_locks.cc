@@ -41,15 +41,14 @@ bool is_renewal(SetState& state, const pb::SetFileLocks& change, std::uint64_t s
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const pb::SetFileLocks& change = call.request.set_file_locks();
   const std::uint64_t session_id = call.request.retry_id().session_id();
-  if (change.has_acquired())
-    SHOAL_CO_TRY(
-        co_await wait_for_announced_releases(leader, change.inode_id(), session_id, change.acquired()));
   // Waking reads the records of all holders, so doing that for each holder's renewal takes quadratic time.
   const bool changes_locks = !is_renewal(leader.context.state, change, session_id);
   SHOAL_CO_TRY(co_await serve_mutation(leader, call));
   if (change.has_acquired() && call.reply.get_status())
-    leader.lock_queues.record_grant(change.inode_id(), session_id, change.acquired());
-  if (changes_locks) leader.lock_queues.wake_waiters(change.inode_id());
+    leader.lock_queues.remove_waiter(change.inode_id(), session_id, change.acquired());
+  if (!changes_locks) co_return {};
+  leader.lock_queues.wake_waiters(change.inode_id());
+  leader.lock_holders.wake_polls(session_id, change.inode_id());
   co_return {};
 }
 

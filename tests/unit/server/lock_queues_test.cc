@@ -22,7 +22,9 @@ pb::FindLockConflict make_query(std::uint64_t session_id, bool is_exclusive, std
 class LockQueuesTest : public testing::Test {
  protected:
   // The index of a request is the number of earlier ones.
-  void send_request(const pb::FindLockConflict& query) { replies_.push_back(queues_.wait_for_turn(query)); }
+  void send_request(const pb::FindLockConflict& query) {
+    replies_.push_back(queues_.wait_for_turn(query, query.session_id()));
+  }
 
   // One character for each request: 'T' for its turn, 'R' for a repetition, and '-' while it is held.
   std::string describe_replies() {
@@ -39,7 +41,7 @@ class LockQueuesTest : public testing::Test {
 
   void grant_lock(const pb::FindLockConflict& query) {
     *held_locks_[query.session_id()].add_locks() = query.lock();
-    queues_.record_grant(kInodeId, query.session_id(), query.lock());
+    queues_.remove_waiter(kInodeId, query.session_id(), query.lock());
     queues_.wake_waiters(kInodeId);
   }
 
@@ -50,8 +52,9 @@ class LockQueuesTest : public testing::Test {
 
   simulator::Simulation simulation_{1};
   LocksBySession held_locks_;
+  bool is_connected_ = false;
   LockQueues queues_{simulation_.add_machine("server").start_process().get_loop(),
-                     [this](InodeId) { return held_locks_; }};
+                     [this](InodeId) { return held_locks_; }, [this](ConnectionId) { return is_connected_; }};
   std::vector<Future<bool>> replies_;
 };
 
@@ -96,6 +99,16 @@ TEST_F(LockQueuesTest, ASilentWaiterLosesItsPosition) {
   simulation_.run_for(LockQueues::kCheckPeriod);
   send_request(make_query(1, true));
   EXPECT_EQ(describe_replies(), "TT-");
+}
+
+TEST_F(LockQueuesTest, AConnectedWaiterKeepsItsTurnUntilItsTimeout) {
+  is_connected_ = true;
+  for (const std::uint64_t session_id : {1, 2}) send_request(make_query(session_id, true));
+  simulation_.run_for(LockQueues::kConnectedWaiterTimeout - 1ms);
+  send_request(make_query(2, true));
+  EXPECT_EQ(describe_replies(), "TR-");
+  simulation_.run_for(LockQueues::kCheckPeriod);
+  EXPECT_EQ(describe_replies(), "TRT");
 }
 
 TEST_F(LockQueuesTest, OnlyTheOwnerOfALockBypassesTheQueue) {
