@@ -37,7 +37,8 @@ Result<LocksBySession> list_held_locks(SetState& state, InodeId inode_id) {
 }
 
 Result<std::optional<pb::FileLock>> find_lock_conflict(SetState& state, InodeId inode_id,
-                                                       std::uint64_t session_id, const pb::FileLock& lock, std::uint64_t* holder_id) {
+                                                       std::uint64_t session_id, const pb::FileLock& lock,
+                                                       std::uint64_t* holder_id) {
   const std::string own_key = make_locks_key(inode_id, session_id);
   std::optional<pb::FileLock> conflict;
   SHOAL_TRY(scan_prefix(
@@ -47,7 +48,8 @@ Result<std::optional<pb::FileLock>> find_lock_conflict(SetState& state, InodeId 
         const auto held = std::ranges::find_if(
             record.locks(), [&](const pb::FileLock& other) { return are_conflicting(lock, other); });
         if (held != record.locks().end()) conflict = *held;
-        if (conflict && holder_id != nullptr) *holder_id = read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId));
+        if (conflict && holder_id != nullptr)
+          *holder_id = read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId));
         return !conflict;
       }));
   return conflict;

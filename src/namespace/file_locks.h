@@ -21,7 +21,8 @@ Result<LocksBySession> list_held_locks(SetState& state, InodeId inode_id);
 
 // Returns a lock of another session that conflicts with `lock`, and stores that session in `holder_id`.
 Result<std::optional<pb::FileLock>> find_lock_conflict(SetState& state, InodeId inode_id,
-                                                       std::uint64_t session_id, const pb::FileLock& lock, std::uint64_t* holder_id = nullptr);
+                                                       std::uint64_t session_id, const pb::FileLock& lock,
+                                                       std::uint64_t* holder_id = nullptr);
 
 // Returns the timestamp since which the inode has been locked without a gap, or 0 if it has no lock.
 Result<Timestamp> find_locked_since(SetState& state, InodeId inode_id);

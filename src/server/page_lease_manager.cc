@@ -104,7 +104,8 @@ void PageLeaseManager::expire_leases(std::uint64_t session_id) {
 void PageLeaseManager::start_renewal(std::uint64_t lease_id) {
   renewing_ids_.insert(lease_id);
   // Only renew_lease can tell whether a lease with more missed renewals has been fenced.
-  if (const auto holder = holders_.find(lease_id); holder != holders_.end() && holder->second.missed_renewal_count < kMaxMissedPageRenewalCount)
+  if (const auto holder = holders_.find(lease_id);
+      holder != holders_.end() && holder->second.missed_renewal_count < kMaxMissedPageRenewalCount)
     holder->second.missed_renewal_count = 0;
 }
 

@@ -16,8 +16,8 @@ class PageLeaseManager {
 
   // Proposes a ChangePageLease once no live lease conflicts with it, or after a timeout.
   Task<> change_lease(ConnectionId connection_id, pb::SetRequest& request, pb::SetResponse& response);
-  // Call them at the arrival of a renewal and at its reply. Its holder misses no renewal while the set delays or
-  // refuses that one.
+  // Call them at the arrival of a renewal and at its reply. Its holder misses no renewal while the set delays
+  // or refuses that one.
   void start_renewal(std::uint64_t lease_id);
   void finish_renewal(std::uint64_t lease_id) { renewing_ids_.erase(renewing_ids_.find(lease_id)); }
   // Fails with kLockExpired if the lease has been fenced.
