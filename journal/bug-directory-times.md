@@ -16,7 +16,8 @@ The mount tells them apart by the caller's system call and path, and by the thre
 After a symbolic link, `..` or a mount point, it resolves the path itself. If that fails, it fetches the exact times.
 
 **Cost.** `stat` of a wide directory sends one request to each set, and after a change a second one that commits. That includes the `stat` of `cp FILE DIRECTORY`
-and `mkdir -p`, which now wait while a set is down. `stat` of a path through it starts one or two threads in the mount.
+and `mkdir -p`, which now wait while a set is down. `stat` of a path through it needs another thread of the mount: `tar` of 2,200 files took 0.6 to 1.8 s instead of 0.4 to 0.8 s, on a busy machine.
+It succeeded in 10 of 10 runs, against 5 before.
 A rename that is aborted after a stall advances its directory's times.
 
 **Failed attempts.** A `stat` that waited for the undecided intent broke `stat-misses-rmdir-in-outage`. A drain that waited for the home broke `move-to-failed-set`.

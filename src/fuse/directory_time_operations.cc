@@ -27,13 +27,18 @@ Task<bool> FileSystem::may_be_stat_target(const Request& request, InodeId direct
   };
   const auto resolution = std::make_shared<Resolution>();
   const std::function<int()> resolve_parent = [resolution, thread, arguments = *stat_call] {
-    resolution->path = read_caller_path(thread.thread_id, arguments.path_address).value_or("");
     resolution->parent = resolve_caller_path(thread.thread_id, arguments.directory_descriptor,
                                              resolution->path.parent_path(), /*flags=*/0);
     return 0;
   };
-  co_await kernel_.call_as_application(resolve_parent);
+  // The parent of a single name is resolved without a request, and so needs no thread of its own.
+  const std::function<int()> read_path = [resolution, resolve_parent, thread, arguments = *stat_call] {
+    resolution->path = read_caller_path(thread.thread_id, arguments.path_address).value_or("");
+    return resolution->path.has_parent_path() ? 0 : resolve_parent();
+  };
+  co_await kernel_.call_on_shared_thread(read_path);
   if (resolution->path.empty()) co_return true;
+  if (resolution->path.has_parent_path()) co_await kernel_.call_as_application(resolve_parent);
 
   // The kernel caches no name of this mount, so a LOOKUP of the last one precedes the target's GETATTR.
   const NodeLocation last{nodes_.find_node(to_inode_id(resolution->parent)), resolution->path.filename()};
