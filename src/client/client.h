@@ -91,9 +91,9 @@ class Client {
   // Resolves a path from the root. Symbolic links are not followed.
   Task<Result<Attributes>> lookup_path(std::string path);
   Task<Result<Attributes>> get_attributes(InodeId inode_id);
-  // Returns `attributes` if their times are exact, and otherwise fetches them again with exact times. For a
-  // wide directory, that waits for every set. For a narrow one, it waits for the decisions of its
-  // transactions.
+  // Fetches a wide directory's `attributes` again with exact times, which waits for every set.
+  // Returns those of any other inode unchanged.
+  // Path walks must not call it.
   Task<Result<Attributes>> complete_times(Attributes attributes);
   // True if get_attributes would now wait for no request.
   bool has_leased_attributes(InodeId directory_id);
