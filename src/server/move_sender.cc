@@ -133,12 +133,21 @@ Task<Status> MoveSender::recover_lost_handoff(pb::Move move) {
   transfer_.last_batch_status = reply.get_status();
   SHOAL_CO_TRY(reply.get_status());
   if (!has_taken_over(reply.response.description().identity().assignments(), move)) co_return {};
-  co_return co_await adopt_move(std::move(move));
+  co_return co_await repeat_handoff(std::move(move));
 }
 
-Task<Status> MoveSender::adopt_move(pb::Move move) {
+Task<Status> MoveSender::repeat_handoff(pb::Move move) {
+  const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
+  while (outgoing && outgoing->move().epoch() != move.epoch()) {
+    if (is_in_phase(pb::MOVE_PHASE_COPYING)) SHOAL_CO_TRY(co_await advance(pb::MOVE_PHASE_CANCELLED));
+    SHOAL_CO_TRY(co_await purge_batch());
+  }
   pb::SetCommand command;
-  *command.mutable_adopt_moves()->add_moves() = std::move(move);
+  *command.mutable_request()->mutable_run_move()->mutable_move() = move;
+  SHOAL_CO_TRY(to_status((co_await context_.propose(command)).outcome()));
+  command.Clear();
+  command.mutable_advance_move()->set_epoch(move.epoch());
+  command.mutable_advance_move()->set_phase(pb::MOVE_PHASE_HANDED_OFF);
   co_return to_status((co_await context_.propose(command)).outcome());
 }
 
@@ -219,7 +228,7 @@ Task<Status> MoveSender::send_batch() {
   if (reply.response.move_status().transferred()) {
     if (is_in_phase(pb::MOVE_PHASE_COPYING)) {
       // A revival has lost the handoff.
-      co_return co_await adopt_move(outgoing->move());
+      co_return co_await repeat_handoff(outgoing->move());
     }
     // A set without slots may be removed, and its deferred reports with it.
     if (context_.state.get_owned_slots().empty()) co_await directory_times_.wait_until_reported();

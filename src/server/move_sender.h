@@ -49,9 +49,10 @@ class MoveSender {
   Task<Status> adopt_missed_moves();
   // Succeeds once no other set can own a slot that this set's state has.
   Task<Status> verify_ownership();
-  // Asks the destination of `move` whether it has taken over, and if so adopts the move.
+  // Asks the destination of `move` whether it has taken over, and if so logs the handoff again.
   Task<Status> recover_lost_handoff(pb::Move move);
-  Task<Status> adopt_move(pb::Move move);
+  // Keeps the copy of the slots, since a revival of the destination may lose its own.
+  Task<Status> repeat_handoff(pb::Move move);
   Task<Status> send_batch();
   // `batch_change_id` was the last change id when the last batch was built.
   Task<Status> try_hand_off(SlotSet slots, std::uint64_t batch_change_id);

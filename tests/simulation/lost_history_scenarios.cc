@@ -92,24 +92,27 @@ class RevivalTestBed {
     expect_value(run_task(cluster.get_admin().call(request)), "updating the rebalance");
   }
 
-  // revive_set loses the set's changes from here on.
-  void stop_survivor(SetId set_id) {
+  // revive_set loses the set's changes from here on. Returns the survivor.
+  Node* stop_survivor(SetId set_id) {
     simulation_.run_for(5s);
-    set_id_ = set_id;
-    lost_nodes_ = cluster.list_members(set_id);
-    if (lost_nodes_.back() == cluster.find_leader(set_id)) std::swap(lost_nodes_.back(), lost_nodes_.front());
-    lost_nodes_.back()->machine.crash();
-    lost_nodes_.pop_back();
+    NodeList& lost_nodes = lost_nodes_[set_id] = cluster.list_members(set_id);
+    if (lost_nodes.back() == cluster.find_leader(set_id)) std::swap(lost_nodes.back(), lost_nodes.front());
+    Node* survivor = lost_nodes.back();
+    survivor->machine.crash();
+    lost_nodes.pop_back();
+    return survivor;
   }
 
-  // Starts all nodes but `stopped_nodes`, and connects a new client, as the procedure requires.
+  // Revives the first set whose survivor is stopped. Starts all nodes but `stopped_nodes`, and connects a new
+  // client, as the procedure requires.
   void revive_set(const NodeList& stopped_nodes = {}) {
-    for (Node* node : lost_nodes_) Cluster::erase_disk(*node);
+    const auto lost_set = lost_nodes_.extract(lost_nodes_.begin());
+    for (Node* node : lost_set.mapped()) Cluster::erase_disk(*node);
     cluster.start_all_nodes();
     for (Node* node : stopped_nodes) node->machine.crash();
     simulation_.run_for(10s);
     pb::ConfigRequest request;
-    request.mutable_revive_set()->set_set_id(set_id_);
+    request.mutable_revive_set()->set_set_id(lost_set.key());
     request.mutable_revive_set()->set_accepts_data_loss(true);
     expect_value(run_task(cluster.get_admin().call(request)), "reviving a set");
     simulation_.run_for(30s);
@@ -142,8 +145,7 @@ class RevivalTestBed {
   }
 
   Simulation& simulation_;
-  SetId set_id_ = kNoSet;
-  NodeList lost_nodes_;
+  std::map<SetId, NodeList> lost_nodes_;
   int revival_count_ = 0;
 };
 
@@ -314,6 +316,20 @@ void run_revival_of_new_owner(Simulation& simulation) {
   expect_no_loss_at_destination(bed, locations, content);
 }
 
+// Both survivors miss the handoff. With an even seed, that of the source also misses the start of the move.
+void run_revival_of_source_and_destination(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  const std::string content(512 * kKiB, 'o');
+  const std::vector<Location> locations =
+      simulation.get_seed() % 2 == 0 ? grow_without_survivor(bed, 1, content) : start_slow_move(bed, content);
+  while (bed.cluster.fetch_status().moves().empty()) simulation.run_for(100ms);
+  Node* destination_survivor = bed.stop_survivor(2);
+  bed.wait_for_warning("a member of set 2 lacks committed changes");
+  bed.revive_set({destination_survivor});
+  bed.expect_content(locations, content);
+  expect_no_loss_at_destination(bed, locations, content);
+}
+
 void run_revival_of_degraded_destination(Simulation& simulation) {
   RevivalTestBed bed(simulation, 1);
   const std::vector<Location> locations = grow_without_survivor(bed, 2, "content");
@@ -385,18 +401,20 @@ void run_removal_of_dangling_names(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
-const DirectedScenarios kScenarios{{"revival-of-widened-home", run_revival_of_widened_home},
-                                   {"revival-of-widened-share", run_revival_of_widened_share},
-                                   {"revival-after-widening-and-move", run_revival_after_widening_and_move},
-                                   {"revival-of-copying-source", run_revival_of_copying_source},
-                                   {"revival-of-former-owner", run_revival_of_former_owner},
-                                   {"revival-after-unrecorded-handoff", run_revival_after_unrecorded_handoff},
-                                   {"revival-after-unrecorded-move", run_revival_after_unrecorded_move},
-                                   {"revival-of-new-owner", run_revival_of_new_owner},
-                                   {"revival-of-degraded-destination", run_revival_of_degraded_destination},
-                                   {"repeated-revival", run_repeated_revival},
-                                   {"fsck-after-lost-content", run_fsck_after_lost_content},
-                                   {"removal-of-dangling-names", run_removal_of_dangling_names}};
+const DirectedScenarios kScenarios{
+    {"revival-of-widened-home", run_revival_of_widened_home},
+    {"revival-of-widened-share", run_revival_of_widened_share},
+    {"revival-after-widening-and-move", run_revival_after_widening_and_move},
+    {"revival-of-copying-source", run_revival_of_copying_source},
+    {"revival-of-former-owner", run_revival_of_former_owner},
+    {"revival-after-unrecorded-handoff", run_revival_after_unrecorded_handoff},
+    {"revival-after-unrecorded-move", run_revival_after_unrecorded_move},
+    {"revival-of-new-owner", run_revival_of_new_owner},
+    {"revival-of-degraded-destination", run_revival_of_degraded_destination},
+    {"revival-of-source-and-destination", run_revival_of_source_and_destination},
+    {"repeated-revival", run_repeated_revival},
+    {"fsck-after-lost-content", run_fsck_after_lost_content},
+    {"removal-of-dangling-names", run_removal_of_dangling_names}};
 
 }  // namespace
 }  // namespace shoal::simulation
