@@ -9,15 +9,14 @@
 **Fix.** The destination reports success for the last batch only when every voter has it. It serves the slots meanwhile. The source stays in its handoff, from
 which it already sent again whatever a revived destination lacked. No move starts towards a degraded set, since it would hold up its source. `fsck` accepts the waiting state.
 
+A revived source that missed the handoff logs it again, and so waits too. At first it adopted the move as finished, and a revival of the destination then lost the files.
+
 Delaying only the purge was rejected by reasoning, because nothing would copy the slots again. A check before the handoff would not cover the last batch.
 
 **Cost.** Growth and drains wait, and free no space, while a member of the destination is down or lags by over 1 s. The status says so. A waiting move logs one small entry a second.
 A degraded set with such a move cannot finish its own drain, so it needs its member or a spare.
 
-**Open, from reading.** A revived source that missed the handoff removes its outdated copy without this wait. If the destination is then revived from a member that missed it too, the files are lost.
-That takes four lost disks and two lagging survivors, and has no test.
-
-**Tests.** That script, and the scenarios `revival-of-new-owner` and `revival-of-degraded-destination`.
+**Tests.** That script, and the scenarios `revival-of-new-owner`, `revival-of-source-and-destination` and `revival-of-degraded-destination`.
 
 **Changed tests.** `revival-of-new-owner`, `revival-after-widening-and-move` and `durability/revival-after-move-loses-old-names` waited for a move to a degraded set to finish,
 which was the bug. They now finish it after the revival. The first also requires every old file and a clean `fsck`.
