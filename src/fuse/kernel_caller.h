@@ -55,10 +55,6 @@ class KernelCaller {
 
   // `function` must own its data, because it continues if the task is cancelled.
   Task<int> call(std::function<int()> function);
-  // As call, for a function that leaves its thread unchanged.
-  Task<int> call_on_shared_thread(std::function<int()> function) {
-    return run_job(std::move(function), /*ends_thread=*/false);
-  }
   // As call, but is_own_thread is false for the thread, so its requests get the answers of any caller.
   Task<int> call_as_application(std::function<int()> function);
   // As call, for a `function` that sends no request and changes no state of its thread, which is then reused.
