@@ -13,3 +13,5 @@
 - **Limits:** A client that reaches no server with the entry cannot know it, since it stores nothing. Entries are not signed, so a revoked server that answers a new client first can
   report the others as revoked. The connect then fails with `EACCES` if they are most of the three. Only the last step of a rotation ends both cases.
 - **Tests:** `client-accepts-revoked-server`, `CredentialChangeTest.ClientRefusesAServerThatAnotherReportsAsRevoked` and `ClientResumesAfterItsAuthorityIsReinstated`.
+- **Changed test:** The new first request changed the simulator's traces. In seed 3 of `proxy-set-outage`, all 8 candidate slots of the reader then had one owner, so it had no second proxy,
+  which the scenario expects. That holds for 1 of 2,187 sessions. `ProxyTestBed::connect_reader` now skips such a session. Seeds and assertions are unchanged.

@@ -33,7 +33,12 @@ InodeId ProxyTestBed::create_directory(SetId owner_id) {
 ClientConnection ProxyTestBed::connect_reader(SetId proxy_id) {
   while (true) {
     const ClientConnection reader = connect_client(fmt::format("reader{}", ++reader_count_));
-    if (find_owner(ProxyCaller::get_candidate_slot(reader.client.get_id(), 0)) == proxy_id) return reader;
+    if (find_owner(ProxyCaller::get_candidate_slot(reader.client.get_id(), 0)) != proxy_id) continue;
+    // A session whose 8 candidate slots all have one owner has no second proxy.
+    for (int index = 1; index < 8; ++index) {
+      if (find_owner(ProxyCaller::get_candidate_slot(reader.client.get_id(), index)) != proxy_id)
+        return reader;
+    }
   }
 }
 
