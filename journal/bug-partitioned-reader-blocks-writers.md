@@ -12,4 +12,4 @@ The leader pings them, and fences the holder once one has answered for 11 period
 The fenced mount fails its waiting writebacks, so that its watch blocks no later writer.
 
 Cost: such a holder now loses its unsynced stores. A failover restarts the count. A reader that holds a page lease delays others for about 12 s, as a paused one does.
-Tests: `caches/partitioned-reader-blocks-writers` and `.mapped`.
+Tests: `caches/partitioned-reader-blocks-writers` and `.mapped`. Its reader uses a mapping, since `read` now bypasses the page cache. `caches/set-outage-fences-page-holder` checks that an outage fences nobody.

@@ -1,7 +1,7 @@
 """SQLite in WAL mode loses committed transactions if their mount is fenced while another host uses the database.
 
 The committing connections are idle, and their mount is paused. With --killed, it is killed instead. Each database has
-another next user: a surviving connection, a new one beside an idle survivor, or a new one beside the fenced mount's lock.
+another next user: a surviving connection, a new one beside an idle survivor, or one beside the fenced mount's lock.
 A statement may fail, but no answer may lack a committed row, and the databases must recover once all connections have
 ended. With --control, there is no fault.
 """

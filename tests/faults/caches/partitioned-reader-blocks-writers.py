@@ -1,6 +1,7 @@
 """A reader whose mount is cut off from one set blocks all other clients' writes to its file. Every set is healthy.
 
 With --mapped, that mount has stored to a shared mapping instead, and it blocks the other clients' reads.
+After the partition, the reader must have the new bytes.
 With --control, there is no partition.
 """
 
@@ -24,7 +25,10 @@ from harness import (
 
 IS_MAPPED = "--mapped" in sys.argv
 FILE_SIZE = 24 * MIB
-READER = "import sys; file = open(sys.argv[1], 'rb'); print(flush=True); input(); file.read()"
+READER = (
+    "import mmap, os, sys; mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ);"
+    " print(flush=True); input(); mapping[:]; input(); print(mapping[:].count(b'y'), flush=True)"
+)
 MAPPER = (
     "import mmap, os, sys; mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0);"
     " mapping[:: 1 << 20] = b'z' * (len(mapping) >> 20); print(flush=True); input(); input()"
@@ -38,7 +42,6 @@ def check_promise():
     path = make_directory_on_set(cluster, cluster.connect_client(), "directory", 1) + "/file"
     write_file(healthy + path, b"x" * FILE_SIZE)
     require(cluster.locate_path(path)["inode"]["set_id"] == 1, f"the inode of {path} is not on set 1")
-    time.sleep(3.5)  # The file is then read through the page cache.
     command = [sys.executable, "-c", MAPPER if IS_MAPPED else READER, isolated + path]
     process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     require(process.stdout.readline(), f"the child process did not open {path}")
@@ -46,12 +49,18 @@ def check_promise():
         cluster.set_partition(["m0"], cluster.list_members(2))
     os.write(process.stdin.fileno(), b"\n")
     time.sleep(1)
-    descriptor = os.open(healthy + path, os.O_RDONLY | os.O_DIRECT if IS_MAPPED else os.O_WRONLY)
-    function, argument = (os.pread, FILE_SIZE) if IS_MAPPED else (os.pwrite, b"y")
-    start_time = time.monotonic()
-    result = get_call_result(function, descriptor, argument, 0)
-    log(f"{function.__name__} on the healthy mount: {result} after {time.monotonic() - start_time:.1f} s")
-    return result != "success" or time.monotonic() - start_time > 20
+    descriptor = os.open(healthy + path, os.O_RDWR | os.O_DIRECT)
+    for function, argument in ((os.pread, FILE_SIZE), (os.pwrite, b"y" * FILE_SIZE)):
+        start_time = time.monotonic()
+        result = get_call_result(function, descriptor, argument, 0)
+        log(f"{function.__name__} on the healthy mount: {result} after {time.monotonic() - start_time:.1f} s")
+        if result != "success" or time.monotonic() - start_time > 20:
+            return f"{function.__name__} failed or took over 20 s"
+    if IS_MAPPED:
+        return None
+    cluster.set_drop_rules()
+    output = process.communicate(b"\n")[0]
+    return int(output) != FILE_SIZE and f"the reader has {int(output)} of {FILE_SIZE} new bytes"
 
 
 run_test(check_promise)
