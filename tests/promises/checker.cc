@@ -93,6 +93,21 @@ bool uses_mapping_of_killed_mount(const Call& call, const Call& fault) {
          call.result.ends_with(std::generic_category().message(ENOTCONN));
 }
 
+// The fence of a client that has used a mapped file fails the page faults of the mounts that shared it.
+bool uses_mapping_with_lost_stores(const Call& call, const Call& fault, const CallList& calls) {
+  // The last renewal can precede the fault by 1 s, and a leader counts whole seconds.
+  constexpr Duration kMinFenceDelay = kMinExpiryDuration - 2s;
+  return (fault.object == kClientKilled || can_expire_grants(fault)) &&
+         call.result.ends_with(make_system_error(EIO, "SIGBUS").message) &&
+         call.end_time - fault.start_time >= kMinFenceDelay &&
+         call.start_time - fault.end_time < kMaxMappingAge &&
+         find_call(
+             calls,
+             [&](const Call& other) {
+               return other.client == fault.client && other.path == call.path && !precedes(fault, other);
+             }) != nullptr;
+}
+
 // Returns the first store that the msync or increment `sync` should save, or null.
 const Call* find_first_unsynced_store(const Call& sync, const CallList& calls) {
   if (sync.kind == CallKind::kIncrement) return &sync;
@@ -120,7 +135,8 @@ void check_errors(const CallList& calls, const CallList& faults, Violations& vio
     if (call->error_number == 0 || is_lost_claim(*call)) continue;
     if (find_call(faults, [&](const Call& fault) {
           return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls) ||
-                 uses_mapping_of_killed_mount(*call, fault) || reports_fenced_store(*call, fault, calls);
+                 uses_mapping_of_killed_mount(*call, fault) || reports_fenced_store(*call, fault, calls) ||
+                 uses_mapping_with_lost_stores(*call, fault, calls);
         }))
       continue;
     violations.push_back({"application-error", fmt::format("errno={}", call->error_number), {call}});

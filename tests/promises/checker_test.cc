@@ -114,6 +114,21 @@ TEST(MappingCheckTest, AllowsSigbusAfterAKillOnlyOnTheKilledMount) {
   EXPECT_THAT(find_violated_rules({load, fault}), ElementsAre("application-error"));
 }
 
+TEST(MappingCheckTest, AllowsSigbusOnAnotherMountOnlyAfterTheFenceOfAUserOfTheFile) {
+  const Call fault = make_fault(10, 20, kClientKilled);
+  Call store = make_call(CallKind::kBufferedUpdate, 5, 6, 1);
+  Call load = make_call(CallKind::kObservation, 30, 12'000, 0, EIO);
+  load.client = "survivor";
+  load.path = store.path = "mapped";
+  load.result = make_system_error(EIO, "SIGBUS").message;
+  EXPECT_THAT(find_violated_rules({store, fault, load}), IsEmpty());
+  Call early_load = load;
+  early_load.end_time = 9s;
+  EXPECT_THAT(find_violated_rules({store, fault, early_load}), ElementsAre("application-error"));
+  store.path = "other";
+  EXPECT_THAT(find_violated_rules({store, fault, load}), ElementsAre("application-error"));
+}
+
 TEST(MappingCheckTest, AllowsALateMsyncToFailOnlyForAStoreThatWasIsolated) {
   const Call fault = make_fault(10, 12'020, kClientIsolated);
   Call sync = make_call(CallKind::kSync, 12'030, 12'031, 1, EIO);
