@@ -35,7 +35,7 @@ def check_position():
     descriptor = os.open(reader.path + "/file", os.O_RDONLY)
     holder.start_partition()
     start_blocked_call(b"filemap_splice_read", os.sendfile, os.memfd_create("copy"), descriptor, 0, 1)
-    os.utime(toucher.path + "/file", (1, 1))
+    os.utime(toucher.path + "/file")  # An explicit time would wait for the holder, and fence it.
     seek = start_blocked_call(b"invalidate_inode_pages2", os.lseek, descriptor, 0, os.SEEK_END)
     if not IS_CONTROL:
         reader.start_partition()
