@@ -39,7 +39,7 @@ bool is_waiting(const RunningMembers& members) {
          });
 }
 
-Status check_confirmation(const RunningMembers& members) {
+Status check_confirmation(const RunningMembers& members, const std::set<std::uint64_t>& live_member_ids) {
   const auto most_recent = std::ranges::max_element(members, {}, [](const RunningMember& member) {
     return std::pair(member.replica.last_term(), member.replica.last_index());
   });
@@ -53,9 +53,9 @@ Status check_confirmation(const RunningMembers& members) {
     ++voter_count;
     const auto running = std::ranges::find(members, voter.member().id(),
                                            [](const auto& member) { return member.replica.member_id(); });
-    if (running == members.end()) continue;
-    ++running_count;
-    if (!running->replica.is_rolled_back()) intact_ids.insert(voter.member().id());
+    if (running != members.end() || live_member_ids.contains(voter.member().id())) ++running_count;
+    if (running != members.end() && !running->replica.is_rolled_back())
+      intact_ids.insert(voter.member().id());
   }
   if (running_count == voter_count && voter_count > 0)
     return Error{ErrorCode::kNotPermitted,
@@ -75,7 +75,6 @@ Status check_confirmation(const RunningMembers& members) {
 
 Task<Status> confirm_members(Transport& transport, const RunningMembers& members, bool is_dry_run,
                              std::vector<std::string>& confirmed_names) {
-  SHOAL_CO_TRY(check_confirmation(members));
   for (const RunningMember& member : members) {
     if (!member.replica.is_unproven()) continue;
     pb::NodeRequest request;
@@ -89,8 +88,13 @@ Task<Status> confirm_members(Transport& transport, const RunningMembers& members
 }  // namespace
 
 Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std::vector<Address> addresses,
-                                                      bool is_dry_run) {
+                                                      bool is_dry_run,
+                                                      std::set<std::uint64_t> live_member_ids) {
   const auto nodes = co_await fetch_node_statuses(transport, addresses, kCallTimeout);
+  // A member that answers may be out of service.
+  for (const Result<pb::NodeStatus>& node : nodes) {
+    if (node) live_member_ids.erase(node->replica().member_id());
+  }
   std::map<std::uint64_t, RunningMembers> members_by_group;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (const Result<pb::NodeStatus>& node = nodes[index]; node && is_in_service(node->replica()))
@@ -110,7 +114,9 @@ Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std:
   for (const auto& [group_id, members] : members_by_group) {
     if (!is_waiting(members)) continue;
     WaitingGroup& group = groups.emplace_back(WaitingGroup{.group_id = group_id});
-    group.status = co_await confirm_members(transport, members, is_dry_run, group.confirmed_names);
+    group.status = check_confirmation(members, live_member_ids);
+    if (group.status)
+      group.status = co_await confirm_members(transport, members, is_dry_run, group.confirmed_names);
   }
   co_return groups;
 }

@@ -2,6 +2,7 @@
 // proof. It asks the servers directly, so it needs no leader and no configuration store.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,9 @@ struct WaitingGroup {
 };
 
 // Confirms no disk that is known to have lost data, and none in a group that would gain nothing from it.
+// `live_member_ids` are the disks that are known to run even if they do not answer.
 Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std::vector<Address> addresses,
-                                                      bool is_dry_run);
+                                                      bool is_dry_run,
+                                                      std::set<std::uint64_t> live_member_ids = {});
 
 }  // namespace shoal

@@ -62,6 +62,10 @@ Address find_leader_address(const std::vector<ProbedMember>& members) {
 Task<> mark_stalled_logs(Transport& transport, std::vector<ProbedMember>& members) {
   const Address leader_address = find_leader_address(members);
   if (leader_address.empty()) co_return;
+  // An idle group writes nothing otherwise. If the entry does not commit, the loop finds who lacks it.
+  pb::NodeRequest request;
+  request.mutable_probe_log();
+  static_cast<void>(co_await call_node(transport, leader_address, request, kProbeTimeout));
   EventLoop& loop = transport.get_loop();
   const MonotonicTime deadline = loop.now() + kProbeTimeout;
   std::uint64_t required_index = UINT64_MAX;

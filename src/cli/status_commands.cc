@@ -152,9 +152,9 @@ Task<Status> show_counters(const AdminContext& context) {
 }
 
 Task<> confirm_groups(const AdminContext& context, std::vector<Address> addresses, bool is_store,
-                      bool is_dry_run, Json& results) {
-  const auto groups =
-      co_await confirm_waiting_disks(context.client.get_transport(), std::move(addresses), is_dry_run);
+                      bool is_dry_run, Json& results, std::set<std::uint64_t> live_member_ids = {}) {
+  const auto groups = co_await confirm_waiting_disks(context.client.get_transport(), std::move(addresses),
+                                                     is_dry_run, std::move(live_member_ids));
   for (const WaitingGroup& group : groups) {
     const std::string name = is_store ? "the configuration store" : fmt::format("set {}", group.group_id);
     results.push_back({{"set_id", is_store ? Json() : Json(group.group_id)},
@@ -175,7 +175,12 @@ Task<Status> confirm_disks(const AdminContext& context, bool is_dry_run) {
   co_await confirm_groups(context, context.client.get_config_addresses(), /*is_store=*/true, is_dry_run,
                           results);
   SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await fetch_status(context));
-  co_await confirm_groups(context, list_server_addresses(status), /*is_store=*/false, is_dry_run, results);
+  std::set<std::uint64_t> live_member_ids;
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (server.is_alive()) live_member_ids.insert(server.server().member_id());
+  }
+  co_await confirm_groups(context, list_server_addresses(status), /*is_store=*/false, is_dry_run, results,
+                          std::move(live_member_ids));
   if (context.prints_json) {
     print_json({{"dry_run", is_dry_run}, {"groups", results}});
   } else if (results.empty()) {

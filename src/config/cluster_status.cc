@@ -170,6 +170,18 @@ void add_move_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) 
   }
 }
 
+void add_relay_warning(const ServerMonitor& monitor, pb::ClusterStatus& status) {
+  std::vector<std::string> names;
+  for (const auto& [name, report] : monitor.get_reports()) {
+    if (report.heartbeat.is_relayed() && monitor.find_heartbeat(name) != nullptr) names.push_back(name);
+  }
+  if (names.empty()) return;
+  status.add_warnings(
+      fmt::format("servers such as {} reach the configuration leader only through others; check the network: "
+                  "server_count={}",
+                  names.front(), names.size()));
+}
+
 bool has_owner_with_health(const pb::ClusterStatus& status, pb::SetStatus::Health health) {
   return std::ranges::any_of(status.sets(), [&](const pb::SetStatus& set) {
     return set.slot_count() > 0 && set.health() == health;
@@ -188,6 +200,7 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   }
   for (const std::string& message : monitor.list_refusals()) status.add_warnings(message);
   for (const std::string& message : list_spare_warnings(monitor)) status.add_warnings(message);
+  add_relay_warning(monitor, status);
   if (!configuration.has_volume()) return status;
 
   status.set_layout_version(configuration.get_layout().get_version());

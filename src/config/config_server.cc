@@ -52,6 +52,7 @@ class ConfigNode {
     node_service_.emplace(
         transport, replica_,
         NodeCallbacks{.get_status = [this] { return get_status(); },
+                      .get_config_leader_address = [this] { return replica_.get_leader_address(); },
                       .identify_disk = [this](const auto& request) { return identify_disk(request); }});
     transport_.set_handler(Service::kConfig,
                            [this](const Peer& peer, const Message& message, Responder responder) {

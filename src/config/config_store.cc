@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kConfigurationKey = "configuration";
 constexpr std::string_view kHighWaterMarksKey = "high-water-marks";
 constexpr std::uint32_t kHighWaterMarksFormatVersion = 1;
+constexpr std::string_view kDryRunPlansKey = "dry-run-plans";
+constexpr std::uint32_t kDryRunPlansFormatVersion = 1;
 
 }  // namespace
 
@@ -42,6 +44,12 @@ Task<Status> ConfigStore::commit_high_water_marks(pb::HighWaterMarkList marks) {
   return propose_command(std::move(command));
 }
 
+Task<Status> ConfigStore::commit_dry_run_plan(pb::DryRunPlan plan) {
+  pb::ConfigCommand command;
+  *command.mutable_dry_run_plan() = std::move(plan);
+  return propose_command(std::move(command));
+}
+
 Task<Status> ConfigStore::propose_command(pb::ConfigCommand command) {
   SHOAL_CO_ASSIGN(const std::any result,
                   co_await log_.propose(Bytes(command.SerializeAsString()), {}, Urgency::kImmediate));
@@ -51,6 +59,7 @@ Task<Status> ConfigStore::propose_command(pb::ConfigCommand command) {
 void ConfigStore::load_state() {
   configuration_ = {};
   high_water_marks_.clear();
+  dry_run_plans_.Clear();
   const Status status = read_records();
   // A failed read has stopped the replica.
   SHOAL_CHECK(status || store_.has_failed(), "cannot load the configuration store: {}",
@@ -68,7 +77,8 @@ Status ConfigStore::read_records() {
     SHOAL_TRY(decode_record(*record, kHighWaterMarksFormatVersion, marks));
     for (const pb::HighWaterMark& mark : marks.marks()) high_water_marks_[mark.member_id()] = mark;
   }
-  return {};
+  SHOAL_ASSIGN(const std::optional<std::string> plans, store_.get(kDryRunPlansKey));
+  return plans ? decode_record(*plans, kDryRunPlansFormatVersion, dry_run_plans_) : Status();
 }
 
 bool ConfigStore::prepare_command(const Bytes& command) {
@@ -79,7 +89,11 @@ bool ConfigStore::prepare_command(const Bytes& command) {
 std::any ConfigStore::apply_command(const Bytes& command, std::span<const std::uint32_t> /*payload_sizes*/) {
   const Result<pb::ConfigCommand> decoded = decode_body<pb::ConfigCommand>(command);
   if (decoded->has_change()) return apply_change(decoded->change());
-  apply_high_water_marks(decoded->high_water_marks());
+  if (decoded->has_dry_run_plan()) {
+    apply_dry_run_plan(decoded->dry_run_plan());
+  } else {
+    apply_high_water_marks(decoded->high_water_marks());
+  }
   return Status();
 }
 
@@ -88,6 +102,17 @@ Status ConfigStore::apply_change(const pb::ConfigurationChange& change) {
   store_.put(kConfigurationKey, configuration_.encode());
   callbacks_.on_change(change);
   return {};
+}
+
+void ConfigStore::apply_dry_run_plan(const pb::DryRunPlan& plan) {
+  if (plan.version() != configuration_.get_version()) return;
+  const pb::DryRunPlanList earlier_plans = std::exchange(dry_run_plans_, {});
+  for (const pb::DryRunPlan& earlier : earlier_plans.plans()) {
+    if (earlier.version() == plan.version() && earlier.operation() != plan.operation())
+      *dry_run_plans_.add_plans() = earlier;
+  }
+  *dry_run_plans_.add_plans() = plan;
+  store_.put(kDryRunPlansKey, encode_record(dry_run_plans_, kDryRunPlansFormatVersion));
 }
 
 void ConfigStore::apply_high_water_marks(const pb::HighWaterMarkList& marks) {

@@ -27,6 +27,7 @@ class ConfigStore final : public StateMachine {
   // The reference stays valid; references into the configuration do not survive a suspension.
   [[nodiscard]] const Configuration& get_configuration() const { return configuration_; }
   [[nodiscard]] const pb::HighWaterMark* find_high_water_mark(std::uint64_t member_id) const;
+  [[nodiscard]] const pb::DryRunPlanList& get_dry_run_plans() const { return dry_run_plans_; }
   RollbackDetector& get_rollback_detector() { return rollback_detector_; }
 
   // Commits the planned change, unless it is empty, by a compare-and-swap on the version. If another change
@@ -34,6 +35,8 @@ class ConfigStore final : public StateMachine {
   Task<Status> commit_change(ChangePlanner plan_change);
   // Raises the stored marks. Those of disks that belong to no set are dropped.
   Task<Status> commit_high_water_marks(pb::HighWaterMarkList marks);
+  // Replaces the plan of the same operation, and drops those of other versions.
+  Task<Status> commit_dry_run_plan(pb::DryRunPlan plan);
 
   void load_state() override;
   bool prepare_command(const Bytes& command) override;
@@ -49,12 +52,14 @@ class ConfigStore final : public StateMachine {
   Status read_records();
   Status apply_change(const pb::ConfigurationChange& change);
   void apply_high_water_marks(const pb::HighWaterMarkList& marks);
+  void apply_dry_run_plan(const pb::DryRunPlan& plan);
 
   Store& store_;
   ReplicatedLog& log_;
   ConfigStoreCallbacks callbacks_;
   Configuration configuration_;
   RollbackDetector rollback_detector_;
+  pb::DryRunPlanList dry_run_plans_;
   std::map<std::uint64_t, pb::HighWaterMark> high_water_marks_;  // By member id.
 };
 

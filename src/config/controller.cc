@@ -109,6 +109,8 @@ Task<Status> Controller::execute_request(const pb::ConfigRequest& request, Conne
       *response.mutable_status()->mutable_config_replica() = replica_.get_status();
       co_return {};
     case pb::ConfigRequest::kCheckStop: {
+      // Such a change may make a member of a spare that has been reserved since it was asked.
+      while (running_change_count_ > 0) co_await sleep_for(loop_, options_.batch_interval);
       const auto& names = request.check_stop().server_names();
       co_return check_stop(monitor_, replica_.get_status(), {names.begin(), names.end()});
     }
@@ -117,8 +119,12 @@ Task<Status> Controller::execute_request(const pb::ConfigRequest& request, Conne
     case pb::ConfigRequest::kExportBackup:
       response.set_backup(configuration_.encode());
       co_return {};
-    default:
-      co_return co_await execute_change(request, response);
+    default: {
+      ++running_change_count_;
+      const Status status = co_await execute_change(request, response);
+      --running_change_count_;
+      co_return status;
+    }
   }
 }
 
@@ -138,7 +144,7 @@ Status Controller::handle_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId
 
 Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::ConfigResponse& response) {
   const std::set<std::string> reserved_names = co_await fetch_reserved_spares(transport_, monitor_, request);
-  const Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) -> Status {
+  Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) -> Status {
     response.Clear();
     if (const auto version = configuration_.find_request_version(request.request_id())) {
       response.set_config_version(*version);
@@ -153,10 +159,10 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
     *response.mutable_plan() = describe_change(configuration_, planned);
     SHOAL_TRY(check_no_reserved_member(response.plan(), reserved_names));
     if (request.dry_run()) {
-      dry_run_plans_.record_plan(configuration_.get_version(), request, response.plan());
+      response.set_config_version(configuration_.get_version());
       return {};
     }
-    SHOAL_TRY(dry_run_plans_.check_plan(request, response.plan()));
+    SHOAL_TRY(check_dry_run_plan(store_.get_dry_run_plans(), request, response.plan()));
     change = std::move(planned);
     response.set_config_version(change.version());
     if (request.request_id() != 0) {
@@ -166,6 +172,10 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
     }
     return {};
   });
+  if (status && request.dry_run()) {
+    status = co_await store_.commit_dry_run_plan(
+        describe_dry_run(response.config_version(), request, response.plan()));
+  }
   if (!status) response.Clear();
   co_return status;
 }

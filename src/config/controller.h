@@ -54,7 +54,7 @@ class Controller {
   Rebalancer rebalancer_;
   LeaderBalancer leader_balancer_;
   StoreMembership store_membership_;
-  DryRunPlans dry_run_plans_;
+  int running_change_count_ = 0;
   bool is_pass_requested_ = false;
   Notifier pass_requested_;
 

@@ -58,18 +58,24 @@ Status check_no_reserved_member(const pb::ChangePlan& plan, const std::set<std::
   return {};
 }
 
-void DryRunPlans::record_plan(std::uint64_t version, const pb::ConfigRequest& request,
-                              const pb::ChangePlan& plan) {
-  if (std::exchange(version_, version) != version) servers_by_operation_.clear();
-  servers_by_operation_[encode_operation(request)] = format_servers(plan);
+pb::DryRunPlan describe_dry_run(std::uint64_t version, const pb::ConfigRequest& request,
+                                const pb::ChangePlan& plan) {
+  pb::DryRunPlan dry_run;
+  dry_run.set_version(version);
+  dry_run.set_operation(encode_operation(request));
+  dry_run.set_servers(format_servers(plan));
+  return dry_run;
 }
 
-Status DryRunPlans::check_plan(const pb::ConfigRequest& request, const pb::ChangePlan& plan) const {
-  if (!request.has_expected_version() || request.expected_version() != version_) return {};
-  const auto expected = servers_by_operation_.find(encode_operation(request));
-  if (expected == servers_by_operation_.end() || expected->second == format_servers(plan)) return {};
+Status check_dry_run_plan(const pb::DryRunPlanList& dry_runs, const pb::ConfigRequest& request,
+                          const pb::ChangePlan& plan) {
+  const auto expected =
+      std::ranges::find(dry_runs.plans(), encode_operation(request), &pb::DryRunPlan::operation);
+  if (expected == dry_runs.plans().end() || !request.has_expected_version() ||
+      request.expected_version() != expected->version() || expected->servers() == format_servers(plan))
+    return {};
   return make_error(ErrorCode::kConflict, "the plan has changed since the dry run, from {} to {}",
-                    expected->second, format_servers(plan));
+                    expected->servers(), format_servers(plan));
 }
 
 }  // namespace shoal

@@ -271,6 +271,7 @@ Task<bool> Rebalancer::poll_move(SetId source_id) {
 Task<bool> Rebalancer::verify_empty(SetId set_id) {
   // No move is recorded to a set before its initialization is, so such a set need not answer.
   if (!configuration_.find_set(set_id)->is_initialized()) co_return true;
+  if (monitor_.find_leader(set_id) == nullptr) co_return co_await verify_other_owners();
   pb::SetRequest request;
   request.mutable_describe_set();
   const SetReply reply = co_await call_set(set_id, std::move(request));
@@ -281,6 +282,21 @@ Task<bool> Rebalancer::verify_empty(SetId set_id) {
       (!description.has_outgoing_move() || description.outgoing_move().phase() == pb::MOVE_PHASE_TRANSFERRED);
 }
 
+Task<bool> Rebalancer::verify_other_owners() {
+  pb::SetRequest request;
+  request.mutable_describe_set();
+  const auto slots_by_owner = configuration_.get_layout().get_slot_map().group_by_owner(kAllSlots);
+  SlotSet owned_slots;
+  for (const auto& [owner_id, slots] : slots_by_owner) {
+    const SetReply reply = co_await call_set(owner_id, request);
+    if (!reply.get_status()) co_return false;
+    for (const pb::SlotAssignment& assignment : reply.response.description().identity().assignments()) {
+      if (assignment.set_id() == owner_id) owned_slots.add(Interval{assignment.begin(), assignment.end()});
+    }
+  }
+  co_return owned_slots.count_values() == kSlotCount;
+}
+
 Task<SetReply> Rebalancer::call_set(SetId set_id, pb::SetRequest request) {
   const VolumeLayout& layout = configuration_.get_layout();
   if (routing_layout_.get_version() < layout.get_version()) {
@@ -289,6 +305,9 @@ Task<SetReply> Rebalancer::call_set(SetId set_id, pb::SetRequest request) {
   SetReply reply = co_await router_.call_set(set_id, std::move(request));
   if (reply.get_code() == ErrorCode::kTimeout) {
     loop_.get_logger().warn("a set does not answer the controller: set_id={}", set_id);
+    unreachable_set_ids_.insert(set_id);
+  } else {
+    unreachable_set_ids_.erase(set_id);
   }
   co_return reply;
 }
@@ -341,6 +360,8 @@ std::vector<pb::MoveProgress> Rebalancer::get_move_progress() const {
   std::vector<pb::MoveProgress> moves;
   for (const auto& [source_id, move] : configuration_.get_moves()) {
     moves.emplace_back(move_monitor_.get_progress(move)).set_is_paused(is_paused(move));
+    if (unreachable_set_ids_.contains(source_id))
+      moves.back().set_error("its source does not answer the configuration leader");
   }
   return moves;
 }

@@ -53,6 +53,8 @@ class Rebalancer {
   Task<bool> initialize_set(SetId set_id);
   Task<bool> poll_move(SetId source_id);
   Task<bool> verify_empty(SetId set_id);
+  // True if the other sets themselves report that they own every slot.
+  Task<bool> verify_other_owners();
   Task<SetReply> call_set(SetId set_id, pb::SetRequest request);
 
   [[nodiscard]] bool is_due(SetId set_id, const Operation& operation) const;
@@ -72,6 +74,7 @@ class Rebalancer {
   UsageSurvey survey_;
   MoveMonitor move_monitor_;
   std::set<SetId> discarding_set_ids_;
+  std::set<SetId> unreachable_set_ids_;  // Their last call has timed out.
   std::map<SetId, Operation> operations_;
   std::vector<SetId> finished_set_ids_;
   TaskScope tasks_;

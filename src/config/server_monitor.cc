@@ -176,8 +176,7 @@ const pb::Heartbeat* ServerMonitor::find_leader(SetId set_id) const {
 bool ServerMonitor::is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member) const {
   const ServerReport& report = reports_.at(leader.server().name());
   const auto lag = report.lags.find(member.member().id());
-  return lag != report.lags.end() &&
-         (member.is_out_of_space() || report.received_at - lag->second.start_time >= liveness_timeout_);
+  return lag != report.lags.end() && report.received_at - lag->second.start_time >= liveness_timeout_;
 }
 
 bool ServerMonitor::is_unassigned(const pb::ServerRecord& server) const {

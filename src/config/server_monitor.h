@@ -60,8 +60,8 @@ class ServerMonitor {
   // Returns the heartbeat of the live leader among the servers of a set, or null.
   [[nodiscard]] const pb::Heartbeat* find_leader(const pb::ReplicaSet& replica_set) const;
   [[nodiscard]] const pb::Heartbeat* find_leader(SetId set_id) const;
-  // True if `member` lacks log entries, and has no space for them or has acknowledged none for the
-  // liveness timeout. `leader` is a result of find_leader.
+  // True if `member` lacks log entries, and has acknowledged none for the liveness timeout.
+  // `leader` is a result of find_leader.
   [[nodiscard]] bool is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member) const;
   // True if `server` is alive and its disk is empty and promised to no set.
   [[nodiscard]] bool is_unassigned(const pb::ServerRecord& server) const;

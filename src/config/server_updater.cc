@@ -72,7 +72,8 @@ Task<> ServerUpdater::push_layout() {
     *update.mutable_assignment() = make_server_assignment(monitor_, position->second.heartbeat);
     Message message = encode_message(request);
     unpaused_bytes += message.body.size();
-    transport_.push(position->second.connection_id, Service::kNode, std::move(message));
+    if (!position->second.heartbeat.is_relayed())
+      transport_.push(position->second.connection_id, Service::kNode, std::move(message));
     ++message_count;
     if (unpaused_bytes >= kMaxUnpausedPushBytes) {
       unpaused_bytes = 0;

@@ -62,7 +62,8 @@ std::vector<ServerGroup> form_groups(std::vector<pb::ServerRecord>& servers, std
 
 Result<const pb::ServerRecord*> choose_spare(const ServerMonitor& monitor, const pb::SetRecord& set,
                                              const std::string& replaced_name,
-                                             const std::set<std::string>& excluded_names) {
+                                             const std::set<std::string>& excluded_names,
+                                             bool allows_shared_domain) {
   const Configuration& configuration = monitor.get_configuration();
   std::set<std::string> used_names;
   std::set<std::string> used_domains;
@@ -81,7 +82,14 @@ Result<const pb::ServerRecord*> choose_spare(const ServerMonitor& monitor, const
   Result<const pb::ServerRecord*> best = Error{ErrorCode::kNotFound, "no spare is available"};
   for (const pb::ServerRecord* spare : list_spares(monitor)) {
     if (excluded_names.contains(spare->name()) || used_names.contains(spare->name())) continue;
-    if (const Status status = check_spare_capacity(monitor, set, *spare); !status) {
+    Status status = check_spare_capacity(monitor, set, *spare);
+    if (used_domains.contains(spare->failure_domain()) && !allows_shared_domain &&
+        !configuration.shares_failure_domain(set)) {
+      status =
+          make_error(ErrorCode::kNotPermitted, "spare {} is in failure domain {}, which set {} already uses",
+                     spare->name(), spare->failure_domain(), set.id());
+    }
+    if (!status) {
       if (!best) best = status.error();
     } else if (!best || get_rank(*spare) < get_rank(**best)) {
       best = spare;

@@ -22,10 +22,12 @@ std::vector<ServerGroup> form_groups(std::vector<pb::ServerRecord>& servers, std
 
 // Returns the best spare to join `set` in place of the member named `replaced_name` (or of none).
 // It prefers a new failure domain, then the set's capacity, then the replaced server with a new disk.
-// Fails with kNoSpace if every spare is too small, and with kNotFound if there is none.
+// The domain of another member needs `allows_shared_domain`, or a set whose members already share one.
+// Fails with kNotFound if there is no spare, and otherwise with the reason why one is unsuitable.
 Result<const pb::ServerRecord*> choose_spare(const ServerMonitor& monitor, const pb::SetRecord& set,
                                              const std::string& replaced_name,
-                                             const std::set<std::string>& excluded_names);
+                                             const std::set<std::string>& excluded_names,
+                                             bool allows_shared_domain = false);
 
 // Makes `spare` a member of `set` as of configuration `version`. The member with `replaced_id` departs.
 void replace_member(pb::SetRecord& set, std::uint64_t replaced_id, const pb::ServerRecord& spare,

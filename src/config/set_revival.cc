@@ -112,7 +112,8 @@ class RevivalPlanner {
         *revival.add_revoked_members() = member;
     }
     while (set.members_size() < kReplicaCount) {
-      const Result<const pb::ServerRecord*> spare = choose_spare(monitor_, set, "", {});
+      const Result<const pb::ServerRecord*> spare =
+          choose_spare(monitor_, set, "", {}, /*allows_shared_domain=*/true);
       if (!spare) {
         return make_refusal(
             fmt::format("it needs two live spares, and {}. Start the lost servers with empty data "

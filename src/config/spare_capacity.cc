@@ -62,6 +62,10 @@ std::vector<std::string> list_spare_warnings(const ServerMonitor& monitor) {
       status = check_spare_capacity(monitor, set, *spare);
       if (status) break;
     }
+    for (const pb::RaftMember& member : set.members()) {
+      if (status && !spares.empty() && monitor.find_heartbeat(member) == nullptr)
+        status = to_status(choose_spare(monitor, set, member.name(), {}));
+    }
     if (!status) warnings.push_back("no spare can replace a member: " + status.error().message);
   }
   return warnings;

@@ -9,6 +9,7 @@ namespace shoal {
 namespace {
 
 constexpr Duration kAnnouncementTimeout = 2s;
+constexpr Duration kRelayTimeout = 1s;
 constexpr int kMaxProbedAddressCount = 64;
 
 }  // namespace
@@ -54,6 +55,19 @@ Task<Status> NodeService::probe_links(const pb::ProbeLinks& request, pb::NodeSta
   co_return {};
 }
 
+Task<Result<pb::ServerUpdate>> NodeService::relay_heartbeat(const pb::Heartbeat& heartbeat) {
+  const Address address = callbacks_.get_config_leader_address();
+  if (address.empty()) co_return ErrorCode::kUnavailable;
+  pb::ConfigRequest request;
+  (*request.mutable_heartbeat() = heartbeat).set_is_relayed(true);
+  SHOAL_CO_ASSIGN(const Message reply,
+                  co_await transport_.call(address, Channel::kHeartbeat, Service::kConfig,
+                                           encode_message(request), kRelayTimeout));
+  SHOAL_CO_ASSIGN(const auto response, decode_body<pb::ConfigResponse>(reply.body));
+  SHOAL_CO_TRY(to_status(response.outcome()));
+  co_return response.update();
+}
+
 Task<> NodeService::serve_request(Role role, Bytes body, Responder responder) {
   pb::NodeResponse response;
   const Status status = co_await execute_request(role, std::move(body), response);
@@ -73,6 +87,12 @@ Task<Status> NodeService::execute_request(Role role, Bytes body, pb::NodeRespons
       SHOAL_CO_TRY(co_await probe_links(request.probe_links(), *response.mutable_status()));
     response.mutable_status()->MergeFrom(callbacks_.get_status());
     stop_reservations_.add_to_status(*response.mutable_status());
+  } else if (request.has_probe_log()) {
+    co_return to_status(co_await replica_.propose_empty_entry());
+  } else if (request.has_relayed_heartbeat()) {
+    if (role != Role::kServer)
+      co_return Error{ErrorCode::kAccessDenied, "a heartbeat needs a server credential"};
+    SHOAL_CO_ASSIGN(*response.mutable_update(), co_await relay_heartbeat(request.relayed_heartbeat()));
   } else if (request.has_reserve_stop()) {
     stop_reservations_.add_to_status(*response.mutable_status());
     co_return stop_reservations_.update_reservation(request.reserve_stop());

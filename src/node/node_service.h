@@ -13,7 +13,8 @@ namespace shoal {
 
 struct NodeCallbacks {
   std::function<pb::NodeStatus()> get_status;
-  std::function<void(const pb::ServerUpdate&)> on_update;                        // May be empty.
+  std::function<Address()> get_config_leader_address;      // Returns an empty one if it is unknown.
+  std::function<void(const pb::ServerUpdate&)> on_update;  // May be empty.
   std::function<pb::DiskIdentification(const pb::IdentifyDisk&)> identify_disk;  // May be empty.
 };
 
@@ -31,6 +32,7 @@ class NodeService {
   Task<> serve_request(Role role, Bytes body, Responder responder);
   Task<Status> execute_request(Role role, Bytes body, pb::NodeResponse& response);
   Task<Status> probe_links(const pb::ProbeLinks& request, pb::NodeStatus& status);
+  Task<Result<pb::ServerUpdate>> relay_heartbeat(const pb::Heartbeat& heartbeat);
 
   Transport& transport_;
   Replica& replica_;

@@ -10,16 +10,20 @@ namespace {
 constexpr Duration kProbeTimeout = 1s;
 
 // No member has id 0, so the reply carries only the identity of the disk at `address`. Fails with
-// kExists for a member of a group, and with kNotPermitted for a former member.
+// kExists for a member of a group, and with kNotPermitted for a former member or a storage server.
 Task<Result<pb::RaftMember>> identify_empty_disk(Node& node, Address address) {
   pb::RaftMember member;
   member.set_name(address);
   member.set_address(address);
   SHOAL_CO_ASSIGN(const Packet reply,
                   co_await node.messenger.call_address(member, Channel::kHeartbeat, {}, kProbeTimeout));
+  if (!reply.envelope.joins_by_address())
+    co_return Error{ErrorCode::kNotPermitted, address + " is a storage server"};
   if (reply.envelope.group_id() != 0) co_return ErrorCode::kExists;
   if (reply.envelope.has_failure())
-    co_return Error{ErrorCode::kNotPermitted, address + " was removed from an existing group"};
+    co_return Error{
+        ErrorCode::kNotPermitted,
+        address + " was removed from an existing group, and its data directory has not been emptied"};
   member.set_id(reply.envelope.sender_id());
   co_return member;
 }
@@ -63,8 +67,7 @@ Task<> bootstrap_group_by_addresses(Node& node, std::vector<Address> addresses, 
       if (initial_member.code() == ErrorCode::kExists) co_return;
       if (initial_member.code() == ErrorCode::kNotPermitted &&
           logged_refusals.insert(initial_member.error().message).second) {
-        node.loop.get_logger().warn("raft: {}, so no new group forms until its data directory is emptied",
-                                    initial_member.error().message);
+        node.loop.get_logger().warn("raft: {}, so no new group forms", initial_member.error().message);
       }
       if (initial_member) initial_members.push_back(*initial_member);
     }

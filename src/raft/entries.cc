@@ -42,7 +42,7 @@ Result<std::vector<LogEntryPointer>> decode_entries(const wire::Append& append, 
     entry->term = append.terms(position);
     const std::ptrdiff_t payload_count = append.payload_counts(position);
     if (entry->term < std::max<Term>(previous_term, 1) || entry->term > leader_term ||
-        append.kinds(position) > static_cast<std::uint32_t>(EntryKind::kComparison) ||
+        append.kinds(position) > static_cast<std::uint32_t>(EntryKind::kEmpty) ||
         payload_count >= payloads.end() - next_payload.base()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "invalid entry: index={} term={} kind={} payload_count={}", entry->index, entry->term,

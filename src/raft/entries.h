@@ -19,6 +19,7 @@ enum class EntryKind : std::uint8_t {
   kCommand = 0,
   kMembership = 1,  // Also the first entry of every term.
   kComparison = 2,  // Every member keeps a checkpoint of its state at this entry.
+  kEmpty = 3,       // Shows which members can write their logs.
 };
 
 // Limits of one entry, which must fit one message.

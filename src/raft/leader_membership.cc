@@ -60,7 +60,9 @@ Status Leader::propose_desired_members(const std::vector<pb::RaftMember>& member
 
 void Leader::handle_other_disk(MemberId member_id, const wire::Envelope& reply) {
   const MemberId new_id = reply.sender_id();
-  if (!node_.options.replace_empty_disks || !can_change_membership() || new_id == 0) return;
+  if (!node_.options.replace_empty_disks || !reply.joins_by_address() || !can_change_membership() ||
+      new_id == 0)
+    return;
   // The disk has this group's id if an earlier leader added it with an entry that was not committed.
   if (reply.group_id() != 0 && reply.group_id() != node_.get_group_id()) return;
   wire::Membership membership = node_.memberships.get_latest();

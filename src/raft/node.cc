@@ -93,9 +93,10 @@ void Node::handle_message(const Peer& peer, Message message, Responder responder
     dispatch({*std::move(envelope), std::move(message.payloads)}, std::move(path));
   } else if (path.responder) {
     const bool refuses_bootstrap = envelope->recipient_id() == 0 && options.is_former_member;
-    messenger.reply(std::move(path), refuses_bootstrap
-                                         ? make_failure({ErrorCode::kNotPermitted, "a former member"})
-                                         : Packet());
+    Packet packet =
+        refuses_bootstrap ? make_failure({ErrorCode::kNotPermitted, "a former member"}) : Packet();
+    packet.envelope.set_joins_by_address(options.replace_empty_disks);
+    messenger.reply(std::move(path), std::move(packet));
   }
 }
 

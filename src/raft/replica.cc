@@ -17,6 +17,17 @@ Task<> revoke_once_started(raft::Node& node) {
 
 raft::Leader* find_leader(const raft::Node& node) { return node.is_running() ? node.leader.get() : nullptr; }
 
+Future<Result<std::any>> propose_entry(raft::Node& node, LogEntry entry, Urgency urgency,
+                                       MonotonicTime deadline) {
+  const Promise<Result<std::any>> promise(node.loop);
+  if (raft::Leader* leader = find_leader(node)) {
+    leader->propose(std::make_shared<LogEntry>(std::move(entry)), urgency, promise, deadline);
+  } else {
+    promise.set_value(ErrorCode::kNotLeader);
+  }
+  return promise.get_future();
+}
+
 }  // namespace
 
 Replica::Replica(Transport& transport, StorageEngine& engine, ReplicaOptions options)
@@ -129,17 +140,15 @@ Task<Result<pb::ReplicaComparison>> Replica::compare_replicas(bool scrub) {
   return node_->comparison.compare_replicas(scrub);
 }
 
+Future<Result<std::any>> Replica::propose_empty_entry() {
+  return propose_entry(*node_, {.kind = static_cast<std::uint8_t>(raft::EntryKind::kEmpty)},
+                       Urgency::kImmediate, MonotonicTime::max());
+}
+
 Future<Result<std::any>> Replica::propose_before(MonotonicTime deadline, Bytes command,
                                                  std::vector<Bytes> payloads, Urgency urgency) {
-  const Promise<Result<std::any>> promise(node_->loop);
-  if (raft::Leader* leader = find_leader(*node_)) {
-    leader->propose(
-        std::make_shared<LogEntry>(LogEntry{.command = std::move(command), .payloads = std::move(payloads)}),
-        urgency, promise, deadline);
-  } else {
-    promise.set_value(ErrorCode::kNotLeader);
-  }
-  return promise.get_future();
+  return propose_entry(*node_, {.command = std::move(command), .payloads = std::move(payloads)}, urgency,
+                       deadline);
 }
 
 void Replica::flush_deferred() {

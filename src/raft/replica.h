@@ -78,6 +78,8 @@ class Replica final : public ReplicatedLog {
   // Takes an administrator's word that the disk holds all that this replica has acknowledged. Fails with
   // kNotFound if the disk is not `member_id`, and with kNotPermitted if it is known to have lost data.
   Status confirm_disk(std::uint64_t member_id);
+  // Commits a log entry that changes nothing. Fails with kNotLeader on any other member.
+  Future<Result<std::any>> propose_empty_entry();
   // Returns the commands of the log that are not applied yet, whether or not they are committed.
   Task<Result<std::vector<Bytes>>> read_unapplied_commands();
 

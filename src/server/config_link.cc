@@ -6,6 +6,7 @@
 
 #include "layout/outcome.h"
 #include "routing/config_discovery.h"
+#include "routing/node_call.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -41,6 +42,7 @@ ConfigLink::ConfigLink(Transport& transport, const VolumeLayout& layout,
   for (const Address& address : addresses) transport_.prepare_address(address);
   leader_address_ = addresses[loop_.generate_random() % addresses.size()];
   tasks_.spawn(send_heartbeats());
+  tasks_.spawn(relay_heartbeats());
 }
 
 void ConfigLink::request_heartbeat() {
@@ -73,6 +75,7 @@ Task<Status> ConfigLink::send_heartbeat() {
       reply ? decode_body<pb::ConfigResponse>(reply->body) : reply.error();
   const Status status = response ? to_status(response->outcome()) : to_status(response);
   if (status) {
+    last_reply_time_ = loop_.now();
     callbacks_.on_update(response->update());
     log_status_change(status);
     handle_membership(response->config_membership());
@@ -80,6 +83,27 @@ Task<Status> ConfigLink::send_heartbeat() {
     leader_address_ = response ? response->leader_address() : Address();
   }
   co_return status;
+}
+
+// While the leader is unreachable, another member of the store or of this server's set may reach it.
+Task<> ConfigLink::relay_heartbeats() {
+  for (std::size_t relay_index = 0;; co_await sleep_for(loop_, interval_)) {
+    if (loop_.now() - last_reply_time_ < 2 * interval_) continue;
+    pb::NodeRequest request;
+    const pb::Heartbeat& heartbeat = *request.mutable_relayed_heartbeat() = callbacks_.make_heartbeat();
+    std::vector<Address> relays = learned_addresses_;
+    merge_addresses(relays, configured_addresses_);
+    for (const pb::MemberStatus& peer : heartbeat.replica().members()) {
+      if (peer.member().id() != heartbeat.server().member_id()) relays.push_back(peer.member().address());
+    }
+    const auto response = co_await call_node(transport_, relays[relay_index % relays.size()], request,
+                                             kTimeout, Channel::kHeartbeat);
+    if (response) {
+      callbacks_.on_update(response->update());
+    } else {
+      ++relay_index;
+    }
+  }
 }
 
 Task<Status> ConfigLink::discover_leader() {

@@ -32,10 +32,13 @@ class ConfigLink {
   void request_heartbeat();
   // Includes `address` in the next search for the leader.
   void suggest_leader(Address address) { announced_address_ = std::move(address); }
+  // Empty if the last heartbeat has failed without a redirect.
+  [[nodiscard]] const Address& get_leader_address() const { return leader_address_; }
 
  private:
   Task<> send_heartbeats();
   Task<Status> send_heartbeat();
+  Task<> relay_heartbeats();
   Task<Status> discover_leader();
   std::vector<Address> choose_peers();
   void handle_membership(const pb::ConfigMembership& membership);
@@ -53,6 +56,7 @@ class ConfigLink {
   Address leader_address_;     // The best guess, or empty.
   Address announced_address_;  // From suggest_leader, until the next discovery.
   MonotonicTime next_peer_query_time_;
+  MonotonicTime last_reply_time_ = loop_.now();  // Of a heartbeat that was not relayed.
   ErrorCode logged_code_ = ErrorCode::kOk;
   std::optional<MonotonicTime> conflict_start_time_;
   bool is_heartbeat_requested_ = false;

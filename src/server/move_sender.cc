@@ -9,6 +9,8 @@ namespace shoal {
 namespace {
 
 constexpr Duration kReplyDelay = 500ms;
+// The controller repeats its order after each reply. One that cannot reach this set may have been paused.
+constexpr Duration kOrderLifetime = 3s;
 constexpr Duration kRetryDelay = 50ms;
 // These change far fewer records than a batch carries. The records can still exceed its bytes, so the count
 // is halved, down to 1, whenever the backlog does not shrink.
@@ -62,7 +64,7 @@ Task<Status> MoveSender::apply_order(const pb::SetRequest& request) {
 
 Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request) {
   const pb::Move& move = request.run_move().move();
-  is_paused_ = request.run_move().paused();
+  copy_deadline_ = context_.loop.now() + (request.run_move().paused() ? Duration::zero() : kOrderLifetime);
   pacer_.set_rate_limit(request.run_move().max_bytes_per_second());
   SHOAL_CO_TRY(co_await apply_order(request));
   phase_changed_.notify_all();
@@ -161,9 +163,9 @@ Task<> MoveSender::run_outgoing_moves() {
     }
     const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
     const bool is_copying = is_in_phase(pb::MOVE_PHASE_COPYING);
-    if (!is_copying || is_paused_ || !transfer_.last_batch_status) remove_client_limits();
+    if (!is_copying || is_paused() || !transfer_.last_batch_status) remove_client_limits();
     const bool must_cancel = is_copying && outgoing->move().epoch() < min_copying_epoch_;
-    if (!outgoing || (is_paused_ && is_copying && !must_cancel)) {
+    if (!outgoing || (is_paused() && is_copying && !must_cancel)) {
       transfer_.last_batch_status = {};
       // A move that an earlier request proposed may be applied without waking this task.
       co_await phase_changed_.wait_for(5s);

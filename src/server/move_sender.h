@@ -42,6 +42,7 @@ class MoveSender {
   };
 
   [[nodiscard]] bool is_transferred(const pb::Move& move) const;
+  [[nodiscard]] bool is_paused() const { return context_.loop.now() >= copy_deadline_; }
   [[nodiscard]] bool is_in_phase(pb::MovePhase phase) const;
   Task<Status> apply_order(const pb::SetRequest& request);
   Task<> run_outgoing_moves();
@@ -69,7 +70,8 @@ class MoveSender {
   Notifier phase_changed_;
   MovePacer pacer_;
   Transfer transfer_;
-  bool is_paused_ = true;  // A new leader knows neither the pause nor the rate limit until it gets an order.
+  // A leader knows neither the pause nor the rate limit without a recent order.
+  MonotonicTime copy_deadline_;
   bool has_stopped_grants_ = false;
   bool is_ownership_verified_ = false;
   std::uint64_t min_copying_epoch_ = 0;  // An earlier move is cancelled, unless it has been handed off.

@@ -22,7 +22,10 @@ StorageNode::StorageNode(Transport& transport, std::unique_ptr<StorageEngine> en
       replica_(transport, *engine_, make_replica_options()),
       set_host_(transport, layout, *engine_, replica_),
       node_service_(transport, replica_,
-                    {.get_status = [this] { return get_status(); }, .on_update = callbacks_.on_update}) {
+                    {.get_status = [this] { return get_status(); },
+                     .get_config_leader_address =
+                         [this] { return config_link_ ? config_link_->get_leader_address() : Address(); },
+                     .on_update = callbacks_.on_update}) {
   replica_.start(set_host_);
   set_host_.start_service();
   tasks_.spawn(start_heartbeats());

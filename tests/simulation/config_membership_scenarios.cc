@@ -235,12 +235,18 @@ void run_unlisted_leader(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// With `kHasRelay`, the servers still reach the store's other members.
+template <bool kHasRelay>
 void run_unreachable_leader(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation), kNoWorkers);
   Cluster& cluster = test_bed.get_cluster();
   const Address leader_address = cluster.fetch_status().config_replica().leader().address();
-  for (const Node* node : cluster.list_storage_nodes())
-    simulation.get_network().block_link(node->get_address(), leader_address);
+  for (const Node* node : cluster.list_storage_nodes()) {
+    for (const Address& address : list_addresses(cluster.list_config_nodes())) {
+      if (address == leader_address || !kHasRelay)
+        simulation.get_network().block_link(node->get_address(), address);
+    }
+  }
   const auto fetch_checked_status = [&] {
     simulation.run_for(10s);
     pb::ClusterStatus status = cluster.fetch_status();
@@ -250,6 +256,7 @@ void run_unreachable_leader(Simulation& simulation) {
   const pb::ClusterStatus status = fetch_checked_status();
   expect_true(status.is_serving(), "the status reports a healthy set as unavailable");
   expect_true(status.warnings_size() == 1, "the status has {} warnings", status.warnings_size());
+  if (kHasRelay) expect_all_heartbeats(cluster);
   const NodeList members = cluster.list_members(1);
   for (Node* node : {members[0], members[1]}) node->machine.crash();
   expect_true(!fetch_checked_status().is_serving(), "the status reports a set without a majority as serving");
@@ -337,7 +344,8 @@ const DirectedScenarios kScenarios{
     {"empty-disk-beside-former-config-servers", run_empty_disk_beside_former_members},
     {"member-in-second-config-store", run_member_in_second_store},
     {"unlisted-config-leader", run_unlisted_leader},
-    {"unreachable-config-leader", run_unreachable_leader},
+    {"unreachable-config-leader", run_unreachable_leader<true>},
+    {"unreachable-config-store", run_unreachable_leader<false>},
     {"refused-config-changes", run_refused_changes},
     {"interrupted-config-move", run_interrupted_move}};
 

@@ -264,13 +264,14 @@ void run_revival_after_unrecorded_move(Simulation& simulation) {
   while (bed.cluster.fetch_status().moves().empty()) simulation.run_for(100ms);
   simulation.run_for(2s);
   const NodeList destination_nodes = bed.cluster.list_members(2);
+  PacketGate orders(simulation,
+                    [](const SetPacket& packet) { return packet.is_reply(pb::SetRequest::kRunMove); });
+  simulation.run_for(10min);
   for (Node* node : bed.cluster.list_config_nodes()) node->machine.crash();
-  simulation.run_for(5min);
   std::vector<InodeId> inode_ids;
   for (const Location& location : locations)
     bed.write_file(inode_ids.emplace_back(bed.look_up_inode(location)), content);
-  PacketGate orders(simulation,
-                    [](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kRunMove); });
+  orders.set_predicate([](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kRunMove); });
   bed.revive_set(destination_nodes);
   Client& reader = bed.test_bed.connect_client("reader", 5s).client;
   for (const InodeId inode_id : inode_ids) {
