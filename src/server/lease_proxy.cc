@@ -210,7 +210,7 @@ Task<Status> LeaseProxy::serve_recall(LeaseKey key) {
 void LeaseProxy::add_move_watches(const LeaseKey& key) {
   for (const auto& [session_id, session] : grantor_.list_holders(key)) {
     if (session->watches_moves && context_.loop.now() - session->renewed_at < MoveAnnouncer::kWatchDuration)
-      move_announcer_.add_watch(key.inode_id, session_id, session->connection_id);
+      move_announcer_.add_watch(key.inode_id, session_id, session->connection_id, session->renewed_at);
   }
 }
 

@@ -12,11 +12,13 @@ MoveAnnouncer::MoveAnnouncer(Transport& transport)
   tasks_.spawn(remove_expired_watches());
 }
 
-void MoveAnnouncer::add_watch(InodeId directory_id, std::uint64_t session_id, ConnectionId connection_id) {
+void MoveAnnouncer::add_watch(InodeId directory_id, std::uint64_t session_id, ConnectionId connection_id,
+                              MonotonicTime contact_time) {
   const std::pair key(directory_id, session_id);
   if (directory_id != kRootInodeId && (watches_.size() < kMaxWatchCount || watches_.contains(key)))
     watches_[key] = {connection_id, loop_.now() + kWatchDuration};
-  silent_sessions_.erase(session_id);
+  const MonotonicTime* silence_time = silent_sessions_.find(session_id);
+  if (silence_time != nullptr && contact_time > *silence_time) silent_sessions_.erase(session_id);
 }
 
 Task<> MoveAnnouncer::announce_move(pb::DirectoryMove move, std::uint64_t sender_id, Slot owned_slot) {
@@ -40,7 +42,7 @@ Task<> MoveAnnouncer::announce_move(pb::DirectoryMove move, std::uint64_t sender
   const MonotonicTime deadline = loop_.now() + kAcknowledgementTimeout;
   while (!awaited_ids.empty() && loop_.now() < deadline)
     co_await acknowledged_.wait_for(deadline - loop_.now());
-  for (const std::uint64_t session_id : awaited_ids) silent_sessions_[session_id] = true;
+  for (const std::uint64_t session_id : awaited_ids) silent_sessions_[session_id] = loop_.now();
 }
 
 void MoveAnnouncer::acknowledge_move(std::uint64_t session_id,

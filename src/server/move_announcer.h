@@ -22,7 +22,9 @@ class MoveAnnouncer {
 
   explicit MoveAnnouncer(Transport& transport);
 
-  void add_watch(InodeId directory_id, std::uint64_t session_id, ConnectionId connection_id);
+  // `contact_time` is that of the session's last request, unless one is being served.
+  void add_watch(InodeId directory_id, std::uint64_t session_id, ConnectionId connection_id,
+                 MonotonicTime contact_time = MonotonicTime::max());
   // Returns when the watchers other than `sender_id` have acknowledged, or after kAcknowledgementTimeout.
   // They send their acknowledgements to the owner of `owned_slot`.
   Task<> announce_move(pb::DirectoryMove move, std::uint64_t sender_id, Slot owned_slot);
@@ -40,8 +42,8 @@ class MoveAnnouncer {
   EventLoop& loop_;
   std::map<std::pair<InodeId, std::uint64_t /*session id*/>, Watch> watches_;
   std::map<std::uint64_t, std::set<std::uint64_t>> awaited_sessions_;  // By recall id.
-  // These missed a timeout. They are not waited for again until they send a request.
-  GenerationCache<std::uint64_t, bool> silent_sessions_{1024};
+  // These missed a timeout at the given time. They are not waited for again until they send a request.
+  GenerationCache<std::uint64_t, MonotonicTime> silent_sessions_{1024};
   Notifier acknowledged_;
   TaskScope tasks_;
 };
