@@ -9,9 +9,19 @@
 #include <cerrno>
 
 #include "fuse/file_system.h"
+#include "fuse/system_call.h"
 #include "fuse/thread_status.h"
 
 namespace shoal {
+namespace {
+
+// The mount can read a request before its caller has gone to sleep, and /proc shows no call until then.
+Task<CreatingCall> find_creating_call(EventLoop& loop, Client& client, const Request& request) {
+  co_return to_creating_call(
+      co_await find_system_call(loop, request.get_thread_id(), client.get_router().get_request_timeout()));
+}
+
+}  // namespace
 
 // The kernel found no such name, but another mount may have created it since.
 Task<Result<Attributes>> FileSystem::commit_creation(const Request& request, NodeLocation location,
@@ -26,8 +36,8 @@ Task<Result<Attributes>> FileSystem::commit_creation(const Request& request, Nod
         co_await posix::create_inode(client_, request.get_caller(), name, file);
     if (created) create_conflicts_.record_success(request.get_thread_id());
     if (created.code() != ErrorCode::kExists) co_return created;
-    const CreatingCall call =
-        flags ? CreatingCall{.open_flags = flags} : find_creating_call(request.get_thread_id());
+    CreatingCall call{.open_flags = flags};
+    if (!flags) call = co_await find_creating_call(loop_, client_, request);
     if (call.is_mknod || (call.open_flags.value_or(0) & O_EXCL) != 0) co_return created;
     SHOAL_CO_TRY(
         co_await create_conflicts_.wait_for_removal(request.get_thread_id(), location, check_existence));
@@ -35,7 +45,8 @@ Task<Result<Attributes>> FileSystem::commit_creation(const Request& request, Nod
 }
 
 Task<Status> FileSystem::create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags) {
-  if (find_creating_call(request.get_thread_id()).open_flags) {
+  const CreatingCall call = co_await find_creating_call(loop_, client_, request);
+  if (call.open_flags) {
     has_refused_create_ = true;
     request.send_reply(fuse_reply_err, ENOSYS);
     co_return {};
@@ -53,8 +64,10 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
   if (!has_refused_create_) co_return co_await create_node(request, std::move(location), {.mode = mode});
   SHOAL_CO_ASSIGN(const Attributes attributes,
                   co_await commit_creation(request, location, mode, std::nullopt));
+  CreatingCall call;
+  if (options_.squashes_root) call = co_await find_creating_call(loop_, client_, request);
   const NodeId node_id = add_new_node(location, attributes);
-  if (options_.squashes_root && !find_creating_call(request.get_thread_id()).is_mknod)
+  if (options_.squashes_root && !call.is_mknod)
     nodes_.find_state(node_id)->creator_key = request.get_thread().get_key();
   reply_entry(request, node_id, attributes);
   co_return {};

@@ -72,12 +72,6 @@ bool has_file_capabilities(pid_t thread_id) {
   return (read_mask(thread_id, "CapEff:") & kCapabilities) == kCapabilities;
 }
 
-CreatingCall find_creating_call(pid_t thread_id) {
-  return parse_creating_call(read_system_call_text(thread_id));
-}
-
-CreatingCall parse_creating_call(std::string_view text) { return to_creating_call(parse_system_call(text)); }
-
 CreatingCall to_creating_call(const std::optional<SystemCall>& call) {
   if (!call || call->is_io_uring_worker) return {};
   const long number = call->number;

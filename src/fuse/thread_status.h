@@ -33,11 +33,7 @@ struct CreatingCall {
   std::optional<int> open_flags;  // Present for creat, and for open and openat with O_CREAT.
 };
 
-// Identifies the system call in which a thread is blocked. The result is empty for any other call, for a
-// thread that has not gone to sleep yet, and without permission to trace it.
-CreatingCall find_creating_call(pid_t thread_id);
-// `text` is the content of /proc/ID/syscall.
-CreatingCall parse_creating_call(std::string_view text);
+// The result is empty for any other call, and for an unknown one.
 CreatingCall to_creating_call(const std::optional<SystemCall>& call);
 
 }  // namespace shoal

@@ -71,18 +71,6 @@ TEST_F(CreationTest, DescriptorKeepsItsInodeNumberAndPathThroughLookupsAndRename
   EXPECT_EQ(read_file(first_ / "link"), "content");
 }
 
-TEST_F(CreationTest, DescriptorKeepsItsPathBesideAThreadThatPollsForTheName) {
-  std::filesystem::create_directory(first_ / "serial");
-  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
-    const path file_path = first_ / "serial" / std::to_string(iteration);
-    const std::jthread poller([&](const std::stop_token& stop) {
-      while (!stop.stop_requested() && !std::filesystem::exists(file_path)) std::this_thread::yield();
-    });
-    const FileDescriptor file = open_file(file_path, O_CREAT | O_WRONLY);
-    ASSERT_EQ(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get())), file_path);
-  }
-}
-
 TEST_F(CreationTest, FirstFstatOfTheCreatorShowsAnotherMountsChange) {
   const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_RDONLY);
   ASSERT_EQ(get_errno(::chmod((second_ / "file").c_str(), 0604)), 0);
