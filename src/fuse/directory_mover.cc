@@ -49,6 +49,10 @@ bool DirectoryMover::may_have_invisible_mount(NodeId node_id) {
   return node != nullptr && node->may_have_invisible_mount;
 }
 
+bool DirectoryMover::may_have_mounts(const DirectoryUses& uses, NodeId node_id) {
+  return uses.nodes_with_mounts.contains(node_id) || may_have_invisible_mount(node_id);
+}
+
 bool DirectoryMover::may_be_used(const DirectoryUses& uses, NodeId node_id) {
   return uses.used_nodes.contains(node_id) || may_have_invisible_mount(node_id);
 }
@@ -99,8 +103,11 @@ Task<> DirectoryMover::invalidate_entry(NodeId node_id) {
 Task<> DirectoryMover::check_used_directories() {
   while (true) {
     co_await sleep_for(loop_, kCheckPeriod);
-    if (std::exchange(may_have_new_uses_, false) || !scanner_.get_last_uses().used_nodes.empty())
-      co_await scanner_.scan_threads();
+    if (std::exchange(may_have_new_uses_, false) || !scanner_.get_last_uses().used_nodes.empty() ||
+        !scanner_.get_last_uses().bind_mount_paths.empty() || bind_mounts_.has_handles()) {
+      DirectoryUses uses = co_await scanner_.scan_threads();
+      bind_mounts_.start_update(std::move(uses.bind_mount_paths));
+    }
     for (const NodeId node_id : scanner_.get_last_uses().used_nodes) tasks_.spawn(check_location(node_id));
   }
 }
@@ -154,6 +161,21 @@ Task<> DirectoryMover::update_path(NodeId node_id, Duration max_age, Duration ti
   }
 }
 
+// The kernel moves no dentry for a caller that holds the rename mutex. A path through a temporary node would
+// miss the mounts below the directory.
+Task<bool> DirectoryMover::needs_temporary_node(NodeId node_id, pid_t thread_id, SystemCall call) {
+  if (!is_rename(call) && (!accepts_temporary_node(call) || !restarts_.is_restarted(thread_id, call)))
+    co_return false;
+  const DirectoryUses uses = co_await scanner_.scan_uses();
+  // Another directory can be moving to a path below this one.
+  const auto has_mounts = [&](const auto& item) { return uses.nodes_with_mounts.contains(item.first); };
+  if (may_have_mounts(uses, node_id) || std::ranges::any_of(moves_, has_mounts)) co_return false;
+  // If the LOOKUP revalidates the moved dentry, the move is about to end, and getcwd needs that dentry.
+  if (!is_rename(call) && may_be_used(uses, node_id) && moves_.contains(node_id))
+    co_await move_directory(node_id, kMaxPause);
+  co_return true;
+}
+
 Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const Attributes& attributes,
                                            pid_t thread_id, MonotonicTime fetch_time) {
   may_have_new_uses_ = true;
@@ -174,10 +196,13 @@ Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const A
     confirmation_time = std::max(confirmation_time, fetch_time);
     co_return found_id;
   }
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, 1s);
-  // The kernel moves no dentry for a caller that holds the rename mutex.
-  if (call && is_rename(*call) && nodes_.find_directory(location) != node_id) {
-    if (!moves_.contains(node_id)) request_move(node_id);
+  const std::optional<SystemCall> call =
+      co_await find_system_call(loop_, thread_id, RestartDetector::kSystemCallTimeout);
+  bool is_temporary = false;
+  if (call) is_temporary = co_await needs_temporary_node(node_id, thread_id, *call);
+  if (is_temporary && nodes_.find_directory(location) != node_id) {
+    // If the dentry has just arrived at `location`, the reply drops it.
+    request_move(node_id);
     co_return nodes_.add_temporary_directory(location, attributes);
   }
   if (nodes_.find_node(attributes.inode_id) != node_id || nodes_.get_location(node_id) != old_location)
@@ -193,6 +218,7 @@ Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const A
   });
   tasks_.spawn(move_directory(node_id, kMoveTimeout));
   pause_until_moved(thread_id, node_id);
+  if (call) restarts_.record_moving_reply(thread_id, *call, node_id, location.parent);
   if (!call || may_be_rename(*call)) arbiter_.record_stale_reply(thread_id);
   co_return node_id;
 }
@@ -212,7 +238,7 @@ Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
   const Result<Attributes> attributes = co_await client_.get_permissions(inode_id);
   if (attributes.code() == ErrorCode::kNotFound) co_return true;
   const DirectoryUses uses = co_await scanner_.scan_uses();
-  if (!uses.nodes_with_mounts.contains(node_id) && !may_have_invisible_mount(node_id)) {
+  if (!may_have_mounts(uses, node_id)) {
     // That restores the entry, unless the kernel has forgotten the node by then.
     request_move(node_id, kRevalidationDelay);
     co_return true;
@@ -315,11 +341,48 @@ void DirectoryMover::pause_until_moved(pid_t thread_id, NodeId node_id) {
   if (moves_.contains(node_id)) paused_threads_[thread_id] = node_id;
 }
 
-Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
+void DirectoryMover::record_stale_reply(pid_t thread_id) {
+  arbiter_.record_stale_reply(thread_id);
+  restarts_.record_stale_reply(thread_id);
+}
+
+Task<bool> DirectoryMover::wait_before_restart(SystemCall call, NodeId awaited_id, NodeId start_id,
+                                               MonotonicTime deadline) {
+  const auto running_moves = moves_;
+  bool are_moved = !running_moves.empty();
+  const DirectoryUses uses = co_await scanner_.scan_uses();
+  const bool may_keep_node = !accepts_temporary_node(call) || may_open_directory(call);
+  for (const auto& [node_id, move] : running_moves) {
+    // Only a walk from the root is known to reach the directory through a LOOKUP.
+    const bool is_required =
+        may_keep_node || may_have_mounts(uses, node_id) ||
+        (node_id == awaited_id && (start_id != kRootNodeId || may_be_used(uses, node_id)));
+    if (is_required) co_await wait_for_move(move, deadline - loop_.now());
+    are_moved &= move->has_succeeded.value_or(false);
+  }
+  const auto later_moves = moves_;
+  for (const auto& [node_id, move] : later_moves) {
+    if (may_have_mounts(uses, node_id)) co_await wait_for_move(move, deadline - loop_.now());
+  }
+  co_return are_moved&& loop_.now() < deadline;
+}
+
+Task<> DirectoryMover::wait_if_paused(pid_t thread_id, NodeId node_id) {
+  const std::optional<SystemCall> restarted_call =
+      co_await restarts_.record_attribute_request(thread_id, node_id);
   co_await arbiter_.wait_if_refused(thread_id, client_.get_router().get_request_timeout());
   const auto pause = paused_threads_.extract(thread_id);
   if (pause.empty()) co_return;
-  if (moves_.contains(pause.mapped())) {
+  if (restarted_call && pause.mapped() != 0) {
+    const MonotonicTime deadline = loop_.now() + client_.get_router().get_request_timeout();
+    const std::function<int()> resolve_path = std::bind_front(resolve_chdir_path, thread_id, *restarted_call);
+    // chdir accepts no temporary node, so another thread takes the failures until its whole path has moved.
+    for (int error_number = ESTALE; error_number == ESTALE;) {
+      const bool are_moved = co_await wait_before_restart(*restarted_call, pause.mapped(), node_id, deadline);
+      if (!are_moved || !restarted_call->changes_working_directory()) break;
+      error_number = co_await kernel_.call_as_application(resolve_path);
+    }
+  } else if (moves_.contains(pause.mapped())) {
     co_await wait_for_move(moves_.at(pause.mapped()), kMoveTimeout);
   } else if (is_plan_contended_) {
     co_await wait_for_running_moves();
@@ -329,7 +392,9 @@ Task<> DirectoryMover::wait_if_paused(pid_t thread_id) {
 Task<bool> DirectoryMover::follow_directory(NodeId node_id, InodeId parent_id, Duration timeout) {
   co_await pending_moves_.wait_for_runnable_threads(node_id);
   if (confirm_parent(node_id, parent_id)) co_return true;
-  if (const NodeState* node = nodes_.find_state(node_id); node != nullptr && node->is_temporary)
+  // A rename that holds the mutex has no further use for its temporary nodes.
+  if (const NodeState* node = nodes_.find_state(node_id);
+      node != nullptr && node->is_temporary && timeout < kMoveTimeout)
     co_return false;
   // A running move may have fetched its path before the caller fetched `parent_id`.
   const bool was_moving = moves_.contains(node_id);
@@ -403,6 +468,10 @@ Task<Status> DirectoryMover::try_move(NodeId node_id) {
   Move& move = *moves_.at(node_id);
   if (!std::exchange(move.has_called_kernel, true)) move.advanced.notify_all();
   while (is_applying_plan_) co_await plan_finished_.wait();
+  // The plan must know where the directory's lasting node is, or it could invalidate that dentry.
+  if (const NodeState* node = nodes_.find_state(node_id);
+      node != nullptr && node->is_temporary && moves_.contains(nodes_.find_node(node->inode_id)))
+    co_return ErrorCode::kStaleHandle;
   is_applying_plan_ = true;
   Plan plan;
   const absl::Cleanup finish_plan = [&] {

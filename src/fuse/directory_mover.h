@@ -10,6 +10,7 @@
 // - A dentry never moves to a parent that was fetched before its present one was confirmed.
 // - No parent is confirmed while a caller has yet to apply a reply that moves the dentry.
 // - Contention and further renames delay a move, but do not fail it before the request timeout.
+// - A repeated system call does not depend on a move in its own LOOKUP, unless it needs the original dentry.
 //
 // getcwd sends no request. It relies on the announcement of the rename or removal, or else on the check
 // in chdir and the periodic one.
@@ -19,10 +20,12 @@
 
 #include "client/client.h"
 #include "common/generation_cache.h"
+#include "fuse/bind_mount_handles.h"
 #include "fuse/directory_uses.h"
 #include "fuse/own_request_clock.h"
 #include "fuse/pending_moves.h"
 #include "fuse/rename_arbiter.h"
+#include "fuse/restart_detector.h"
 #include "posix/directory_path.h"
 
 namespace shoal {
@@ -61,12 +64,16 @@ class DirectoryMover {
   void pause_after_rename(pid_t thread_id);
   // For a thread whose system call the kernel will repeat, and which needs the node's move.
   void pause_until_moved(pid_t thread_id, NodeId node_id);
-  Task<> wait_if_paused(pid_t thread_id);
+  void record_stale_reply(pid_t thread_id);
+  // Call it first for each GETATTR.
+  Task<> wait_if_paused(pid_t thread_id, NodeId node_id);
 
   // Counts a lookup that began at `fetch_time` and found a directory. Returns its node, or 0 if the result is
   // outdated and the lookup must be repeated.
   Task<NodeId> add_directory(const NodeLocation& location, const Attributes& attributes, pid_t thread_id,
                              MonotonicTime fetch_time);
+  // The caller may be creating a bind mount of the file.
+  void record_file_lookup() { may_have_new_uses_ = true; }
   // Returns the directory whose dentry a LOOKUP that arrives now may be revalidating, or 0.
   NodeId find_revalidated_node(const NodeLocation& location);
   // Call it before such a LOOKUP is answered with an error or another inode, which drops the dentry from the
@@ -94,6 +101,10 @@ class DirectoryMover {
   Task<bool> move_directory(NodeId node_id, Duration timeout);
   Task<bool> wait_for_move(std::shared_ptr<Move> move, Duration timeout);
   Task<> wait_for_running_moves();
+  // For a repeated call whose walk starts at `start_id`, and that failed for the move of `awaited_id`. Waits
+  // for the running moves that a temporary node cannot replace. Returns true if moves were running, and all
+  // have succeeded.
+  Task<bool> wait_before_restart(SystemCall call, NodeId awaited_id, NodeId start_id, MonotonicTime deadline);
   Task<> handle_announcement(InodeId directory_id, Location destination);
   Task<bool> scan_for_use(InodeId directory_id);
   Task<> check_used_directories();
@@ -112,6 +123,9 @@ class DirectoryMover {
   // True if the node has a parent other than that of `location`, and it was confirmed after `fetch_time`.
   bool is_superseded(NodeId node_id, const NodeLocation& location, MonotonicTime fetch_time);
   bool may_have_invisible_mount(NodeId node_id);
+  bool may_have_mounts(const DirectoryUses& uses, NodeId node_id);
+  // For a LOOKUP that finds the node under a new parent, and whose call would fail if the move failed.
+  Task<bool> needs_temporary_node(NodeId node_id, pid_t thread_id, SystemCall call);
   bool may_be_used(const DirectoryUses& uses, NodeId node_id);
   std::string get_name_hint(InodeId directory_id);
 
@@ -121,6 +135,7 @@ class DirectoryMover {
   OwnRequestClock& clock_;
   NodeTable& nodes_;
   DirectoryUseScanner scanner_;
+  BindMountHandles bind_mounts_{client_, kernel_, nodes_};
   PendingMoves pending_moves_;
   absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;
   Plan running_plan_;
@@ -141,6 +156,7 @@ class DirectoryMover {
   bool may_have_new_uses_ = false;
   Notifier plan_finished_;
   RenameArbiter arbiter_;
+  RestartDetector restarts_{loop_};
   TaskScope tasks_;
   std::unique_ptr<DirectoryMoveListener> listener_;
 };

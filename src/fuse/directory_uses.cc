@@ -23,6 +23,7 @@ struct ProcessUses {
   std::vector<InodeId> working_directories;
   std::vector<InodeId> thread_directories;
   std::vector<path> mount_points;
+  std::map<int, std::pair<path, path>> own_mounts;  // By mount id, the root and a path that leads to it.
 };
 
 // Sends no request to a file system. Returns zeros on failure.
@@ -41,6 +42,17 @@ void add_thread_directories(const path& process_path, dev_t device, std::vector<
     const auto [directory_device, inode_id] = get_file_id(AT_FDCWD, thread->path() / "cwd");
     if (directory_device == device) inode_ids.push_back(inode_id);
   }
+}
+
+std::vector<path> list_mount_points(const std::map<int, MountRecord>& mounts, dev_t device) {
+  std::vector<path> mount_points;
+  for (const auto& [mount_id, mount] : mounts) {
+    const auto parent = mounts.find(mount.parent_id);
+    if (parent == mounts.end() || parent->second.device != device) continue;
+    const path relative_path = path(mount.mount_point).lexically_relative(parent->second.mount_point);
+    mount_points.push_back((parent->second.root / relative_path).lexically_normal().relative_path());
+  }
+  return mount_points;
 }
 
 ProcessUses scan_processes(dev_t device, bool includes_threads) {
@@ -65,8 +77,13 @@ ProcessUses scan_processes(dev_t device, bool includes_threads) {
                                                get_file_id(AT_FDCWD, process->path() / "root"))
                                       .second)
       continue;
-    std::ifstream mounts(process->path() / "mountinfo");
-    std::ranges::move(parse_mount_points(mounts, device), std::back_inserter(uses.mount_points));
+    std::ifstream text(process->path() / "mountinfo");
+    const std::map<int, MountRecord> mounts = parse_mount_records(text);
+    std::ranges::move(list_mount_points(mounts, device), std::back_inserter(uses.mount_points));
+    for (const auto& [mount_id, mount] : mounts) {
+      if (mount.device == device)
+        uses.own_mounts.try_emplace(mount_id, mount.root, process->path() / ("root" + mount.mount_point));
+    }
   }
   return uses;
 }
@@ -74,15 +91,7 @@ ProcessUses scan_processes(dev_t device, bool includes_threads) {
 }  // namespace
 
 std::vector<path> parse_mount_points(std::istream& text, dev_t device) {
-  const std::map<int, MountRecord> mounts = parse_mount_records(text);
-  std::vector<path> mount_points;
-  for (const auto& [mount_id, mount] : mounts) {
-    const auto parent = mounts.find(mount.parent_id);
-    if (parent == mounts.end() || parent->second.device != device) continue;
-    const path relative_path = path(mount.mount_point).lexically_relative(parent->second.mount_point);
-    mount_points.push_back((parent->second.root / relative_path).lexically_normal().relative_path());
-  }
-  return mount_points;
+  return list_mount_points(parse_mount_records(text), device);
 }
 
 bool has_visible_mounts(pid_t thread_id, uid_t uid) {
@@ -111,6 +120,16 @@ void DirectoryUseScanner::add_with_ancestors(NodeId node_id, absl::flat_hash_set
     node_id = nodes_.get_location(node_id).parent;
 }
 
+std::pair<NodeId, bool> DirectoryUseScanner::find_last_directory(const path& relative_path) const {
+  NodeId node_id = kRootNodeId;
+  for (const path& name : relative_path) {
+    const std::optional<NodeId> child = nodes_.find_directory({node_id, name.native()});
+    if (!child) return {node_id, false};
+    node_id = *child;
+  }
+  return {node_id, true};
+}
+
 Task<> DirectoryUseScanner::run_scan() {
   ++started_count_;
   const bool includes_threads = std::exchange(needs_thread_scan_, false);
@@ -122,13 +141,11 @@ Task<> DirectoryUseScanner::run_scan() {
   co_await kernel_.call(scan);
   uses_ = {};
   for (const path& mount_point : found->mount_points) {
-    NodeId node_id = kRootNodeId;
-    for (const path& name : mount_point) {
-      const std::optional<NodeId> child = nodes_.find_directory({node_id, name.native()});
-      if (!child) break;
-      node_id = *child;
-    }
-    mount_times_[node_id] = loop_.now();
+    mount_times_[find_last_directory(mount_point).first] = loop_.now();
+  }
+  for (const auto& [mount_id, paths] : found->own_mounts) {
+    if (!find_last_directory(paths.first.relative_path()).second)
+      uses_.bind_mount_paths.push_back(paths.second);
   }
   absl::erase_if(mount_times_, [this](const auto& item) {
     const bool is_moving = nodes_.get_inode_id(item.first) != 0 && !nodes_.find_path(item.first);

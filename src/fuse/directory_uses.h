@@ -20,6 +20,8 @@ namespace shoal {
 struct DirectoryUses {
   absl::flat_hash_set<NodeId> used_nodes;
   absl::flat_hash_set<NodeId> nodes_with_mounts;  // Those of them with a mount point at or below them.
+  // Paths in /proc to the bind mounts whose roots are not known to be directories.
+  std::vector<std::filesystem::path> bind_mount_paths;
 };
 
 // `text` is the content of /proc/ID/mountinfo. Returns the mount points on `device`, relative to its root.
@@ -42,6 +44,8 @@ class DirectoryUseScanner {
 
  private:
   Task<> run_scan();
+  // Returns the last known directory node on a path from the root, and true if that is the path's end.
+  [[nodiscard]] std::pair<NodeId, bool> find_last_directory(const std::filesystem::path& relative_path) const;
   void add_with_ancestors(NodeId node_id, absl::flat_hash_set<NodeId>& node_ids) const;
 
   EventLoop& loop_;

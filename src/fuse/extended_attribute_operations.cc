@@ -1,10 +1,15 @@
 // The probes for security labels and capabilities get EOPNOTSUPP without a request to a server.
 #include <linux/xattr.h>
+#include <sys/syscall.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "fuse/file_system.h"
+#include "fuse/id_map.h"
+#include "fuse/system_call.h"
 #include "fuse/volume_attribute.h"
+#include "posix/acl.h"
 #include "posix/extended_attributes.h"
 
 namespace shoal {
@@ -20,6 +25,38 @@ void reply_value(Request& request, std::string_view value, std::size_t max_size)
   }
 }
 
+bool is_unmapped(const AclEntry& entry) {
+  return (entry.tag == ACL_USER && !is_mapped_uid(entry.id)) ||
+         (entry.tag == ACL_GROUP && !is_mapped_gid(entry.id));
+}
+
+bool may_return_attribute(const SystemCall& call) {
+  // The literals are getxattrat, and the three 32-bit calls of x86 and Arm.
+  constexpr auto kNumbers =
+      std::to_array<long>({SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, 464, 229, 230, 231});
+  return call.is_io_uring_worker || std::ranges::count(kNumbers, call.number) != 0;
+}
+
+// The kernel fails with EINVAL if an ACL has an id that the mount's user namespace does not map. A permission
+// check gets an ACL without those entries. A program does not, because it could store that ACL again.
+Task<std::string> remove_unmapped_entries(EventLoop& loop, const Request& request, std::string value) {
+  Result<Acl> acl = parse_acl(value);
+  if (!acl || std::ranges::none_of(*acl, is_unmapped)) co_return value;
+  const std::optional<SystemCall> call = co_await find_system_call(loop, request.get_thread_id(), 1s);
+  if (!call || may_return_attribute(*call)) co_return value;
+  // A caller's uid and gid are always mapped. But an unmapped supplementary group can be that of any
+  // unmapped entry, which then applies instead of ACL_OTHER.
+  if (request.get_caller().is_in_group(kOverflowId)) {
+    for (const AclEntry& entry : *acl) {
+      if (entry.tag == ACL_GROUP && is_unmapped(entry))
+        acl->back().permissions &=
+            entry.permissions & std::ranges::find(*acl, ACL_MASK, &AclEntry::tag)->permissions;
+    }
+  }
+  std::erase_if(*acl, is_unmapped);
+  co_return encode_acl(*acl);
+}
+
 }  // namespace
 
 Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id, std::string name,
@@ -31,9 +68,11 @@ Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id
   SHOAL_CO_TRY(posix::check_attribute_name(name));
   request.enable_abandonment();
   const InodeId inode_id = nodes_.get_inode_id(node_id);
-  const bool is_acl = name == XATTR_NAME_POSIX_ACL_ACCESS || name == XATTR_NAME_POSIX_ACL_DEFAULT;
-  const Result<std::string> fetched =
+  const bool is_access_acl = name == XATTR_NAME_POSIX_ACL_ACCESS;
+  const bool is_acl = is_access_acl || name == XATTR_NAME_POSIX_ACL_DEFAULT;
+  Result<std::string> fetched =
       co_await posix::get_extended_attribute(client_, request.get_caller(), inode_id, std::move(name));
+  if (is_access_acl && fetched) fetched = co_await remove_unmapped_entries(loop_, request, *fetched);
   // The kernel would cache the reply without a time limit, unless an invalidation overtakes it.
   if (is_acl) kernel_.invalidate_attributes(node_id);
   // A permission check reads the ACL of a removed directory or FIFO.

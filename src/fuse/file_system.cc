@@ -85,7 +85,7 @@ void FileSystem::finish_request(Request& request, const Status& status) {
     loop_.get_logger().error("request of thread {} failed: {}", request.get_thread_id(),
                              status.error().to_string());
   }
-  if (error_number == ESTALE) mover_.get_arbiter().record_stale_reply(request.get_thread_id());
+  if (error_number == ESTALE) mover_.record_stale_reply(request.get_thread_id());
   request.send_reply(fuse_reply_err, error_number);
   operation_finished_.notify_all();
 }

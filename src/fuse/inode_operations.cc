@@ -69,7 +69,7 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
     co_return {};
   }
   request.enable_abandonment();
-  co_await mover_.wait_if_paused(request.get_thread_id());
+  co_await mover_.wait_if_paused(request.get_thread_id(), node_id);
   if (!is_own && !lookup_history_.may_hold_lock(request.get_thread(), node_id))
     co_await mover_.yield_to_move(request.get_thread_id(), node_id);
   Result<Attributes> attributes = co_await fetch_attributes(request, node_id);
@@ -107,7 +107,7 @@ posix::ChangedInode FileSystem::make_changed_inode(const Request& request, NodeI
                                                    bool is_open_for_writing) {
   return {.inode_id = nodes_.get_inode_id(node_id),
           .is_open_for_writing = is_open_for_writing,
-          .kernel_checked_uid = permissions_.find_checked_uid(node_id, request.get_thread().uid)};
+          .kernel_checked_uid = permissions_.find_checked_uid(node_id, request.get_thread())};
 }
 
 Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, posix::ChangedInode inode,

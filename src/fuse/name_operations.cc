@@ -13,7 +13,7 @@ Task<Result<posix::Name>> FileSystem::make_checked_name(const Request& request, 
                                                         std::optional<NodeId> found_node) {
   CheckedInode checked_id;
   if (found_node && (*found_node == 0 || (*found_node & kAliasBit) != 0 ||
-                     permissions_.find_checked_uid(*found_node, request.get_thread().uid))) {
+                     permissions_.find_checked_uid(*found_node, request.get_thread()))) {
     checked_id = nodes_.get_inode_id(*found_node);
   }
   SHOAL_CO_ASSIGN(posix::Name name, co_await make_name(std::move(location)));

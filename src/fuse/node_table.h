@@ -99,7 +99,8 @@ class NodeTable {
   // Counts one lookup of the directory at `location`. If its node has another parent, the result is
   // temporary.
   NodeId add_directory(const NodeLocation& location, const Attributes& attributes);
-  // Returns a further node with one lookup, for a caller that does not keep it. The next lookup replaces it.
+  // Returns a further node with one lookup, where a move of the dentry could fail. The next lookup replaces
+  // it.
   NodeId add_temporary_directory(const NodeLocation& location, const Attributes& attributes);
   // For a node that cannot be moved. The next lookup of the directory at a new location creates a node.
   void unbind_directory(NodeId node_id);

@@ -5,9 +5,9 @@
 #include <sys/syscall.h>
 
 #include <cerrno>
-#include <fstream>
 
 #include "fuse/caller_memory.h"
+#include "fuse/id_map.h"
 #include "fuse/node_paths.h"
 #include "fuse/system_call.h"
 #include "fuse/thread_status.h"
@@ -22,23 +22,10 @@ constexpr Duration kResumeTimeout = 50ms;
 constexpr Duration kCheckLifetime = 2s;
 constexpr Duration kRefreshRetryInterval = 2s;
 constexpr int kMaxDiscardCount = 10000;
-// statx reports this for an owner or group that the mount's user namespace does not map.
-constexpr std::uint32_t kOverflowId = 65534;
-
-bool is_mapped(const char* map_path, std::uint32_t id) {
-  std::ifstream ranges(map_path);
-  std::uint64_t first_id = 0;
-  std::uint64_t outer_id = 0;
-  std::uint64_t id_count = 0;
-  while (ranges >> first_id >> outer_id >> id_count) {
-    if (id >= first_id && id < first_id + id_count) return true;
-  }
-  return false;
-}
 
 bool is_reported_as(PermissionBits sent, PermissionBits reported) {
-  if (reported.uid == kOverflowId && !is_mapped("/proc/self/uid_map", sent.uid)) sent.uid = kOverflowId;
-  if (reported.gid == kOverflowId && !is_mapped("/proc/self/gid_map", sent.gid)) sent.gid = kOverflowId;
+  if (reported.uid == kOverflowId && !is_mapped_uid(sent.uid)) sent.uid = kOverflowId;
+  if (reported.gid == kOverflowId && !is_mapped_gid(sent.gid)) sent.gid = kOverflowId;
   return sent == reported;
 }
 
@@ -83,13 +70,17 @@ void PermissionInstaller::record_applied_permissions(NodeId node_id, const Attri
   applied_replies_[node_id] = {thread_id, loop_.now() + kResumeTimeout};
 }
 
-std::optional<std::uint32_t> PermissionInstaller::find_checked_uid(NodeId node_id, uid_t caller_uid) {
+std::optional<std::uint32_t> PermissionInstaller::find_checked_uid(NodeId node_id, CallingThread thread) {
   const FormerOwner* former = former_owners_.find(node_id);
-  if (former != nullptr && former->uid == caller_uid && loop_.now() - former->replaced_at < kCheckLifetime)
-    return std::nullopt;
+  const bool is_former_owner =
+      former != nullptr && former->uid == thread.uid && loop_.now() - former->replaced_at < kCheckLifetime;
   const NodeState* node = nodes_.find_state(node_id);
-  if (node == nullptr || !node->has_installed_permissions) return std::nullopt;
-  return node->sent_permissions.uid;
+  if (node == nullptr) return std::nullopt;
+  const PermissionBits& sent = node->sent_permissions;
+  if ((is_former_owner || !node->has_installed_permissions) &&
+      !has_capabilities_over(thread.thread_id, sent.uid, sent.gid))
+    return std::nullopt;
+  return sent.uid;
 }
 
 bool PermissionInstaller::needs_installation(NodeId node_id) {

@@ -18,6 +18,7 @@
 
 #include "common/generation_cache.h"
 #include "fuse/kernel_caller.h"
+#include "fuse/lookup_history.h"
 #include "fuse/node_table.h"
 #include "fuse/own_request_clock.h"
 #include "runtime/async.h"
@@ -40,7 +41,7 @@ class PermissionInstaller {
   void record_applied_permissions(NodeId node_id, const Attributes& attributes, pid_t thread_id);
   // Returns the owner that the kernel's inode has, if that is known. A caller who has just lost the
   // ownership may have been checked before the installation.
-  std::optional<std::uint32_t> find_checked_uid(NodeId node_id, uid_t caller_uid);
+  std::optional<std::uint32_t> find_checked_uid(NodeId node_id, CallingThread thread);
 
   // Starts an installation if one is needed. Returns false if it has not succeeded within `timeout`, which
   // happens if the waiting caller holds a lock that the own thread needs.

@@ -15,6 +15,7 @@ from .checks import (
 )
 from .client import Client, Library
 from .cluster import Cluster, block_connections
+from .directory_lock import DirectoryLock
 from .files import (
     create_disk,
     encode_acl,

@@ -1,0 +1,19 @@
+// The user and group ids that user namespaces map. All ids are those of the mount's own namespace.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+namespace shoal {
+
+// The kernel reports this for a user or group that the mount's namespace does not map.
+constexpr std::uint32_t kOverflowId = 65534;
+
+bool is_mapped_uid(std::uint32_t uid);
+bool is_mapped_gid(std::uint32_t gid);
+// True if the thread's capabilities override the permissions of an inode with the owner `uid` and the group
+// `gid`. The thread's namespace must map both.
+bool has_capabilities_over(pid_t thread_id, std::uint32_t uid, std::uint32_t gid);
+
+}  // namespace shoal
