@@ -14,7 +14,7 @@ In one run, none of the 64 was stale, and the longest took 8 s, as the last of t
 
 **Cost.** Two more announcements for each such rename, and a scan of `/proc` on each watching mount. A loser has used the kernel's only retry.
 
-**Open.** Renames within one parent, and those of callers without a thread id, are not ordered. K51 and K117 are a limit: one mount's renames between
-directories queue on its mutex, so many at once take longer than the wait of one.
+**Open.** Renames within one parent, and those of callers without a thread id, are not ordered. K51 and K117 have
+[a further cause](bug-renames-wait-for-stopped-mount.md).
 
 **Test.** The script, in `tests/faults`.

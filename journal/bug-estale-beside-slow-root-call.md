@@ -9,4 +9,4 @@ waits as long as the lock's holder can take.
 
 **Cost.** The call is delayed by the slow one. **Test.** The script, in `tests/faults`.
 
-K109, the same error for a root without any path, is open and was not attempted.
+K109, the same error for a root without any path, [is open](bug-kernel-forced-waits-and-errors.md).

@@ -19,8 +19,9 @@ Three older tests need a dentry that has not moved yet, and now suppress the ann
 
 | Row | Verdict |
 |---|---|
-| K77, K78 | Open, not attempted. They need a thread that stalls inside the kernel, which no request reveals |
-| K79 | Open: `getcwd` sends no request. `fchdir` now repairs a missed rename, also after a dropped watch or a moved slot |
-| K106 | Fixed for `..` after an announced removal. Open for two moves during one call, which now applies to every directory that the kernel knows |
-| K107 | Open: every other reply detaches mounts or shows the old name |
+| K77 | Open, not attempted, and without a test. It needs a thread that stalls inside the kernel, which no request reveals |
+| K78 | Open: `d_invalidate` detaches mounts that `/proc` does not show. Test: `mount/old-name-lookup-disturbs-mount.hidden-mount` |
+| K79 | Open: `getcwd` sends no request. `fchdir` now repairs a missed rename, also after a dropped watch or a moved slot. Test: `mount/getcwd-stale-on-stopped-mount` |
+| K106 | Fixed for `..` after an announced removal. For delayed and repeated moves, see [its own entry](bug-lookup-fails-after-directory-moves.md) |
+| K107 | Open: every other reply detaches mounts or shows the old name. Test: `mount/old-name-lookup-disturbs-mount` |
 | K110 | Open, not attempted: the kernel repeats a call only once |
