@@ -8,12 +8,13 @@ In the second they went to the failed source of a move that the store had not re
 
 **Fix.** A renewal counts when it arrives, even if it is refused. Time does not count while a renewal of the session is unanswered, or while the
 layout has not recorded the slot's owner. A handle renewal now also counts if a revived set refuses it because it may have lost a handoff.
+A page lease had the same mistake: its renewal waits during a commit stall, and the holder was then fenced. It now misses no renewal while one waits.
 
 **Rejected.** Exempting renewals from the pacing: a few hundred of them exceed the backlog that a handoff allows, so the move might never end.
 
 **Cost.** A dead client's locks in moved slots last until the store has recorded the move. Renewals still delay other mutations during a backlog.
 
-**Tests.** Both scripts. The refusal by a revived set has none.
+**Tests.** Both scripts, and the scenario `page-renewal-in-commit-stall`; attempts to lose a real mount's stores that way failed. The refusal by a revived set has no test.
 
 | Related | Verdict |
 |---|---|
