@@ -60,6 +60,7 @@ Address find_leader_address(const std::vector<ProbedMember>& members) {
 
 // A member answers requests even if its disk is full or hangs. Only its leader knows what it has written.
 Task<> mark_stalled_logs(Transport& transport, std::vector<ProbedMember>& members) {
+  for (ProbedMember& probed : members) probed.is_log_stalled = probed.node && probed.is_voter;
   const Address leader_address = find_leader_address(members);
   if (leader_address.empty()) co_return;
   // An idle group writes nothing otherwise. If the entry does not commit, the loop finds who lacks it.

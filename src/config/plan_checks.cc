@@ -36,11 +36,13 @@ Task<std::set<std::string>> fetch_reserved_spares(Transport& transport, const Se
     co_return names;
   std::vector<Address> addresses;
   for (const auto& [name, server] : monitor.get_configuration().get_servers()) {
-    if (monitor.is_unassigned(server)) addresses.push_back(server.address());
+    if (!monitor.is_unassigned(server)) continue;
+    addresses.push_back(server.address());
+    names.insert(name);
   }
   const auto nodes = co_await fetch_node_statuses(transport, std::move(addresses), kProbeTimeout);
   for (const Result<pb::NodeStatus>& node : nodes) {
-    if (node && node->stop_reservation_ms() > 0) names.insert(node->name());
+    if (node && node->stop_reservation_ms() == 0) names.erase(node->name());
   }
   co_return names;
 }
@@ -50,8 +52,8 @@ Status check_no_reserved_member(const pb::ChangePlan& plan, const std::set<std::
     for (const pb::RaftMember& member : set.members()) {
       if (!reserved_names.contains(member.name())) continue;
       return make_error(ErrorCode::kNotPermitted,
-                        "server {} would join set {}, but is reserved by safe-to-stop: wait for its restart, "
-                        "or cancel the reservation",
+                        "server {} would join set {}, but is reserved by safe-to-stop or does not answer: "
+                        "wait for its restart, or cancel the reservation",
                         member.name(), set.id());
     }
   }

@@ -9,7 +9,8 @@
 
 namespace shoal {
 
-// Asks the servers that `request` could make members, and returns those that `safe-to-stop` has reserved.
+// Asks the servers that `request` could make members, and returns those that `safe-to-stop` may have
+// reserved.
 Task<std::set<std::string>> fetch_reserved_spares(Transport& transport, const ServerMonitor& monitor,
                                                   const pb::ConfigRequest& request);
 Status check_no_reserved_member(const pb::ChangePlan& plan, const std::set<std::string>& reserved_names);
