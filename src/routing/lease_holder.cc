@@ -5,6 +5,7 @@
 #include "common/hash.h"
 #include "common/safety_rule.h"
 #include "layout/lease_names.h"
+#include "layout/proxy_lease_rules.h"
 
 namespace shoal {
 namespace {
@@ -17,6 +18,8 @@ std::shared_ptr<ReadLease> make_lease(const LeasedRead& read, const std::string&
   lease->read = read;
   lease->key = {read.inode_id, key_name};
   lease->term = reply.response.lease().term_ms() * 1ms;
+  if (reply.response.lease().grantor().is_proxy())
+    lease->term = get_proxied_lease_term(lease->key, lease->term);
   lease->reply.send_time = reply.send_time;
   lease->reply.response.set_clock(reply.response.clock());
   pb::Outcome& covered_outcome = *lease->reply.response.mutable_outcome() = outcome;

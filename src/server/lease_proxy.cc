@@ -5,6 +5,7 @@
 
 #include "common/safety_rule.h"
 #include "layout/lease_names.h"
+#include "layout/proxy_lease_rules.h"
 #include "server/clock_error.h"
 
 namespace shoal {
@@ -90,7 +91,8 @@ void LeaseProxy::grant_lease(const ReadLease& lease, const pb::SetRequest& reque
     grant.set_lifetime_ms(std::max<Duration>(*lifetime, 0s) / 1ms);
   }
   const bool is_renewal = grantor_.has_lease(request.session_id(), lease.key);
-  grantor_.add_lease(request.session_id(), lease.key, kProxyClientTerm, lifetime);
+  grantor_.add_lease(request.session_id(), lease.key, get_proxied_lease_term(lease.key, kProxyClientTerm),
+                     lifetime);
   const pb::Outcome& outcome = reply.response.outcome();
   if (!is_renewal && (outcome.has_entry() || outcome.attributes().has_directory())) {
     prefetch_subtree(outcome.has_entry() ? outcome.entry().inode_id() : lease.key.inode_id,
@@ -110,7 +112,8 @@ void LeaseProxy::prefetch_subtree(InodeId inode_id, std::uint64_t session_id, pb
                                 operation == pb::SetRequest::kGetPermissions ||
                                 (operation == pb::SetRequest::kGetAttributes && lease->key.name.empty());
       if (!is_path_read || lease->lifetime || grantor_.has_lease(session_id, lease->key)) continue;
-      grantor_.add_lease(session_id, lease->key, kProxyClientTerm, std::nullopt);
+      grantor_.add_lease(session_id, lease->key, get_proxied_lease_term(lease->key, kProxyClientTerm),
+                         std::nullopt);
       pb::PrefetchedRead& prefetched = *grant.add_prefetched_reads();
       *prefetched.mutable_read() = encode_leased_read(lease->read);
       prefetched.set_key_name(lease->key.name);
@@ -201,7 +204,10 @@ Task<Status> LeaseProxy::serve_recall(LeaseKey key) {
   recall_from_clients(holder_.apply_recall(key));
   SHOAL_CO_TRY(co_await confirm_leadership());
   if (is_enforced(SafetyRule::kWaitForProxyClients)) co_await grantor_.wait_for_recalls(key);
-  if (const Duration delay = inherited_expiry_time_ - context_.loop.now(); delay > 0s)
+  const MonotonicTime expiry_time =
+      inherited_expiry_time_ -
+      add_clock_error(kProxyClientTerm - get_proxied_lease_term(key, kProxyClientTerm));
+  if (const Duration delay = expiry_time - context_.loop.now(); delay > 0s)
     co_await sleep_for(context_.loop, delay);
   co_return {};
 }

@@ -47,6 +47,31 @@ void run_proxy_failover(Simulation& simulation) {
   test_bed.verify_last_change(reader, test_bed.directory_id);
 }
 
+// The reader is cut off, so its lease on the directory's times must expire before the create returns.
+void run_create_after_proxy_failover(Simulation& simulation) {
+  // The promised 0.7 s on a slow clock, and the commits.
+  constexpr Duration kMaxDelay = 1s;
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
+  share_file(test_bed, reader.client, test_bed.directory_id);
+  const Operation read{.type = OperationType::kGetAttributes, .inode_id = test_bed.directory_id};
+  const auto previous_time =
+      test_bed.wait_for_return(test_bed.start_operation(reader, read)).attributes.change_time;
+  simulation.get_network().isolate(reader.machine.get_address());
+  test_bed.wait_for_leader(choose_proxy(simulation)).machine.crash();
+  test_bed.wait_for_leader(choose_proxy(simulation));
+  const auto election_time = simulation.now();
+  test_bed.create_file({test_bed.directory_id, "new"});
+  const Duration delay = simulation.now() - election_time;
+  expect_true(delay < kMaxDelay, "a create after the election took {} ms", delay / 1ms);
+  const Operation& late_read = test_bed.start_operation(reader, read);
+  simulation.get_network().heal();
+  expect_true(test_bed.wait_for_return(late_read).attributes.change_time > previous_time,
+              "a reader saw an outdated change_time: {}", late_read.describe());
+  test_bed.get_cluster().start_all_nodes();
+  test_bed.verify_convergence();
+}
+
 // Only a client that misses the drain makes the successor wait.
 void run_proxy_handover(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
@@ -372,6 +397,7 @@ const DirectedScenarios kScenarios{{"link-during-prefetch", run_link_during_pref
                                    {"full-proxy-cache", run_full_proxy_cache},
                                    {"dead-proxy-client", run_dead_proxy_client},
                                    {"proxy-failover", run_proxy_failover},
+                                   {"create-after-proxy-failover", run_create_after_proxy_failover},
                                    {"proxy-handover", run_proxy_handover},
                                    {"overtaken-proxy-grant", run_overtaken_proxy_grant},
                                    {"overtaken-client-grant", run_overtaken_client_grant},
