@@ -9,6 +9,7 @@
 #include "posix/volume.h"
 #include "rpc/tcp_transport.h"
 #include "settings/client_settings.h"
+#include "settings/server_list_reloader.h"
 #include "shoal/shoal.h"
 
 namespace shoal::c_api {
@@ -18,12 +19,17 @@ using posix::Volume;
 
 // Created, used and destroyed on the loop's thread.
 struct Connection {
-  Connection(AsioEventLoop& loop, TlsContext tls_context, const ClientSettings& settings, Caller identity)
+  Connection(AsioEventLoop& loop, TlsContext tls_context, std::filesystem::path settings_path,
+             const ClientSettings& settings, Caller identity)
       : transport(loop, std::move(tls_context)),
-        client(transport, {.seed_addresses = settings.servers, .request_timeout = settings.request_timeout}),
+        server_list(loop, std::move(settings_path), settings.servers),
+        client(transport, {.seed_addresses = settings.servers,
+                           .request_timeout = settings.request_timeout,
+                           .poll_seed_addresses = [this] { return server_list.poll_servers(); }}),
         volume(client, std::move(identity)) {}
 
   TcpTransport transport;
+  ServerListReloader server_list;
   Client client;
   Volume volume;
 };

@@ -28,10 +28,11 @@ void require_tls_initialization_memory() {
   ::munmap(memory, kTlsInitializationBytes);
 }
 
-Task<Status> open_connection(shoal_client& handle, TlsContext tls_context, const ClientSettings& settings,
+Task<Status> open_connection(shoal_client& handle, TlsContext tls_context,
+                             const std::filesystem::path& settings_path, const ClientSettings& settings,
                              Caller identity, Duration timeout) {
-  auto connection = std::make_unique<Connection>(handle.thread.get_loop(), std::move(tls_context), settings,
-                                                 std::move(identity));
+  auto connection = std::make_unique<Connection>(handle.thread.get_loop(), std::move(tls_context),
+                                                 settings_path, settings, std::move(identity));
   connection->client.describe_process();
   SHOAL_CO_TRY(co_await connection->client.connect(timeout));
   handle.connection = std::move(connection);
@@ -51,12 +52,14 @@ extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal
     SHOAL_TRY(check_not_null({{"config_path", config_path}, {"client", static_cast<void*>(client)}}));
     if (timeout_ms == 0) return Error{ErrorCode::kInvalidArgument, "timeout_ms must be greater than 0"};
     SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(config_path));
+    const std::filesystem::path settings_path = std::filesystem::absolute(config_path);
     require_tls_initialization_memory();
     SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
     SHOAL_ASSIGN(const Caller identity, get_process_identity(tls_context.get_role()));
     std::unique_ptr<shoal_client, shoal_client::Deleter> handle(new shoal_client);
-    SHOAL_TRY(handle->thread.run_task(
-        [&] { return open_connection(*handle, tls_context, settings, identity, timeout_ms * 1ms); }));
+    SHOAL_TRY(handle->thread.run_task([&] {
+      return open_connection(*handle, tls_context, settings_path, settings, identity, timeout_ms * 1ms);
+    }));
     *client = handle.release();
     return {};
   });

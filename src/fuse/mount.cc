@@ -16,6 +16,7 @@
 #include "metrics/metrics_endpoint.h"
 #include "rpc/tcp_transport.h"
 #include "settings/client_settings.h"
+#include "settings/server_list_reloader.h"
 
 namespace shoal {
 namespace {
@@ -168,7 +169,10 @@ Status serve_mount(MountOptions options, const std::function<void()>& report_rea
   KernelCaller kernel(loop);
   Watchdog watchdog;
   TcpTransport transport(loop, tls_context);
-  Client client(transport, {.seed_addresses = settings.servers, .request_timeout = settings.request_timeout});
+  ServerListReloader server_list(loop, options.config_path, settings.servers);
+  Client client(transport, {.seed_addresses = settings.servers,
+                            .request_timeout = settings.request_timeout,
+                            .poll_seed_addresses = [&] { return server_list.poll_servers(); }});
   SHOAL_TRY(loop.run_until_complete(
       serve_kernel(loop, client, kernel, watchdog, options, squashes_root, report_ready)));
   loop.run_until_complete(client.disconnect(kDisconnectTimeout));

@@ -40,11 +40,13 @@ constexpr Duration kRefusalLogInterval = 1min;
 
 }  // namespace
 
-LeaderLocator::LeaderLocator(Transport& transport, VolumeLayout& layout, std::vector<Address> seed_addresses)
+LeaderLocator::LeaderLocator(Transport& transport, VolumeLayout& layout, std::vector<Address> seed_addresses,
+                             SeedSource poll_seed_addresses)
     : transport_(transport),
       loop_(transport.get_loop()),
       layout_(layout),
       seed_addresses_(std::move(seed_addresses)),
+      poll_seed_addresses_(std::move(poll_seed_addresses)),
       next_seed_index_(static_cast<std::uint32_t>(loop_.generate_random())) {}
 
 LeaderLocator::SetState& LeaderLocator::get_state(SetId set_id) {
@@ -321,6 +323,7 @@ Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
 Address LeaderLocator::choose_layout_source() {
   const std::size_t fetch_index = layout_fetch_count_++;
   const std::map<SetId, pb::ReplicaSet>& sets = layout_.get_sets();
+  if (!sets.empty() && poll_seed_addresses_) seed_addresses_ = poll_seed_addresses_();
   if (!sets.empty() && (seed_addresses_.empty() || fetch_index % 4 != 0)) {
     const auto offset = static_cast<std::ptrdiff_t>(loop_.generate_random() % sets.size());
     const auto& servers = std::next(sets.begin(), offset)->second.servers();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -21,9 +22,12 @@ namespace shoal {
 // A member that does not become the leader answers a long poll after this time.
 constexpr Duration kLongPollDuration = 20s;
 
+using SeedSource = std::function<std::vector<Address>()>;
+
 class LeaderLocator {
  public:
-  LeaderLocator(Transport& transport, VolumeLayout& layout, std::vector<Address> seed_addresses);
+  LeaderLocator(Transport& transport, VolumeLayout& layout, std::vector<Address> seed_addresses,
+                SeedSource poll_seed_addresses);
 
   // Sends `request` at most once and merges the reply's layout. Fails with kTimeout if the leader did not
   // answer, and with kNotLeader, after a delay where one is due, if the next attempt may follow at once.
@@ -110,6 +114,7 @@ class LeaderLocator {
   EventLoop& loop_;
   VolumeLayout& layout_;
   std::vector<Address> seed_addresses_;
+  SeedSource poll_seed_addresses_;  // May be null.
   std::size_t layout_fetch_count_ = 0;
   bool has_logged_other_volume_ = false;
   MonotonicTime next_refusal_log_time_;

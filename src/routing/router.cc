@@ -56,7 +56,7 @@ Router::Router(Transport& transport, VolumeLayout& layout, RouterOptions options
     : loop_(transport.get_loop()),
       layout_(layout),
       options_(std::move(options)),
-      locator_(transport, layout, options_.seed_addresses) {}
+      locator_(transport, layout, options_.seed_addresses, options_.poll_seed_addresses) {}
 
 Task<SetReply> Router::call_slot(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
   request.set_slot(slot);

@@ -43,6 +43,7 @@ struct RouterOptions {
   Duration request_timeout = 5min;
   // A read that returns this many bytes of a chunk may be served by any member, for one more round trip.
   std::uint32_t min_replica_read_bytes = 256 * kKiB;
+  SeedSource poll_seed_addresses = nullptr;  // If set, a long search for a leader uses its current list.
 };
 
 struct RouterStatistics {

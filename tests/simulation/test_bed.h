@@ -6,7 +6,7 @@
 
 namespace shoal::simulation {
 
-constexpr WorkloadOptions kNoWorkers{0, 0};
+inline const WorkloadOptions kNoWorkers{0, 0};
 
 // Returns random options, but for these two.
 ClusterOptions generate_cluster_options(Simulation& simulation, std::size_t set_count,
