@@ -1,11 +1,23 @@
 #include "server/record_reads.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
+#include "namespace/entries.h"
 #include "namespace/file_data.h"
 #include "namespace/inodes.h"
 
 namespace shoal {
+namespace {
+
+// An insertion without an entry receives it only with the commit.
+bool may_add_directory(const pb::Step& step) {
+  if (!step.has_insert_entry()) return S_ISDIR(step.create_entry().inode().mode());
+  return !step.insert_entry().has_entry() || S_ISDIR(step.insert_entry().entry().file_type());
+}
+
+}  // namespace
 
 bool is_settled_inode(const SetState& state, InodeId inode_id) {
   const std::string key = make_inode_key(inode_id);
@@ -31,6 +43,10 @@ Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) 
     const pb::EntryName* name = find_entry_name(intent.step());
     if (name == nullptr || name->directory_id() != inode_id || name->wide()) continue;
     update_modification_time(state, *outcome.mutable_attributes(), intent.prepared_at());
+    SHOAL_ASSIGN(const std::optional<pb::Entry> entry, find_entry(state, *name));
+    // Without the decision the count is unknown, which st_nlink reports as 1.
+    if (may_add_directory(intent.step()) || (entry && S_ISDIR(entry->file_type())))
+      outcome.mutable_attributes()->mutable_directory()->clear_subdirectory_count();
   }
   return {};
 }
