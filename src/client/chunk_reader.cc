@@ -32,11 +32,6 @@ Task<Status> check_not_truncated(Session& session, const pb::Attributes& attribu
 
 Task<Result<Bytes>> read_first_chunk(Session& session, InodeId inode_id, Interval range,
                                      pb::Attributes& attributes) {
-  if (const auto inode = session.walks.batches.find_inode(inode_id); inode && inode->details.has_content()) {
-    attributes = inode->attributes;
-    co_return inode->content.slice(std::min<std::size_t>(range.begin, inode->content.size()),
-                                   range.end - range.begin);
-  }
   const pb::Attributes* shared = session.leases.find_shared_attributes(inode_id);
   if (shared != nullptr && shared->size() <= kMaxLeasedContentSize) {
     SetReply reply =

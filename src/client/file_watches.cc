@@ -40,13 +40,9 @@ void FileWatches::record_creation(const pb::Outcome& outcome, MonotonicTime send
     session_.page_leases.at(inode_id).lock()->count_deferred_notification();
   if (!outcome.is_watched()) return;
   // A notification can overtake the grant, and has then ended it.
-  if (watches_creations_ && send_time > unwatched_change_time_ && unused_grants_.find(inode_id) == nullptr)
-    record_grant(outcome.attributes(), send_time);
-}
-
-void FileWatches::record_grant(const pb::Attributes& attributes, MonotonicTime send_time) {
-  if (!watches_.contains(attributes.inode_id()))
-    unused_grants_[attributes.inode_id()] = Grant{session_.import_attributes(attributes), send_time};
+  if (watches_creations_ && send_time > unwatched_change_time_ && unused_grants_.find(inode_id) == nullptr &&
+      !watches_.contains(inode_id))
+    unused_grants_[inode_id] = Grant{session_.import_attributes(outcome.attributes()), send_time};
 }
 
 Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache> cache,

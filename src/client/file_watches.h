@@ -37,9 +37,6 @@ class FileWatches {
   void enable_creation_watches() { watches_creations_ = true; }
   void add_interest(pb::SetRequest& mutation);
   void record_creation(const pb::Outcome& outcome, MonotonicTime send_time);
-  // For a short watch that a leader has granted with `attributes`, which are still current. start_watch
-  // adopts it.
-  void record_grant(const pb::Attributes& attributes, MonotonicTime send_time);
 
   // Sends no request if the file has a valid watch, or gets one from a concurrent call.
   // Call stop_watch even if it fails.

@@ -91,7 +91,6 @@ class FileHandle final : public OpenFile {
 }  // namespace
 
 std::unique_ptr<OpenFile> Client::open_file(InodeId inode_id) {
-  session_->walks.record_open(inode_id);
   return std::make_unique<FileHandle>(*session_, inode_id);
 }
 

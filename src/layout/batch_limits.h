@@ -9,7 +9,5 @@ namespace shoal {
 
 // Applies separately to the names, the inodes and the entries of listed directories.
 constexpr std::uint32_t kMaxReadBatchEntryCount = 1024;
-constexpr std::uint32_t kMaxReadBatchContentSize = kMiB;
-constexpr std::uint32_t kMaxBatchedFileSize = 64 * kKiB;
 
 }  // namespace shoal

@@ -75,12 +75,6 @@ void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId
     track_extensions(inode->attributes(), request.session_id());
 }
 
-void FileWatchManager::grant_watch(const pb::Attributes& attributes, const pb::SetRequest& request,
-                                   ConnectionId connection_id) {
-  add_watch(attributes.inode_id(), request, connection_id);
-  track_extensions(attributes, request.session_id());
-}
-
 // Another watcher's write may have passed prepare_mutation already.
 void FileWatchManager::track_extensions(const pb::Attributes& attributes, std::uint64_t watcher_id) {
   const InodeId inode_id = attributes.inode_id();

@@ -28,9 +28,6 @@ class FileWatchManager {
   // For a read with a watch_interest. The caller must not suspend between this call and reading the
   // attributes.
   void grant_watches(const pb::SetRequest& request, ConnectionId connection_id);
-  // For read_batch: starts a short watch.
-  void grant_watch(const pb::Attributes& attributes, const pb::SetRequest& request,
-                   ConnectionId connection_id);
   void prepare_mutation(pb::SetRequest& request);
   // Returns true if the reply must wait for notify_watchers.
   bool finish_mutation(const pb::SetRequest& request, ConnectionId connection_id, pb::Outcome& outcome);

@@ -44,7 +44,7 @@ Result<std::size_t> estimate_reply_size(SetState& state, const pb::SetRequest& r
     const std::size_t record_count =
         batch.names_size() + batch.inode_ids_size() +
         (batch.listed_directory_ids().empty() ? 0 : 2 * batch.max_listed_entry_count());
-    return record_count * kTypicalEntrySize + batch.max_content_size();
+    return record_count * kTypicalEntrySize;
   }
   if (request.has_list_wide_directory())
     return std::min(request.list_wide_directory().limit(), kMaxListingPageSize) * kTypicalEntrySize;

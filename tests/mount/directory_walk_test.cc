@@ -57,7 +57,6 @@ void change_and_verify_file(int change_index, const path& changed, const path& w
     ASSERT_EQ(::setxattr(changed.c_str(), "user.a", "1", 1, 0), 0);
     EXPECT_EQ(::getxattr(walked.c_str(), "user.a", nullptr, 0), 1);
   } else {
-    // The open has used a prefetched watch.
     const FileDescriptor file = open_file(walked, O_RDONLY);
     EXPECT_EQ(read_content(file), "old");
     write_at(open_file(changed, O_WRONLY), 0, "newer");

@@ -155,9 +155,7 @@ Task<std::size_t> walk_directory(Client& client, InodeId directory_id, VisitOrde
       entry_count += co_await walk_directory(client, inode.inode_id, order);
       continue;
     }
-    const std::unique_ptr<OpenFile> file = client.open_file(inode.inode_id);
-    const Bytes content = expect_value(co_await file->read(0, 100), "reading");
-    expect_true(content.view() == entry.name, "{} has the content {}", entry.name, content.view());
+    expect_true(inode.size == entry.name.size(), "{} has the size {}", entry.name, inode.size);
   }
   co_return entry_count;
 }
@@ -170,6 +168,31 @@ Task<> create_files(Client& client, InodeId directory_id, int file_count) {
   }
   for (const auto& created : co_await await_all(client.get_router().get_loop(), std::move(creations), 16))
     expect_value(created, "creating a file");
+}
+
+void run_dead_walker(Simulation& simulation) {
+  // The promised 156 ms on a slow clock, and the commit.
+  constexpr Duration kMaxDelay = 400ms;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1, kNeverWideningThreshold), kNoWorkers);
+  const InodeId parent_id = test_bed.create_file({kRootInodeId, "parent"}, S_IFDIR);
+  InodeId last_id = 0;
+  for (const char* name : {"a", "b", "c", "d", "e"})
+    last_id = test_bed.create_file({parent_id, name}, S_IFREG, "old");
+  simulation.run_for(2s);
+  const ClientConnection walker = connect_walker(test_bed);
+  bool has_batch = false;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    has_batch |= packet.is_reply(pb::SetRequest::kReadBatch);
+    return std::optional(Duration::zero());
+  });
+  test_bed.wait_for_return(test_bed.start_operation(walker, {.type = kList, .inode_id = parent_id}));
+  for (const char* name : {"a", "b", "c", "d"})
+    simulation.run_task(describe_entry(walker.client, {parent_id, name}));
+  expect_true(has_batch, "the walk sent no read_batch request");
+  simulation.get_network().isolate("walker");
+  const Operation& write = test_bed.expect_success({.type = kWrite, .inode_id = last_id, .content = "new"});
+  expect_true(write.return_time - write.call_time < kMaxDelay,
+              "a dead walker delayed a write by over {} ms: {}", kMaxDelay / 1ms, write.describe());
 }
 
 void run_walk_requests(Simulation& simulation) {
@@ -208,6 +231,7 @@ void run_walk_requests(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"change-ahead-of-walk", run_change_ahead_of_walk},
                                    {"rename-during-batch", run_rename_during_batch},
+                                   {"dead-walker", run_dead_walker},
                                    {"walk-requests", run_walk_requests}};
 
 }  // namespace

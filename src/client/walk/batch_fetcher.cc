@@ -11,7 +11,6 @@ namespace shoal {
 namespace {
 
 constexpr Duration kMaxWaitTime = 40ms;
-constexpr std::uint32_t kContentSizePerEntry = 16 * kKiB;
 
 Duration get_term(const SetReply& reply) { return reply.response.outcome().short_lease().term_ms() * 1ms; }
 
@@ -28,8 +27,6 @@ void BatchFetcher::start_batch(InodeId directory_id, std::vector<DirectoryEntry>
   pb::ReadBatch& read = *request.mutable_read_batch();
   read.set_max_listed_entry_count(profile.lists_directories() ? entry_count : 0);
   read.set_reads_listed_files(profile.reads_files());
-  if (profile.reads_content())
-    read.set_max_content_size(std::min(entry_count * kContentSizePerEntry, kMaxReadBatchContentSize));
   Batch& batch = batches_.emplace_back();
   batch.request_time = request_time;
   batch.task.spawn(fetch_batch(batch, directory_id, std::move(entries), std::move(request)));
@@ -105,17 +102,12 @@ void BatchFetcher::store_leases(const std::vector<SetReply>& replies, ShortLease
 
 void BatchFetcher::store_details(Batch& batch, SetReply& reply) {
   pb::SetResponse& response = reply.response;
-  auto payload = reply.payloads.begin();
   batch.inodes.reserve(batch.inodes.size() + response.inode_details_size());
   for (int index = 0; index < std::min(response.many_attributes_size(), response.inode_details_size());
        ++index) {
     const pb::Attributes& attributes = response.many_attributes(index);
     StoredInode inode{.version = get_inode_version(attributes),
                       .details = std::move(*response.mutable_inode_details(index))};
-    if (inode.details.has_content() && attributes.size() != 0) {
-      if (payload == reply.payloads.end() || payload->size() != attributes.size()) return;
-      inode.content = *payload++;
-    }
     std::vector<DirectoryEntry> listing;
     for (const pb::NamedEntry& entry : inode.details.entries())
       listing.push_back({entry.name(), entry.inode_id(), entry.file_type()});
@@ -143,7 +135,7 @@ std::optional<BatchFetcher::PrefetchedInode> BatchFetcher::find_inode(InodeId in
   for (const Batch& batch : std::views::reverse(batches_)) {
     const auto inode = batch.inodes.find(inode_id);
     if (inode != batch.inodes.end() && inode->second.version == get_inode_version(*attributes))
-      return PrefetchedInode{*attributes, inode->second.details, inode->second.content, batch.request_time};
+      return PrefetchedInode{*attributes, inode->second.details};
   }
   return std::nullopt;
 }

@@ -20,9 +20,7 @@ class BatchFetcher {
  public:
   struct PrefetchedInode {
     const pb::Attributes& attributes;
-    const pb::InodeDetails& details;  // With has_content, the batch has also granted a short watch.
-    const Bytes& content;
-    MonotonicTime request_time;
+    const pb::InodeDetails& details;
   };
 
   explicit BatchFetcher(Session& session);
@@ -38,7 +36,6 @@ class BatchFetcher {
   struct StoredInode {
     Timestamp version = 0;
     pb::InodeDetails details;
-    Bytes content;
   };
 
   // Removed, and so cancelled, when its leases expire.

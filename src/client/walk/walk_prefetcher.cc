@@ -89,14 +89,6 @@ void WalkPrefetcher::record_lookup(const Location& location, InodeId inode_id) {
   reload_task_.spawn(reload_listing(location.directory_id));
 }
 
-void WalkPrefetcher::record_open(InodeId inode_id) {
-  const std::shared_ptr<WalkProfile>* visitor = visitors_.find(inode_id);
-  if (visitor == nullptr) return;
-  (*visitor)->record_open();
-  if (const auto inode = batches.find_inode(inode_id); inode && inode->details.has_content())
-    session_.watches.record_grant(inode->attributes, inode->request_time);
-}
-
 Task<> WalkPrefetcher::reload_listing(InodeId directory_id) {
   const std::unique_ptr<DirectoryStream> stream = open_internal_listing(session_, directory_id);
   LookupPredictor predictor(find_directory(directory_id)->predictor.profile);

@@ -21,8 +21,6 @@ class WalkPrefetcher {
   // wait.
   std::optional<MonotonicTime> prepare_lookup(const Location& location);
   void record_lookup(const Location& location, InodeId inode_id);
-  // Also hands a prefetched watch to the session's FileWatches.
-  void record_open(InodeId inode_id);
 
   BatchFetcher batches;
 

@@ -22,12 +22,10 @@ class WalkProfile {
       ++directory_count_since_listing_;
     } else {
       listing_count_since_file_ = 0;
-      ++file_count_since_open_;
     }
   }
   // For a lookup that the walk's order did not predict.
   void record_miss() { consecutive_visit_count_ = 0; }
-  void record_open() { file_count_since_open_ = 0; }
   // For the first page of a visited directory.
   void record_listing(std::size_t entry_count, MonotonicTime now) {
     directory_count_since_listing_ = 0;
@@ -39,7 +37,6 @@ class WalkProfile {
   // False for a program that picks some entries, as an interpreter does when it imports modules.
   [[nodiscard]] bool is_exhaustive() const { return consecutive_visit_count_ >= kMinExhaustiveVisitCount; }
   [[nodiscard]] bool reads_files() const { return listing_count_since_file_ < kRecentEventCount; }
-  [[nodiscard]] bool reads_content() const { return file_count_since_open_ < kRecentEventCount; }
   [[nodiscard]] bool lists_directories() const { return directory_count_since_listing_ < kRecentEventCount; }
 
   // A cost is a number of entries, with those of a directory's listing.
@@ -79,7 +76,6 @@ class WalkProfile {
   double mean_entry_count_ = 0;
   std::uint64_t consecutive_visit_count_ = 0;
   std::uint64_t listing_count_since_file_ = kRecentEventCount;
-  std::uint64_t file_count_since_open_ = kRecentEventCount;
   std::uint64_t directory_count_since_listing_ = kRecentEventCount;
 };
 

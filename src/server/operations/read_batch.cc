@@ -1,4 +1,4 @@
-// Returns entries, inodes, listings and small files ahead of a directory walk. The reply has exactly the
+// Returns entries, inodes and listings ahead of a directory walk. The reply has exactly the
 // records on which it grants a short lease, so nothing here waits.
 #include <sys/stat.h>
 
@@ -24,11 +24,9 @@ class BatchReader {
         state_(leader.context.state),
         call_(call),
         batch_(call.request.read_batch()),
-        remaining_entry_count_(batch_.max_listed_entry_count()),
-        remaining_content_size_(batch_.max_content_size()) {}
+        remaining_entry_count_(batch_.max_listed_entry_count()) {}
 
-  // Returns the blobs of the reply's payloads.
-  Result<pb::BlobRangeList> read_records() {
+  Status read_records() {
     for (const pb::EntryName& name : batch_.names()) {
       SHOAL_ASSIGN(const std::optional<pb::Entry> entry, find_entry(state_, name));
       if (entry) add_entry(name, *entry);
@@ -36,7 +34,7 @@ class BatchReader {
     for (const InodeId inode_id : batch_.inode_ids()) SHOAL_TRY(add_inode(inode_id));
     for (const InodeId directory_id : batch_.listed_directory_ids())
       SHOAL_TRY(add_inode(directory_id, /*is_listed=*/true));
-    return std::move(blobs_);
+    return {};
   }
 
  private:
@@ -59,32 +57,12 @@ class BatchReader {
     pb::InodeDetails& details = *call_.reply.response.add_inode_details();
     details.set_symlink_target(inode->symlink_target());
     *details.mutable_extended_attributes() = std::move(*inode->mutable_extended_attributes());
-    if (S_ISREG(inode->attributes().mode())) add_content(*inode, details);
     pb::Attributes& attributes = *call_.reply.response.add_many_attributes();
     attributes = std::move(*inode->mutable_attributes());
     if (!attributes.has_directory()) return {};
     if (call_.request.watches_moves())
       leader_.move_announcer.add_watch(inode_id, call_.request.session_id(), call_.connection_id);
     return is_listed ? add_listing(attributes, details) : Status();
-  }
-
-  // Only for a file that is empty or one extent.
-  void add_content(const pb::Inode& file, pb::InodeDetails& details) {
-    const std::uint64_t size = file.attributes().size();
-    const auto& extents = file.first_chunk().extents();
-    if (batch_.max_content_size() == 0 || size > std::min(kMaxBatchedFileSize, remaining_content_size_) ||
-        (size != 0 && (extents.empty() || extents[0].offset() != 0 || extents[0].length() != size))) {
-      return;
-    }
-    leader_.file_watches.grant_watch(file.attributes(), call_.request, call_.connection_id);
-    details.set_has_content(true);
-    if (size == 0) return;
-    remaining_content_size_ -= size;
-    pb::BlobRange& range = *blobs_.add_ranges();
-    range.set_slot(get_slot(file.attributes().inode_id()));
-    range.set_blob_id(extents[0].blob_id());
-    range.set_offset(extents[0].blob_offset());
-    range.set_length(size);
   }
 
   Status add_listing(const pb::Attributes& directory, pb::InodeDetails& details) {
@@ -116,8 +94,6 @@ class BatchReader {
   LeaderCall& call_;
   const pb::ReadBatch& batch_;
   std::uint32_t remaining_entry_count_;
-  std::uint32_t remaining_content_size_;
-  pb::BlobRangeList blobs_;
 };
 
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
@@ -127,7 +103,6 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
                            kMaxReadBatchEntryCount));
   SHOAL_TRY(
       validate_limit("max_listed_entry_count", batch.max_listed_entry_count(), kMaxReadBatchEntryCount));
-  SHOAL_TRY(validate_limit("max_content_size", batch.max_content_size(), kMaxReadBatchContentSize));
   for (const pb::EntryName& name : batch.names()) SHOAL_TRY(validate_name(name.name()));
   SHOAL_TRY(validate_items(request, batch.names(), get_entry_slot));
   SHOAL_TRY(validate_items(request, batch.listed_directory_ids(), get_slot));
@@ -146,15 +121,15 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await begin_read(leader, call));
-  SHOAL_CO_ASSIGN(const pb::BlobRangeList blobs, BatchReader(leader, call).read_records());
+  SHOAL_CO_TRY(BatchReader(leader, call).read_records());
   pb::SetResponse& response = call.reply.response;
   if (!response.batch_entries().empty() || !response.many_attributes().empty())
     leader.short_leases.complete_grant(call.request.session_id(),
                                        *response.mutable_outcome()->mutable_short_lease());
-  // The time of the read. The reply's own clock can rise while the blobs are read.
+  // The time of the read.
   response.mutable_outcome()->mutable_decision()->set_timestamp(leader.context.state.get_clock());
   leader.file_uses.record_reply(call.connection_id, call.request, response);
-  co_return co_await read_blobs(leader.context.state.store, blobs, call.reply.payloads);
+  co_return {};
 }
 
 }  // namespace
