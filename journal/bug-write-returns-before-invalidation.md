@@ -1,7 +1,7 @@
 # A write returned while a watching mount had the old pages
 
-Covers `caches/write-returns-before-invalidation`, `caches/unlisted-watch-on-new-file`, `caches/dead-walker-delays-write` and K76.
-A model that tested the caches independently found the three scripts' bugs.
+Covers `caches/write-returns-before-invalidation`, `caches/unlisted-watch-on-new-file` and K76.
+A model that tested the caches independently found the two scripts' bugs.
 
 | Symptom | Cause | Fix | Simulator scenario |
 |---|---|---|---|
@@ -24,5 +24,3 @@ write waits for no watch, which is the deleted exception. It now requires that a
   second round for each write, which removes the pages and blocks fills before the commit. A writable page lease is such a round, and the script
   passed when its writer held one. But the write then waited 11.6 s for the stopped reader, where 3 s are promised, and only 64 clients could read the file. A separate
   protocol was not built: it would block every fill for as long as a large file has an open write. The zeros beside a truncation are [fixed](bug-truncation-zeroes-spliced-bytes.md).
-- **`caches/dead-walker-delays-write`.** Prefetched content comes with a watch, and the kernel uses a size for 0.7 s after its grant, so no shorter
-  retention reaches 156 ms. Without the watch every `open` needs a request, which removes the gain of prefetching content. That was not attempted.
