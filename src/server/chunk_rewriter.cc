@@ -155,7 +155,7 @@ Task<Status> ChunkRewriter::rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Ti
   const bool adds_data = ranges != get_rewritten_ranges(*chunk, RewriteMode::kCompaction);
   if (adds_data || !space_gate_.try_reserve_copy(required_bytes)) {
     if (mode == RewriteMode::kCompaction) co_return ErrorCode::kNoSpace;
-    SHOAL_CO_TRY(co_await space_gate_.wait_and_reserve(required_bytes));
+    SHOAL_CO_TRY(co_await space_gate_.wait_and_reserve(required_bytes, chunk_id));
   }
   const absl::Cleanup release_space = [&] { space_gate_.release(required_bytes); };
   SHOAL_CO_TRY(co_await propose_rewrite(chunk_id, *chunk, ranges));

@@ -25,10 +25,11 @@ constexpr std::size_t kBatchKeyCount = 256;
 constexpr std::int64_t kUsableBytesPerUnlinkedByte = 1024;
 constexpr std::uint64_t kMaxCountedFileSize = 1024 * kGiB;
 
-FileSpace estimate_file_space(const pb::Attributes& attributes) {
-  const std::uint64_t stored_size = std::min(get_stored_size(attributes), kMaxCountedFileSize);
+FileSpace estimate_file_space(const pb::Inode& inode) {
+  const std::uint64_t stored_size = std::min(get_stored_size(inode.attributes()), kMaxCountedFileSize);
   const std::uint64_t first_chunk_size = std::min<std::uint64_t>(stored_size, kChunkSize);
-  return {estimate_stored_bytes(first_chunk_size), static_cast<std::int64_t>(stored_size - first_chunk_size)};
+  return {estimate_stored_bytes(first_chunk_size), static_cast<std::int64_t>(stored_size - first_chunk_size),
+          static_cast<std::int64_t>(inode.ByteSizeLong())};
 }
 
 }  // namespace
@@ -103,7 +104,7 @@ bool ClosedFileCollector::find_orphans() {
                           .found_at = now,
                           .open_until = now,
                           .next_poll_time = now + kRenewalTimeout - kPollPeriod,
-                          .space = inode ? estimate_file_space(inode->attributes()) : FileSpace(),
+                          .space = inode ? estimate_file_space(*inode) : FileSpace(),
                           .is_striped = size > kChunkSize};
       orphans_.emplace(inode_id, orphan);
       unlinked_space_ += orphan.space;
@@ -200,6 +201,7 @@ void ClosedFileCollector::record_removals(std::span<const InodeId> inode_ids) {
   for (const InodeId inode_id : inode_ids) removed += orphans_.extract(inode_id).mapped().space;
   unlinked_space_.first_chunk_bytes -= std::min(unlinked_space_.first_chunk_bytes, removed.first_chunk_bytes);
   unlinked_space_.striped_bytes -= std::min(unlinked_space_.striped_bytes, removed.striped_bytes);
+  unlinked_space_.record_bytes -= std::min(unlinked_space_.record_bytes, removed.record_bytes);
   absl::erase_if(closed_times_, [&](const auto& closed) { return !orphans_.contains(closed.first.first); });
   recent_removals_.emplace_back(context_.loop.now(), removed);
   chunk_collector_.request_processing();

@@ -23,10 +23,12 @@ constexpr std::int64_t estimate_stored_bytes(std::uint64_t content_bytes) {
 struct FileSpace {
   std::int64_t first_chunk_bytes = 0;  // On that set.
   std::int64_t striped_bytes = 0;      // Spread over all sets.
+  std::int64_t record_bytes = 0;       // Of the inodes, in the index.
 
   FileSpace& operator+=(const FileSpace& other) {
     first_chunk_bytes += other.first_chunk_bytes;
     striped_bytes += other.striped_bytes;
+    record_bytes += other.record_bytes;
     return *this;
   }
 };

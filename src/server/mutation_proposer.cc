@@ -41,13 +41,14 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
   std::optional<ShortLeaseManager::Change> change;
   if (plan != nullptr && change.emplace(short_leases_, request).has_conflicts())
     co_await change->recall_conflicts();
+  if (space_gate_.should_delay_unlink(request)) co_return set_refusal(response, ErrorCode::kUnavailable);
   const std::int64_t required_bytes = estimate_required_space(request, payloads);
   Status admission;
   if (!space_gate_.try_reserve(required_bytes)) {
     // The state machine answers a request that has run with its first outcome.
     admission = ErrorCode::kNoSpace;
     if (!request.has_retry_id() || !may_have_run(context_.state, request))
-      admission = co_await space_gate_.wait_and_reserve(required_bytes);
+      admission = co_await space_gate_.wait_and_reserve(required_bytes, request);
   }
   const std::int64_t reserved_bytes = admission ? required_bytes : 0;
   const absl::Cleanup release_space = [&] { space_gate_.release(reserved_bytes); };

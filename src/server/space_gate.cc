@@ -1,9 +1,8 @@
 #include "server/space_gate.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
+#include "layout/protocol_limits.h"
 #include "namespace/blockers.h"
 
 namespace shoal {
@@ -11,7 +10,13 @@ namespace {
 
 // Below the timeout of a client's first attempt.
 constexpr Duration kMaxWait = 2s;
-constexpr Duration kCheckPeriod = 10ms;
+// By then, the files that were unlinked before a mutation began to wait are freed, with their chunks.
+constexpr Duration kRemovalTimeout = kOrphanGracePeriod + 6s;
+// A write waits for its later chunks and then for its first one, so two such waits get it fenced.
+constexpr Duration kMinStripedWait = kOpenWriteTimeout / 2;
+constexpr Duration kStripedWaitRetention = 2 * kOpenWriteTimeout;
+// A smaller mutation that fits does not wait behind others, so that bulk writes cannot stop all other work.
+constexpr std::int64_t kMinOrderedBytes = 64 * kKiB;
 // A checkpoint, or the log that a lagging member needs, can keep garbage for much longer.
 constexpr Duration kStallTimeout = 10s;
 // A compaction of the index, or a file system that frees blocks late, hides space for about this long.
@@ -35,6 +40,30 @@ bool consumes_space(const pb::SetRequest& request) {
   });
 }
 
+bool may_unlink_file(const pb::SetRequest& request) {
+  return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
+    return step->has_drop_link() || step->insert_entry().replace() ||
+           step->remove_entry().purpose() == pb::Step::RemoveEntry::PURPOSE_UNLINK;
+  });
+}
+
+// The batches of a move have no id of their own, so they share one position.
+SpaceWaitQueue::WaiterId get_waiter_id(const pb::SetRequest& request) {
+  if (request.has_retry_id()) return {request.retry_id().session_id(), request.retry_id().sequence()};
+  if (const pb::Transaction* transaction = find_transaction(request))
+    return {transaction->session_id(), transaction->sequence()};
+  return {0, request.slot()};
+}
+
+// A chunk that has changed after `clock` does not count, since it may go on changing and never be compacted.
+bool may_compactions_free(const SetState& state, Timestamp clock, std::int64_t byte_count) {
+  for (const auto& [chunk_id, changed_at] : state.compaction_candidates) {
+    if (changed_at <= clock) byte_count -= std::int64_t{kChunkSize};
+    if (byte_count <= 0) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::int64_t estimate_required_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
@@ -51,11 +80,15 @@ std::int64_t estimate_required_space(const pb::SetRequest& request, const std::v
 }
 
 bool SpaceGate::try_reserve(std::int64_t byte_count) {
-  return byte_count == 0 || try_reserve(byte_count, context_.log.get_space(), 0);
+  return byte_count == 0 || try_reserve(byte_count, context_.log.get_space(), 0,
+                                        wait_queue_.get_total_bytes(context_.loop.now()));
 }
 
-bool SpaceGate::try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes) {
-  if (std::min(space.usable_bytes + advance_bytes, space.writable_bytes) < reserved_bytes_ + byte_count)
+bool SpaceGate::try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes,
+                            std::int64_t earlier_waiter_bytes) {
+  if (byte_count < kMinOrderedBytes) earlier_waiter_bytes = 0;
+  if (std::min(space.usable_bytes + advance_bytes, space.writable_bytes) <
+      reserved_bytes_ + earlier_waiter_bytes + byte_count)
     return false;
   reserved_bytes_ += byte_count;
   stall_.reset();
@@ -79,51 +112,99 @@ bool SpaceGate::is_proposal_limit_reached(std::int64_t proposed_bytes) const {
   return proposed_bytes > (space.writable_bytes + get_reserve_bytes(space)) / kFreeBytesPerProposedByte;
 }
 
-Status SpaceGate::check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes,
-                                    std::int64_t volume_striped_bytes) {
+Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueue::Waiter& waiter,
+                                    bool is_first_check, std::int64_t volume_striped_bytes) {
   const StorageSpace space = context_.log.get_space();
   PendingSpace pending = closed_files_.estimate_pending_space();
   pending.total.striped_bytes = std::max(pending.total.striped_bytes, volume_striped_bytes);
   if (try_reserve(byte_count, space,
                   std::min(estimate_local_bytes(context_.state, pending.unlinked),
-                           get_reserve_bytes(space) / kReserveBytesPerAdvanceByte)))
+                           get_reserve_bytes(space) / kReserveBytesPerAdvanceByte),
+                  waiter.earlier_bytes))
     return {};
   const std::int64_t missing_bytes = reserved_bytes_ + byte_count - space.usable_bytes;
   const MonotonicTime now = context_.loop.now();
   if (missing_bytes > 0) {
     stall_.reset();
     if (!shortage_start_time_) shortage_start_time_ = now;
-    const bool is_expected =
-        now - *shortage_start_time_ < kMinShortageDuration ||
-        std::cmp_greater_equal(context_.state.compaction_candidates.size() * kChunkSize, missing_bytes) ||
-        estimate_local_bytes(context_.state, pending.total) >= missing_bytes + earlier_waiter_bytes;
+    if (now - waiter.start_time > kRemovalTimeout) return ErrorCode::kNoSpace;
+    const bool is_expected = now - *shortage_start_time_ < kMinShortageDuration ||
+                             estimate_local_bytes(context_.state, pending.total) >=
+                                 missing_bytes + (is_first_check ? waiter.earlier_bytes : 0) ||
+                             may_compactions_free(context_.state, waiter.start_clock, missing_bytes);
     return is_expected ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
   }
+  // Only earlier waiters are in its way, and they may yet be refused.
+  if (space.writable_bytes >= reserved_bytes_ + byte_count) return ErrorCode::kWouldBlock;
   if (!stall_ || space.usable_bytes > stall_->usable_bytes) stall_ = {now, space.usable_bytes};
   return now - stall_->start_time < kStallTimeout ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
 }
 
-Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes) {
-  const Status status = check_and_reserve(byte_count, earlier_waiter_bytes, 0);
+Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id) {
+  const MonotonicTime now = context_.loop.now();
+  const bool is_first_check = !wait_queue_.contains(waiter_id);
+  const SpaceWaitQueue::Waiter waiter =
+      wait_queue_.renew_waiter(waiter_id, byte_count, now, context_.state.get_clock());
+  const Status status = check_and_reserve(byte_count, waiter, is_first_check, 0);
   if (status.code() != ErrorCode::kNoSpace || context_.state.get_owned_slots() == kAllSlots) co_return status;
   pb::SetResponse response;
   // A failed survey reports no pending bytes.
   static_cast<void>(co_await usage_reporter_.report_usage(pb::USAGE_SCOPE_VOLUME, response));
-  co_return check_and_reserve(byte_count, earlier_waiter_bytes,
+  co_return check_and_reserve(byte_count, waiter, is_first_check,
                               static_cast<std::int64_t>(response.usage().pending_striped_bytes()));
 }
 
-Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count) {
+Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id) {
   const MonotonicTime deadline = context_.loop.now() + kMaxWait;
-  Status status = co_await survey_and_reserve(byte_count, waiting_bytes_);
-  waiting_bytes_ += byte_count;
-  const absl::Cleanup stop_waiting = [&] { waiting_bytes_ -= byte_count; };
+  Status status = co_await survey_and_reserve(byte_count, waiter_id);
   while (status.code() == ErrorCode::kWouldBlock) {
     if (context_.loop.now() >= deadline) co_return ErrorCode::kUnavailable;
-    co_await sleep_for(context_.loop, kCheckPeriod);
-    status = co_await survey_and_reserve(byte_count, 0);
+    co_await sleep_for(context_.loop, SpaceWaitQueue::kUpdatePeriod);
+    status = co_await survey_and_reserve(byte_count, waiter_id);
+  }
+  wait_queue_.remove_waiter(waiter_id);
+  co_return status;
+}
+
+Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request) {
+  const SpaceWaitQueue::WaiterId waiter_id = get_waiter_id(request);
+  if (!request.has_write_chunk() && !request.write_inode().closes_write() &&
+      !request.write_inode().finishes_append())
+    co_return co_await wait_and_reserve(byte_count, waiter_id);
+  const auto [inode_id, data_epoch] =
+      request.has_write_chunk()
+          ? std::pair(request.write_chunk().inode_id(), request.write_chunk().stripes().data_epoch())
+          : std::pair(request.write_inode().inode_id(), request.write_inode().data_epoch());
+  const SessionAndInode key{waiter_id.first, inode_id};
+  MonotonicTime now = context_.loop.now();
+  absl::erase_if(striped_waits_,
+                 [now](const auto& item) { return now - item.second.renewal_time > kStripedWaitRetention; });
+  if (const auto earlier = striped_waits_.find(key); earlier != striped_waits_.end() &&
+                                                     earlier->second.data_epoch != data_epoch &&
+                                                     now - earlier->second.start_time > kRemovalTimeout) {
+    wait_queue_.remove_waiter(waiter_id);
+    co_return ErrorCode::kNoSpace;
+  }
+  const Status status = co_await wait_and_reserve(byte_count, waiter_id);
+  if (status.code() != ErrorCode::kUnavailable) co_return status;
+  now = context_.loop.now();
+  const MonotonicTime start_time =
+      wait_queue_.renew_waiter(waiter_id, byte_count, now, context_.state.get_clock()).start_time;
+  if (now - start_time >= kMinStripedWait) {
+    StripedWait& wait =
+        striped_waits_.try_emplace(key, StripedWait{data_epoch, start_time, now}).first->second;
+    if (wait.data_epoch == data_epoch) wait.start_time = start_time;
+    wait.renewal_time = now;
   }
   co_return status;
+}
+
+bool SpaceGate::should_delay_unlink(const pb::SetRequest& request) {
+  if (!may_unlink_file(request)) return false;
+  const StorageSpace space = context_.log.get_space();
+  return space.writable_bytes + get_reserve_bytes(space) < 0 &&
+         closed_files_.estimate_pending_space().total.record_bytes >
+             get_reserve_bytes(space) / kReserveBytesPerCopiedByte;
 }
 
 }  // namespace shoal

@@ -1,10 +1,11 @@
 // Accepts a mutation that takes space only if it fits on every member. One that will fit once unlinked files
-// are removed, chunks are compacted, or garbage is freed, waits for that.
+// are removed, chunks are compacted, or garbage is freed, waits for that, in the order of arrival.
 #pragma once
 
 #include <optional>
 
 #include "server/closed_file_collector.h"
+#include "server/space_wait_queue.h"
 #include "server/usage_reporter.h"
 
 namespace shoal {
@@ -17,7 +18,7 @@ class SpaceGate {
   SpaceGate(LeaderContext& context, ClosedFileCollector& closed_files, UsageReporter& usage_reporter)
       : context_(context), closed_files_(closed_files), usage_reporter_(usage_reporter) {}
 
-  // Reserves `byte_count` if it is writable now.
+  // Reserves `byte_count` if it is writable now, and no waiting mutation needs it.
   bool try_reserve(std::int64_t byte_count);
   // As try_reserve, for a copy that replaces at least as much live data. It may use a part of the reserve.
   bool try_reserve_copy(std::int64_t byte_count);
@@ -26,7 +27,11 @@ class SpaceGate {
   [[nodiscard]] bool is_proposal_limit_reached(std::int64_t proposed_bytes) const;
   // Fails with kNoSpace, or with kUnavailable if the space is still expected and the request should be
   // repeated.
-  Task<Status> wait_and_reserve(std::int64_t byte_count);
+  Task<Status> wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id);
+  Task<Status> wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request);
+  // An unlink copies its inode's record, and a member that lacks the space for a compaction keeps both
+  // copies. True if `request` must therefore wait until earlier unlinked files are freed.
+  bool should_delay_unlink(const pb::SetRequest& request);
   // Call for each reservation once its mutation is applied or refused.
   void release(std::int64_t byte_count) { reserved_bytes_ -= byte_count; }
 
@@ -37,18 +42,29 @@ class SpaceGate {
     std::int64_t usable_bytes = 0;
   };
 
-  bool try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes);
+  // A long wait of a write to a striped file. That write is fenced, and returns as a request with a new
+  // epoch.
+  struct StripedWait {
+    std::uint64_t data_epoch = 0;
+    MonotonicTime start_time;
+    MonotonicTime renewal_time;
+  };
+  using SessionAndInode = std::pair<std::uint64_t, InodeId>;
+
+  bool try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes,
+                   std::int64_t earlier_waiter_bytes);
   // Fails with kWouldBlock if the caller should wait. `volume_striped_bytes` are pending on all sets.
-  Status check_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes,
+  Status check_and_reserve(std::int64_t byte_count, const SpaceWaitQueue::Waiter& waiter, bool is_first_check,
                            std::int64_t volume_striped_bytes);
   // As check_and_reserve. Before it refuses, it asks for other sets' unlinked files, which have chunks here.
-  Task<Status> survey_and_reserve(std::int64_t byte_count, std::int64_t earlier_waiter_bytes);
+  Task<Status> survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id);
 
   LeaderContext& context_;
   ClosedFileCollector& closed_files_;
   UsageReporter& usage_reporter_;
   std::int64_t reserved_bytes_ = 0;
-  std::int64_t waiting_bytes_ = 0;
+  SpaceWaitQueue wait_queue_;
+  absl::btree_map<SessionAndInode, StripedWait> striped_waits_;
   std::optional<Stall> stall_;
   std::optional<MonotonicTime> shortage_start_time_;  // Of the first mutation that did not fit.
 };
