@@ -22,10 +22,10 @@ def test_burst():
     files = [client.open_file(f"/matrix-{index}", os.O_WRONLY | os.O_CREAT) for index in range(FILE_COUNT)]
     other_client.publish_file("/other", b"x")
 
-    def write_columns(file, column_indexes):
+    def write_columns(file, column_indexes, chunk_indexes=range(CHUNK_COUNT)):
         try:
             for column_index in column_indexes:
-                for chunk_index in range(CHUNK_COUNT):
+                for chunk_index in chunk_indexes:
                     client.library.pwrite(
                         file, os.urandom(RECORD_SIZE), RECORD_SIZE, chunk_index * MIB + column_index * STRIDE
                     )
@@ -37,6 +37,18 @@ def test_burst():
     def write_all_files(column_indexes):
         with ThreadPoolExecutor(FILE_COUNT) as pool:
             return dict(collections.Counter(pool.map(lambda file: write_columns(file, column_indexes), files)))
+
+    def write_all_chunks_at_once(column_index):
+        """A write waits for its commit, so each chunk needs its own thread."""
+        chunks = [(file, chunk_index) for file in files for chunk_index in range(CHUNK_COUNT)]
+        barrier = threading.Barrier(len(chunks))
+
+        def write_chunk(chunk):
+            barrier.wait()
+            return write_columns(chunk[0], [column_index], [chunk[1]])
+
+        with ThreadPoolExecutor(len(chunks)) as pool:
+            return dict(collections.Counter(pool.map(write_chunk, chunks)))
 
     def count_elections():
         """Planned handovers are not counted."""
@@ -54,7 +66,7 @@ def test_burst():
     assert write_all_files(range(column_count)) == {"success": FILE_COUNT}
     initial_election_count, completion_times = count_elections(), [time.monotonic()]
     threading.Thread(target=measure_latencies, daemon=True).start()
-    results = write_all_files([column_count])
+    results = write_all_chunks_at_once(column_count)
     times = completion_times + [time.monotonic()]
     election_count = count_elections() - initial_election_count
     memory_mib = max(read_status_field(cluster[name].process.pid, "VmHWM") // 1024 for name in cluster.server_names)

@@ -26,20 +26,21 @@ def test_strided_writes():
     # The control run writes the same chunks whole, so it also fills the set.
     size = MIB if IS_CONTROL else RECORD_SIZE
 
-    def write_column(file, pass_index):
+    # A write waits for its commit, so each chunk needs its own thread for all rewrites to be concurrent.
+    chunks = [(file, chunk_index) for file in files for chunk_index in range(CHUNK_COUNT)]
+
+    def write_record(chunk, pass_index):
+        file, chunk_index = chunk
         try:
-            for chunk_index in range(CHUNK_COUNT):
-                client.library.pwrite(
-                    file, os.urandom(size), size, chunk_index * MIB + pass_index * (MIB // PASS_COUNT)
-                )
+            client.library.pwrite(file, os.urandom(size), size, chunk_index * MIB + pass_index * (MIB // PASS_COUNT))
             client.library.fsync(file)
             return "success"
         except OSError as error:
             return errno.errorcode[error.errno]
 
-    with ThreadPoolExecutor(FILE_COUNT) as pool:
+    with ThreadPoolExecutor(len(chunks)) as pool:
         for pass_index in range(PASS_COUNT):
-            results = collections.Counter(pool.map(write_column, files, [pass_index] * FILE_COUNT))
+            results = collections.Counter(pool.map(write_record, chunks, [pass_index] * len(chunks)))
             if set(results) != {"success"}:
                 break
     log(

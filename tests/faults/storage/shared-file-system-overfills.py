@@ -10,7 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 # Properties: seconds=110 needs=loop
 from harness import IS_CONTROL, MIB, Client, Cluster, log, run_test, wait_until
 
-DISK_MIB, THREAD_COUNT, ROUND_COUNT = 1024, 4, 5
+# Even a loaded machine writes more than the reserve of this disk in one second.
+DISK_MIB, ROUND_COUNT = 384, 5
+# A write waits for its commit, so these decide the bytes in flight.
+THREAD_COUNT, WRITE_SIZE = 16, 8 * MIB
 
 
 def test_full_set():
@@ -19,13 +22,13 @@ def test_full_set():
     cluster.disks.update(dict.fromkeys(("s1", "s2", "s3"), cluster.disks["shared"]))
     cluster.create_volume(3)
     config_path = cluster.write_client_config("20s")
-    writer, content, error_names = Client(config_path, raises_errors=True), os.urandom(MIB), []
+    writer, content, error_names = Client(config_path, raises_errors=True), os.urandom(WRITE_SIZE), []
 
     def write_file(index):
         file = writer.open_file(f"/{index}", os.O_WRONLY | os.O_CREAT)
         try:
-            for offset in range(0, DISK_MIB * MIB, MIB):
-                writer.library.pwrite(file, content, MIB, offset)
+            for offset in range(0, DISK_MIB * MIB, WRITE_SIZE):
+                writer.library.pwrite(file, content, WRITE_SIZE, offset)
         except OSError as error:
             error_names.append(errno.errorcode[error.errno])
         writer.library.close(file)
