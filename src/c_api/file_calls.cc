@@ -1,6 +1,7 @@
 // The exported functions on regular files.
 #include "c_api/buffer_transfer.h"
 #include "c_api/file_handle.h"
+#include "client/append_limit.h"
 #include "client/file_status.h"
 #include "client/lock_conversion.h"
 
@@ -8,7 +9,6 @@ namespace shoal::c_api {
 namespace {
 
 constexpr int kSupportedOpenFlags = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_SYNC | O_CLOEXEC;
-constexpr std::size_t kMaxAppendSize = 64 * kMiB;
 
 Task<Status> prepare_write(Volume& volume, shoal_file& handle) {
   SHOAL_CO_TRY(co_await volume.get_lock_table().check_locks(handle.inode.inode_id));

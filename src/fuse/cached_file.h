@@ -146,7 +146,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Status> write_back(OpenFile& file, std::uint64_t offset, Bytes content);
   // Writes back the earlier stores to mappings, for a request whose caller holds the inode's lock.
   Task<> save_modified_pages();
-  Task<Status> write_content(OpenFile& file, KernelWrite write);
+  // Returns the number of written bytes, which is short only if the set of the next chunk is full.
+  Task<Result<std::size_t>> write_content(OpenFile& file, KernelWrite write);
   Task<Status> allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
                               AllocationMode mode);
   // Runs `truncation`. Meanwhile the kernel holds back the file's writeback.
@@ -257,7 +258,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<> remove_changed_pages(PageRange pages);
   Task<> remove_written_pages(const KernelWrite& write, bool has_failed);
   Task<Status> write_leased_content(OpenFile& file, std::uint64_t offset, Bytes content);
-  Task<Status> apply_write(OpenFile& file, KernelWrite write);
+  Task<Result<std::size_t>> write_chunks_in_order(OpenFile& file, std::uint64_t offset, Bytes content);
+  Task<Result<std::size_t>> apply_write(OpenFile& file, KernelWrite write);
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
   Task<Status> try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease,
                               Duration& removal_timeout);

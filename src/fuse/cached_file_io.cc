@@ -1,7 +1,9 @@
 #include <absl/cleanup/cleanup.h>
 
+#include "client/file_writer.h"
 #include "fuse/cached_file.h"
 #include "fuse/thread_status.h"
+#include "layout/chunk_range.h"
 
 namespace shoal {
 namespace {
@@ -17,15 +19,17 @@ constexpr Duration kFirstRemovalTimeout = 1s;
 constexpr Duration kRemovalCheckPeriod = 100ms;
 constexpr std::size_t kRecentFillCount = 64;
 
-// Writes `content` only if an append and a write at `offset` could both have that result. If another client
-// has meanwhile extended the file and left the range unwritten, an append takes effect before that change.
-Task<Status> write_unless_overtaken(OpenFile& file, std::uint64_t offset, Bytes content) {
+// An append and a write at `offset` must both allow the result. If another client has meanwhile extended the
+// file and left the range unwritten, an append takes effect before that change. Returns false then, and the
+// caller writes at `offset`.
+Task<Result<bool>> try_append_at_offset(OpenFile& file, std::uint64_t offset, Bytes content) {
   const Status status = co_await file.append_if_size_equals(offset, content);
-  if (status.code() != ErrorCode::kExists) co_return status;
+  if (status) co_return true;
+  if (status.code() != ErrorCode::kExists) co_return status.error();
   SHOAL_CO_ASSIGN(const Bytes present, co_await file.read(offset, content.size() + 1));
   if (present.size() <= content.size() || present.view().find_first_not_of('\0') < content.size())
     co_return ErrorCode::kBusy;
-  co_return co_await file.write(offset, std::move(content));
+  co_return false;
 }
 
 }  // namespace
@@ -320,18 +324,41 @@ Task<> CachedFile::remove_written_pages(const KernelWrite& write, bool has_faile
   }
 }
 
-Task<Status> CachedFile::write_content(OpenFile& file, KernelWrite write) {
+Task<Result<std::size_t>> CachedFile::write_content(OpenFile& file, KernelWrite write) {
   confirm_truncation();
   const bool is_in_page_cache = write.is_in_page_cache;
-  SHOAL_CO_TRY(co_await apply_write(file, std::move(write)));
+  SHOAL_CO_ASSIGN(const std::size_t written_length, co_await apply_write(file, std::move(write)));
   const Status status = co_await lease_->wait_for_deferred_watchers();
   if (!is_in_page_cache) co_await restore_size_for_appends();
-  co_return status;
+  SHOAL_CO_TRY(status);
+  co_return written_length;
 }
 
-Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
+// Each chunk's set can be full. In this order, the changed bytes are a prefix that a short count can report.
+Task<Result<std::size_t>> CachedFile::write_chunks_in_order(OpenFile& file, std::uint64_t offset,
+                                                            Bytes content) {
+  SHOAL_CO_TRY(check_file_range(offset, content.size()));
+  std::size_t written_length = 0;
+  while (written_length < content.size()) {
+    const std::uint64_t position = offset + written_length;
+    const Bytes part = content.slice(written_length, kChunkSize - position % kChunkSize);
+    const Status status = co_await file.write(position, part);
+    if (!status && written_length != 0) {
+      if (status.code() == ErrorCode::kNoSpace) break;
+      add_former_size(size_);
+      is_kernel_size_smaller_ |= position > size_;
+      record_written_end(position);
+      request_synchronization();
+    }
+    SHOAL_CO_TRY(status);
+    written_length += part.size();
+  }
+  co_return written_length;
+}
+
+Task<Result<std::size_t>> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
   if (write.is_append) SHOAL_CO_TRY(co_await check_append_position(write));
-  const std::size_t length = write.content.size();
+  std::size_t length = write.content.size();
   const PageRange written_pages = get_kernel_pages(write.offset, length);
   const bool is_extending = write.is_append || write.offset + length > size_;
   ActivityGuard cached_write;
@@ -350,7 +377,7 @@ Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
     if (!status) {
       const ActivityGuard change = start_activity(Activity::Type::kChange, written_pages);
       co_await remove_written_pages(write, /*has_failed=*/true);
-      co_return status;
+      co_return status.error();
     }
   } else if (is_extending && !write.is_in_page_cache) {
     co_await wait_until_growth_is_safe();
@@ -368,12 +395,14 @@ Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
     co_await remove_changed_pages(pages);
   }
   std::uint64_t offset = write.offset;
+  bool is_appended = write.is_append;
   if (write.is_append) {
     SHOAL_CO_ASSIGN(offset, co_await file.append(std::move(write.content)));
   } else if (write.is_ambiguous) {
-    SHOAL_CO_TRY(co_await write_unless_overtaken(file, offset, std::move(write.content)));
-  } else {
-    SHOAL_CO_TRY(co_await file.write(offset, std::move(write.content)));
+    SHOAL_CO_ASSIGN(is_appended, co_await try_append_at_offset(file, offset, write.content));
+  }
+  if (!is_appended) {
+    SHOAL_CO_ASSIGN(length, co_await write_chunks_in_order(file, offset, std::move(write.content)));
   }
   // The kernel keeps its size after an asynchronous write that it has taken for an overwrite.
   const bool needs_own_raise =
@@ -385,14 +414,14 @@ Task<Status> CachedFile::apply_write(OpenFile& file, KernelWrite write) {
   record_written_end(offset + length);
   extension.reset();
   // The pass below also makes a lowering that this write has deferred.
-  if (offset == write.offset && !is_kernel_size_greater_ && !needs_own_raise) co_return {};
+  if (offset == write.offset && !is_kernel_size_greater_ && !needs_own_raise) co_return length;
   // The kernel has put the content in the wrong page, whose lock it may hold until the reply.
   if (cached_write && offset != write.offset) background_tasks_.spawn(remove_changed_pages(written_pages));
   request_synchronization();
   // The kernel discards the reply to a lowering until an extending cached write has returned.
   if (offset > write.offset || !cached_write)
     co_await wait_for_pass(/*may_block_removal=*/write.is_in_page_cache);
-  co_return {};
+  co_return length;
 }
 
 Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,

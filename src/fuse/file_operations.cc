@@ -9,7 +9,7 @@ namespace {
 
 // The submitter of an asynchronous call may never go to sleep.
 constexpr Duration kCallDetectionTimeout = 20ms;
-// For a write that fails unless its call is identified.
+// For a write that fails, or is not atomic, unless its call is identified.
 constexpr Duration kRequiredCallTimeout = 1s;
 
 // For a READ or WRITE. The kernel names a lock owner only if it bypasses the page cache.
@@ -87,10 +87,15 @@ Task<Status> FileSystem::clear_privilege_bits(const Caller& caller, const OpenIn
   co_return {};
 }
 
-Task<Status> FileSystem::identify_and_write(const Caller& caller, OpenDescription& handle,
-                                            KernelWrite write) {
+Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, OpenDescription& handle,
+                                                         KernelWrite write) {
   CachedFile& cache = *handle.inode->cache;
   const InodeId inode_id = handle.inode->permissions.inode_id;
+  AppendGatherer& gatherer = handle.inode->append_gatherer;
+  if (gatherer.skip_appended_part(write)) {
+    co_await cache.restore_size_for_appends();
+    co_return write.content.size();
+  }
   const bool has_append_flag = write.is_append;
   write.is_append |= cache.is_unknown_offset(write.offset);
   write.is_ambiguous = write.arrival.may_append && !write.is_append;
@@ -102,9 +107,9 @@ Task<Status> FileSystem::identify_and_write(const Caller& caller, OpenDescriptio
   if (!write.is_append && !write.is_ambiguous)
     co_return co_await write_content(caller, handle, std::move(write));
   const FileId file_id(kernel_.get_mount_point().device, inode_id);
-  const std::optional<SystemCall> call =
-      co_await find_writing_call(loop_, write.thread_id, file_id,
-                                 write.arrival.may_append ? kCallDetectionTimeout : kRequiredCallTimeout);
+  // The kernel makes even an asynchronous append wait, because it extends the file.
+  const Duration timeout = write.is_append ? kRequiredCallTimeout : kCallDetectionTimeout;
+  const std::optional<SystemCall> call = co_await find_writing_call(loop_, write.thread_id, file_id, timeout);
   if (call) {
     write.is_append = call->is_appending_write(has_append_flag);
     write.is_ambiguous = false;
@@ -112,10 +117,14 @@ Task<Status> FileSystem::identify_and_write(const Caller& caller, OpenDescriptio
     co_return Error{ErrorCode::kUnsupported,
                     "RWF_NOAPPEND needs a synchronous call that the mount may trace"};
   }
-  co_return co_await write_content(caller, handle, std::move(write));
+  const std::size_t length = write.content.size();
+  if (write.is_append || write.is_ambiguous) co_await gatherer.gather_content(kernel_, call, write);
+  SHOAL_CO_ASSIGN(const std::size_t written_length, co_await write_content(caller, handle, std::move(write)));
+  co_return std::min(written_length, length);
 }
 
-Task<Status> FileSystem::write_content(const Caller& caller, OpenDescription& handle, KernelWrite write) {
+Task<Result<std::size_t>> FileSystem::write_content(const Caller& caller, OpenDescription& handle,
+                                                    KernelWrite write) {
   SHOAL_CO_TRY(co_await check_locks(*handle.inode));
   SHOAL_CO_TRY(co_await clear_privilege_bits(caller, *handle.inode));
   co_return co_await handle.inode->cache->write_content(*handle.file, std::move(write));
@@ -152,13 +161,14 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
                     .is_in_page_cache = !is_direct_io(info)};
   if (write.is_in_page_cache) record_cached_pages(*handle->inode);
   const bool may_append = write.is_append || arrival.may_append;
-  Task<Status> unordered = identify_and_write(request.get_caller(), *handle, std::move(write));
-  Task<Status> ordered =
-      may_append ? handle->inode->appends.run_append(std::move(unordered)) : std::move(unordered);
-  const Status status = co_await ordered;
-  co_await cache.finish_write(arrival, static_cast<bool>(status));
-  SHOAL_CO_TRY(map_missing_inode(status));
-  request.send_reply(fuse_reply_write, length);
+  Task<Result<std::size_t>> unordered = identify_and_write(request.get_caller(), *handle, std::move(write));
+  Task<Result<std::size_t>> ordered =
+      may_append ? handle->inode->appends.run_append(std::move(unordered), length) : std::move(unordered);
+  const Result<std::size_t> written_length = map_missing_inode(co_await ordered);
+  if (!written_length) handle->inode->append_gatherer.record_failure();
+  co_await cache.finish_write(arrival, static_cast<bool>(written_length));
+  SHOAL_CO_TRY(written_length);
+  request.send_reply(fuse_reply_write, *written_length);
   co_return {};
 }
 

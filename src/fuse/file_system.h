@@ -203,8 +203,9 @@ class FileSystem {
   Task<Status> reply_open(Request& request, NodeId node_id, Attributes permissions, int flags);
   void record_cached_pages(OpenInode& inode);
   // The kernel omits RWF_APPEND and RWF_NOAPPEND, and appends at a size that may be outdated.
-  Task<Status> identify_and_write(const Caller& caller, OpenDescription& handle, KernelWrite write);
-  Task<Status> write_content(const Caller& caller, OpenDescription& handle, KernelWrite write);
+  Task<Result<std::size_t>> identify_and_write(const Caller& caller, OpenDescription& handle,
+                                               KernelWrite write);
+  Task<Result<std::size_t>> write_content(const Caller& caller, OpenDescription& handle, KernelWrite write);
   Task<Status> clear_privilege_bits(const Caller& caller, const OpenInode& inode);
   Task<> close_file_handle(std::uint64_t handle_id);
 

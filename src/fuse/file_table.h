@@ -9,6 +9,7 @@
 
 #include "client/client.h"
 #include "client/file_locks.h"
+#include "fuse/append_gatherer.h"
 #include "fuse/append_queue.h"
 #include "fuse/cached_file.h"
 #include "fuse/file_position_guard.h"
@@ -29,6 +30,7 @@ struct OpenInode {
   std::shared_ptr<CachedFile> cache;
   ReadBufferWriter::Registration mapping_registration;
   AppendQueue appends;
+  AppendGatherer append_gatherer;
   std::size_t handle_count = 0;
 };
 

@@ -4,11 +4,8 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
-#include <sys/uio.h>
 
 #include <algorithm>
-#include <bit>
-#include <climits>
 #include <fstream>
 #include <sstream>
 #include <vector>
@@ -41,18 +38,6 @@ struct Segment {
   std::uint64_t content_offset = 0;
 };
 
-std::vector<Segment> list_call_segments(pid_t thread_id, const SystemCall& call) {
-  if (call.number == SYS_read || call.number == SYS_pread64) return {{call.arguments[1], call.arguments[2]}};
-  std::vector<iovec> parts(std::min<std::uint64_t>(call.arguments[2], IOV_MAX));
-  parts.resize(read_caller_memory(thread_id, call.arguments[1], std::as_writable_bytes(std::span(parts))) /
-               sizeof(iovec));
-  std::vector<Segment> segments;
-  segments.reserve(parts.size());
-  for (const iovec& part : parts)
-    segments.push_back({std::bit_cast<std::uint64_t>(part.iov_base), part.iov_len});
-  return segments;
-}
-
 // The kernel advances the file position after the last request of a call.
 std::optional<std::uint64_t> find_call_offset(pid_t thread_id, const SystemCall& call) {
   const std::uint64_t offset = call.arguments[3];
@@ -62,7 +47,9 @@ std::optional<std::uint64_t> find_call_offset(pid_t thread_id, const SystemCall&
 
 // The kernel splits a long call into several requests.
 std::vector<Segment> list_request_segments(const DirectRead& read, const SystemCall& call) {
-  std::vector<Segment> segments = list_call_segments(read.thread_id, call);
+  std::vector<Segment> segments;
+  for (const CallerBuffer& buffer : list_caller_buffers(read.thread_id, call))
+    segments.push_back({buffer.address, buffer.length});
   if (segments.empty()) return {};
   const std::optional<std::uint64_t> call_offset = find_call_offset(read.thread_id, call);
   if (!call_offset) return {};

@@ -33,6 +33,14 @@ bool SystemCall::is_synchronous_read() const {
   return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
 }
 
+bool SystemCall::has_single_buffer() const {
+  return number == SYS_read || number == SYS_pread64 || number == SYS_write || number == SYS_pwrite64;
+}
+
+bool SystemCall::is_vectored_write() const {
+  return number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
+}
+
 std::optional<int> SystemCall::find_written_descriptor() const {
   constexpr auto kNumbers =
       std::to_array<long>({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendfile});

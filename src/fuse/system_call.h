@@ -21,6 +21,9 @@ struct SystemCall {
 
   bool operator==(const SystemCall&) const = default;
   [[nodiscard]] bool is_synchronous_read() const;
+  // True for the reads and writes whose arguments 1 and 2 are the address and the length of their buffer.
+  [[nodiscard]] bool has_single_buffer() const;
+  [[nodiscard]] bool is_vectored_write() const;
   // Returns the destination of the calls that write, and whose arguments show whether they append.
   [[nodiscard]] std::optional<int> find_written_descriptor() const;
   // For those calls. `has_append_flag` says that the descriptor has O_APPEND.
