@@ -5,8 +5,8 @@ A model that ran ordinary programs found `mapped-stores-overwrite-set-mtime`. Af
 **Cause.** A writeback is an ordinary write, which sets the time.
 
 **Fix.** Before it sets an explicit time, a mount writes its own pages back with `sync_file_range`, which needs no inode lock. If the file has a writable page lease,
-every client then recalls all pages, and sets the time again if that has changed it.
+every client also [recalls all pages first](bug-utimensat-takes-effect-twice.md).
 
-**Cost.** Such a call on a mapped file waits for the writeback on all mounts, or 12 s for a dead one. Another client can see the writeback's time during the call.
+**Cost.** Such a call on a mapped file waits for the writeback on all mounts, or 12 s for a dead one.
 
 **Tests.** The script, and `MappedStoresTest.DoNotReplaceALaterModificationTime`.

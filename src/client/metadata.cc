@@ -54,15 +54,17 @@ Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const 
   co_return session.import_attributes(reply.response.outcome().attributes());
 }
 
-// The writeback of a mapping's earlier stores replaces the modification time in `attributes`. So this recalls
-// every page, and then sets that time again.
-Task<Result<Attributes>> restore_modification_time(Session& session, Attributes attributes) {
-  const std::shared_ptr<PageLease> lease = PageLease::get_instance(session, attributes.inode_id);
-  SHOAL_CO_TRY(co_await lease->pin_pages(get_pages(0), PageLease::Purpose::kAccess));
-  SHOAL_CO_ASSIGN(const pb::Attributes current, co_await fetch_attributes(session, attributes.inode_id));
-  if (current.modification_time() == attributes.modification_time) co_return attributes;
-  const AttributeChanges changes{.modification_time = attributes.modification_time};
-  co_return co_await send_changes(session, attributes.inode_id, changes, /*grant=*/nullptr);
+// The writeback of a mapping's earlier stores would replace the time in `changes`, so this first recalls
+// every page.
+Task<Result<Attributes>> set_modification_time(Session& session, InodeId inode_id,
+                                               const AttributeChanges& changes) {
+  SHOAL_CO_ASSIGN(const pb::Attributes current, co_await fetch_attributes(session, inode_id));
+  if (!current.has_writable_pages())
+    co_return co_await send_changes(session, inode_id, changes, /*grant=*/nullptr);
+  const std::shared_ptr<PageLease> lease = PageLease::get_instance(session, inode_id);
+  SHOAL_CO_ASSIGN(const PageLease::Pin pin,
+                  co_await lease->pin_pages(get_pages(0), PageLease::Purpose::kAccess));
+  co_return co_await send_changes(session, inode_id, changes, /*grant=*/nullptr);
 }
 
 }  // namespace
@@ -71,10 +73,8 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
   const std::shared_ptr<LockGrant> grant = changes.size ? find_lock_grant(*session_, inode_id) : nullptr;
   const auto start = [&] { return send_changes(*session_, inode_id, changes, grant); };
   if (!changes.size) {
-    SHOAL_CO_ASSIGN(const Attributes attributes, co_await start());
-    if (!attributes.has_writable_pages || changes.modification_time.value_or(kCurrentTime) == kCurrentTime)
-      co_return attributes;
-    co_return co_await restore_modification_time(*session_, attributes);
+    if (changes.modification_time.value_or(kCurrentTime) == kCurrentTime) co_return co_await start();
+    co_return co_await set_modification_time(*session_, inode_id, changes);
   }
   const std::shared_ptr<PageLease> lease = get_page_lease(inode_id);
   PageLease::Access access{.pages = get_pages(*changes.size), .purpose = PageLease::Purpose::kTruncation};
