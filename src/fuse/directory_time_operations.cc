@@ -1,5 +1,9 @@
 // The exact times of a directory can need every set, so they are fetched only for the target of a stat. The
 // kernel sends the same GETATTR for each directory that a path passes through.
+#include <unistd.h>
+
+#include <algorithm>
+
 #include "fuse/access_call.h"
 #include "fuse/caller_memory.h"
 #include "fuse/file_system.h"
@@ -24,6 +28,7 @@ Task<bool> FileSystem::may_be_stat_target(const Request& request, InodeId direct
     std::filesystem::path path;
     FileId parent;
     FileId target;
+    CallingThread resolver;
   };
   const auto resolution = std::make_shared<Resolution>();
   const std::function<int()> resolve_parent = [resolution, thread, arguments = *stat_call] {
@@ -50,12 +55,20 @@ Task<bool> FileSystem::may_be_stat_target(const Request& request, InodeId direct
     if (found->inode_id == directory_id) co_return true;
   }
   const std::function<int()> resolve_target = [resolution, thread, arguments = *stat_call] {
+    resolution->resolver = {::gettid(), ::geteuid()};
     resolution->target = resolve_caller_path(thread.thread_id, arguments.directory_descriptor,
                                              resolution->path, arguments.flags);
     return 0;
   };
   co_await kernel_.call_as_application(resolve_target);
-  co_return resolution->target == FileId() || to_inode_id(resolution->target) == directory_id;
+  if (resolution->target != FileId()) co_return to_inode_id(resolution->target) == directory_id;
+  // A path that fails in or below the directory only passes through it. After any other failure, as by a
+  // concurrent rename, the caller may still have reached its target.
+  const NodeId searched_id = lookup_history_.find_searched_directory(resolution->resolver);
+  if (searched_id == 0) co_return true;
+  const auto is_directory = [&](NodeId node_id) { return nodes_.get_inode_id(node_id) == directory_id; };
+  co_return !is_directory(kRootNodeId) &&
+      std::ranges::none_of(nodes_.list_path_nodes(searched_id), is_directory);
 }
 
 Task<Result<Attributes>> FileSystem::fetch_required_attributes(const Request& request, InodeId inode_id) {

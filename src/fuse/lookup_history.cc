@@ -104,4 +104,10 @@ bool LookupHistory::has_found_node(CallingThread thread, NodeId node_id) {
   return state != nullptr && state->previous_node_id == node_id;
 }
 
+NodeId LookupHistory::find_searched_directory(CallingThread thread) {
+  const ThreadState* state = threads_.find(thread.get_key());
+  if (state == nullptr) return 0;
+  return state->lookup_parent != 0 ? state->lookup_parent : state->previous_lookup_parent;
+}
+
 }  // namespace shoal

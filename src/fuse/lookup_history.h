@@ -53,6 +53,8 @@ class LookupHistory {
   bool has_missed_name(CallingThread thread, NodeId directory);
   // True if it was a lookup that returned `node_id`.
   bool has_found_node(CallingThread thread, NodeId node_id);
+  // Returns the directory of the lookup among the thread's last two requests, or 0.
+  NodeId find_searched_directory(CallingThread thread);
 
   // A rename's permission checks follow its last lookup, and need no move of a dentry. But if the kernel has
   // refused that rename, the same requests begin the next path, and a LOOKUP then follows them.
