@@ -18,9 +18,13 @@ Linux 6.12 does so only with `O_DIRECT`. The requests equal those of calls with 
 that file, it reads the process's submission queues. It fails the request if an entry has offset -1 and a descriptor of the file whose position is
 not beyond the request, unless a newer entry explains the request (bug-stale-submission-entry.md). The error is not `EOPNOTSUPP`, after which a library may repeat the call synchronously at the wrong position.
 
-**Not detected.** A caller that the mount may not trace; registered files; rings in the application's own memory; an entry that was already reused;
+A registered file is identified by its path in the ring's `fdinfo`, and a descriptor with the same path. If that fails, the entry counts as one of this file,
+so a repeated range with an explicit offset can get `EIO` beside another file's call with offset -1.
+
+**Not detected.** A caller that the mount may not trace; rings in the application's own memory; an entry that was already reused;
 a plain `read` or `write` after one such call; and a kernel that has the defect but still speaks protocol 7.41.
 
 **Cost.** A repeated range costs a read of `/proc`, and from an asynchronous caller a thread too. A program that rewinds and repeats such a call gets `EIO` as well.
 
-**Tests.** `SizeRecordTest.IoUringAtTheFilePositionNeverRepeatsARange`. `mount/io-uring-position-never-advances` in `tests/faults` remains an expected failure.
+**Tests.** `SizeRecordTest.IoUringAtTheFilePositionNeverRepeatsARange`, `mount/registered-file-loses-position` and `mount/inherited-descriptor-loses-position`.
+`mount/io-uring-position-never-advances` in `tests/faults` remains an expected failure.

@@ -15,8 +15,7 @@ A quiet file still gets a cached handle where a direct one would cause a worse b
 | Caller | What direct I/O would do |
 |---|---|
 | Any, before Linux 6.6 | A shared mapping of an unchanged file would fail with `ENODEV` |
-| After Linux 6.12, one whose process has mapped a ring or `liburing` | Its [reads at the file position](bug-io-uring-file-position.md) would fail with `EIO` |
-| After Linux 6.12, one that the mount may not trace | Those reads would silently repeat a range |
+| After Linux 6.12, one that the mount may not trace | Its [`io_uring` reads at the file position](bug-io-uring-file-position.md) would silently repeat a range |
 
 | Remedy | Why not, on paper |
 |---|---|
@@ -27,14 +26,13 @@ A quiet file still gets a cached handle where a direct one would cause a worse b
 ## Cost
 
 - An earlier prototype measured small repeated reads at 36,000 a second instead of 460,000. Each `mmap` of a direct handle removes the file's pages.
-- Each read-only `open` of a quiet file reads `/proc/ID/maps`.
-- A program without `liburing` that opens a file before it creates its first ring now meets the `io_uring` bug on unchanged files too. So does one that inherits the descriptor.
+- Every other program now [meets the `io_uring` bug](bug-open-guesses-io-uring-use.md) on unchanged files too.
 - The [loss of a direct read into a shared mapping](bug-direct-read-into-mapping.md) now applies to unchanged source files too.
 
 ## Tests
 
-In `tests/faults`, `mount/cached-read-mixes-two-writes` and `mount/wrong-clock-mixes-two-writes` fail without the fix. `mount/io-uring-reads-quiet-file` checks the
-second row, and `mount/cached-read-mixes-two-writes.io-uring` is its expected failure.
+In `tests/faults`, `mount/cached-read-mixes-two-writes` and `mount/wrong-clock-mixes-two-writes` fail without the fix. `mount/io-uring-reads-quiet-file.untraceable` checks the
+second row, and `mount/untraceable-read-mixes-two-writes` is its expected failure.
 
-`QuietFileTest`, `MountTest.ACachedReadFailsAfterItsLockHasExpired`, `history/expired-write-leaves-stale-pages` and `programs/slow-root-call-breaks-cached-reads` now map a ring or load `liburing`,
-so that they still read through the page cache. `PagesOutlastTheirDescriptors` is skipped on kernels that need no cached handles.
+`QuietFileTest`, `MountTest.ACachedReadFailsAfterItsLockHasExpired`, `history/expired-write-leaves-stale-pages` and `programs/slow-root-call-breaks-cached-reads` mount with `page_cache`,
+and require with `mincore` that their reads are cached.

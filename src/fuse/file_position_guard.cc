@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "fuse/caller_memory.h"
+#include "fuse/registered_files.h"
 #include "fuse/system_call.h"
 #include "fuse/thread_status.h"
 
@@ -17,7 +18,6 @@ namespace {
 
 // Identifying a synchronous call only saves the search of the submission queues.
 constexpr Duration kCallDetectionTimeout = 200us;
-constexpr std::string_view kRingMappingName = "anon_inode:[io_uring]";
 
 struct SubmissionQueue {
   std::vector<io_uring_sqe> entries;  // A consumed entry stays until it is reused.
@@ -61,20 +61,36 @@ std::vector<io_uring_sqe> sort_newest_first(SubmissionQueue queue) {
   return {entries.rbegin(), entries.rend()};
 }
 
-bool may_cause_transfer(const DirectTransfer& transfer, FileId file_id, const io_uring_sqe& entry) {
+bool has_offset(const io_uring_sqe& entry) { return entry.off != UINT64_MAX; }
+
+// Ignores the file of `entry`.
+bool may_cause_transfer(const DirectTransfer& transfer, const io_uring_sqe& entry) {
   constexpr auto kReadOpcodes =
       std::to_array<std::uint8_t>({IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED});
   constexpr auto kWriteOpcodes =
       std::to_array<std::uint8_t>({IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED});
-  if ((entry.flags & IOSQE_FIXED_FILE) != 0 ||
-      std::ranges::count(transfer.is_write ? kWriteOpcodes : kReadOpcodes, entry.opcode) == 0)
-    return false;
-  const bool has_offset = entry.off != UINT64_MAX;
+  if (std::ranges::count(transfer.is_write ? kWriteOpcodes : kReadOpcodes, entry.opcode) == 0) return false;
   // The `len` of a vectored call counts its buffers, so only its first request matches.
-  if (has_offset && (transfer.offset < entry.off || transfer.offset - entry.off >= entry.len)) return false;
-  return get_descriptor_file_id(transfer.thread_id, entry.fd) == file_id &&
-         (has_offset ||
-          find_descriptor_position(transfer.thread_id, entry.fd).value_or(UINT64_MAX) <= transfer.offset);
+  return !has_offset(entry) || (transfer.offset >= entry.off && transfer.offset - entry.off < entry.len);
+}
+
+// True if the newest entry of `queue` that may have caused `transfer` has the offset -1.
+bool has_call_at_file_position(const DirectTransfer& transfer, FileId file_id, ino_t ring_id,
+                               const SubmissionQueue& queue) {
+  std::vector<io_uring_sqe> entries = sort_newest_first(queue);
+  std::erase_if(entries, [&](const io_uring_sqe& entry) { return !may_cause_transfer(transfer, entry); });
+  if (std::ranges::all_of(entries, has_offset)) return false;
+  std::optional<RegisteredFiles> registered_files;
+  const auto source = std::ranges::find_if(entries, [&](const io_uring_sqe& entry) {
+    if ((entry.flags & IOSQE_FIXED_FILE) != 0) {
+      if (!registered_files) registered_files.emplace(transfer.thread_id, ring_id);
+      return registered_files->may_be_file(entry.fd, file_id);
+    }
+    return get_descriptor_file_id(transfer.thread_id, entry.fd) == file_id &&
+           (has_offset(entry) ||
+            find_descriptor_position(transfer.thread_id, entry.fd).value_or(UINT64_MAX) <= transfer.offset);
+  });
+  return source != entries.end() && !has_offset(*source);
 }
 
 bool is_synchronous_transfer(const SystemCall& call, const DirectTransfer& transfer, FileId file_id) {
@@ -92,35 +108,17 @@ Task<bool> is_at_file_position(EventLoop& loop, KernelCaller& kernel, DirectTran
   const std::function<int()> count_entries = [transfer, file_id] {
     return static_cast<int>(
         std::ranges::count_if(read_submission_queues(transfer.thread_id), [&](const auto& ring) {
-          const std::vector<io_uring_sqe> entries = sort_newest_first(ring.second);
-          const auto source =
-              std::ranges::find_if(entries, std::bind_front(may_cause_transfer, transfer, file_id));
-          return source != entries.end() && source->off == UINT64_MAX;
+          return has_call_at_file_position(transfer, file_id, ring.first, ring.second);
         }));
   };
   const int entry_count = co_await kernel.call_as_application(count_entries);
   co_return entry_count != 0;
 }
 
-// Blocks, as read_submission_queues does. A program that has loaded liburing may create its ring later.
-bool has_io_uring_mapping(pid_t thread_id) {
-  std::ifstream text(make_thread_file_path(thread_id, "maps"));
-  for (std::string line; std::getline(text, line);) {
-    if (line.ends_with(kRingMappingName) || line.find("/liburing") != std::string::npos) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
-Task<bool> may_lose_file_position(KernelCaller& kernel, pid_t thread_id) {
-  if (kernel.advances_file_position()) co_return false;
-  if (read_system_call_text(thread_id).empty()) co_return true;
-  const std::function<int()> search_mappings = [thread_id] {
-    return has_io_uring_mapping(thread_id) ? 1 : 0;
-  };
-  const int result = co_await kernel.call_on_shared_thread(search_mappings);
-  co_return result != 0;
+bool can_guard_file_position(const KernelCaller& kernel, pid_t thread_id) {
+  return kernel.advances_file_position() || !read_system_call_text(thread_id).empty();
 }
 
 Task<Status> FilePositionGuard::check_transfer(EventLoop& loop, KernelCaller& kernel,

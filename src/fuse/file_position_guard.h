@@ -19,9 +19,8 @@ struct DirectTransfer {
   bool is_write = false;
 };
 
-// True if the kernel has that defect, and the thread's process has mapped a ring or liburing. Also if the
-// mount may not trace it, because the guard could then not fail its calls.
-Task<bool> may_lose_file_position(KernelCaller& kernel, pid_t thread_id);
+// False if the kernel has that defect, and the mount may not trace the thread.
+bool can_guard_file_position(const KernelCaller& kernel, pid_t thread_id);
 
 // One handle needs a guard for its reads, and one for its writes.
 class FilePositionGuard {

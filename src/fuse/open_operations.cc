@@ -40,9 +40,8 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeI
   // A cached read is not atomic, so the page cache is only for a handle that direct I/O could break, or that
   // no program reads (journal/bug-torn-cached-read.md).
   if (info.direct_io && !is_writable(flags) && (flags & O_DIRECT) == 0 && cache->is_quiet()) {
-    bool uses_page_cache = !can_map_direct_io_ || (flags & kOpenForExecution) != 0;
-    if (!uses_page_cache) uses_page_cache = co_await may_lose_file_position(kernel_, request.get_thread_id());
-    info.direct_io = !uses_page_cache;
+    info.direct_io = can_map_direct_io_ && (flags & kOpenForExecution) == 0 &&
+                     can_guard_file_position(kernel_, request.get_thread_id());
   }
   std::move(remove_handle).Cancel();
   if (NodeState* node = nodes_.find_state(node_id)) {

@@ -9,15 +9,11 @@
 
 namespace shoal::mount_test {
 
-inline bool is_kernel_at_least(const char* release) {
+// If false, shared mappings need the mount option page_cache.
+inline bool can_map_direct_io() {
   utsname system = {};
   SHOAL_CHECK(::uname(&system) == 0);
-  return ::strverscmp(system.release, release) >= 0;
+  return ::strverscmp(system.release, "6.6") >= 0;
 }
-
-// If false, shared mappings need the mount option page_cache.
-inline bool can_map_direct_io() { return is_kernel_at_least("6.6"); }
-// See fuse/file_position_guard.h.
-inline bool advances_file_position() { return !is_kernel_at_least("6.13"); }
 
 }  // namespace shoal::mount_test

@@ -1,15 +1,11 @@
-// A process with an io_uring reads files that have not changed for some seconds through the page cache, which
-// outlasts their descriptors.
-#include <linux/io_uring.h>
+// Cached reads of files that have not changed for some seconds. Their pages outlast their descriptors.
 #include <sys/file.h>
-#include <sys/syscall.h>
 
 #include <csignal>
 #include <future>
 #include <latch>
 
 #include "cluster/metrics_client.h"
-#include "mount/kernel_features.h"
 #include "mount/page_cache_test.h"
 
 namespace shoal::mount_test {
@@ -55,13 +51,20 @@ std::vector<Change> list_changes() {
        }}};
 }
 
-// While the result exists, this process gets cached handles of quiet files. Null if the kernel does not need
-// those.
-std::shared_ptr<void> map_io_uring() {
-  if (advances_file_position()) return nullptr;
-  io_uring_params parameters = {};
-  const FileDescriptor ring(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters)));
-  return ring ? std::make_shared<Mapping>(ring, kPageSize) : nullptr;
+// False for a handle with direct I/O, whose mmap removes the file's pages.
+bool is_first_page_cached(const FileDescriptor& file) {
+  const Mapping mapping(file, kPageSize, PROT_READ, MAP_PRIVATE);
+  unsigned char residency = 0;
+  EXPECT_EQ(::mincore(mapping.get_data(), kPageSize, &residency), 0);
+  return (residency & 1U) != 0;
+}
+
+// Repeats the read, because an expired watch removes the page too.
+bool reads_through_page_cache(const FileDescriptor& file) {
+  for (int attempt_index = 0; attempt_index < 100; ++attempt_index) {
+    if (!read_at(file, 0, 1).empty() && is_first_page_cached(file)) return true;
+  }
+  return false;
 }
 
 // With the parameter true, so many mounts use each file that proxies lease it.
@@ -71,8 +74,8 @@ class QuietFileTest : public MountTest, public testing::WithParamInterface<bool>
     MountTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
     metrics_address_ = get_metrics_address(cluster_, 0);
-    if (GetParam()) readers_ = {first_, add_mount(), add_mount(), add_mount()};
-    first_ = readers_.emplace_back(add_mount({"--metrics-address", metrics_address_}));
+    while (GetParam() && readers_.size() < 4) readers_.push_back(add_mount({"-o", "page_cache"}));
+    first_ = readers_.emplace_back(add_mount({"-o", "page_cache", "--metrics-address", metrics_address_}));
   }
 
   // Afterwards the kernel of each reader has their pages.
@@ -84,6 +87,8 @@ class QuietFileTest : public MountTest, public testing::WithParamInterface<bool>
         for (const std::string& name : names) ASSERT_TRUE(read_file(mount_point / name) == content_);
       }
     }
+    for (const std::string& name : names)
+      ASSERT_TRUE(reads_through_page_cache(open_file(first_ / name, O_RDONLY))) << name;
   }
 
   void create_file_for_each_change() {
@@ -97,7 +102,6 @@ class QuietFileTest : public MountTest, public testing::WithParamInterface<bool>
         metrics_address_)["shoal_mount_request_duration_seconds_count{operation=\"" + operation + "\"}"];
   }
 
-  const std::shared_ptr<void> ring_ = map_io_uring();
   const std::string content_ = generate_content(kFileSize, 1);
   std::vector<path> readers_;
   std::string metrics_address_;
@@ -106,7 +110,6 @@ class QuietFileTest : public MountTest, public testing::WithParamInterface<bool>
 INSTANTIATE_TEST_SUITE_P(Popular, QuietFileTest, testing::Bool());
 
 TEST_P(QuietFileTest, PagesOutlastTheirDescriptors) {
-  if (can_map_direct_io() && !ring_) GTEST_SKIP() << "this kernel needs no cached handles";
   create_quiet_files({"file"});
   std::this_thread::sleep_for(2s);
   const double initial_count = count_requests("read");
@@ -120,17 +123,12 @@ TEST_P(QuietFileTest, PagesOutlastTheirDescriptors) {
   EXPECT_LT(count_requests("read") - initial_count, kRoundCount / 2);
 }
 
-TEST_P(QuietFileTest, DirectDescriptorsAndChangedFilesBypassThePageCache) {
+TEST_P(QuietFileTest, DirectDescriptorsBypassThePageCache) {
   create_quiet_files({"file"});
-  const auto verify_direct_reads = [&](const FileDescriptor& file) {
-    const double initial_count = count_requests("read");
-    for (int index = 0; index < 10; ++index) EXPECT_EQ(read_at(file, 10, 10), content_.substr(10, 10));
-    EXPECT_GE(count_requests("read") - initial_count, 10);
-  };
-  verify_direct_reads(open_file(first_ / "file", O_RDONLY | O_DIRECT));
-  const FileDescriptor writer = open_file(second_ / "file", O_WRONLY);
-  for (const char* content : {"a", "b"}) write_at(writer, 0, content);
-  verify_direct_reads(open_file(first_ / "file", O_RDONLY));
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY | O_DIRECT);
+  const double initial_count = count_requests("read");
+  for (int index = 0; index < 10; ++index) EXPECT_EQ(read_at(file, 10, 10), content_.substr(10, 10));
+  EXPECT_GE(count_requests("read") - initial_count, 10);
 }
 
 TEST_P(QuietFileTest, OpenDescriptorsAndMappingsSeeEveryChange) {
@@ -219,11 +217,12 @@ TEST_P(QuietFileTest, ACutOffMountAnswersNoRead) {
 }
 
 TEST_F(MountTest, ACachedReadFailsAfterItsLockHasExpired) {
-  const std::shared_ptr<void> ring = map_io_uring();
+  first_ = add_mount({"-o", "page_cache"});
   write_file(second_ / "file", "old");
   std::this_thread::sleep_for(kQuietPeriod);
   const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
   ASSERT_EQ(::flock(file.get(), LOCK_SH), 0);
+  ASSERT_TRUE(reads_through_page_cache(file));
   EXPECT_EQ(read_content(file), "old");
   ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
   const FileDescriptor writer = open_file(second_ / "file", O_WRONLY);

@@ -24,6 +24,7 @@ from .files import (
     make_content,
     make_user_directory,
     read_file,
+    reads_through_page_cache,
     remove_host_marks,
     write_file,
 )

@@ -1,7 +1,9 @@
 """File content, disks and damage to them."""
+import ctypes
 import glob
 import hashlib
 import json
+import mmap
 import os
 import struct
 
@@ -22,6 +24,21 @@ def write_file(path, content):
 def read_file(path):
     with open(path, "rb") as file:
         return file.read()
+
+
+def reads_through_page_cache(path):
+    """Returns False if a read-only open of `path` gives direct I/O, whose mmap removes the file's pages."""
+    residency = ctypes.c_ubyte()
+    with open(path, "rb") as file:
+        for _ in range(100):  # An expired watch removes the page too.
+            os.pread(file.fileno(), 1, 0)
+            with mmap.mmap(file.fileno(), 1, mmap.MAP_PRIVATE) as mapping:
+                address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
+                if ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(residency)) != 0:
+                    raise SetupError(f"mincore of {path} failed")
+            if residency.value & 1:
+                return True
+    return False
 
 
 def write_settings(path, settings):

@@ -2,7 +2,6 @@
 
 With --control, the writer is killed without the second partition, so its chunk writes never arrive.
 """
-import ctypes
 import os
 import subprocess
 import sys
@@ -10,7 +9,7 @@ import threading
 import time
 
 # Properties: seconds=80 timeout=170
-from harness import IS_CONTROL, BridgedCluster, log, run_test
+from harness import IS_CONTROL, BridgedCluster, log, reads_through_page_cache, require, run_test
 
 OFFSET = 1 << 20
 FILE_COUNT = 20
@@ -24,7 +23,9 @@ def read_bytes(path, flags=0):
 
 def check_agreement():
     cluster = BridgedCluster(6)
-    writer, reader, third = (cluster.mount_volume() for _ in range(3))
+    writer = cluster.mount_volume()
+    reader = cluster.mount_volume(options=cluster.mount_options + ",page_cache")
+    third = cluster.mount_volume()
     inode_servers = cluster.locate_path("/")["inode"]["servers"]
     chunk_servers, names = [name for name in cluster.server_names if name not in inode_servers], []
     for index in range(400):
@@ -34,8 +35,8 @@ def check_agreement():
             names.append(str(index))
         if len(names) == FILE_COUNT:
             break
-    ctypes.CDLL("liburing.so.2")  # This process then reads quiet files through the page cache.
     time.sleep(4)
+    require(reads_through_page_cache(f"{reader}/{names[0]}"), "the reader uses direct I/O")
     descriptors = [os.open(f"{reader}/{name}", os.O_RDONLY) for name in names]
 
     def read_repeatedly(descriptor):

@@ -1,7 +1,7 @@
 """A read of a quiet file waits for a page fault in its buffer while another mount overwrites the range.
 
-With --io-uring, the reader has loaded liburing. With --wrong-clock it has too, but the file has just been written,
-and the clock of its mount is an hour ahead.
+With --io-uring, the reader has loaded liburing. With --untraceable, it is outside its mount's PID namespace.
+With --wrong-clock it is too, but the file has just been written, and the clock of its mount is an hour ahead.
 """
 # Properties: seconds=15 timeout=170 variant=io-uring
 import ctypes
@@ -29,9 +29,10 @@ WRONG_CLOCK_PREFIX = (
 
 def check_atomicity():
     cluster = LocalCluster(3)
-    reader = cluster.add_mount(prefix=WRONG_CLOCK_PREFIX if HAS_WRONG_CLOCK else ())
+    prefix = ("unshare", "-p", "-f") if HAS_WRONG_CLOCK or "--untraceable" in sys.argv else ()
+    reader = cluster.add_mount(prefix=prefix + (WRONG_CLOCK_PREFIX if HAS_WRONG_CLOCK else ()))
     writer, pager = cluster.add_mount(), cluster.add_mount()
-    if HAS_WRONG_CLOCK or "--io-uring" in sys.argv:
+    if "--io-uring" in sys.argv:
         ctypes.CDLL("liburing.so.2")
     write_time = time.monotonic()
     for name in ("file", "buffer"):

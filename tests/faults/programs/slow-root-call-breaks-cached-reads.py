@@ -7,7 +7,7 @@ import time
 
 from slow_root_call import start_slow_removal
 
-from harness import LocalCluster, become_user, log, make_user_directory, run_test
+from harness import LocalCluster, become_user, log, make_user_directory, reads_through_page_cache, require, run_test
 
 CONTENT = b"n" * 200_000
 # The job keeps its input open, reads its size once, and computes for 40 s.
@@ -27,11 +27,11 @@ while time.monotonic() < deadline:
 def test_copies():
     cluster = LocalCluster(3, mount_options="allow_other")
     local_directory = make_user_directory()
-    first, second = make_user_directory(cluster.mount_volume("first")), make_user_directory(
-        cluster.mount_volume("second")
-    )
+    first = make_user_directory(cluster.mount_volume("first", options="allow_other,page_cache"))
+    second = make_user_directory(cluster.mount_volume("second"))
     cluster.mount_volume("third")
     pathlib.Path(second, "data").write_bytes(b"o" * 100_000)
+    require(reads_through_page_cache(first + "/data"), "the first mount uses direct I/O")
     job = subprocess.Popen(
         ["/usr/bin/python3", "-c", JOB],
         cwd=first,
@@ -53,7 +53,6 @@ def test_copies():
         writer.write(CONTENT)
     time.sleep(5)
 
-    os.environ["LD_PRELOAD"] = "liburing.so.2"  # The programs then read quiet files through the page cache.
     errors = []
     for command in ("cat data", "md5sum data", f"cp data {local_directory}"):
         result = subprocess.run(
