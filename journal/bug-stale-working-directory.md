@@ -25,3 +25,4 @@ Three older tests need a dentry that has not moved yet, and now suppress the ann
 | K106 | Fixed for `..` after an announced removal. For delayed and repeated moves, see [its own entry](bug-lookup-fails-after-directory-moves.md) |
 | K107 | Open: every other reply detaches mounts or shows the old name. Test: `mount/old-name-lookup-disturbs-mount` |
 | K110 | Open, not attempted: the kernel repeats a call only once |
+| K122 | Open, not attempted. It lists missing tests, and no known misbehaviour |
