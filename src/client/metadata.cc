@@ -77,7 +77,8 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
     co_return co_await set_modification_time(*session_, inode_id, changes);
   }
   const std::shared_ptr<PageLease> lease = get_page_lease(inode_id);
-  PageLease::Access access{.pages = get_pages(*changes.size), .purpose = PageLease::Purpose::kTruncation};
+  PageLease::Access access{
+      .pages = get_pages(*changes.size), .purpose = PageLease::Purpose::kTruncation, .may_extend_file = true};
   const auto truncate_file = [&]() -> Task<Result<Attributes>> {
     while (true) {
       Result<Attributes> attributes = co_await start();

@@ -39,7 +39,7 @@ class FileHandle final : public OpenFile {
   Task<Status> write(std::uint64_t offset, Bytes content) override {
     SHOAL_CO_TRY(check_file_range(offset, content.size()));
     if (content.empty()) co_return {};
-    PageLease::Access access{.pages = get_pages(offset, content.size())};
+    PageLease::Access access{.pages = get_pages(offset, content.size()), .may_extend_file = true};
     FileWriter writer(session_, inode_id_, *page_lease_, access);
     const auto start = [&] { return writer.write(offset, content); };
     co_return to_status(co_await page_lease_->run_access(access, start));
@@ -66,7 +66,7 @@ class FileHandle final : public OpenFile {
   }
 
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) override {
-    PageLease::Access access{.pages = get_pages(offset, length)};
+    PageLease::Access access{.pages = get_pages(offset, length), .may_extend_file = !mode.keeps_size};
     FileWriter writer(session_, inode_id_, *page_lease_, access);
     const auto start = [&] { return writer.allocate_range(offset, length, mode); };
     co_return co_await page_lease_->run_access(access, start);

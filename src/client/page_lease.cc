@@ -91,20 +91,27 @@ Task<Result<PageLease::Pin>> PageLease::pin_pages(PageRange pages, Purpose purpo
   });
 }
 
-Task<Result<PageLease::Pin>> PageLease::pin_end_of_file() {
+Task<Result<PageLease::Pin>> PageLease::pin_from_end_of_file(std::optional<PageRange> pages,
+                                                             Purpose purpose) {
   Pin pin;
-  for (std::uint64_t pinned_offset = UINT64_MAX;;) {
+  while (true) {
+    if (pages) {
+      SHOAL_CO_ASSIGN(pin, co_await pin_pages(*pages, purpose));
+      if (pages->lower() == 0) co_return pin;
+    }
     SHOAL_CO_ASSIGN(const pb::Attributes attributes, co_await fetch_attributes(session_, inode_id_));
-    if (attributes.size() >= pinned_offset) co_return pin;
+    if (pages && attributes.size() >= pages->lower()) co_return pin;
     pin.reset();
-    pinned_offset = attributes.size();
-    SHOAL_CO_ASSIGN(pin, co_await pin_pages(get_pages(pinned_offset), Purpose::kAccess));
+    const PageRange tail = get_pages(attributes.size());
+    pages = PageRange(tail.lower(), pages.value_or(tail).upper());
   }
 }
 
 Task<Status> PageLease::replace_pin(Access& access) {
   access.pin.reset();
-  Task<Result<Pin>> pinning = access.pages ? pin_pages(*access.pages, access.purpose) : pin_end_of_file();
+  Task<Result<Pin>> pinning = access.pages && !access.may_extend_file
+                                  ? pin_pages(*access.pages, access.purpose)
+                                  : pin_from_end_of_file(access.pages, access.purpose);
   SHOAL_CO_ASSIGN(access.pin, co_await pinning);
   co_return {};
 }

@@ -31,6 +31,9 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   struct Access {
     std::optional<PageRange> pages;  // No value stands for those from the end of the file on.
     Purpose purpose = Purpose::kAccess;
+    // The pin then also covers the pages from the end of the file on. Another session's kernel would discard
+    // the stores to its last page that lie beyond its own, outdated size.
+    bool may_extend_file = false;
     Pin pin;  // Only run_access and replace_lost_lease set it.
   };
 
@@ -121,8 +124,9 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
     return is_ending_ || intersects(recalled_pages_, pages);
   }
   [[nodiscard]] bool has_pin(const PageRanges& pages, bool only_fills) const;
-  // The pin keeps other sessions from changing the size.
-  Task<Result<Pin>> pin_end_of_file();
+  // Pins `pages`, and those between the end of the file and them. No value stands for those from the end of
+  // the file on. The pin keeps other sessions from moving that end below it.
+  Task<Result<Pin>> pin_from_end_of_file(std::optional<PageRange> pages, Purpose purpose);
   // Sends the request that `pages` need next, or waits for a change.
   Task<Status> request_pages(PageRange pages, Purpose purpose);
   static Task<> acquire_pages(std::shared_ptr<PageLease> self, PageRange pages,

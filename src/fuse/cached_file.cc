@@ -314,8 +314,7 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   const ActivityGuard change = start_activity(Activity::Type::kChange, get_pages(size));
   // After a reply that raises its size, the kernel discards the new range with the stores made meanwhile.
   const bool raises_before_reply = size > size_ && allows_writable_mapping();
-  const PageRange padding = raises_before_reply ? get_padding(size_) : PageRange();
-  const ActivityGuard padding_change = start_activity(Activity::Type::kChange, padding);
+  if (raises_before_reply) co_await unmap_last_page();
   unconfirmed_sizes_.clear();
   SHOAL_CO_ASSIGN(Attributes attributes, co_await truncation);
   ++truncation_count_;
@@ -333,7 +332,6 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
     co_return status.error();
   }
   co_await wait_for_pass(/*may_block_removal=*/true);
-  if (size_before_truncation_ == padding.lower()) co_await zero_padding(padding);
   attributes.size = size_;
   truncation_reply_ = {thread_id, kernel_.loop.now()};
   has_skipped_lowering_ = false;

@@ -10,6 +10,8 @@
 // - While a handle allows a shared writable mapping, the kernel has only pages of the session's writable
 // lease.
 // - The kernel has no page that a change by this mount is modifying, unless that page shows the change.
+// - While a change extends the file, no mapping can store to the former last page
+// (journal/bug-growth-loses-stores-to-last-page.md).
 // - No pass of a synchronization waits for a READ that is waiting. A READ, and a change that delays READs,
 // wait only for a pass, never for wait_until_applied (journal/page-cache-deadlocks.md). The definitions are
 // in cached_file.cc (attributes and size), cached_file_expiry.cc, cached_file_growth.cc, cached_file_io.cc
@@ -160,7 +162,16 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // An operation in progress. Destroying the guard ends it.
   struct Activity {
     // kExtension is a WRITE or FALLOCATE that extends a shorter file. Its range is exact to the byte.
-    enum class Type : std::uint8_t { kFill, kChange, kExtension, kCachedWrite, kWriteback, kTruncation };
+    // So is that of kPaddingRemoval, which has the bytes of a former last page that must not be written back.
+    enum class Type : std::uint8_t {
+      kFill,
+      kChange,
+      kExtension,
+      kCachedWrite,
+      kWriteback,
+      kTruncation,
+      kPaddingRemoval
+    };
     std::uint64_t sequence;
     Type type;
     PageRange pages;
@@ -199,8 +210,12 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Status> prepare_growing_truncation();
   // Returns the bytes of the last page that lie beyond `size`.
   static PageRange get_padding(std::uint64_t size);
-  // Discards the stores that a mapping made beyond the end of the file, once the size has risen over them.
-  Task<> zero_padding(PageRange padding);
+  // For a growing truncation, which holds back the writeback that the page's removal may need. The page then
+  // stays locked until the reply.
+  Task<> unmap_last_page();
+  Task<> remove_padded_page(PageRange padding);
+  // True while a change by this mount may modify `pages`, or move the end of the file out of them.
+  [[nodiscard]] bool is_changing_pages(PageRange pages) const;
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
   void repeat_raise_later();
   [[nodiscard]] bool has_appenders() const { return append_handle_count_ != 0 || has_appended_; }

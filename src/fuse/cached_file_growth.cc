@@ -129,12 +129,28 @@ PageRange CachedFile::get_padding(std::uint64_t size) {
   return {size, size == 0 ? 0 : get_kernel_pages(size - 1, 1).upper()};
 }
 
-Task<> CachedFile::zero_padding(PageRange padding) {
-  if (!kernel_file_.may_have_pages(padding)) co_return;
-  const std::string cached =
-      co_await kernel_.caller.retrieve_content(inode_id_, {padding.lower(), length(padding)});
-  if (cached.find_first_not_of('\0') != std::string::npos)
-    co_await kernel_.caller.store_zeros(inode_id_, {padding.lower(), cached.size()});
+Task<> CachedFile::unmap_last_page() {
+  const PageRange padding = get_padding(size_);
+  if (is_empty(padding)) co_return;
+  const PageRange page = get_kernel_pages(padding.lower(), 1);
+  while (has_activity(Activity::Type::kFill, PageRanges(page))) co_await changed_.wait();
+  if (!kernel_file_.may_have_pages(page)) co_return;
+  const std::vector<KernelCaller::ByteRange> ranges{{page.lower(), length(page)}};
+  const bool is_removed = co_await kernel_.caller.try_invalidate_pages(inode_id_, ranges);
+  if (!is_removed) background_tasks_.spawn(remove_padded_page(padding));
+}
+
+Task<> CachedFile::remove_padded_page(PageRange padding) {
+  const PageRange page = get_kernel_pages(padding.lower(), 1);
+  const ActivityGuard change = start_activity(Activity::Type::kChange, page);
+  const ActivityGuard removal = start_activity(Activity::Type::kPaddingRemoval, padding);
+  const PageRanges pages(page);
+  co_await kernel_file_.remove_pages(pages);
+}
+
+bool CachedFile::is_changing_pages(PageRange pages) const {
+  return has_activity(Activity::Type::kChange,
+                      PageRanges(pages.upper() > size_ ? get_pages(pages.lower()) : pages));
 }
 
 bool CachedFile::may_have_been_zeroed(const KernelWrite& write) const {

@@ -134,12 +134,10 @@ Status CachedFile::check_lost_stores() {
 
 Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease,
                                         Duration& removal_timeout) {
-  const PageRanges ranges(pages);
   PageLease::Pin pin;
-  while (!pin || has_activity(Activity::Type::kChange, ranges) ||
-         (allows_writable_mapping() && !lease_->is_writable())) {
+  while (!pin || is_changing_pages(pages) || (allows_writable_mapping() && !lease_->is_writable())) {
     pin.reset();
-    while (has_activity(Activity::Type::kChange, ranges)) co_await changed_.wait();
+    while (is_changing_pages(pages)) co_await changed_.wait();
     if (request.is_answered()) co_return {};
     if (!needs_lease && !allows_writable_mapping()) pin = lease_->try_start_unleased_access();
     if (pin) break;
@@ -289,8 +287,13 @@ Task<Status> CachedFile::write_leased_content(OpenFile& file, std::uint64_t offs
     co_return make_error(ErrorCode::kIo, "stores to inode {} at offset {} are lost: the page lease has ended",
                          inode_id_, offset);
   }
-  if (offset >= size_) co_return {};
-  co_return co_await file.write_pages(offset, content.slice(0, size_ - offset));
+  std::uint64_t end = size_;
+  for (const Activity& activity : activities_) {
+    if (activity.type == Activity::Type::kPaddingRemoval && intersects(activity.pages, pages))
+      end = std::min(end, activity.pages.lower());
+  }
+  if (offset >= end) co_return {};
+  co_return co_await file.write_pages(offset, content.slice(0, end - offset));
 }
 
 // The kernel may have removed a written page and filled it again before the WRITE arrived. It keeps the last
@@ -385,12 +388,13 @@ Task<Result<std::size_t>> CachedFile::apply_write(OpenFile& file, KernelWrite wr
   ActivityGuard extension =
       start_activity(Activity::Type::kExtension,
                      write.is_append ? get_pages(0) : PageRange(write.offset, write.offset + length));
-  const PageRange pages = write.is_append ? get_kernel_pages(std::min(write.offset, size_)) : written_pages;
+  const PageRange tail = get_kernel_pages(std::min(write.offset, size_));
+  const PageRange pages = write.is_append ? tail : PageRange(tail.lower(), written_pages.upper());
   const ActivityGuard change = start_activity(Activity::Type::kChange, pages);
   if (cached_write) {
     co_await remove_written_pages(write, /*has_failed=*/false);
     const PageRanges other_pages = PageRanges(pages) - written_pages;
-    if (write.is_append) co_await remove_accessed_pages(other_pages);
+    if (!other_pages.empty()) co_await remove_accessed_pages(other_pages);
   } else if (has_filled_) {
     co_await remove_changed_pages(pages);
   }

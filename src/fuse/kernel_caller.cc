@@ -251,14 +251,4 @@ Task<std::size_t> KernelCaller::try_raise_sizes(std::vector<std::uint64_t> node_
                                     std::bind_front(write_size_notification, device_.get(), size));
 }
 
-Task<> KernelCaller::store_zeros(std::uint64_t node_id, ByteRange range) {
-  const fuse_notify_store_out body{
-      .nodeid = node_id, .offset = range.offset, .size = static_cast<std::uint32_t>(range.length)};
-  const std::function<int()> notify = [device = device_.get(), body] {
-    std::vector<char> zeros(body.size);
-    return write_notification(device, FUSE_NOTIFY_STORE, body, {zeros.data(), zeros.size()});
-  };
-  co_await notify_until_blocked(notify);
-}
-
 }  // namespace shoal

@@ -75,8 +75,6 @@ class KernelCaller {
   // of files before that one.
   Task<std::size_t> try_invalidate_files(std::vector<std::uint64_t> node_ids);
   Task<std::size_t> try_raise_sizes(std::vector<std::uint64_t> node_ids, std::uint64_t size);
-  // Zeroes `range` in a cached page, without marking it as modified.
-  Task<> store_zeros(std::uint64_t node_id, ByteRange range);
 
   // Returns the content of the valid pages at the start of `range`, without locking them.
   Task<std::string> retrieve_content(std::uint64_t node_id, ByteRange range);
