@@ -7,8 +7,15 @@
 #include "layout/protocol_limits.h"
 #include "namespace/inodes.h"
 #include "namespace/stripe_state.h"
+#include "server/clock_error.h"
 
 namespace shoal {
+namespace {
+
+// A request's deadline errs early, and its sender waits for longer.
+Duration get_default_write_lifetime() { return add_clock_error(RouterOptions().request_timeout); }
+
+}  // namespace
 
 OpenWriteDeadlines::File& OpenWriteDeadlines::refresh_file(const pb::Attributes& attributes,
                                                            std::uint64_t slot_epoch) {
@@ -24,7 +31,7 @@ OpenWriteDeadlines::File& OpenWriteDeadlines::refresh_file(const pb::Attributes&
       const MonotonicTime now = context_.loop.now();
       MonotonicTime& deadline = file.deadlines_by_epoch[0];
       deadline =
-          std::max(deadline, now - std::min(slot_age, now - start_time_) + RouterOptions().request_timeout);
+          std::max(deadline, now - std::min(slot_age, now - start_time_) + get_default_write_lifetime());
     }
   }
   if (!stripes.has_open_writes() || file.inherited_data_epoch != stripes.data_epoch())
@@ -69,7 +76,8 @@ OpenWriteDeadlines::PendingToken OpenWriteDeadlines::record_proposal(const pb::S
   if (is_resize) return file.resize_token;
   const pb::StripeState& stripes = inode->attributes().stripes();
   MonotonicTime& epoch_deadline = file.deadlines_by_epoch[stripes.data_epoch()];
-  epoch_deadline = std::max(epoch_deadline, get_deadline(request));
+  epoch_deadline =
+      std::max({epoch_deadline, get_deadline(request), context_.loop.now() + get_default_write_lifetime()});
   if (!stripes.has_open_writes() && file.writes.empty()) file.last_repetition = {};
   if (reservation.has_previous_epoch()) file.last_repetition = {context_.loop.now(), get_deadline(request)};
   PendingToken token = std::make_shared<bool>();
@@ -113,17 +121,22 @@ MonotonicTime OpenWriteDeadlines::find_exposure_deadline(const pb::SetRequest& r
 }
 
 bool OpenWriteDeadlines::may_drop_fenced_epoch(const pb::SetRequest& request) {
-  if (!request.set_attributes().has_size()) return false;
+  const bool is_abandonment = request.reserve_chunks().purpose() == pb::ReserveChunks::PURPOSE_ABANDON;
+  if (!request.set_attributes().has_size() && !request.has_append() && !is_abandonment) return false;
   const Result<pb::Inode> inode = get_inode(context_.state, find_written_inode(request));
   if (!inode) return false;
   const pb::StripeState& stripes = inode->attributes().stripes();
+  if (is_abandonment && request.reserve_chunks().previous_epoch() != stripes.data_epoch()) return false;
   const File& file = refresh_file(inode->attributes(), request.slot_epoch());
   if (!stripes.has_open_writes() && file.writes.empty()) return false;
   // The count includes `request`.
   const auto resize_count = static_cast<int>(file.resize_token.use_count());
   // Open writes also expire, which cannot wait.
-  const auto expiry_count = static_cast<int>(RouterOptions().request_timeout / kOpenWriteTimeout);
-  const int dropped_count = stripes.fenced_epochs_size() + resize_count + expiry_count - kMaxFencedEpochCount;
+  const auto expiry_count = static_cast<int>(get_default_write_lifetime() / kOpenWriteTimeout);
+  // Of the pending proposals, one append and one abandonment can fence.
+  constexpr int kOtherFenceCount = 2;
+  const int dropped_count =
+      stripes.fenced_epochs_size() + resize_count + expiry_count + kOtherFenceCount - kMaxFencedEpochCount;
   if (dropped_count <= 0) return false;
   const std::uint64_t last_dropped_epoch = dropped_count > stripes.fenced_epochs_size()
                                                ? UINT64_MAX

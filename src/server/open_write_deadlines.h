@@ -28,7 +28,7 @@ class OpenWriteDeadlines {
   MonotonicTime find_exposure_deadline(const pb::SetRequest& request);
   // Fails with kUnavailable if no write is open yet.
   Task<Status> fence_open_writes(InodeId inode_id);
-  // True if `request` is a change of size that could drop the fenced epoch of a write before its deadline.
+  // True if `request` could drop the fenced epoch of a write before its deadline.
   bool may_drop_fenced_epoch(const pb::SetRequest& request);
 
   // The latest reservation that has followed a fence.

@@ -101,6 +101,27 @@ void run_fenced_write_across_failover(Simulation& simulation) {
   }
 }
 
+// Appends fence more slow writes than the inode can list.
+void run_write_fenced_by_appends(Simulation& simulation) {
+  StripedFile file(simulation);
+  const ClientConnection appender = file.test_bed.connect_client("appender");
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(Request::kWriteInode); });
+  std::vector<const Operation*> operations;
+  for (int index = 0; index < kMaxFencedEpochCount + 20; ++index) {
+    operations.push_back(&file.test_bed.start_operation(file.writer, file.make_write("a")));
+    simulation.run_for(100ms);
+    operations.push_back(&file.test_bed.start_operation(
+        appender, {.type = kAppend, .inode_id = file.inode_id, .content = "b"}));
+    simulation.run_for(700ms);
+  }
+  gate.release();
+  for (const Operation* operation : operations) {
+    file.test_bed.wait_for_return(*operation);
+    expect_true(operation->code == ErrorCode::kOk, "expected success: {}", operation->describe());
+  }
+}
+
 // The chunk write of a fenced, dead writer arrives after another client has read the chunk.
 void run_late_fenced_write(Simulation& simulation) {
   StripedFile file(simulation);
@@ -232,6 +253,7 @@ void run_huge_sparse_file(Simulation& simulation) {
 const DirectedScenarios kScenarios{{"overwritten-open-write", run_overwritten_open_write},
                                    {"truncated-open-write", run_truncated_open_write},
                                    {"fenced-write-across-failover", run_fenced_write_across_failover},
+                                   {"write-fenced-by-appends", run_write_fenced_by_appends},
                                    {"late-fenced-write", run_late_fenced_write},
                                    {"chunk-write-after-timeout", run_chunk_write_after_timeout},
                                    {"extension-after-timeout", run_extension_after_timeout},
