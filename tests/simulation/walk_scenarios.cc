@@ -98,10 +98,13 @@ void run_change_ahead_of_walk(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-// One set reads a file's inode. A rename then changes it, and gives it the name that another set reads.
+// One set reads a file's inode. A rename on that set then changes it, and a second rename gives it the name
+// that another set reads. The second one's set_attributes, which would recall the lease, is delayed.
 void run_rename_during_batch(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
   const Location local = test_bed.find_name_on_set(kRootInodeId, 1);
+  const Location other_local = test_bed.find_name_on_set(kRootInodeId, 1);
+  const ClientConnection renamer = test_bed.connect_client("renamer");
   const Location remote = test_bed.find_name_on_set(kRootInodeId, 2);
   test_bed.create_file(local, S_IFREG, "old");
   test_bed.expect_success({.type = kRename, .location = local, .destination = remote});
@@ -110,22 +113,28 @@ void run_rename_during_batch(Simulation& simulation) {
   test_bed.wait_for_return(test_bed.start_operation(walker, {.type = kList, .inode_id = kRootInodeId}));
   test_bed.expect_success({.type = kRename, .location = remote, .destination = local});
   simulation.run_for(2s);
-  {
-    PacketGate gate(simulation, [](const SetPacket& packet) {
-      return packet.is_request(pb::SetRequest::kReadBatch) && packet.request.set_id() == 2;
-    });
-    test_bed.wait_for_return(
-        test_bed.start_operation(walker, {.type = kLookup, .location = {kRootInodeId, "!a"}}));
-    const Operation& lookup =
-        test_bed.start_operation(walker, {.type = kLookup, .location = {kRootInodeId, "!b"}});
-    gate.expect_packet();
-    simulation.run_for(1ms);
-    test_bed.expect_success({.type = kRename, .location = local, .destination = remote});
-    gate.release();
-    test_bed.wait_for_return(lookup);
-    simulation.run_for(1ms);
-  }
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(pb::SetRequest::kReadBatch) && packet.request.set_id() == 2;
+  });
+  test_bed.wait_for_return(
+      test_bed.start_operation(walker, {.type = kLookup, .location = {kRootInodeId, "!a"}}));
+  const Operation& lookup =
+      test_bed.start_operation(walker, {.type = kLookup, .location = {kRootInodeId, "!b"}});
+  gate.expect_packet();
+  const std::vector<simulator::Packet> batch_packets = gate.take_packets();
+  gate.set_predicate(
+      [](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kSetAttributes); });
+  simulation.run_for(1ms);
+  test_bed.expect_success({.type = kRename, .location = local, .destination = other_local});
+  const Operation& rename =
+      test_bed.start_operation(renamer, {.type = kRename, .location = other_local, .destination = remote});
+  gate.expect_packet();
+  gate.send_packets(batch_packets);
+  test_bed.wait_for_return(lookup);
+  simulation.run_for(1ms);
   expect_current_entry(test_bed, walker, remote);
+  gate.release();
+  test_bed.wait_for_return(rename);
   test_bed.verify_convergence();
 }
 
