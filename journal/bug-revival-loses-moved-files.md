@@ -14,9 +14,10 @@ A revived source that missed the handoff logs it again, and so waits too. At fir
 Delaying only the purge was rejected by reasoning, because nothing would copy the slots again. A check before the handoff would not cover the last batch.
 
 **Cost.** Growth and drains wait, and free no space, while a member of the destination is down or lags by over 1 s. The status says so. A waiting move logs one small entry a second.
-A degraded set with such a move cannot finish its own drain, so it needs its member or a spare.
 
 **Tests.** That script, and the scenarios `revival-of-new-owner`, `revival-of-source-and-destination` and `revival-of-degraded-destination`.
 
 **Changed tests.** `revival-of-new-owner`, `revival-after-widening-and-move` and `durability/revival-after-move-loses-old-names` waited for a move to a degraded set to finish,
 which was the bug. They now finish it after the revival. The first also requires every old file and a clean `fsck`.
+A model that reviewed these changes found three checks weakened, which are restored. `revival-before-recorded-import` covers the adoption of a recorded move, and `revival-after-widening-and-move`
+asserts that the import comes first. In `late-initial-member` the set holds data again; `late-member-of-added-set` is the case of an empty set.

@@ -12,7 +12,7 @@ every set. The layout also names the move from the set that was running at the r
 
 **Failed attempt.** At first the set asked only about a move that its own log showed, and refused only that move's slots. A survivor can miss the whole move.
 
-**Cost.** The set is unavailable until a restore ends. While that move is unfinished, each new leader of the set also waits for an answer of the destination.
+**Cost.** The set is unavailable until a restore ends. It also waits for one answer of that move's destination.
 Before it logs a lost handoff again, it must finish the purge of an earlier move.
 
 **Tests.** Both scripts, and the scenario `revival-after-unrecorded-move`.

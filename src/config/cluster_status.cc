@@ -127,7 +127,9 @@ void add_remaining_work(const Configuration& configuration, pb::ClusterStatus& s
   }
   for (const pb::SetStatus& set : status.sets()) {
     const std::uint32_t slot_count = outgoing_counts[set.id()];
-    const std::uint64_t byte_count = set.stored_bytes() / std::max(set.slot_count(), 1U) * slot_count;
+    // `slot_count` can include slots that the set is still receiving.
+    const std::uint64_t byte_count =
+        set.stored_bytes() / std::max({set.slot_count(), slot_count, 1U}) * slot_count;
     status.set_remaining_slot_count(status.remaining_slot_count() + slot_count);
     status.set_remaining_bytes(status.remaining_bytes() + byte_count -
                                std::min(byte_count, copied_bytes[set.id()]));

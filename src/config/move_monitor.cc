@@ -39,10 +39,9 @@ void MoveMonitor::record_status(const pb::Move& move, const pb::MoveStatus& stat
   update_start_time(observation.handed_off_since, status.is_handed_off());
   observation.copied_bytes = status.copied_bytes();
   if (!batch_status) observation.error = batch_status.error().to_string();
-  // A revived source may have lost its handoff, and a destination that does not answer may own the slots.
-  const bool has_timed_out = observation.failing_since &&
-                             now - *observation.failing_since >= failure_timeout_ &&
-                             observation.revival_version < move.epoch();
+  // A revived source cancels only after it has verified that the destination has not taken over.
+  const bool has_timed_out =
+      observation.failing_since && now - *observation.failing_since >= failure_timeout_;
   observation.must_cancel |= has_timed_out || batch_status.code() == ErrorCode::kNoSpace;
 
   const auto failure = failures_.find(move.destination().id());

@@ -2,6 +2,7 @@
 
 #include "migration/slot_scan.h"
 #include "namespace/records.h"
+#include "namespace/revival_records.h"
 
 namespace shoal {
 namespace {
@@ -65,9 +66,13 @@ Status add_changed_records(Store& store, const ScanHistory& history, std::uint64
   return read_status;
 }
 
-void add_handoff(const SetState& state, pb::ImportBatch& batch) {
+Status add_handoff(SetState& state, pb::ImportBatch& batch) {
   pb::ImportBatch::Handoff& handoff = *batch.mutable_handoff();
   *handoff.mutable_counters() = state.get_counters();
+  // A revived destination needs the time at which the records were last current.
+  SHOAL_ASSIGN(const std::optional<std::string> handoff_time, state.store.get(make_handoff_time_key()));
+  if (handoff_time && read_big_endian<std::uint64_t>(*handoff_time, 0) == batch.move().epoch())
+    handoff.mutable_counters()->set_clock(read_big_endian<Timestamp>(*handoff_time, sizeof(std::uint64_t)));
   for (const std::uint64_t client_id : state.evicted_clients.get_ids())
     handoff.add_evicted_client_ids(client_id);
   for (auto [pin_id, pin] : state.pins.get_all()) {
@@ -75,6 +80,7 @@ void add_handoff(const SetState& state, pb::ImportBatch& batch) {
     *pin.mutable_slots() = slots.to_slot_list();
     if (!slots.empty()) *handoff.add_pins() = std::move(pin);
   }
+  return {};
 }
 
 }  // namespace
@@ -98,7 +104,8 @@ Result<ExportBatch> build_export_batch(SetState& state, const MoveState& moves, 
   // The backlog is larger if a revival of the destination has lost batches.
   SHOAL_ASSIGN(const bool is_bounded, moves.is_backlog_within(progress.change_id(), kMaxHandoffBacklogBytes));
   output.batch.set_uses_reserve(is_bounded);
-  if (output.batch.next().change_id() == moves.get_last_change_id()) add_handoff(state, output.batch);
+  if (output.batch.next().change_id() == moves.get_last_change_id())
+    SHOAL_TRY(add_handoff(state, output.batch));
   return output;
 }
 

@@ -5,6 +5,7 @@
 #include "namespace/inodes.h"
 #include "namespace/records.h"
 #include "namespace/retry_records.h"
+#include "namespace/revival_records.h"
 
 namespace shoal {
 namespace {
@@ -107,6 +108,7 @@ Status MoveState::advance(const pb::AdvanceMove& request) {
       SHOAL_ASSIGN(const bool is_bounded,
                    is_backlog_within(request.sent_change_id(), request.max_backlog_bytes()));
       if (!is_bounded) return {};
+      store_.put(make_handoff_time_key(), encode_integer(move.epoch()) + encode_integer(state_.get_clock()));
     }
     outgoing_->set_phase(request.phase());
     const pb::MovePhase last_serving_phase = is_enforced(SafetyRule::kStopServingAtHandoff)
@@ -128,9 +130,9 @@ Status MoveState::adopt_moves(const pb::AdoptMoves& request) {
     if (move.destination().id() != state_.get_set_id()) departure = &move;
   }
   SHOAL_TRY(restore_root_directory(state_));
-  // No later move can have left this set before the outgoing one.
+  // No later move can have left this set before the outgoing one. Its own handoff does not end it.
   if (outgoing_ && outgoing_->phase() != pb::MOVE_PHASE_TRANSFERRED && departure == nullptr &&
-      !has_passed(outgoing_->move())) {
+      state_.get_slot_map().get_max_epoch(SlotSet(outgoing_->move().slots())) <= outgoing_->move().epoch()) {
     return {};
   }
   SlotSet candidate_slots = previous_slots;
@@ -306,6 +308,8 @@ Status MoveState::take_ownership(const pb::Move& move, const pb::ImportBatch::Ha
     for (const std::uint64_t client_id : handoff.evicted_client_ids())
       state_.evicted_clients.add_client(client_id);
   }
+  if (move.epoch() < state_.get_counters().revival_version())
+    put_record(store_, make_repeated_import_key(handoff.counters().clock(), state_.get_clock()), move);
   return state_.change_owner(SlotSet(move.slots()), state_.get_set_id(), move.epoch());
 }
 

@@ -2,9 +2,11 @@
 
 #include "common/safety_rule.h"
 #include "layout/protocol_limits.h"
+#include "layout/slot_complement.h"
 #include "namespace/inodes.h"
 #include "namespace/listing.h"
 #include "namespace/records.h"
+#include "namespace/revival_records.h"
 
 namespace shoal {
 namespace {
@@ -71,6 +73,52 @@ Result<bool> is_current(SetState& state, const pb::Attachment& attachment, bool 
   return attachment.requested_at() >= acquired_at && attachment.requested_at() >= detached_at;
 }
 
+// Returns the slots that were imported after a revival from a copy that is older than the widening at
+// `attachment.requested_at`, and in which no request can have changed the directory since.
+Result<SlotSet> find_outdated_imports(SetState& state, const pb::Attachment& attachment,
+                                      Timestamp attached_at) {
+  SlotSet slots;
+  SHOAL_ASSIGN(const Timestamp detached_at,
+               get_integer_record(state.store, make_detach_time_key(attachment.directory_id())));
+  const auto add_slots = [&](std::string_view key, std::string_view value) {
+    // An import ends every earlier attachment.
+    if (std::max(attached_at, detached_at) > parse_import_time(key)) return true;
+    const auto move = parse_record<pb::Move>(value);
+    state.get_slot_map().visit(SlotSet(move.slots()), [&](Interval interval, const SlotOwner& owner) {
+      if (owner.epoch == move.epoch()) slots.add(interval);
+    });
+    return true;
+  };
+  SHOAL_TRY(state.store.scan(make_repeated_import_key(0, 0),
+                             make_repeated_import_key(attachment.requested_at(), 0), add_slots));
+  return slots;
+}
+
+// Returns the owned slots whose entries of the directory cannot have changed since `attachment.requested_at`.
+Result<SlotSet> find_restorable_slots(SetState& state, const pb::Attachment& attachment) {
+  SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, attachment.directory_id()));
+  SHOAL_ASSIGN(SlotSet slots, find_outdated_imports(state, attachment, attached_at));
+  SHOAL_ASSIGN(const bool is_valid, is_current(state, attachment, /*is_restoration=*/true));
+  if (attached_at == 0 && is_valid) {
+    const SlotSet imported_slots(state.get_identity().slots_imported_after_revival());
+    slots.add(state.get_owned_slots().intersect(get_complement(imported_slots)));
+  }
+  return slots;
+}
+
+void put_wide_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots) {
+  const InodeId directory_id = request.attachment().directory_id();
+  state.directory_versions.record_change(directory_id, state.get_clock());
+  for (const pb::NamedEntry& named_entry : request.entries()) {
+    pb::Entry entry;
+    entry.set_inode_id(named_entry.inode_id());
+    entry.set_file_type(named_entry.file_type());
+    const EntryKeyParts parts{directory_id, hash_name(directory_id, named_entry.name()), named_entry.name()};
+    if (slots.contains(get_slot(parts.hash)))
+      put_record(state.store, make_entry_key(Table::kWideEntry, parts), entry);
+  }
+}
+
 }  // namespace
 
 Result<bool> is_attached(SetState& state, InodeId directory_id) {
@@ -80,10 +128,9 @@ Result<bool> is_attached(SetState& state, InodeId directory_id) {
          attached_at >= state.get_counters().revival_count_changed_at();
 }
 
-Result<bool> is_share_unchanged(SetState& state, const pb::Attachment& attachment) {
-  SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, attachment.directory_id()));
-  if (attached_at != 0) return false;
-  return is_current(state, attachment, /*is_restoration=*/true);
+Result<bool> has_restorable_slots(SetState& state, const pb::Attachment& attachment) {
+  SHOAL_ASSIGN(const SlotSet slots, find_restorable_slots(state, attachment));
+  return !slots.empty();
 }
 
 Result<bool> has_earlier_copy(SetState& state, const SlotSet& slots, const pb::InstallEntries& request) {
@@ -182,13 +229,18 @@ Status limit_replaced_entries(SetState& state, const SlotSet& slots, pb::Install
 }
 
 Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots) {
+  if (request.is_restoration()) {
+    SHOAL_ASSIGN(const SlotSet restorable_slots, find_restorable_slots(state, request.attachment()));
+    put_wide_entries(state, request, restorable_slots);
+    return {};
+  }
   const InodeId directory_id = request.attachment().directory_id();
   if (is_enforced(SafetyRule::kFenceWideningInstall)) {
     // An attachment shows that widening has finished, and that the entries may have changed since.
     SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, directory_id));
     if (attached_at > (request.replaces_earlier_attachment() ? request.attachment().requested_at() : 0))
       return {};
-    SHOAL_ASSIGN(const bool is_valid, is_current(state, request.attachment(), request.is_restoration()));
+    SHOAL_ASSIGN(const bool is_valid, is_current(state, request.attachment()));
     if (!is_valid) return ErrorCode::kUnavailable;
     if (attached_at != 0) state.store.remove(make_key(Table::kAttachment, directory_id));
   }
@@ -201,17 +253,7 @@ Status install_entries(SetState& state, const pb::InstallEntries& request, const
     for (const std::string& key : keys) state.store.remove(key);
     fence_pending_fetches(state, directory_id);
   }
-  state.directory_versions.record_change(directory_id, state.get_clock());
-  const SlotSet omitted_slots =
-      request.is_restoration() ? SlotSet(state.get_identity().slots_imported_after_revival()) : SlotSet();
-  for (const pb::NamedEntry& named_entry : request.entries()) {
-    pb::Entry entry;
-    entry.set_inode_id(named_entry.inode_id());
-    entry.set_file_type(named_entry.file_type());
-    const EntryKeyParts parts{directory_id, hash_name(directory_id, named_entry.name()), named_entry.name()};
-    if (omitted_slots.contains(get_slot(parts.hash))) continue;
-    put_record(state.store, make_entry_key(Table::kWideEntry, parts), entry);
-  }
+  put_wide_entries(state, request, kAllSlots);
   return {};
 }
 

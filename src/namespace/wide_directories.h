@@ -36,8 +36,9 @@ Status begin_widening(SetState& state, InodeId directory_id);
 Status export_entries(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response);
 // True if this set has an attachment of the directory, or an entry in the range of `request`.
 Result<bool> has_earlier_copy(SetState& state, const SlotSet& slots, const pb::InstallEntries& request);
-// True if no request can have changed this set's entries of the directory since `attachment.requested_at`.
-Result<bool> is_share_unchanged(SetState& state, const pb::Attachment& attachment);
+// True if this set has a slot whose entries of the directory cannot have changed since
+// `attachment.requested_at`.
+Result<bool> has_restorable_slots(SetState& state, const pb::Attachment& attachment);
 // Ends the page earlier if it would replace more than one page of an earlier copy.
 Status limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEntries& request);
 // Fails with kUnavailable if the entries may be outdated and must be fetched again.

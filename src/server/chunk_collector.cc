@@ -73,6 +73,7 @@ Task<Status> ChunkCollector::apply_fence(const pb::ReadChunk& read) {
 }
 
 Task<> ChunkCollector::process_files(bool are_removed) {
+  co_await context_.wait_for_verified_ownership();
   for (std::string cursor;;) {
     if (cursor.empty()) co_await processing_requested_.wait_for(kProcessingPeriod);
     std::vector<Task<Status>> files;

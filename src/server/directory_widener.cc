@@ -143,6 +143,8 @@ Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
   command.set_finish_widening(directory_id);
   command.set_widening_attempt_index(*attempt_index);
   command.set_keeps_narrow_entries(true);
+  // Orders the widening after every handoff to the sets that have copied its entries.
+  command.mutable_request()->set_clock(context_.router.get_clock());
   SHOAL_CO_TRY(co_await context_.propose_for_slot(get_slot(directory_id), std::move(command)));
   // From the leased permissions, a mount learns that it should not read the times for a permission check.
   tasks_.spawn(leases_.remove_marks({make_inode_key(directory_id)}));

@@ -20,8 +20,8 @@ Task<Status> restore_entries(LeaderContext& context, InodeId directory_id) {
     install.set_is_restoration(true);
     install.mutable_attachment()->set_directory_id(directory_id);
     install.mutable_attachment()->set_requested_at(reply.response.widened_at());
-    SHOAL_CO_ASSIGN(const bool is_unchanged, is_share_unchanged(context.state, install.attachment()));
-    if (!is_unchanged || reply.response.widened_at() == 0) co_return {};
+    SHOAL_CO_ASSIGN(const bool is_restorable, has_restorable_slots(context.state, install.attachment()));
+    if (!is_restorable || reply.response.widened_at() == 0) co_return {};
     *install.mutable_entries() = std::move(*reply.response.mutable_entries());
     *command.mutable_request()->mutable_slots() = fetch.entry_slots();
     command.mutable_request()->set_slot_epoch(UINT64_MAX);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "layout/protocol_limits.h"
+#include "layout/slot_complement.h"
 #include "namespace/blockers.h"
 #include "rpc/message_codec.h"
 
@@ -17,6 +18,8 @@ constexpr Duration kExpiryPeriod = 1s;
 // After a longer pause of the leader, renewals have not been received. An overdue proposal blocks them too,
 // and so can an unrecorded move.
 constexpr Duration kMaxPause = 5s;
+// The source of a move that waits for a voter sends a batch about once a second.
+constexpr Duration kSourceContactTimeout = 2s;
 constexpr std::size_t kMaxUseCount = 262144;
 // Of all gaps together. With kMaxUseCount, it keeps an export below 8 MiB.
 constexpr std::size_t kMaxGapIntervalCount = kSlotCount;
@@ -29,21 +32,18 @@ bool creates_openable_file(const pb::SetRequest& request) {
   });
 }
 
-SlotSet get_complement(const SlotSet& slots) {
-  SlotSet other_slots;
-  Slot begin = 0;
-  for (const Interval& interval : slots.get_intervals())
-    other_slots.add({std::exchange(begin, interval.end), interval.begin});
-  other_slots.add({begin, kSlotCount});
-  return other_slots;
-}
-
 }  // namespace
 
 std::map<std::uint64_t, SlotSet> find_unrecorded_slots(const LeaderContext& context) {
   std::map<std::uint64_t, SlotSet> slots_by_epoch;
   const SetState& state = context.state;
-  state.get_slot_map().visit(state.get_owned_slots(), [&](Interval slots, const SlotOwner& owner) {
+  SlotSet redirected_slots;
+  for (const auto& [source_id, contact] : context.source_contacts) {
+    const auto& [slots, contact_time] = contact;
+    if (context.loop.now() - contact_time < kSourceContactTimeout) redirected_slots.add(slots);
+  }
+  const SlotSet candidate_slots = state.get_owned_slots().intersect(get_complement(redirected_slots));
+  state.get_slot_map().visit(candidate_slots, [&](Interval slots, const SlotOwner& owner) {
     pb::Move move;
     move.set_epoch(owner.epoch);
     *move.mutable_slots() = SlotSet(slots).to_slot_list();
@@ -219,8 +219,9 @@ void FileUseLog::add_unrecorded_move_gaps() {
   const std::map<std::uint64_t, SlotSet> slots_by_epoch = find_unrecorded_slots(context_);
   std::erase_if(unrecorded_since_, [&](const auto& move) { return !slots_by_epoch.contains(move.first); });
   for (const auto& [epoch, slots] : slots_by_epoch) {
-    if (now - unrecorded_since_.try_emplace(epoch, now).first->second >= kMaxPause - kExpiryPeriod)
-      add_gap(slots, std::nullopt);
+    const MonotonicTime silent_since =
+        unrecorded_since_.try_emplace(epoch, now - kSourceContactTimeout).first->second;
+    if (now - silent_since >= kMaxPause - kExpiryPeriod) add_gap(slots, std::nullopt);
   }
 }
 

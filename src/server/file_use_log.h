@@ -25,8 +25,8 @@ struct FileUse {
   MonotonicTime end_time;          // The record also stands for the repetitions until then.
 };
 
-// Returns the owned slots whose move to this set the layout has not recorded, by the move's epoch. Only the
-// source can redirect their renewals, so none arrives while it is down.
+// Returns the owned slots whose move to this set the layout has not recorded, and whose source is silent, by
+// the move's epoch. Only the source can redirect their renewals, so none arrives while it is down.
 std::map<std::uint64_t, SlotSet> find_unrecorded_slots(const LeaderContext& context);
 
 class FileUseLog {

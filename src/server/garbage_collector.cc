@@ -36,6 +36,7 @@ GarbageCollector::GarbageCollector(LeaderContext& context) : context_(context) {
 }
 
 Task<> GarbageCollector::repeat(Collection collect, Duration period) {
+  co_await context_.wait_for_verified_ownership();
   while (true) {
     co_await sleep_for(context_.loop, period);
     if (const Status status = co_await (this->*collect)(); !status) {

@@ -2,6 +2,8 @@
 
 #include "namespace/blockers.h"
 #include "namespace/logical_clock.h"
+#include "namespace/records.h"
+#include "namespace/revival_records.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -9,6 +11,13 @@ namespace {
 
 // Calls to other sets are repeated by their callers' own loops.
 constexpr Duration kPeerRequestTimeout = 10s;
+
+// The verification itself, and the restore that it may wait for, use only the other commands.
+bool depends_on_ownership(const pb::SetCommand& command) {
+  if (command.has_adopt_moves() || command.has_advance_move()) return false;
+  return command.maintenance_case() != pb::SetCommand::MAINTENANCE_NOT_SET ||
+         !get_request_slots(command.request()).empty();
+}
 
 }  // namespace
 
@@ -22,8 +31,20 @@ LeaderContext::LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated
       router(transport, volume_layout, {.request_timeout = kPeerRequestTimeout}),
       command_applied(loop) {}
 
+bool LeaderContext::is_ownership_verified() {
+  if (verified_revival_version >= log.get_revival_version()) return true;
+  if (const Result<std::uint64_t> version = get_integer_record(state.store, make_verified_revival_key()))
+    verified_revival_version = *version;
+  return verified_revival_version >= log.get_revival_version();
+}
+
+Task<> LeaderContext::wait_for_verified_ownership() {
+  while (!is_ownership_verified()) co_await command_applied.wait();
+}
+
 Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vector<Bytes> payloads,
                                              Urgency urgency) {
+  if (!is_ownership_verified() && depends_on_ownership(command)) co_await wait_for_verified_ownership();
   pb::SetResponse response;
   take_response(co_await start_proposal(command, std::move(payloads), urgency), response);
   co_return response;
@@ -61,6 +82,7 @@ Task<Status> LeaderContext::propose_for_slot(Slot slot, pb::SetCommand command, 
 }
 
 Task<SetReply> LeaderContext::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+  co_await wait_for_verified_ownership();
   router.observe_clock(state.get_clock());
   const std::uint32_t channel = retry_ids.acquire_channel(request, router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));

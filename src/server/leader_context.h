@@ -1,6 +1,7 @@
 // What the parts of a set's leader share. It and they exist for one term, so their tasks end with it.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "raft/replicated_log.h"
@@ -16,7 +17,12 @@ struct LeaderContext {
   LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated_log, Transport& transport,
                 VolumeLayout& volume_layout);
 
-  // Returns the state machine's response, or the log's error as its outcome.
+  // False from a revival until the log records that no other set owns a slot that the state has.
+  [[nodiscard]] bool is_ownership_verified();
+  Task<> wait_for_verified_ownership();
+
+  // Returns the state machine's response, or the log's error as its outcome. A command that depends on the
+  // ownership of slots first waits until that is verified, and so does call_mutation.
   Task<pb::SetResponse> propose(pb::SetCommand& command, std::vector<Bytes> payloads = {},
                                 Urgency urgency = Urgency::kImmediate);
   // The two halves of propose, for a caller that saves its coroutine frame.
@@ -42,6 +48,9 @@ struct LeaderContext {
   Notifier command_applied;
   RequestDeadlines deadlines{loop};
   RetryIdAllocator retry_ids{loop.generate_random()};
+  // By source: the slots that this set has taken over, and the time of the source's last batch for them.
+  std::map<SetId, std::pair<SlotSet, MonotonicTime>> source_contacts;
+  std::uint64_t verified_revival_version = 0;  // Caches the record for is_ownership_verified.
 };
 
 }  // namespace shoal

@@ -97,15 +97,14 @@ bool MoveSender::try_reserve_write_budget(const pb::SetRequest& request, const s
 
 // A request can read slots that it does not name, as a path resolution does.
 Status MoveSender::check_ownership_is_known(const pb::SetRequest& request) const {
-  if (context_.log.get_revival_version() == 0 || is_ownership_verified_ || get_request_slots(request).empty())
-    return {};
+  if (context_.is_ownership_verified() || get_request_slots(request).empty()) return {};
   return make_error(ErrorCode::kUnavailable, "replica set {} was revived, and may have handed off slots",
                     context_.state.get_set_id());
 }
 
 Task<Status> MoveSender::verify_ownership() {
+  if (context_.is_ownership_verified()) co_return {};
   const std::uint64_t revival_version = context_.log.get_revival_version();
-  if (revival_version == 0 || is_ownership_verified_) co_return {};
   // An earlier layout may lack moves. A restored store publishes none before it has asked every set.
   const pb::ReplicaSet* set = context_.layout.find_set(context_.state.get_set_id());
   if (context_.layout.get_version() < revival_version || set == nullptr) co_return ErrorCode::kUnavailable;
@@ -115,9 +114,10 @@ Task<Status> MoveSender::verify_ownership() {
   if (is_in_phase(pb::MOVE_PHASE_COPYING) && outgoing->move().epoch() < revival_version)
     SHOAL_CO_TRY(co_await recover_lost_handoff(outgoing->move()));
   if (move_at_revival.epoch() != 0) SHOAL_CO_TRY(co_await recover_lost_handoff(move_at_revival));
-  is_ownership_verified_ = true;
   transfer_.last_batch_status = {};
-  co_return {};
+  pb::SetCommand command;
+  command.mutable_adopt_moves();
+  co_return to_status((co_await context_.propose(command)).outcome());
 }
 
 Task<Status> MoveSender::recover_lost_handoff(pb::Move move) {
@@ -126,8 +126,9 @@ Task<Status> MoveSender::recover_lost_handoff(pb::Move move) {
   context_.layout.merge_set(move.destination());
   // A layout that has the removal also has every finished move to that set.
   if (context_.layout.is_removed(move.destination().id()) && !context_.layout.has_recorded(move)) {
-    min_copying_epoch_ = std::max(min_copying_epoch_, move.epoch() + 1);
-    co_return {};
+    const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
+    if (!outgoing || outgoing->move().epoch() != move.epoch()) co_return {};
+    co_return co_await advance(pb::MOVE_PHASE_CANCELLED);
   }
   pb::SetRequest request;
   request.mutable_describe_set();
@@ -185,14 +186,10 @@ Task<> MoveSender::run_outgoing_moves() {
 }
 
 Task<Status> MoveSender::adopt_missed_moves() {
-  const std::uint64_t revival_version = context_.log.get_revival_version();
-  if (revival_version == 0) co_return {};
+  if (context_.log.get_revival_version() == 0) co_return {};
   pb::SetCommand command;
   *command.mutable_adopt_moves() = find_missed_moves(context_.state, context_.moves, context_.layout);
-  // Any command records the revival in the state, from which the batches take it.
-  if (command.adopt_moves().moves().empty() &&
-      context_.state.get_counters().revival_version() >= revival_version)
-    co_return {};
+  if (command.adopt_moves().moves().empty()) co_return {};
   co_return to_status((co_await context_.propose(command)).outcome());
 }
 
@@ -217,6 +214,8 @@ Task<Status> MoveSender::send_batch() {
     if (auto uses = file_uses_.export_uses(SlotSet(output.batch.move().slots()), destination.id()))
       *request.mutable_moved_file_uses() = *std::move(uses);
   }
+  // The batch has the clock of the handoff, which its retry floor may have passed since.
+  if (output.batch.has_handoff()) context_.router.observe_clock(context_.state.get_clock());
   *request.mutable_import_batch() = std::move(output.batch);
   const SetReply reply =
       co_await context_.router.call_set(destination.id(), std::move(request), std::move(payloads));

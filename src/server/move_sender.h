@@ -48,7 +48,7 @@ class MoveSender {
   Task<> run_outgoing_moves();
   // These two have no effect unless the set has been revived.
   Task<Status> adopt_missed_moves();
-  // Succeeds once no other set can own a slot that this set's state has.
+  // Succeeds once the log records that no other set can own a slot that this set's state has.
   Task<Status> verify_ownership();
   // Asks the destination of `move` whether it has taken over, and if so logs the handoff again.
   Task<Status> recover_lost_handoff(pb::Move move);
@@ -73,7 +73,6 @@ class MoveSender {
   // A leader knows neither the pause nor the rate limit without a recent order.
   MonotonicTime copy_deadline_;
   bool has_stopped_grants_ = false;
-  bool is_ownership_verified_ = false;
   std::uint64_t min_copying_epoch_ = 0;  // An earlier move is cancelled, unless it has been handed off.
   std::uint64_t exported_bytes_ = 0;
   std::uint64_t exported_bytes_at_start_ = 0;

@@ -269,6 +269,7 @@ Task<> RequestGate::recover(pb::Transaction transaction) {
 
 // The permitted age doubles with each attempt, so that a transaction with many slow steps still finishes.
 Task<> RequestGate::recover_abandoned_transactions() {
+  co_await context_.wait_for_verified_ownership();
   std::map<TransactionId, int> check_counts;
   while (true) {
     std::map<TransactionId, int> previous_counts = std::exchange(check_counts, {});

@@ -98,8 +98,9 @@ Cluster::Cluster(Simulation& simulation, ClusterOptions options)
   *create.mutable_servers() = start_new_servers(options_.set_count, options_.spare_count);
   create.mutable_options()->set_widening_threshold(options_.widening_threshold);
   simulation_.run_task(wait_for_registration(create.servers()));
+  if (options_.has_late_member) list_storage_nodes().front()->machine.lose_power();
   expect_value(simulation_.run_task(admin_->call(request)), "creating the volume");
-  wait_until_healthy();
+  if (!options_.has_late_member) wait_until_healthy();
 }
 
 Node& Cluster::add_node(std::string name, bool is_config_server) {

@@ -29,6 +29,7 @@ struct ClusterOptions {
   std::size_t host_count = 0;  // The storage servers' addresses name this many hosts in turn; 0: one each.
   std::uint32_t widening_threshold = 0;
   bool has_clock_drift = false;
+  bool has_late_member = false;    // The first storage server loses power before the volume is created.
   bool has_short_leases = true;    // For every client. A mount has them, and the library does not.
   bool allows_divergence = false;  // Otherwise any sign of it fails the scenario.
   std::uint64_t disk_capacity_bytes = simulator::DiskConditions().capacity_bytes;

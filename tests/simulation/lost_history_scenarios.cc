@@ -187,10 +187,49 @@ void run_revival_after_widening_and_move(Simulation& simulation) {
   bed.expect_success(bed.cluster.drain_set(3), "draining a set");
   simulation.run_for(1min);
   // Set 2 imports slots before the directory's home can send its entries again.
+  const std::uint32_t slot_count = bed.cluster.fetch_status().sets(1).slot_count();
   bed.revive_set(bed.cluster.list_members(1));
+  expect_true(bed.cluster.fetch_status().sets(1).slot_count() > slot_count,
+              "set 2 imported no slots while the directory's home was down");
   bed.cluster.start_all_nodes();
   bed.cluster.wait_until_healthy();
   bed.expect_content(locations);
+}
+
+// Set 2 takes slots over from set 3 without its survivor. One directory widens before that handoff, and one
+// after it. The revived set attaches to both before it imports the slots again.
+void run_repeated_import_of_wide_entries(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 3);
+  bed.create_spread_files(std::string(kChunkSize, 'o'));
+  const InodeId early_id = bed.create_directory_on_set({kRootInodeId, "early"}, 1);
+  const InodeId late_id = bed.create_directory_on_set({kRootInodeId, "late"}, 1);
+  const std::vector<Location> locations = bed.create_files(late_id, "old", kWideningThreshold - 2);
+  const std::array attaching_locations{bed.test_bed.find_name_on_set(early_id, 2),
+                                       bed.test_bed.find_name_on_set(late_id, 2)};
+  std::vector<Location> removed_locations = bed.create_files(early_id, "old", kWideningThreshold - 2);
+  std::erase_if(removed_locations, [&](const Location& location) {
+    return bed.test_bed.find_owner(get_slot(hash_name(early_id, location.name))) != 3;
+  });
+  bed.update_rebalance(false, 16 * kKiB);
+  bed.expect_success(bed.cluster.drain_set(3), "draining a set");
+  while (std::ranges::count(bed.cluster.fetch_status().moves(), 2, &pb::MoveProgress::destination_set_id) ==
+         0)
+    simulation.run_for(10ms);
+  bed.update_rebalance(true, 16 * kKiB);
+  bed.stop_survivor(2);
+  bed.create_files(early_id, "new", kWideningThreshold);
+  for (const Location& location : removed_locations)
+    bed.expect_success(bed.client->unlink(location), "removing a file");
+  bed.update_rebalance(false);
+  bed.wait_for_warning("a member of set 2 lacks committed changes");
+  bed.create_files(late_id, "new", kWideningThreshold);
+
+  bed.revive_set(bed.cluster.list_members(3));
+  for (const Location& location : attaching_locations) bed.create_file(location);
+  bed.cluster.start_all_nodes();
+  bed.cluster.wait_until_healthy();
+  bed.expect_content(locations);
+  for (const Location& location : removed_locations) bed.create_file(location);
 }
 
 // Returns once the survivor of `set_id` has logged the start of a move from set 1 to set 2, and has stopped.
@@ -331,6 +370,41 @@ void run_revival_of_source_and_destination(Simulation& simulation) {
   expect_no_loss_at_destination(bed, locations, content);
 }
 
+// The source's survivor has the handoff, and the destination's survivor lacks it.
+void run_revival_of_waiting_source(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  const std::string content(512 * kKiB, 'o');
+  const std::vector<Location> locations = start_slow_move(bed, content, 2);
+  bed.wait_for_warning("a member of set 2 lacks committed changes");
+  NodeList stopped_nodes = bed.cluster.list_storage_nodes();
+  std::erase_if(stopped_nodes, [](const Node* node) { return node->machine.is_running(); });
+  bed.stop_survivor(1);
+  bed.revive_set(stopped_nodes);
+  expect_no_loss_at_destination(bed, locations, content);
+}
+
+// The survivor's disk is rolled back to before a recorded move, whose slots the set must then adopt.
+void run_revival_before_recorded_import(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  bed.create_spread_files("content");
+  bed.update_rebalance(true);
+  bed.expect_success(bed.cluster.add_servers(1, 0), "adding a set");
+  Node& survivor = *bed.stop_survivor(2);
+  simulator::DiskImage image = survivor.machine.get_disk_image().clone();
+  bed.cluster.start_node(survivor);
+  bed.update_rebalance(false);
+  bed.cluster.wait_until_healthy();
+  survivor.machine.crash();
+  survivor.machine.get_disk_image() = std::move(image);
+  bed.revive_set();
+  const std::vector<Location> locations = bed.create_files(kRootInodeId, "new", 2 * kWideningThreshold);
+  expect_true(std::ranges::count(bed.check_volume().faults, FaultKind::kSlotOwnership, &Fault::kind) == 0,
+              "some slots have no owner");
+  bed.expect_success(bed.cluster.drain_set(2), "draining a set");
+  bed.cluster.wait_until_healthy();
+  bed.expect_content(locations);
+}
+
 void run_revival_of_degraded_destination(Simulation& simulation) {
   RevivalTestBed bed(simulation, 1);
   const std::vector<Location> locations = grow_without_survivor(bed, 2, "content");
@@ -413,6 +487,9 @@ const DirectedScenarios kScenarios{
     {"revival-of-new-owner", run_revival_of_new_owner},
     {"revival-of-degraded-destination", run_revival_of_degraded_destination},
     {"revival-of-source-and-destination", run_revival_of_source_and_destination},
+    {"revival-of-waiting-source", run_revival_of_waiting_source},
+    {"revival-before-recorded-import", run_revival_before_recorded_import},
+    {"repeated-import-of-wide-entries", run_repeated_import_of_wide_entries},
     {"repeated-revival", run_repeated_revival},
     {"fsck-after-lost-content", run_fsck_after_lost_content},
     {"removal-of-dangling-names", run_removal_of_dangling_names}};

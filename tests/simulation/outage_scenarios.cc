@@ -61,7 +61,35 @@ void run_power_loss_two_return(Simulation& simulation) {
 
 // An initial member is down from before its set is bootstrapped until another initial member is destroyed.
 // Its disk therefore belongs to no group, although the set needs its vote.
+void recover_with_late_member(TestBed& test_bed, Node& late_node, SetId set_id) {
+  Simulation& simulation = test_bed.get_simulation();
+  Cluster& cluster = test_bed.get_cluster();
+  Cluster::destroy_node(choose_member(test_bed, set_id));
+  simulation.run_for(3s);
+  cluster.start_node(late_node);
+  simulation.run_for(10s);
+  expect_true(late_node.get_replica_status().group_id() == kNoSet, "{} has joined set {}", late_node.name,
+              set_id);
+  const pb::ClusterStatus status = cluster.fetch_status();
+  expect_true(std::ranges::any_of(status.sets().rbegin()->members(), &pb::MemberStatus::is_unproven),
+              "the status does not show the unproven member of set {}", set_id);
+  const std::vector<WaitingGroup> groups = simulation.run_task(cluster.confirm_disks());
+  expect_true(groups.size() == 1 && groups.front().confirmed_names == std::vector{late_node.name},
+              "the disk of {} was not confirmed", late_node.name);
+  expect_value(simulation.run_task(cluster.add_servers(0, 1)), "adding a spare");
+  test_bed.verify_convergence();
+}
+
+// The set holds all of the volume's data at the fault.
 void run_late_initial_member(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation, 1);
+  options.has_late_member = true;
+  TestBed test_bed(simulation, options);
+  test_bed.run_burst(15);
+  recover_with_late_member(test_bed, *test_bed.get_cluster().list_storage_nodes().front(), 1);
+}
+
+void run_late_member_of_added_set(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 1, 3));
   Cluster& cluster = test_bed.get_cluster();
   test_bed.run_burst(15);
@@ -74,19 +102,7 @@ void run_late_initial_member(Simulation& simulation) {
     expect_true(simulation.now() < 10min, "two initial members did not initialize their set");
     simulation.run_for(100ms);
   }
-  Cluster::destroy_node(choose_member(test_bed, 2));
-  simulation.run_for(3s);
-  cluster.start_node(late_node);
-  simulation.run_for(10s);
-  expect_true(late_node.get_replica_status().group_id() == kNoSet, "{} has joined set 2", late_node.name);
-  const pb::ClusterStatus status = cluster.fetch_status();
-  expect_true(std::ranges::any_of(status.sets(1).members(), &pb::MemberStatus::is_unproven),
-              "the status does not show the unproven member of set 2");
-  const std::vector<WaitingGroup> groups = simulation.run_task(cluster.confirm_disks());
-  expect_true(groups.size() == 1 && groups.front().confirmed_names == std::vector{late_node.name},
-              "the disk of {} was not confirmed", late_node.name);
-  expect_value(simulation.run_task(cluster.add_servers(0, 1)), "adding a spare");
-  test_bed.verify_convergence();
+  recover_with_late_member(test_bed, late_node, 2);
 }
 
 // Only the freeing of segments flushes the index, and every machine loses power soon after a pass.
@@ -461,6 +477,7 @@ void run_open_unlinked_file(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"destroyed-replicas", run_destroyed_replicas},
                                    {"late-initial-member", run_late_initial_member},
+                                   {"late-member-of-added-set", run_late_member_of_added_set},
                                    {"power-loss-two-return", run_power_loss_two_return},
                                    {"power-loss-after-reclaim", run_power_loss_after_reclaim},
                                    {"leader-without-majority", run_leader_without_majority},

@@ -1,4 +1,7 @@
-// Repeats the changes of ownership that a revival has lost.
+// Repeats the changes of ownership that a revival has lost. A command without moves records that none is
+// left, and that the ownership is therefore verified.
+#include "namespace/records.h"
+#include "namespace/revival_records.h"
 #include "server/operation_list.h"
 
 namespace shoal {
@@ -11,7 +14,9 @@ void add_reads(const pb::SetCommand& /*command*/, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  return context.moves.adopt_moves(command.adopt_moves());
+  if (!command.adopt_moves().moves().empty()) return context.moves.adopt_moves(command.adopt_moves());
+  context.state.store.put(make_verified_revival_key(), encode_integer(command.revival_version()));
+  return {};
 }
 
 }  // namespace

@@ -40,6 +40,7 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  const MonotonicTime received_at = leader.context.loop.now();
   std::optional<pb::FileUses> uses;
   if (call.request.has_moved_file_uses()) uses = call.request.moved_file_uses();
   call.request.clear_moved_file_uses();
@@ -51,6 +52,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   if (!call.reply.response.move_status().transferred()) co_return {};
   if (uses) leader.file_uses.import_moved_uses(*uses, batch.move());
   if (!batch.is_handed_off()) co_return {};
+  leader.context.source_contacts[batch.move().source_set_id()] = {SlotSet(batch.move().slots()), received_at};
   // After a successful reply the source removes its copy, and cannot send it again to a revived set.
   co_return co_await wait_for_full_replication(leader.context);
 }
