@@ -205,7 +205,7 @@ Task<> Generation::start_tombstone_compaction() {
   // A few entries can remove most keys, and only flushed tombstones are compacted.
   start_flush_if_due(0);
   const Status status = co_await context_.run_on_disk(
-      DiskQueue::kRead, [index = index_] { return index->start_tombstone_compaction(); });
+      DiskQueue::kRead, [index = index_] { return index->start_tombstone_compaction(); }, /*is_long=*/true);
   if (!status) state_.get_index().report_error(status.error());
 }
 

@@ -18,6 +18,7 @@
 
 #include "common/units.h"
 #include "runtime/local_file.h"
+#include "storage/compaction_control.h"
 #include "storage/filtered_index.h"
 #include "storage/page_cache_check.h"
 #include "storage/space_monitor.h"
@@ -36,8 +37,6 @@ constexpr std::size_t kTombstoneTriggerCount = 4096;
 constexpr std::uint64_t kMaxEntriesPerCompactedTombstone = 32;
 // The tables that trigger a compaction, and its output, then fit in the reserve of a small disk too.
 constexpr std::uint64_t kMinTablesPerReserve = 16;
-// Writes wait for compactions, so that overwritten values cannot take the space that compactions need.
-constexpr std::uint64_t kDiskBytesPerPendingCompactionByte = 16;
 constexpr std::size_t kBatchOverheadBytesPerWrite = 8;
 
 // RocksDB keeps the failed call and its errno only as text: "While pread offset 0 len 9: PATH: STRERROR".
@@ -89,7 +88,8 @@ Status scan_range(rocksdb::DB& database, rocksdb::ReadOptions options, std::stri
 
 class RocksDbIndex final : public Index, public std::enable_shared_from_this<RocksDbIndex> {
  public:
-  explicit RocksDbIndex(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+  RocksDbIndex(std::unique_ptr<rocksdb::DB> database, std::shared_ptr<storage::CompactionControl> compactions)
+      : database_(std::move(database)), compactions_(std::move(compactions)) {}
 
   Result<std::optional<std::string>> get(std::string_view key) override {
     return read_value(key, /*refuses_misses=*/false);
@@ -121,6 +121,7 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     rocksdb::WriteOptions options;
     options.disableWAL = true;
 
+    SHOAL_TRY(convert_status(compactions_->wait_for_compactions(*database_), "write"));
     return run_resuming("write", [&] { return database_->Write(options, &batch); });
   }
 
@@ -159,6 +160,8 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   // RocksDB compacts by the size of a level, to which tombstones add little. A call moves them one level
   // down.
   Status start_tombstone_compaction() override {
+    if (compactions_->check_for_failures(*database_))
+      return convert_status(storage::CompactionControl::merge_newest_tables(*database_), "compaction");
     std::vector<rocksdb::LiveFileMetaData> tables;
     database_->GetLiveFilesMetaData(&tables);
     std::uint64_t entry_count = 0;
@@ -245,6 +248,7 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
   }
 
   std::unique_ptr<rocksdb::DB> database_;
+  std::shared_ptr<storage::CompactionControl> compactions_;
   rocksdb::ReadOptions read_options_;
   std::atomic<std::uint64_t> miss_count_ = 0;
 };
@@ -316,8 +320,6 @@ rocksdb::Options scale_options_to_disk(rocksdb::Options options, std::uint64_t d
   options.write_buffer_size = std::min(options.write_buffer_size, max_file_bytes);
   options.target_file_size_base = std::min(options.target_file_size_base, max_file_bytes);
   options.max_manifest_file_size = std::min(options.max_manifest_file_size, max_file_bytes);
-  options.hard_pending_compaction_bytes_limit =
-      std::min(options.hard_pending_compaction_bytes_limit, disk_bytes / kDiskBytesPerPendingCompactionByte);
   options.max_bytes_for_level_base = options.level0_file_num_compaction_trigger * options.write_buffer_size;
   return options;
 }
@@ -334,11 +336,12 @@ class RocksDbIndexFactory final : public IndexFactory {
     std::error_code error;
     const std::uint64_t disk_bytes = std::filesystem::space(directory_, error).capacity;
     if (error) return make_system_error(error.value(), directory_.native());
-    const rocksdb::Options options = scale_options_to_disk(options_, disk_bytes);
+    rocksdb::Options options = scale_options_to_disk(options_, disk_bytes);
+    const auto compactions = storage::CompactionControl::add_to_options(options, disk_bytes);
     rocksdb::DB* database = nullptr;
     SHOAL_TRY(convert_status(rocksdb::DB::Open(options, directory_ / name, &database), "open"));
     return storage::create_filtered_index(
-        std::make_shared<RocksDbIndex>(std::unique_ptr<rocksdb::DB>(database)),
+        std::make_shared<RocksDbIndex>(std::unique_ptr<rocksdb::DB>(database), compactions),
         memory_bytes_ / kKeyFilterDivisor);
   }
 

@@ -1,0 +1,60 @@
+"""A set whose index has a table larger than its free space must accept removals, and then writes.
+
+Release 0.2 leaves such disks. Here the index is written on a large disk, and then copied to small ones.
+With --control, those disks have room for a compaction.
+"""
+# Properties: seconds=130 needs=loop
+import ctypes
+import signal
+import time
+
+from harness import IS_CONTROL, MIB, Cluster, log, make_content, publish_files, require, run_command, run_test
+
+VALUE_SIZE = 50_000
+KEPT_PATHS = [f"/kept{index}" for index in range(20)]
+SMALL_PATHS = [f"/small{index}" for index in range(1300)]
+LARGE_PATHS = [f"/large{index}" for index in range(20 if IS_CONTROL else 100)]
+
+
+def check_promise():
+    # After a restart, a removal can wait for the 34 s in which no unlinked file is freed.
+    cluster = Cluster("90s", capacity=None)
+    cluster.create_disk("large", 17 * 1024)
+    cluster.disks.update(dict.fromkeys(("s1", "s2", "s3"), cluster.disks["large"]))
+    cluster.create_volume(3)
+    client = cluster.connect_client(raises_errors=True)
+    for path in KEPT_PATHS + SMALL_PATHS:
+        client.publish_file(path)
+        client.setxattr(path, "user.a", make_content(path, VALUE_SIZE), VALUE_SIZE, 0)
+    time.sleep(5)
+    publish_files(client, LARGE_PATHS, MIB)
+    time.sleep(5)
+    servers = cluster.list_nodes("server")
+    for node in servers:
+        node.stop(signal.SIGTERM)
+    for node in servers:
+        cluster.create_disk(node.name, 256)
+        run_command("mv", node.data_directory, cluster.disks[node.name])
+        node.data_directory = f"{cluster.disks[node.name]}/{node.name}"
+    log("free MiB:", [cluster.get_free_mib(node.name) for node in servers])
+    for node in servers:
+        node.start()
+    require(cluster.wait_until_healthy(), "the cluster is not healthy on the small disks")
+
+    remover = cluster.connect_client()
+    # The first removals only add to the index. The large files then make room for its compaction.
+    for index, path in enumerate(SMALL_PATHS[:300] + LARGE_PATHS + SMALL_PATHS[300:]):
+        if result := remover.unlink(path):
+            return f"after {index} removals, shoal_unlink returned {result}; health={cluster.get_status()['health']}"
+        if index % 100 == 0:
+            log(f"removal {index}, free MiB:", [cluster.get_free_mib(node.name) for node in servers])
+    if result := remover.publish_file("/new", bytes(MIB)):
+        return f"after the removals, shoal_publish returned {result}"
+    value = ctypes.create_string_buffer(VALUE_SIZE)
+    for path in KEPT_PATHS:
+        client.getxattr(path, "user.a", value, VALUE_SIZE)
+        if value.raw != make_content(path, VALUE_SIZE):
+            return f"the extended attribute of {path} has changed"
+
+
+run_test(check_promise)
