@@ -1,5 +1,6 @@
 #include "admin/fsck.h"
 
+#include "admin/fsck/damaged_files.h"
 #include "admin/fsck/fault_paths.h"
 #include "admin/fsck/namespace_check.h"
 #include "admin/fsck/ownership_check.h"
@@ -38,6 +39,7 @@ Task<Result<FsckReport>> run_fsck(AdminClient& client, FsckOptions options) {
   SHOAL_CO_TRY(co_await fsck::check_namespace(router, options, report));
   SHOAL_CO_TRY(co_await fsck::add_fault_paths(router, options.page_size, report));
   co_await fsck::check_replicas(client.get_transport(), list_groups(client, layout), options, report);
+  SHOAL_CO_TRY(co_await fsck::add_damaged_files(router, options.page_size, report));
   co_return report;
 }
 

@@ -75,6 +75,7 @@ Task<Result<std::uint64_t>> Comparison::compute_digest(Job& job, bool scrub) {
   if (scrub) {
     SHOAL_CO_ASSIGN(const ScrubReport report, co_await node_.engine.scrub());
     job.reply.set_repaired_count(report.repaired_count);
+    for (const std::string& key : report.unrepairable_keys) job.reply.add_unrepairable_keys(key);
     if (report.unrepairable_count != 0) {
       co_return make_error(ErrorCode::kCorruption, "scrub: unrepairable_count={}", report.unrepairable_count);
     }
@@ -147,6 +148,7 @@ Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::D
       result.set_digest(reply->digest());
       result.set_error(reply->error());
       result.set_repaired_count(reply->repaired_count());
+      *result.mutable_unrepairable_keys() = reply->unrepairable_keys();
       co_return result;
     }
     if (reply && reply->state() == wire::DigestReply::COMPUTING) deadline = node_.loop.now() + kMemberTimeout;

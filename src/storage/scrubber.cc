@@ -37,6 +37,8 @@ Task<Result<ScrubbedBatch>> scrub_batch(EngineContext& context, std::shared_ptr<
     SHOAL_CO_ASSIGN(const std::optional<std::string_view> location, state.get_index().find(record.key));
     const bool has_moved = location != encode_location(*record.location);
     ++(has_moved ? report.repaired_count : report.unrepairable_count);
+    if (!has_moved && report.unrepairable_keys.size() < ScrubReport::kMaxListedKeyCount)
+      report.unrepairable_keys.push_back(record.key);
   }
   report.blob_count += blob_count;
   co_return ScrubbedBatch{std::move(batch.next_key),

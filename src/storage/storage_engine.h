@@ -124,10 +124,13 @@ struct StorageStatistics {
 };
 
 struct ScrubReport {
+  static constexpr std::size_t kMaxListedKeyCount = 10000;
+
   std::uint64_t blob_count = 0;
   std::uint64_t blob_bytes = 0;
   std::uint64_t repaired_count = 0;
   std::uint64_t unrepairable_count = 0;
+  std::vector<std::string> unrepairable_keys;  // The first kMaxListedKeyCount.
 };
 
 class StorageEngine : public Store {

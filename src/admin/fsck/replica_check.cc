@@ -18,6 +18,7 @@ constexpr std::size_t kMaxConcurrentGroupCount = 64;
 struct GroupResult {
   std::vector<Fault> faults;
   std::vector<std::string> skipped_replicas;
+  std::set<std::string> unrepairable_blob_keys;
   bool is_final = true;
 };
 
@@ -62,6 +63,8 @@ Task<GroupResult> compare_once(Transport& transport, const ReplicaGroup& group, 
       digest_texts.push_back(fmt::format("{}={:016x}", digest.member().name(), digest.digest()));
       continue;
     }
+    result.unrepairable_blob_keys.insert(digest.unrepairable_keys().begin(),
+                                         digest.unrepairable_keys().end());
     std::string message = fmt::format("{}: {}: {}", group.name, digest.member().name(), digest.error());
     const auto node = co_await fetch_node_status(transport, digest.member().address(), kProbeTimeout);
     // A member that is up may still catch up, or repair its data from a peer.
@@ -107,6 +110,7 @@ Task<> check_replicas(Transport& transport, std::vector<ReplicaGroup> groups, Fs
     comparisons.push_back(compare_group(transport, group, options, report));
   auto results = co_await await_all(transport.get_loop(), std::move(comparisons), kMaxConcurrentGroupCount);
   for (GroupResult& result : results) {
+    report.unrepairable_blob_keys.merge(result.unrepairable_blob_keys);
     for (Fault& fault : result.faults) report.add_fault(std::move(fault));
     for (std::string& message : result.skipped_replicas) {
       if (options.require_all_replicas) {

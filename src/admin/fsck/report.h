@@ -74,6 +74,7 @@ struct FsckReport {
 
   std::uint64_t fault_count = 0;
   std::vector<Fault> faults;  // The first kMaxListedFaultCount, and all that have an inode_id.
+  std::set<std::string> unrepairable_blob_keys;
 
   // These are not faults.
   std::map<std::string, std::uint64_t> repaired_blob_counts;  // By server name. No count is 0.
