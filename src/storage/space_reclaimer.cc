@@ -23,6 +23,7 @@ constexpr std::uint64_t kFreeBytesPerPacedByte = 8;
 // Copies free space only in the next pass, for which writers may be waiting.
 constexpr std::uint64_t kMaxUrgentCopyBytes = 64 * kMiB;
 constexpr int kStalledCheckpointIntervalCount = 5;
+constexpr int kRetryIntervalCount = 60;
 constexpr int kShortageChecksPerInterval = 20;
 
 std::uint64_t sum_new_garbage(std::span<const CleaningCandidate> candidates) {
@@ -34,6 +35,7 @@ std::uint64_t sum_new_garbage(std::span<const CleaningCandidate> candidates) {
 }  // namespace
 
 Task<> SpaceReclaimer::free_space() {
+  if (context_.loop.now() >= retry_time_) retry_failed_segments();
   if (!is_short_of_space(context_)) co_await run_pass(CleaningMode::kEconomical);
   while (is_short_of_space(context_)) {
     if (!co_await run_pass(CleaningMode::kUrgent)) break;
@@ -113,7 +115,7 @@ void SpaceReclaimer::update_space() {
   context_.space = compute_space(context_, usage);
 }
 
-// An unreadable segment is left alone until it changes, as it does when the scrub repairs its blobs.
+// An unreadable segment is left alone until retry_time_, or until it changes, as when the scrub repairs it.
 void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
   context_.loop.get_logger().warn("cannot free space: segment_id={}: {}", segment_id, error.to_string());
   if (error.code == ErrorCode::kNoSpace) return;
@@ -121,6 +123,19 @@ void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
   usage.tolerated_garbage_bytes += usage.get_new_garbage_bytes();
   usage.irreducible_garbage_bytes = usage.get_garbage_bytes();
   usage.has_dead_bulk = false;
+  if (failed_segment_ids_.empty())
+    retry_time_ = context_.loop.now() + kRetryIntervalCount * context_.options.reclaim_interval;
+  failed_segment_ids_.insert(segment_id);
+}
+
+void SpaceReclaimer::retry_failed_segments() {
+  for (const SegmentId segment_id : std::exchange(failed_segment_ids_, {})) {
+    if (!state_.get_catalog().get_usage_table().contains(segment_id)) continue;
+    SegmentUsage& usage = state_.get_catalog().modify_usage(segment_id);
+    usage.tolerated_garbage_bytes = 0;
+    usage.irreducible_garbage_bytes = 0;
+    usage.has_dead_bulk = true;
+  }
 }
 
 Task<> SpaceReclaimer::wait_for_readers() {

@@ -4,6 +4,8 @@
 // no longer points to the space, and every reader that started before that state has finished.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 
 #include "storage/applied_state.h"
@@ -32,6 +34,7 @@ class SpaceReclaimer {
   void update_space();
   Task<> wait_for_readers();
   void handle_failure(SegmentId segment_id, const Error& error);
+  void retry_failed_segments();
   Future<Status> run_on_segment(SegmentId segment_id, std::function<Status(File&)> work);
   // True if the pass has used its copy budget, or a load has started that would have deferred it.
   [[nodiscard]] bool should_abandon_moves() const;
@@ -53,6 +56,8 @@ class SpaceReclaimer {
   std::uint64_t copy_budget_bytes_ = 0;
   bool was_busy_at_pass_start_ = false;
   std::optional<SegmentPosition> pack_end_;  // The pack that receives moved blobs.
+  absl::btree_set<SegmentId> failed_segment_ids_;
+  MonotonicTime retry_time_;  // Of failed_segment_ids_.
 };
 
 }  // namespace shoal::storage

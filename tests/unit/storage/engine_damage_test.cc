@@ -27,6 +27,25 @@ TEST_F(EngineDamageTest, VerifiesOnlyTheBlocksThatAreRead) {
   EXPECT_FALSE(engine_.get_fatal_error());
 }
 
+TEST_F(EngineDamageTest, FreesTheGarbageOfASegmentThatIsReadableAgain) {
+  commit_blobs("B", 1000, 2000);
+  simulation_.run_for(2s);
+  Operations removals;
+  for (int index = 0; index < 1000; ++index) {
+    if (index % 4 != 0) removals.push_back({fmt::format("B{}", index), std::nullopt});
+  }
+  set_segments_unreadable(engine_, true);
+  commit(removals);
+  simulation_.run_for(2s);
+  const std::uint64_t compacted_bytes = engine_->get_statistics().compacted_bytes;
+  const std::uint64_t used_bytes = get_image().get_used_bytes();
+  set_segments_unreadable(engine_, false);
+  simulation_.run_for(10s);
+  EXPECT_GT(engine_->get_statistics().compacted_bytes, compacted_bytes);
+  EXPECT_LT(get_image().get_used_bytes(), used_bytes);
+  EXPECT_TRUE(engine_.read_state() == model_);
+}
+
 TEST_F(EngineDamageTest, RepairsAReadFromAPeerDurably) {
   commit_on_both({{"Bsmall", generate(4096)}, {"Blarge", generate(kMiB)}});
   restart_cleanly();
