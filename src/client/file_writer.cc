@@ -242,6 +242,7 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
                                             ChunkRange range) {
   pb::SetRequest request = make_chunk_write(inode_id_, range, stripes);
   if (modification.content.empty()) request.mutable_write_chunk()->set_hole_length(range.get_length());
+  request.mutable_write_chunk()->set_call_age_seconds((session_.get_loop().now() - start_time_) / 1s);
   const SetReply reply =
       co_await session_.call_chunk_write(get_chunk_slot(inode_id_, range.index), std::move(request),
                                          slice_payload(modification.content, modification.offset, range));
@@ -256,6 +257,7 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   write.set_offset(modification.offset);
   write.set_finishes_append(modification.finishes_append);
   write.set_closes_write(modification.closes_write);
+  write.set_call_age_seconds((session_.get_loop().now() - start_time_) / 1s);
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
   if (!modification.content.empty() && modification.end > modification.offset)
     write.set_end(modification.end);

@@ -12,9 +12,6 @@ namespace {
 constexpr Duration kMaxWait = 2s;
 // By then, the files that were unlinked before a mutation began to wait are freed, with their chunks.
 constexpr Duration kRemovalTimeout = kOrphanGracePeriod + 6s;
-// A write waits for its later chunks and then for its first one, so two such waits get it fenced.
-constexpr Duration kMinStripedWait = kOpenWriteTimeout / 2;
-constexpr Duration kStripedWaitRetention = 2 * kOpenWriteTimeout;
 // A smaller mutation that fits does not wait behind others, so that bulk writes cannot stop all other work.
 constexpr std::int64_t kMinOrderedBytes = 64 * kKiB;
 // A checkpoint, or the log that a lagging member needs, can keep garbage for much longer.
@@ -140,11 +137,13 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueu
   return now - stall_->start_time < kStallTimeout ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
 }
 
-Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id) {
+Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
+                                           Duration call_age) {
   const MonotonicTime now = context_.loop.now();
   const bool is_first_check = !wait_queue_.contains(waiter_id);
-  const SpaceWaitQueue::Waiter waiter =
+  SpaceWaitQueue::Waiter waiter =
       wait_queue_.renew_waiter(waiter_id, byte_count, now, context_.state.get_clock());
+  waiter.start_time -= call_age;
   const Status status = check_and_reserve(byte_count, waiter, is_first_check, 0);
   if (status.code() != ErrorCode::kNoSpace || context_.state.get_owned_slots() == kAllSlots) co_return status;
   pb::SetResponse response;
@@ -154,49 +153,23 @@ Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, SpaceWaitQue
                               static_cast<std::int64_t>(response.usage().pending_striped_bytes()));
 }
 
-Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id) {
+Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
+                                         Duration call_age) {
   const MonotonicTime deadline = context_.loop.now() + kMaxWait;
-  Status status = co_await survey_and_reserve(byte_count, waiter_id);
+  Status status = co_await survey_and_reserve(byte_count, waiter_id, call_age);
   while (status.code() == ErrorCode::kWouldBlock) {
     if (context_.loop.now() >= deadline) co_return ErrorCode::kUnavailable;
     co_await sleep_for(context_.loop, SpaceWaitQueue::kUpdatePeriod);
-    status = co_await survey_and_reserve(byte_count, waiter_id);
+    status = co_await survey_and_reserve(byte_count, waiter_id, call_age);
   }
   wait_queue_.remove_waiter(waiter_id);
   co_return status;
 }
 
 Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request) {
-  const SpaceWaitQueue::WaiterId waiter_id = get_waiter_id(request);
-  if (!request.has_write_chunk() && !request.write_inode().closes_write() &&
-      !request.write_inode().finishes_append())
-    co_return co_await wait_and_reserve(byte_count, waiter_id);
-  const auto [inode_id, data_epoch] =
-      request.has_write_chunk()
-          ? std::pair(request.write_chunk().inode_id(), request.write_chunk().stripes().data_epoch())
-          : std::pair(request.write_inode().inode_id(), request.write_inode().data_epoch());
-  const SessionAndInode key{waiter_id.first, inode_id};
-  MonotonicTime now = context_.loop.now();
-  absl::erase_if(striped_waits_,
-                 [now](const auto& item) { return now - item.second.renewal_time > kStripedWaitRetention; });
-  if (const auto earlier = striped_waits_.find(key); earlier != striped_waits_.end() &&
-                                                     earlier->second.data_epoch != data_epoch &&
-                                                     now - earlier->second.start_time > kRemovalTimeout) {
-    wait_queue_.remove_waiter(waiter_id);
-    co_return ErrorCode::kNoSpace;
-  }
-  const Status status = co_await wait_and_reserve(byte_count, waiter_id);
-  if (status.code() != ErrorCode::kUnavailable) co_return status;
-  now = context_.loop.now();
-  const MonotonicTime start_time =
-      wait_queue_.renew_waiter(waiter_id, byte_count, now, context_.state.get_clock()).start_time;
-  if (now - start_time >= kMinStripedWait) {
-    StripedWait& wait =
-        striped_waits_.try_emplace(key, StripedWait{data_epoch, start_time, now}).first->second;
-    if (wait.data_epoch == data_epoch) wait.start_time = start_time;
-    wait.renewal_time = now;
-  }
-  co_return status;
+  const std::chrono::seconds call_age(
+      std::max(request.write_chunk().call_age_seconds(), request.write_inode().call_age_seconds()));
+  return wait_and_reserve(byte_count, get_waiter_id(request), call_age);
 }
 
 bool SpaceGate::should_delay_unlink(const pb::SetRequest& request) {

@@ -26,8 +26,9 @@ class SpaceGate {
   // system, can take a multiple of them before the member reports it.
   [[nodiscard]] bool is_proposal_limit_reached(std::int64_t proposed_bytes) const;
   // Fails with kNoSpace, or with kUnavailable if the space is still expected and the request should be
-  // repeated.
-  Task<Status> wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id);
+  // repeated. `call_age` is the time that earlier requests of the same call have taken.
+  Task<Status> wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
+                                Duration call_age = {});
   Task<Status> wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request);
   // An unlink copies its inode's record, and a member that lacks the space for a compaction keeps both
   // copies. True if `request` must therefore wait until earlier unlinked files are freed.
@@ -42,29 +43,20 @@ class SpaceGate {
     std::int64_t usable_bytes = 0;
   };
 
-  // A long wait of a write to a striped file. That write is fenced, and returns as a request with a new
-  // epoch.
-  struct StripedWait {
-    std::uint64_t data_epoch = 0;
-    MonotonicTime start_time;
-    MonotonicTime renewal_time;
-  };
-  using SessionAndInode = std::pair<std::uint64_t, InodeId>;
-
   bool try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes,
                    std::int64_t earlier_waiter_bytes);
   // Fails with kWouldBlock if the caller should wait. `volume_striped_bytes` are pending on all sets.
   Status check_and_reserve(std::int64_t byte_count, const SpaceWaitQueue::Waiter& waiter, bool is_first_check,
                            std::int64_t volume_striped_bytes);
   // As check_and_reserve. Before it refuses, it asks for other sets' unlinked files, which have chunks here.
-  Task<Status> survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id);
+  Task<Status> survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
+                                  Duration call_age);
 
   LeaderContext& context_;
   ClosedFileCollector& closed_files_;
   UsageReporter& usage_reporter_;
   std::int64_t reserved_bytes_ = 0;
   SpaceWaitQueue wait_queue_;
-  absl::btree_map<SessionAndInode, StripedWait> striped_waits_;
   std::optional<Stall> stall_;
   std::optional<MonotonicTime> shortage_start_time_;  // Of the first mutation that did not fit.
 };
