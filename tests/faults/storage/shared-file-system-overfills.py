@@ -11,13 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import IS_CONTROL, MIB, Client, Cluster, log, run_test, wait_until
 
 # Even a loaded machine writes more than the reserve of this disk in one second.
-DISK_MIB, ROUND_COUNT = 384, 5
+DISK_MIB, ROUND_COUNT = 640, 5
 # A write waits for its commit, so these decide the bytes in flight.
 THREAD_COUNT, WRITE_SIZE = 16, 8 * MIB
 
 
 def test_full_set():
-    cluster = Cluster(request_timeout="5m", memory="256MiB", capacity="300MiB" if IS_CONTROL else None)
+    cluster = Cluster(request_timeout="5m", memory="256MiB", capacity="180MiB" if IS_CONTROL else None)
     cluster.create_disk("shared", DISK_MIB)
     cluster.disks.update(dict.fromkeys(("s1", "s2", "s3"), cluster.disks["shared"]))
     cluster.create_volume(3)

@@ -1,0 +1,36 @@
+# Writes to a full set waited without a bound
+
+A model that tested space independently found `candidate-withholds-enospc`. In the promise checker's fault `full-disk`, a write waited 89 s.
+
+| Cause | Fix |
+|---|---|
+| A write waited for every compaction candidate, and one that keeps changing is never compacted | It waits only for chunks whose last change preceded it |
+| Later writes took the freed space, while new unlinks kept more of it expected | Writes of 64 KiB or more are admitted in order, and keep their position when repeated |
+| Nothing ended a wait. A striped write is fenced after 10 s, and its next requests began a new one | Requests carry the age of their call, which fails with `ENOSPC` after 40 s |
+
+| Failed attempt | Result in the checker |
+|---|---|
+| Ordering small writes too | Lock holders waited in turn, and a load from a mapping took 56 s |
+| 40 s for each request | A striped write took 103 s |
+| The leader recognizes a fenced write by its session, inode and epoch | A write that waited on several requests in turn took 99 s |
+
+**Cost.** A write fails after 40 s even if a move has restarted the grace period of the files that it waits for.
+
+**Limit.** The 40 s start again at a new leader, and for each set that a create tries.
+
+**Tests.** That script, `SpaceWaitQueueTest`, and `shoal_check_promises run --faults full-disk`.
+
+| Row | Verdict |
+|---|---|
+| K48, and the contradiction about what a full set accepts | The documents were wrong or incomplete, and now agree. Renames and truncations use the reserve. The 34 s are a limit: a shorter time would free a file that a silent client has open |
+| K24 | A limit; see bug-long-suffix-blocks-rebuild.md. It needs two faulty members of one set |
+
+## Changed tests
+
+Each still fails on 7691dfe.
+
+| Test | Why | Change |
+|---|---|---|
+| `namespace/handoff-to-full-set` | Moved records now need space, so the move was cancelled before its handoff | The destination keeps room for 100 files' records, but not for the status file. One attempt must finish the drain |
+| `defragmentation-overfills-disk`, `defragmentation-burst-deposes-leaders` | Without write buffering, a thread had one chunk in flight | One thread for each chunk |
+| `shared-file-system-overfills` | The same, and a loaded machine filled 1 GiB too slowly to overshoot | 16 threads write 8 MiB at a time to 640 MiB |
