@@ -14,7 +14,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 500ms;
 // Each needs a thread of the KernelCaller, and so do the watchdog's other calls.
-constexpr std::size_t kMaxFileCount = 1024;
+constexpr std::size_t kMaxOtherFileCount = 256;  // Writable files without a known appender.
+constexpr std::size_t kMaxFileCount = 1024 + kMaxOtherFileCount;
 
 using DescriptorPaths = std::map<InodeId, std::filesystem::path>;
 
@@ -31,8 +32,9 @@ void find_descriptors(dev_t device, DescriptorPaths& paths) {
 
 }  // namespace
 
-void AppendBlocker::block_appends(InodeId inode_id) {
-  if (states_.contains(inode_id) || states_.size() == kMaxFileCount) return;
+void AppendBlocker::block_appends(InodeId inode_id, bool has_known_appenders) {
+  const std::size_t max_file_count = has_known_appenders ? kMaxFileCount : kMaxOtherFileCount;
+  if (states_.contains(inode_id) || states_.size() >= max_file_count) return;
   states_[inode_id] = State::kQueued;
   if (searcher_.empty()) searcher_.spawn(run_searches());
 }

@@ -22,7 +22,7 @@ class AppendBlocker {
 
   // Call it repeatedly. An attempt fails if no process that it may trace has a descriptor of the file. The
   // mount then refuses an append that has a wrong position.
-  void block_appends(InodeId inode_id);
+  void block_appends(InodeId inode_id, bool has_known_appenders);
 
  private:
   enum class State : std::uint8_t { kQueued, kAttempted };

@@ -12,6 +12,7 @@ constexpr Duration kLockHandoverTimeout = 100ms;
 void CachedFile::update_size_use() {
   kernel_file_.set_size_use({.has_readers = readable_handle_count_ != 0,
                              .has_appenders = has_appenders(),
+                             .has_writers = has_writable_handles(),
                              .has_writable_lease = lease_->is_writable()},
                             size_, writable_pages_);
 }

@@ -30,6 +30,7 @@ constexpr Duration kPreparationDelay = 150ms;
 struct alignas(4) SizeUse {
   bool has_readers = false;    // Otherwise the size is not raised.
   bool has_appenders = false;  // They should wait instead of failing; see append_blocker.h.
+  bool has_writers = false;    // Any of them can begin to append without a request.
   // A locked page can then be valid, and other clients change the file only after fencing this mount.
   bool has_writable_lease = false;
 };

@@ -1,8 +1,9 @@
 """One mount appends 16 MiB with one write while another keeps appending single bytes. The 16 MiB must be contiguous.
-With --control the write has 512 KiB.
+With --control the write has 512 KiB. With --hidden-caller the mounts may not trace the caller.
 """
-# Properties: seconds=10 timeout=170
+# Properties: seconds=10 timeout=170 variant=hidden-caller
 import os
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, LocalCluster, run_test
@@ -12,7 +13,8 @@ RECORD = b"r" * (512 << 10 if IS_CONTROL else 16 << 20)
 
 def list_violations():
     cluster = LocalCluster(3)
-    mount_points = [cluster.mount_volume() for _ in range(2)]
+    prefix = ["setpriv", "--bounding-set", "-sys_ptrace"] if "--hidden-caller" in sys.argv else []
+    mount_points = [cluster.mount_volume(prefix=prefix) for _ in range(2)]
     for index in range(10):
         paths = [f"{mount_point}/log{index}" for mount_point in mount_points]
         first, second = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in paths)
