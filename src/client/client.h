@@ -111,8 +111,11 @@ class Client {
   Task<Result<Attributes>> link(InodeId inode_id, Location location);
   // Saves a request in the removal or rename of a listed entry that follows at once. It may be outdated.
   void add_hint(InodeId directory_id, const DirectoryEntry& entry);
-  Task<Status> unlink(Location location, CheckedInode checked_inode_id = {});
-  Task<Status> remove_directory(Location location, CheckedInode checked_inode_id = {});
+  // Both fail with kNotFound unless each of `ancestor_ids` is a child of the next when they take effect.
+  Task<Status> unlink(Location location, CheckedInode checked_inode_id = {},
+                      std::vector<InodeId> ancestor_ids = {});
+  Task<Status> remove_directory(Location location, CheckedInode checked_inode_id = {},
+                                std::vector<InodeId> ancestor_ids = {});
   Task<Status> rename(Location source, Location destination, RenameMode mode = RenameMode::kReplace,
                       CheckedRename checked = {});
   std::unique_ptr<DirectoryMoveListener> watch_directory_moves(DirectoryMoveListener::Hook hook);

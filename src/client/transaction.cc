@@ -8,6 +8,8 @@
 namespace shoal {
 namespace {
 
+constexpr std::size_t kMaxConcurrentPrepareCount = 256;
+
 bool needs_new_plan(ErrorCode code) {
   return code == ErrorCode::kConflict || code == ErrorCode::kDirectoryIsWide ||
          code == ErrorCode::kNeedsTransaction;
@@ -64,7 +66,7 @@ void Transaction::record_commit() {
   }
 }
 
-Task<pb::Outcome> Transaction::send_prepare(pb::Transaction identity, pb::Step step,
+Task<pb::Outcome> Transaction::send_prepare(pb::Transaction identity, pb::Step step, std::size_t step_index,
                                             std::vector<Bytes> payloads) {
   const Slot slot = get_step_slot(step);
   record_steps({&step, 1});
@@ -72,7 +74,7 @@ Task<pb::Outcome> Transaction::send_prepare(pb::Transaction identity, pb::Step s
   pb::Prepare& prepare = *request.mutable_prepare();
   *prepare.mutable_transaction() = std::move(identity);
   *prepare.mutable_step() = std::move(step);
-  prepare.set_step_index(participant_slots_.size());
+  prepare.set_step_index(step_index);
   pb::Outcome outcome = co_await send_mutation(slot, std::move(request), std::move(payloads));
   if (to_status(outcome)) participant_slots_.push_back(slot);
   co_return outcome;
@@ -82,8 +84,22 @@ Task<Status> Transaction::prepare(pb::Step step, std::vector<Bytes> payloads) {
   if (participant_slots_.empty() && !session_.is_same_set(get_step_slot(step), identity_.decision_slot()))
     SHOAL_CO_TRY(co_await wait_until_reachable(session_.router, identity_.decision_slot()));
   phase_ = Phase::kPreparing;
-  outcome_ = co_await send_prepare(identity_, std::move(step), std::move(payloads));
+  outcome_ =
+      co_await send_prepare(identity_, std::move(step), participant_slots_.size(), std::move(payloads));
   co_return to_status(outcome_);
+}
+
+Task<Result<std::vector<pb::Outcome>>> Transaction::prepare_concurrently(std::vector<pb::Step> steps) {
+  // A leader assumes that the sender of step 0 holds no lock.
+  SHOAL_CO_TRY(co_await prepare(std::move(steps.front())));
+  std::vector<Task<pb::Outcome>> requests;
+  for (pb::Step& step : std::span(steps).subspan(1))
+    requests.push_back(send_prepare(identity_, std::move(step), participant_slots_.size() + requests.size()));
+  std::vector<pb::Outcome> outcomes =
+      co_await await_all(session_.get_loop(), std::move(requests), kMaxConcurrentPrepareCount);
+  for (const pb::Outcome& outcome : outcomes) SHOAL_CO_TRY(to_status(outcome));
+  outcomes.insert(outcomes.begin(), outcome_);
+  co_return std::move(outcomes);
 }
 
 bool Transaction::may_commit_in_parallel(Slot left, Slot right) const {
@@ -96,8 +112,8 @@ Task<Status> Transaction::commit_in_parallel(pb::Step first, pb::Step second) {
   SHOAL_CO_TRY(co_await wait_until_reachable(session_.router, identity_.decision_slot()));
   SHOAL_CO_TRY(co_await wait_until_reachable(session_.router, identity_.peer_slot()));
   std::vector<Task<pb::Outcome>> requests;
-  requests.push_back(send_prepare(identity_, std::move(first)));
-  requests.push_back(send_prepare(make_peer_transaction(identity_), std::move(second)));
+  requests.push_back(send_prepare(identity_, std::move(first), 0));
+  requests.push_back(send_prepare(make_peer_transaction(identity_), std::move(second), 0));
   std::vector<pb::Outcome> outcomes = co_await await_all(session_.get_loop(), std::move(requests));
   for (const pb::Outcome& outcome : outcomes) {
     if (get_error_code(outcome) != ErrorCode::kTimeout) continue;

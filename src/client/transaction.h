@@ -26,6 +26,8 @@ class Transaction {
 
   // Checks `step` and locks what it concerns. It may follow a refused commit.
   Task<Status> prepare(pb::Step step, std::vector<Bytes> payloads = {});
+  // As prepare, for at least one step. The plan must end after a failure.
+  Task<Result<std::vector<pb::Outcome>>> prepare_concurrently(std::vector<pb::Step> steps);
   // Runs `steps`, which are on one set, and with them every prepared step.
   Task<Status> commit(std::vector<pb::Step> steps, std::vector<Bytes> payloads = {});
 
@@ -45,7 +47,8 @@ class Transaction {
   Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index, bool is_first_attempt);
 
   Task<pb::Outcome> send_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads);
-  Task<pb::Outcome> send_prepare(pb::Transaction identity, pb::Step step, std::vector<Bytes> payloads = {});
+  Task<pb::Outcome> send_prepare(pb::Transaction identity, pb::Step step, std::size_t step_index,
+                                 std::vector<Bytes> payloads = {});
   void record_steps(std::span<const pb::Step> steps);
   void record_commit();
   // Tells the participants the decision. Returns the operation's result.

@@ -48,11 +48,11 @@ Task<Result<CheckedInode>> check_removal(Client& client, const Caller& caller, c
 }
 
 Task<Status> remove_name(Client& client, const Caller& caller, const Name& name,
-                         Task<Status> (Client::*remove)(Location, CheckedInode)) {
+                         std::vector<InodeId> ancestor_ids, decltype(&Client::unlink) remove) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     SHOAL_CO_ASSIGN(const CheckedInode checked_id,
                     co_await check_removal(client, caller, name, /*changes_parent=*/false, is_first_attempt));
-    const Status status = co_await (client.*remove)(name.get_location(), checked_id);
+    const Status status = co_await (client.*remove)(name.get_location(), checked_id, ancestor_ids);
     if (status.code() != ErrorCode::kStaleHandle) co_return status;
   }
 }
@@ -84,12 +84,14 @@ Task<Result<Attributes>> create_link(Client& client, const Caller& caller, const
   co_return co_await client.link(inode.inode_id, name.get_location());
 }
 
-Task<Status> remove_file(Client& client, const Caller& caller, const Name& name) {
-  return remove_name(client, caller, name, &Client::unlink);
+Task<Status> remove_file(Client& client, const Caller& caller, const Name& name,
+                         std::vector<InodeId> ancestor_ids) {
+  return remove_name(client, caller, name, std::move(ancestor_ids), &Client::unlink);
 }
 
-Task<Status> remove_directory(Client& client, const Caller& caller, const Name& name) {
-  return remove_name(client, caller, name, &Client::remove_directory);
+Task<Status> remove_directory(Client& client, const Caller& caller, const Name& name,
+                              std::vector<InodeId> ancestor_ids) {
+  return remove_name(client, caller, name, std::move(ancestor_ids), &Client::remove_directory);
 }
 
 Task<Status> rename_entry(Client& client, const Caller& caller, const Name& source, const Name& destination,

@@ -26,8 +26,11 @@ Task<Result<Attributes>> create_inode(Client& client, const Caller& caller, cons
 Task<Result<Attributes>> create_link(Client& client, const Caller& caller, const Attributes& inode,
                                      const Name& name);
 
-Task<Status> remove_file(Client& client, const Caller& caller, const Name& name);
-Task<Status> remove_directory(Client& client, const Caller& caller, const Name& name);
+// See Client::unlink for `ancestor_ids`.
+Task<Status> remove_file(Client& client, const Caller& caller, const Name& name,
+                         std::vector<InodeId> ancestor_ids = {});
+Task<Status> remove_directory(Client& client, const Caller& caller, const Name& name,
+                              std::vector<InodeId> ancestor_ids = {});
 Task<Status> rename_entry(Client& client, const Caller& caller, const Name& source, const Name& destination,
                           RenameMode mode);
 

@@ -2,11 +2,15 @@
 
 #include "posix/permissions.h"
 #include "runtime/async.h"
+#include "runtime/semaphore.h"
 #include "tree/interleaved_pages.h"
 #include "tree/tree_walk.h"
 
 namespace shoal::tree {
 namespace {
+
+// Bounds the ancestor locks of the concurrent removals, so that each transaction is short at any depth.
+constexpr std::size_t kMaxAncestorLockCount = 4096;
 
 Status ignore_missing_entry(Status status) {
   return status.code() == ErrorCode::kNotFound ? Status() : std::move(status);
@@ -19,10 +23,11 @@ Status count_removal(Status status, std::uint64_t& removed_count) {
 
 class RemovalVisitor final : public DirectoryVisitor {
  public:
-  RemovalVisitor(const VolumeLocation& root, Progress& progress, RemovalVisitor* parent, Attributes directory,
-                 posix::Name own_name)
+  RemovalVisitor(const VolumeLocation& root, Progress& progress, Semaphore& lock_permits,
+                 RemovalVisitor* parent, Attributes directory, posix::Name own_name)
       : root_(root),
         progress_(progress),
+        lock_permits_(lock_permits),
         parent_(parent),
         directory_(std::move(directory)),
         own_name_(std::move(own_name)),
@@ -38,9 +43,7 @@ class RemovalVisitor final : public DirectoryVisitor {
   Task<Status> visit_file(const DirectoryEntry& entry) override {
     if (const Status status = co_await check_ancestry(); !status) co_return ignore_missing_entry(status);
     const posix::Name name{.directory = directory_, .name = entry.name};
-    root_.client.add_hint(directory_.inode_id, entry);
-    co_return count_removal(co_await posix::remove_file(root_.client, root_.caller, name),
-                            progress_.file_count);
+    co_return co_await remove_entry(name, entry.inode_id, entry.file_type);
   }
 
   Task<Result<std::unique_ptr<DirectoryVisitor>>> enter_directory(const DirectoryEntry& entry) override {
@@ -48,11 +51,11 @@ class RemovalVisitor final : public DirectoryVisitor {
     Result<Attributes> directory = co_await authorize_subdirectory(entry);
     std::unique_ptr<DirectoryVisitor> visitor;
     if (directory) {
-      visitor =
-          std::make_unique<RemovalVisitor>(root_, progress_, this, *std::move(directory), std::move(name));
+      visitor = std::make_unique<RemovalVisitor>(root_, progress_, lock_permits_, this, *std::move(directory),
+                                                 std::move(name));
     } else if (directory.code() == ErrorCode::kAccessDenied || directory.code() == ErrorCode::kCorruption) {
       // The removal of an empty directory needs no permission on it, and succeeds if its inode is missing.
-      const Status removed = co_await remove_directory(name, entry.inode_id);
+      const Status removed = co_await remove_entry(name, entry.inode_id, S_IFDIR);
       if (!removed) co_return directory.error();
     } else if (directory.code() != ErrorCode::kNotFound) {
       co_return directory.error();
@@ -67,7 +70,7 @@ class RemovalVisitor final : public DirectoryVisitor {
     if (!has_read_page_ || !ancestry_status_) {
       if (const Status status = co_await check_ancestry(); !status) co_return ignore_missing_entry(status);
     }
-    co_return co_await remove_directory(own_name_, directory_.inode_id);
+    co_return co_await parent_->remove_entry(own_name_, directory_.inode_id, S_IFDIR);
   }
 
  private:
@@ -115,14 +118,22 @@ class RemovalVisitor final : public DirectoryVisitor {
     co_return std::move(page);
   }
 
-  Task<Status> remove_directory(const posix::Name& name, InodeId inode_id) {
-    root_.client.add_hint(name.directory.inode_id, {name.name, inode_id, S_IFDIR});
-    co_return count_removal(co_await posix::remove_directory(root_.client, root_.caller, name),
-                            progress_.directory_count);
+  // Removes an entry of this directory, unless the directory has left the tree by then.
+  Task<Status> remove_entry(const posix::Name& name, InodeId inode_id, std::uint32_t file_type) {
+    std::vector<InodeId> ancestor_ids;
+    for (const RemovalVisitor* visitor = this; visitor != nullptr; visitor = visitor->parent_)
+      ancestor_ids.push_back(visitor->directory_.inode_id);
+    const Semaphore::Permit permit =
+        co_await lock_permits_.acquire_permit(std::min(ancestor_ids.size(), kMaxAncestorLockCount));
+    root_.client.add_hint(directory_.inode_id, {name.name, inode_id, file_type});
+    const auto remove = S_ISDIR(file_type) ? posix::remove_directory : posix::remove_file;
+    co_return count_removal(co_await remove(root_.client, root_.caller, name, std::move(ancestor_ids)),
+                            S_ISDIR(file_type) ? progress_.directory_count : progress_.file_count);
   }
 
   const VolumeLocation& root_;
   Progress& progress_;
+  Semaphore& lock_permits_;
   RemovalVisitor* parent_;  // Null for the parent of the tree's root.
   Attributes directory_;
   posix::Name own_name_;
@@ -154,7 +165,8 @@ Task<Status> remove_tree(EventLoop& loop, VolumeLocation location, std::string p
   SHOAL_CO_ASSIGN(DirectoryEntry root, std::move(entry));
   if (S_ISDIR(root.file_type) && !is_recursive)
     co_return Error{ErrorCode::kIsDirectory, "is a directory; --recursive removes it with its content"};
-  RemovalVisitor parent(location, progress, nullptr, location.directory, {});
+  Semaphore lock_permits(loop, kMaxAncestorLockCount);
+  RemovalVisitor parent(location, progress, lock_permits, nullptr, location.directory, {});
   co_await walk_tree(loop, parent, std::move(root), std::move(path), progress);
   co_return {};
 }

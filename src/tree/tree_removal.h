@@ -8,8 +8,8 @@
 namespace shoal::tree {
 
 // Fails if `location` is missing or must not be removed. Errors below it go to `progress`, under `path`.
-// An entry that another client removes meanwhile is no error. A directory that leaves the tree loses only
-// the entries whose removal is already in progress.
+// An entry that another client removes meanwhile is no error. A directory that leaves the tree loses no
+// further entry.
 Task<Status> remove_tree(EventLoop& loop, VolumeLocation location, std::string path, bool is_recursive,
                          Progress& progress);
 
