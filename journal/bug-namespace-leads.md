@@ -20,8 +20,8 @@ Models that read and tested the system independently listed these.
 | K19: `fsck` calls a continuously renamed file lost | Refuted. A finding includes the inode's change time, which each rename raises, so it never repeats. `ARenamedFileThatEveryScanMissesIsUnverifiedAndNotLost` |
 | K17: a listing orders two changes during it against real time | A limit. It has every change that returned before it began, and POSIX leaves the later ones unspecified. A real-time order needs a moment at which a reader stops the writers of all sets |
 | K14, K15 and the first half of K118: a write across a chunk's or the file's end appears in parts | A documented limit, for calls that overlap in time or fail. The lost earlier part of K15 now needs a `write` that fails, since writes are not buffered |
-| K118: a mount's `O_APPEND` write of over 1,020 KiB is not atomic | Open, and reproduced by `mount/large-appends-interleave`. The kernel splits it into requests that do not show where the call ends. No fix was tried. The guarantees now agree with the POSIX page |
-| `storage/refused-write-changes-content`: a write across chunks gives `ENOSPC` and has changed a later chunk | Open. It now sets the modification time. A short count needs the chunks in sequence, and no effect needs space reserved on each set first. Neither was built |
+| K118: a mount's `O_APPEND` write of over 1,020 KiB is not atomic | See [bug-split-append.md](bug-split-append.md) |
+| A write across chunks gives `ENOSPC` and has changed a later chunk | See [bug-refused-write-changes-content.md](bug-refused-write-changes-content.md) |
 | K87: some holes count as data | A limit. POSIX allows it, the content is right, and data is never reported as a hole |
 | A commit stall ages open handles | Fixed earlier: bug-refused-renewal-frees-open-file.md |
 | A `link` towards a set that fails blocks the file's other names | A limit: the link count is undecided until that set answers, and the calls wait |

@@ -1,0 +1,19 @@
+# A write gave `ENOSPC` and had changed its file
+
+Found by a model that tested full sets independently, with `storage/refused-write-changes-content`.
+
+**Cause.** The chunks of one write went to their sets in parallel, and only some of those were full.
+
+**Fix.** A mount writes the chunks in order. If a later one is refused, it returns the length of the earlier ones.
+
+**Cost.** A request across a multiple of 1 MiB is two writes in sequence, and raises the size in two steps. Appends are unaffected.
+
+**What remains.**
+
+| Case | Reason |
+|---|---|
+| `shoal_pwrite` | Its header promises the full length, and allows any part to be written after a failure. A short count would make existing programs lose data silently. No effect at all needs a reservation on every set, which is not built |
+| An asynchronous direct write of several requests | `fuse_aio_complete` reports any request's error for the whole call |
+| A write across the end of a large file is fenced, and its repetition is refused | The part below the end is already visible. From reading only |
+
+**Tests.** That script, and `storage/short-write-on-full-set`.
