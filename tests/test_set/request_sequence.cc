@@ -93,6 +93,7 @@ class RequestSequence {
 
   void fill_message(google::protobuf::Message& message) {
     const google::protobuf::Descriptor& type = *message.GetDescriptor();
+    if (!enclosing_types_.insert(&type).second) return;  // A recursive type stays empty.
     for (int index = 0; index < type.field_count(); ++index) {
       const FieldDescriptor* field = type.field(index);
       if (field->real_containing_oneof() != nullptr || choose_index(16) == 15) continue;
@@ -101,6 +102,7 @@ class RequestSequence {
       if (field->is_repeated() && choose_index(4) == 3) fill_field(message, field);
     }
     if (type.real_oneof_decl_count() != 0) fill_field(message, choose_field(*type.oneof_decl(0)));
+    enclosing_types_.erase(&type);
   }
 
   const FieldDescriptor* choose_field(const google::protobuf::OneofDescriptor& oneof) {
@@ -176,6 +178,7 @@ class RequestSequence {
   }
 
   std::string_view input_;
+  std::set<const google::protobuf::Descriptor*> enclosing_types_;
   TestSet set_;
   std::vector<InodeId> inode_ids_{kRootInodeId, 0, 999};
 };
