@@ -5,4 +5,3 @@ Models that tested the system independently found these. Each has a fault test o
 | Script | What happens |
 |---|---|
 | `running-program-can-be-overwritten` | There is no `ETXTBSY` across mounts |
-| `candidate-withholds-enospc` | A regression of chunk compaction: writes on a full set wait for a candidate chunk that keeps changing, and so is never examined |

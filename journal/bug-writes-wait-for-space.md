@@ -16,9 +16,11 @@ A model that tested space independently found `candidate-withholds-enospc`. In t
 
 **Cost.** A write fails after 40 s even if a move has restarted the grace period of the files that it waits for.
 
-**Limit.** The 40 s start again at a new leader, and for each set that a create tries.
+**Open.** `shoal_check_promises run --faults full-disk` still failed in 2 of 2 runs on a saturated machine: four writes of several MiB took 52 to 64 s,
+against its limit of 49 s. From reading, the 40 s start again after a file's create, for each part into which the kernel splits a write, for each set that a
+create tries, and at a new leader. Only that run shows it.
 
-**Tests.** That script, `SpaceWaitQueueTest`, and `shoal_check_promises run --faults full-disk`.
+**Tests.** That script, and `SpaceWaitQueueTest`. No test in CI covers the 40 s.
 
 | Row | Verdict |
 |---|---|
