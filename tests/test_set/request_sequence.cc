@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <set>
+
 #include "namespace/records.h"
 #include "server/operation.h"
 #include "test_set/test_set.h"

@@ -1,4 +1,4 @@
-"""A load must not give old bytes after another mount's write has returned, although the mount's watchdog is stopped too.
+"""A load must not give old bytes after another mount's write has returned, although its watchdog is stopped too.
 
 With --control, only the mount is stopped.
 """

@@ -1,4 +1,4 @@
-"""lseek(SEEK_END) must give the file's size or fail, although its caller stalls after the reply until the watch expires.
+"""lseek(SEEK_END) must give the size or fail, although its caller stalls after the reply until the watch expires.
 
 The reply has a new modification time, so the caller removes the file's pages. It waits for one whose READ waits for
 a cut-off lease holder. With --control, the caller's mount is not cut off.

@@ -4,7 +4,7 @@ are down. A client from before the revival writes. With --control, the store kee
 # Properties: seconds=50
 import time
 
-from harness import IS_CONTROL, Cluster, publish_files, require, require_within, run_test
+from harness import IS_CONTROL, Cluster, publish_files, require_within, run_test
 
 
 def check_promise():

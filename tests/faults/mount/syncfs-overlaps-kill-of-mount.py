@@ -11,7 +11,7 @@ import signal
 import sys
 import time
 
-from harness import IS_CONTROL, LocalCluster, list_children, require, run_test, write_file
+from harness import IS_CONTROL, LocalCluster, list_children, run_test, write_file
 
 MOUNT_COUNT = 6
 FILE_COUNT = 2

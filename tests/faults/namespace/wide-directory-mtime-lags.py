@@ -1,5 +1,5 @@
-"""One client creates files in a wide directory, and a mount must show each create in the directory's mtime, however stat
-reaches the directory. Then a set stops: its stat must wait, and calls on paths through it must not.
+"""One client creates files in a wide directory, and a mount must show each create in the directory's mtime, however
+stat reaches the directory. Then a set stops: its stat must wait, and calls on paths through it must not.
 With --control the directory is narrow, and no set stops.
 """
 # Properties: seconds=20 timeout=170
@@ -19,7 +19,8 @@ def list_outage_violations(cluster, directory, path):
     os.unlink(f"{path}/{second}")
     cluster.stop_nodes(*cluster.list_members(2))
     violations = []
-    for command in (f"stat {path}/{first}", f"cd {path} && stat {first}", f"! stat {path}/{second}", f"touch {path}/{second}"):
+    commands = f"stat {path}/{first}", f"cd {path} && stat {first}", f"! stat {path}/{second}", f"touch {path}/{second}"
+    for command in commands:
         if subprocess.run(["timeout", "-sKILL", "30", "sh", "-c", command], capture_output=True).returncode != 0:
             violations.append(f"'{command}' did not succeed while a set was down")
     if subprocess.run(["timeout", "-sKILL", "4", "stat", path], capture_output=True).returncode == 0:

@@ -1,6 +1,5 @@
 """A file is rewritten while a call in the mount's root is slow. Long afterwards, programs copy the file."""
 # Properties: seconds=40 timeout=170
-import os
 import pathlib
 import subprocess
 import time
