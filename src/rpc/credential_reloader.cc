@@ -3,6 +3,7 @@
 #include "common/escape.h"
 #include "rpc/connection.h"
 #include "runtime/async.h"
+#include "runtime/reload_check.h"
 
 namespace shoal {
 
@@ -34,8 +35,12 @@ Task<> CredentialReloader::poll_file() {
 Future<Result<TlsContext>> CredentialReloader::read_file() {
   const Promise<Result<TlsContext>> finished(context_.loop);
   auto result = std::make_shared<Result<TlsContext>>(context_.tls_context);
-  reader_pool_.submit([result] { *result = (*result)->reload_file(); },
-                      [result, finished] { finished.set_value(*result); });
+  reader_pool_.submit(
+      [result] {
+        const Status status = check_reloadable_path((*result)->get_path());
+        *result = status ? (*result)->reload_file() : status.error();
+      },
+      [result, finished] { finished.set_value(*result); });
   return finished.get_future();
 }
 

@@ -1,5 +1,7 @@
 #include "settings/server_list_reloader.h"
 
+#include "runtime/reload_check.h"
+
 namespace shoal {
 
 ServerListReloader::ServerListReloader(AsioEventLoop& loop, std::filesystem::path path,
@@ -13,6 +15,7 @@ std::vector<Address> ServerListReloader::poll_servers() {
   const auto servers = std::make_shared<std::vector<Address>>(state_->servers);
   reader_pool_.submit(
       [servers, path = path_] {
+        if (!check_reloadable_path(path)) return;
         if (Result<ClientSettings> settings = load_client_settings(path))
           *servers = std::move(settings->servers);
       },
