@@ -38,10 +38,12 @@ Task<std::set<std::string>> fetch_reserved_spares(Transport& transport, const Se
   for (const auto& [name, server] : monitor.get_configuration().get_servers()) {
     if (!monitor.is_unassigned(server)) continue;
     addresses.push_back(server.address());
-    names.insert(name);
+    // Such a server runs although it may not answer.
+    if (monitor.find_heartbeat(name)->is_relayed()) names.insert(name);
   }
   const auto nodes = co_await fetch_node_statuses(transport, std::move(addresses), kProbeTimeout);
   for (const Result<pb::NodeStatus>& node : nodes) {
+    if (node && node->stop_reservation_ms() > 0) names.insert(node->name());
     if (node && node->stop_reservation_ms() == 0) names.erase(node->name());
   }
   co_return names;
