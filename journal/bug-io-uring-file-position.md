@@ -18,8 +18,8 @@ Linux 6.12 does so only with `O_DIRECT`. The requests equal those of calls with 
 that file, it reads the process's submission queues. It fails the request if an entry has offset -1 and a descriptor of the file whose position is
 not beyond the request, unless a newer entry explains the request (bug-stale-submission-entry.md). The error is not `EOPNOTSUPP`, after which a library may repeat the call synchronously at the wrong position.
 
-A registered file is identified by its path in the ring's `fdinfo`, and a descriptor with the same path. If that fails, the entry counts as one of this file,
-so a repeated range with an explicit offset can get `EIO` beside another file's call with offset -1.
+A registered file is identified by its path in the ring's `fdinfo`, and a descriptor with the same path. Without such a descriptor, any path on this mount matches.
+If `fdinfo` cannot be read, any registered file matches unless an entry's explicit offset explains the request.
 
 **Not detected.** A caller that the mount may not trace; rings in the application's own memory; an entry that was already reused;
 a plain `read` or `write` after one such call; and a kernel that has the defect but still speaks protocol 7.41.

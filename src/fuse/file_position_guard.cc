@@ -80,11 +80,13 @@ bool has_call_at_file_position(const DirectTransfer& transfer, FileId file_id, i
   std::vector<io_uring_sqe> entries = sort_newest_first(queue);
   std::erase_if(entries, [&](const io_uring_sqe& entry) { return !may_cause_transfer(transfer, entry); });
   if (std::ranges::all_of(entries, has_offset)) return false;
+  const bool has_explicit_entry = std::ranges::any_of(entries, has_offset);
   std::optional<RegisteredFiles> registered_files;
   const auto source = std::ranges::find_if(entries, [&](const io_uring_sqe& entry) {
     if ((entry.flags & IOSQE_FIXED_FILE) != 0) {
-      if (!registered_files) registered_files.emplace(transfer.thread_id, ring_id);
-      return registered_files->may_be_file(entry.fd, file_id);
+      if (!registered_files) registered_files.emplace(transfer.thread_id, ring_id, file_id);
+      if (!registered_files->is_known() && has_explicit_entry) return has_offset(entry);
+      return registered_files->may_be_file(entry.fd);
     }
     return get_descriptor_file_id(transfer.thread_id, entry.fd) == file_id &&
            (has_offset(entry) ||

@@ -3,8 +3,10 @@
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <thread>
 
 #include "fuse/thread_status.h"
@@ -32,9 +34,26 @@ std::optional<std::map<int, std::string>> read_registered_paths(const std::files
   return std::nullopt;
 }
 
+// A path in /proc is relative to the reader's root, or to that of the thread's mount namespace.
+std::set<std::string> list_mount_points(pid_t thread_id, dev_t device) {
+  std::set<std::string> mount_points;
+  for (const std::string& table_path :
+       {std::string("/proc/self/mountinfo"), make_thread_file_path(thread_id, "mountinfo")}) {
+    std::ifstream text(table_path);
+    for (const auto& [mount_id, mount] : parse_mount_records(text)) {
+      if (mount.device == device) mount_points.insert(mount.mount_point);
+    }
+  }
+  return mount_points;
+}
+
+bool is_at_or_below(const std::string& path, const std::string& mount_point) {
+  return mount_point == "/" || (path + "/").starts_with(mount_point + "/");
+}
+
 }  // namespace
 
-RegisteredFiles::RegisteredFiles(pid_t thread_id, ino_t ring_id) {
+RegisteredFiles::RegisteredFiles(pid_t thread_id, ino_t ring_id, FileId file_id) {
   std::map<std::string, std::filesystem::path> links_by_target;
   std::optional<std::map<int, std::string>> paths;
   std::error_code error;
@@ -46,18 +65,16 @@ RegisteredFiles::RegisteredFiles(pid_t thread_id, ino_t ring_id) {
       paths = read_registered_paths(make_thread_file_path(thread_id, "fdinfo") / link->path().filename());
   }
   if (!paths) return;
-  std::map<int, FileId>& file_ids = file_ids_.emplace();
+  const std::set<std::string> mount_points = list_mount_points(thread_id, file_id.first);
+  std::set<int>& indexes = indexes_.emplace();
   for (const auto& [index, path] : *paths) {
     if (!path.starts_with('/')) continue;  // A pipe or socket.
     const auto link = links_by_target.find(path);
-    file_ids[index] = link != links_by_target.end() ? get_file_id(AT_FDCWD, link->second) : FileId();
+    const bool may_match = link != links_by_target.end()
+                               ? get_file_id(AT_FDCWD, link->second) == file_id
+                               : std::ranges::any_of(mount_points, std::bind_front(is_at_or_below, path));
+    if (may_match) indexes.insert(index);
   }
-}
-
-bool RegisteredFiles::may_be_file(int index, FileId file_id) const {
-  if (!file_ids_) return true;
-  const auto slot = file_ids_->find(index);
-  return slot != file_ids_->end() && (slot->second == file_id || slot->second == FileId());
 }
 
 }  // namespace shoal

@@ -1,11 +1,11 @@
 // Identifies the files that a process has registered with an io_uring.
 //
 // /proc shows only their paths. A lookup of those could wait for a lock that the caller holds, so they are
-// compared with the paths of the process's descriptors.
+// compared with the paths of the process's descriptors, and then with the mount points.
 #pragma once
 
-#include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "fuse/mount_point.h"
@@ -18,14 +18,15 @@ constexpr std::string_view kRingMappingName = "anon_inode:[io_uring]";
 class RegisteredFiles {
  public:
   // Blocks. `ring_id` is the ring's inode number.
-  RegisteredFiles(pid_t thread_id, ino_t ring_id);
+  RegisteredFiles(pid_t thread_id, ino_t ring_id, FileId file_id);
 
-  // False only if the slot at `index` is known to be empty, or to have another file.
-  [[nodiscard]] bool may_be_file(int index, FileId file_id) const;
+  // False if the table could not be read.
+  [[nodiscard]] bool is_known() const { return indexes_.has_value(); }
+  // False only if the slot at `index` is known not to have the file `file_id`.
+  [[nodiscard]] bool may_be_file(int index) const { return !indexes_ || indexes_->contains(index); }
 
  private:
-  // By index, with zeros for an unidentified file. No value if the table could not be read.
-  std::optional<std::map<int, FileId>> file_ids_;
+  std::optional<std::set<int>> indexes_;
 };
 
 }  // namespace shoal
