@@ -20,7 +20,8 @@ using std::filesystem::path;
 // Returns the paths in /proc that may lead to `device`.
 std::vector<path> list_process_paths(dev_t device) {
   glob_t matches = {};
-  ::glob("/proc/[0-9]*/{root,cwd,fd/*}", GLOB_NOSORT | GLOB_BRACE, nullptr, &matches);
+  // A namespace's mount points are reached through its first process, and any other can exit meanwhile.
+  ::glob("/proc/{self/root,[0-9]*/{root,cwd,fd/*}}", GLOB_NOSORT | GLOB_BRACE, nullptr, &matches);
   const std::vector<path> links(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
   ::globfree(&matches);
   std::vector<path> paths;
