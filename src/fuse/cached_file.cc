@@ -31,7 +31,7 @@ CachedFile::CachedFile(const KernelAccess& kernel, Client& client, InodeId inode
                     std::bind_front(&CachedFile::handle_former_size_expiry, this)),
       lowered_sizes_(kernel.loop, kernel.caller, opener_),
       truncated_sizes_(kernel.loop, kernel.caller, opener_),
-      probe_(opener_),
+      probe_(kernel.loop, kernel.caller, opener_),
       size_(history.size),
       last_change_time_(history.change_time),
       reply_size_(history.truncating_thread_id ? history.size : 0),

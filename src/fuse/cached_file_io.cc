@@ -209,8 +209,14 @@ Task<> CachedFile::wait_for_sent_writeback(PageRanges pages) {
 Task<> CachedFile::wait_for_writeback(PageRanges pages) {
   const PageRanges all_pages(get_pages(0));
   std::optional<bool> is_confirmed;
+  const WritebackProbe::TruncationCheck has_truncation_ended = [this](MonotonicTime start_time) {
+    const auto [thread_id, reply_time] = truncation_reply_;
+    return reply_time > start_time && is_uninterruptible(thread_id);
+  };
   const auto run_probe = [&]() -> Task<> {
-    is_confirmed = co_await probe_.confirm_no_writeback(pages & writable_pages_);
+    const std::optional<bool> result =
+        co_await probe_.confirm_no_writeback(pages & writable_pages_, has_truncation_ended);
+    if (result) is_confirmed = result;
     changed_.notify_all();
   };
   TaskScope probes;
@@ -267,6 +273,7 @@ Task<Status> CachedFile::write_back(OpenFile& file, std::uint64_t offset, Bytes 
   const ActivityGuard writeback =
       start_activity(Activity::Type::kWriteback, get_pages(offset, content.size()));
   ++writeback_count_;
+  probe_.record_writeback(get_pages(offset, content.size()));
   while (true) {
     const Status status = co_await write_leased_content(file, offset, content);
     if (!status) lease_->record_failed_writeback();

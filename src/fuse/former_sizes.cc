@@ -16,16 +16,14 @@ constexpr Duration kPollInterval = 500us;
 // The own thread's LOOKUP can wait for the lock of the root, whose holder can wait for this file.
 constexpr Duration kWaitTimeout = 250ms;
 
-// Blocks. The kernel refuses a regular file's default ACL under the inode's lock, with no request or event.
-// Returns false if it fails before that, as on a read-only mount.
+}  // namespace
+
 bool acquire_and_release_lock(const FileDescriptor& file) {
   const std::string acl = encode_acl({{.tag = ACL_USER_OBJ}, {.tag = ACL_GROUP_OBJ}, {.tag = ACL_OTHER}});
   const int result = ::setxattr(fmt::format("/proc/thread-self/fd/{}", file.get()).c_str(),
                                 "system.posix_acl_default", acl.data(), acl.size(), 0);
   return result != 0 && (errno == EACCES || errno == EPERM);
 }
-
-}  // namespace
 
 void FormerSizes::remove_sizes() {
   sizes_.clear();

@@ -12,6 +12,10 @@
 
 namespace shoal {
 
+// Blocks. The kernel refuses a regular file's default ACL under the inode's lock, with no request or event.
+// Returns false if it fails before that, as on a read-only mount.
+bool acquire_and_release_lock(const FileDescriptor& file);
+
 class FormerSizes {
  public:
   // `has_acquired_lock` is false if no writable path led to the inode.

@@ -1,5 +1,6 @@
 #include "fuse/writeback_probe.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/syscall.h>
@@ -9,11 +10,13 @@
 #include <cerrno>
 
 #include "common/units.h"
+#include "fuse/former_sizes.h"
 
 namespace shoal {
 namespace {
 
 constexpr std::uint64_t kMaxReadLength = 1024 * kMiB;
+constexpr Duration kPollInterval = 500us;
 
 // Blocks. Returns an error number or 0.
 int read_into_null_buffer(const FileDescriptor& file, const PageRanges& pages) {
@@ -28,9 +31,38 @@ int read_into_null_buffer(const FileDescriptor& file, const PageRanges& pages) {
 
 }  // namespace
 
-Task<bool> WritebackProbe::confirm_no_writeback(PageRanges pages) {
-  return call_with_file(
-      [pages = std::move(pages)](const FileDescriptor& file) { return read_into_null_buffer(file, pages); });
+Task<std::optional<bool>> WritebackProbe::confirm_no_writeback(PageRanges pages,
+                                                               TruncationCheck has_truncation_ended) {
+  const auto written_pages = written_pages_.emplace(written_pages_.end());
+  const absl::Cleanup stop_recording = [&] { written_pages_.erase(written_pages); };
+  const std::function<int(const FileDescriptor&)> read_pages = [pages](const FileDescriptor& file) {
+    return read_into_null_buffer(file, pages);
+  };
+  const bool is_read = co_await call_with_file(read_pages);
+  if (is_read) co_return true;
+  const bool are_released = co_await wait_for_released_copies(std::move(has_truncation_ended));
+  if (!are_released) co_return false;
+  co_await kernel_.wait_for_queued_requests(opener_.get_node_id());
+  if (intersects(pages, *written_pages)) co_return std::nullopt;
+  co_return true;
+}
+
+void WritebackProbe::record_writeback(PageRange pages) {
+  for (PageRanges& written_pages : written_pages_) written_pages += pages;
+}
+
+// Only the holder of the inode's lock holds copies back. A truncation releases them as it applies its reply,
+// and then keeps the lock while it waits for pages, whose READs can wait for this probe.
+Task<bool> WritebackProbe::wait_for_released_copies(TruncationCheck has_truncation_ended) {
+  const MonotonicTime start_time = loop_.now();
+  std::optional<bool> has_acquired_lock;
+  const auto acquire_lock = [&]() -> Task<> {
+    has_acquired_lock = co_await opener_.call_with_node(acquire_and_release_lock);
+  };
+  TaskScope acquisition;
+  acquisition.spawn(acquire_lock());
+  while (!has_acquired_lock && !has_truncation_ended(start_time)) co_await sleep_for(loop_, kPollInterval);
+  co_return has_acquired_lock.value_or(true);
 }
 
 Task<bool> WritebackProbe::write_back_pages() {
