@@ -86,10 +86,10 @@ Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) 
 }
 
 // Sent by every close, which releases the process's fcntl locks on the file, whichever handle set them.
-Task<Status> FileSystem::flush_file(Request& /*request*/, fuse_file_info info) {
+Task<Status> FileSystem::flush_file(Request& request, fuse_file_info info) {
   if (info.fh == WritebackProbe::kHandleId) co_return {};
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
-  handle->inode->releases.record_close(info.fh);
+  handle->inode->releases.record_close(info.fh, request.get_thread_id());
   if (handle->inode->locks) {
     SHOAL_CO_TRY(
         co_await handle->inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));

@@ -1,0 +1,56 @@
+"""A closed file keeps its lock while read-ahead that another thread has started waits for an unreachable set.
+
+With --control, there is no partition.
+"""
+
+import fcntl
+import os
+import subprocess
+import sys
+
+# Properties: seconds=20 timeout=170
+from harness import (
+    IS_CONTROL,
+    MIB,
+    BridgedCluster,
+    get_call_result,
+    make_directory_on_set,
+    require,
+    run_test,
+    write_file,
+)
+
+HOLDER = """
+import concurrent.futures, fcntl, os, sys
+pool = concurrent.futures.ThreadPoolExecutor(1)
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+fcntl.flock(descriptor, fcntl.LOCK_SH)
+print(flush=True)
+input()
+for index in range(24):
+    pool.submit(os.posix_fadvise, descriptor, index << 20, 4096, os.POSIX_FADV_WILLNEED).result()
+os.close(descriptor)
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+def check_promise():
+    cluster = BridgedCluster(6)
+    isolated, healthy = cluster.mount_volume(), cluster.mount_volume()
+    path = make_directory_on_set(cluster, cluster.connect_client(), "directory", 1) + "/file"
+    write_file(healthy + path, b"x" * 24 * MIB)
+    require(cluster.locate_path(path)["inode"]["set_id"] == 1, f"the inode of {path} is not on set 1")
+    command = [sys.executable, "-c", HOLDER, isolated + path]
+    holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    require(holder.stdout.readline(), f"the holder did not lock {path}")
+    if not IS_CONTROL:
+        cluster.set_partition(["m0"], cluster.list_members(2))
+    os.write(holder.stdin.fileno(), b"\n")
+    require(holder.stdout.readline(), "the holder's close did not return")
+    descriptor = os.open(healthy + path, os.O_RDWR)
+    result = get_call_result(fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    return result != "success" and f"flock after the last close: {result}"
+
+
+run_test(check_promise)
