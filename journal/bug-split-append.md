@@ -7,6 +7,13 @@ Found by a model that compared the documents (K118), and reproduced by `mount/la
 **Fix.** At the first request, the mount reads the whole call from the caller's memory and appends it atomically. The call's other requests change nothing.
 A request that could continue an unidentified one is never taken for a first one, so no byte is appended twice. `RLIMIT_FSIZE` shortens the content as it does the call.
 
+**Regressions of the first version**, found by a model that tested it independently. Each script is a test.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `mount/failed-async-write-duplicates-append` | The failure of any WRITE erased the record of a running call, whose later parts were then appended again | A record ends only with its own call, or at a WRITE whose caller holds the inode's lock |
+| `storage/refused-append-keeps-space` | A refused append left its chunks beyond the end of the file | The client cancels it. The chunks of a killed appender, and up to 4 MiB of a refused batch, still stay until the file's next write beyond its first chunk |
+
 **Rejected on paper.** Acknowledging the requests and appending at the last: if that fails, the kernel reports the earlier ones as written.
 
 **Cost.** A copy of up to 64 MiB for each such call. These and all vectored appends start a thread. A long append that does not fit fails as a whole.

@@ -298,6 +298,10 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::u
     Result<pb::Outcome> outcome =
         co_await write_exclusively(modification, reply.response.outcome().attributes().stripes());
     if (outcome) outcome->set_offset(offset);
+    // A hole without ranges changes no content. Its reservation cancels the append, which frees the chunks.
+    if (outcome.code() == ErrorCode::kNoSpace)
+      static_cast<void>(
+          co_await modify_stripes({.offset = std::max(offset, kChunkSize), .end = modification.end}));
     if (outcome.code() != ErrorCode::kStaleDataEpoch) co_return outcome;
   }
 }

@@ -44,23 +44,35 @@ std::optional<Bytes> read_call_content(pid_t thread_id, const SystemCall& call, 
 
 }  // namespace
 
+void AppendGatherer::expect_continuation(const KernelWrite& write, std::uint64_t appended_end) {
+  if (write.arrival.end != appended_end)
+    continuations_[{write.thread_id, write.arrival.end}] = {write.arrival.sequence, appended_end};
+}
+
+void AppendGatherer::record_failure(const WriteArrival& arrival) {
+  std::erase_if(continuations_,
+                [&](const auto& item) { return item.second.previous_sequence == arrival.sequence; });
+}
+
 bool AppendGatherer::skip_appended_part(const KernelWrite& write) {
-  if (continuation_ && (continuation_->thread_id != write.thread_id || continuation_->offset != write.offset))
-    continuation_.reset();
-  if (!continuation_ || write.arrival.end > continuation_->appended_end) return false;
-  continuation_->offset = write.arrival.end;
-  if (write.arrival.end == continuation_->appended_end) continuation_.reset();
+  const auto continuation = continuations_.find({write.thread_id, write.offset});
+  if (continuation == continuations_.end()) {
+    // Its caller holds the inode's lock, so the earlier calls have ended.
+    if (write.arrival.extends_kernel_size) continuations_.clear();
+    return false;
+  }
+  const std::uint64_t appended_end = continuation->second.appended_end;
+  if (write.arrival.end > appended_end) return false;
+  continuations_.erase(continuation);
+  expect_continuation(write, appended_end);
   return true;
 }
 
 Task<> AppendGatherer::gather_content(KernelCaller& kernel, std::optional<SystemCall> call,
                                       KernelWrite& write) {
-  if (call && call->has_single_buffer() && call->arguments[2] == write.content.size()) {
-    continuation_.reset();
-    co_return;
-  }
-  const bool may_continue_call = continuation_.has_value();
-  continuation_ = Continuation{.thread_id = write.thread_id, .offset = write.arrival.end};
+  const bool may_continue_call = continuations_.erase({write.thread_id, write.offset}) != 0;
+  if (call && call->has_single_buffer() && call->arguments[2] == write.content.size()) co_return;
+  expect_continuation(write, 0);
   if (may_continue_call || write.is_in_page_cache || !call ||
       !(call->has_single_buffer() || call->is_vectored_write()))
     co_return;
@@ -74,11 +86,11 @@ Task<> AppendGatherer::gather_content(KernelCaller& kernel, std::optional<System
   co_await kernel.call_as_application(read);
   std::optional<Bytes> content = std::move(*result);
   if (!content) co_return;
-  continuation_.reset();
+  continuations_.erase({write.thread_id, write.arrival.end});
   if (content->size() == write.content.size()) co_return;
   // A fatal signal can end the call early, so the mount raises the size itself.
   write.arrival.extends_kernel_size = false;
-  continuation_ = Continuation{write.thread_id, write.arrival.end, write.offset + content->size()};
+  expect_continuation(write, write.offset + content->size());
   write.content = *std::move(content);
 }
 

@@ -1,9 +1,10 @@
 // Makes one append of a call that the kernel splits into several WRITEs.
 //
 // The first WRITE appends the call's whole content, which is read from the caller's memory. The others change
-// nothing. The caller holds the inode's lock throughout, so no other call's WRITE comes between them.
+// nothing. An earlier asynchronous WRITE can arrive or fail between them, without the inode's lock.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "fuse/cached_file.h"
@@ -18,17 +19,18 @@ class AppendGatherer {
   // For a WRITE that may append. Replaces its content by that of `call`, if it is known to be the first.
   Task<> gather_content(KernelCaller& kernel, std::optional<SystemCall> call, KernelWrite& write);
   // The kernel ends a call at a WRITE that fails.
-  void record_failure() { continuation_.reset(); }
+  void record_failure(const WriteArrival& arrival);
 
  private:
-  // The WRITE that would continue the previous one's call.
   struct Continuation {
-    pid_t thread_id = 0;
-    std::uint64_t offset = 0;
-    std::uint64_t appended_end = 0;  // In the kernel's offsets. 0 if the call was not gathered.
+    std::uint64_t previous_sequence = 0;  // Of the call's latest WRITE.
+    std::uint64_t appended_end = 0;       // In the kernel's offsets. 0 if the call was not gathered.
   };
 
-  std::optional<Continuation> continuation_;
+  void expect_continuation(const KernelWrite& write, std::uint64_t appended_end);
+
+  // The WRITEs that would continue a call, by thread id and offset.
+  std::map<std::pair<pid_t, std::uint64_t>, Continuation> continuations_;
 };
 
 }  // namespace shoal

@@ -166,7 +166,7 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   Task<Result<std::size_t>> ordered =
       may_append ? handle->inode->appends.run_append(std::move(unordered), length) : std::move(unordered);
   const Result<std::size_t> written_length = map_missing_inode(co_await ordered);
-  if (!written_length) handle->inode->append_gatherer.record_failure();
+  if (!written_length) handle->inode->append_gatherer.record_failure(arrival);
   co_await cache.finish_write(arrival, static_cast<bool>(written_length));
   SHOAL_CO_TRY(written_length);
   request.send_reply(fuse_reply_write, *written_length);
