@@ -17,6 +17,17 @@ bool may_add_directory(const pb::Step& step) {
   return !step.insert_entry().has_entry() || S_ISDIR(step.insert_entry().entry().file_type());
 }
 
+// Returns the intents on the narrow entries of a directory.
+std::vector<const pb::Intent*> list_entry_intents(const SetState& state, InodeId inode_id) {
+  std::vector<const pb::Intent*> intents;
+  if (state.transactions.find_conflict({make_inode_key(inode_id), true}) == nullptr) return intents;
+  for (const auto& [key, intent] : state.transactions.get_intents()) {
+    const pb::EntryName* name = find_entry_name(intent.step());
+    if (name != nullptr && name->directory_id() == inode_id && !name->wide()) intents.push_back(&intent);
+  }
+  return intents;
+}
+
 }  // namespace
 
 bool is_settled_inode(const SetState& state, InodeId inode_id) {
@@ -34,18 +45,20 @@ Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, I
   return std::optional(std::move(*inode->mutable_attributes()));
 }
 
+void add_attribute_reads(const SetState& state, InodeId inode_id, ReadSet& reads) {
+  for (const pb::Intent* intent : list_entry_intents(state, inode_id))
+    reads.keys.push_back(make_entry_key(*find_entry_name(intent->step())));
+}
+
 Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome) {
   SHOAL_ASSIGN(pb::Inode inode, get_inode(state, inode_id));
   *outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
-  if (state.transactions.find_conflict({make_inode_key(inode_id), true}) == nullptr) return {};
   // An intent whose decision cannot be fetched may have committed, so it counts as a change of its directory.
-  for (const auto& [key, intent] : state.transactions.get_intents()) {
-    const pb::EntryName* name = find_entry_name(intent.step());
-    if (name == nullptr || name->directory_id() != inode_id || name->wide()) continue;
-    update_modification_time(state, *outcome.mutable_attributes(), intent.prepared_at());
-    SHOAL_ASSIGN(const std::optional<pb::Entry> entry, find_entry(state, *name));
+  for (const pb::Intent* intent : list_entry_intents(state, inode_id)) {
+    update_modification_time(state, *outcome.mutable_attributes(), intent->prepared_at());
+    SHOAL_ASSIGN(const std::optional<pb::Entry> entry, find_entry(state, *find_entry_name(intent->step())));
     // Without the decision the count is unknown, which st_nlink reports as 1.
-    if (may_add_directory(intent.step()) || (entry && S_ISDIR(entry->file_type())))
+    if (may_add_directory(intent->step()) || (entry && S_ISDIR(entry->file_type())))
       outcome.mutable_attributes()->mutable_directory()->clear_subdirectory_count();
   }
   return {};

@@ -2,6 +2,7 @@
 // the request, and has not suspended since.
 #pragma once
 
+#include "namespace/read_set.h"
 #include "namespace/set_state.h"
 #include "routing/router.h"
 
@@ -11,6 +12,8 @@ namespace shoal {
 bool is_settled_inode(const SetState& state, InodeId inode_id);
 // Returns no value unless is_settled_inode.
 Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id);
+// Adds the keys that read_attributes reads besides the inode.
+void add_attribute_reads(const SetState& state, InodeId inode_id, ReadSet& reads);
 Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome);
 
 Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply& reply);

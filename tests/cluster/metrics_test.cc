@@ -131,8 +131,9 @@ TEST(DamagedBlobsTest, AreReportedIfNoReplicaHasAnIntactCopy) {
   ASSERT_THAT(cluster.start(), Succeeds());
   ASSERT_THAT(cluster.check_volume(), Prints("Clean"));
   for (const char* name : {"server-1", "server-2", "server-3"}) flip_bits(cluster, name);
+  // One fault for each replica, and one for the file.
   EXPECT_THAT(cluster.run_admin({"fsck", "--scrub", "--request-timeout", "5s"}),
-              FailsWith(1, "fault_count=3"));
+              FailsWith(1, "fault_count=4"));
   EXPECT_TRUE(cluster.wait_for_status(
       [](const nlohmann::json& status) { return status.at("corruption").at("damaged_blob_count") > 0; }));
   EXPECT_THAT(cluster.run_admin({"status"}), Prints("Damaged:"));

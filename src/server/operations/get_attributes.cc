@@ -8,7 +8,8 @@ namespace {
 
 Slot get_request_slot(const pb::SetRequest& request) { return get_slot(request.get_attributes()); }
 
-void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+void add_reads(const pb::SetRequest& request, const SetState& state, ReadSet& reads) {
+  add_attribute_reads(state, request.get_attributes(), reads);
   reads.locks.push_back({.key = make_inode_key(request.get_attributes()), .is_exclusive = true});
   reads.inode_access = {.inode_id = request.get_attributes(), .uses_content = true};
 }
