@@ -39,16 +39,18 @@ bool may_return_attribute(const SystemCall& call) {
 
 // The kernel fails with EINVAL if an ACL has an id that the mount's user namespace does not map. A permission
 // check gets an ACL without those entries. A program does not, because it could store that ACL again.
-Task<std::string> remove_unmapped_entries(EventLoop& loop, const Request& request, std::string value) {
+Task<std::string> remove_unmapped_entries(EventLoop& loop, const Request& request, std::uint32_t owner_gid,
+                                          std::string value) {
   Result<Acl> acl = parse_acl(value);
   if (!acl || std::ranges::none_of(*acl, is_unmapped)) co_return value;
   const std::optional<SystemCall> call = co_await find_system_call(loop, request.get_thread_id(), 1s);
   if (!call || may_return_attribute(*call)) co_return value;
   // A caller's uid and gid are always mapped. But an unmapped supplementary group can be that of any
-  // unmapped entry, which then applies instead of ACL_OTHER.
+  // unmapped entry or the unmapped owning group, whose entry then applies instead of ACL_OTHER.
   if (request.get_caller().is_in_group(kOverflowId)) {
     for (const AclEntry& entry : *acl) {
-      if (entry.tag == ACL_GROUP && is_unmapped(entry))
+      if ((entry.tag == ACL_GROUP && is_unmapped(entry)) ||
+          (entry.tag == ACL_GROUP_OBJ && !is_mapped_gid(owner_gid)))
         acl->back().permissions &=
             entry.permissions & std::ranges::find(*acl, ACL_MASK, &AclEntry::tag)->permissions;
     }
@@ -72,7 +74,8 @@ Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id
   const bool is_acl = is_access_acl || name == XATTR_NAME_POSIX_ACL_DEFAULT;
   Result<std::string> fetched =
       co_await posix::get_extended_attribute(client_, request.get_caller(), inode_id, std::move(name));
-  if (is_access_acl && fetched) fetched = co_await remove_unmapped_entries(loop_, request, *fetched);
+  if (const NodeState* node = nodes_.find_state(node_id); is_access_acl && fetched && node != nullptr)
+    fetched = co_await remove_unmapped_entries(loop_, request, node->sent_permissions.gid, *fetched);
   // The kernel would cache the reply without a time limit, unless an invalidation overtakes it.
   if (is_acl) kernel_.invalidate_attributes(node_id);
   // A permission check reads the ACL of a removed directory or FIFO.
