@@ -24,6 +24,11 @@ FileLockList remove_locks_if(FileLockList locks, const std::function<bool(const 
   return locks;
 }
 
+std::shared_ptr<PageLease> find_page_lease(const Session& session, InodeId inode_id) {
+  const auto lease = session.page_leases.find(inode_id);
+  return lease == session.page_leases.end() ? nullptr : lease->second.lock();
+}
+
 }  // namespace
 
 std::unique_ptr<FileLocks> Client::open_locks(InodeId inode_id) {
@@ -326,10 +331,14 @@ Task<Status> FileLocks::send_locks(FileLockList locks, std::uint64_t grant_id, c
   if (acquired != nullptr) *change.mutable_acquired() = *acquired;
   change.set_was_holding(!locks_.empty());
   change.set_grant_id(grant_id);
+  const std::shared_ptr<PageLease> lease =
+      acquired != nullptr ? find_page_lease(session_, inode_id_) : nullptr;
+  if (lease) request.set_page_lease_id(lease->get_id());
   const MonotonicTime sent_at = loop_.now();
   const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
   const Status status = reply.get_status();
   if (acquired != nullptr) record_acquisition(*acquired, reply.response.outcome());
+  if (lease) lease->update_lease(reply.response.outcome().page_lease());
   last_request_status_ = status;
   if (status) renewed_at_ = sent_at;
   if (status.code() == ErrorCode::kLockExpired && grant_) handle_expiry();

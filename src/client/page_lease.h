@@ -93,6 +93,8 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   // As request_end, but modified pages are not saved. Requires a lease.
   void handle_loss();
   void handle_recall(const pb::PageRecall& recall);
+  // Has no effect unless `lease` is a newer version of the current lease.
+  void update_lease(const pb::PageLease& lease);
 
  private:
   struct PinnedRange {
@@ -133,7 +135,6 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
                               std::shared_ptr<std::optional<Status>> status);
   Task<Status> start_lease(bool is_writable);
   Task<Status> send_change(pb::ChangePageLease::Action action, PageRanges pages = {});
-  void update_lease(const pb::PageLease& lease);
   // Returns once `pages` are unused and their writes are saved. They are no longer held then.
   Task<> vacate_pages(PageRanges pages);
   Task<> release_pages(PageRanges pages);

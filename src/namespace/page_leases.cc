@@ -130,6 +130,22 @@ Status change_page_lease(SetState& state, const pb::SetRequest& request, pb::Out
   return status;
 }
 
+Status update_lease_of_lock_holder(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome) {
+  if (request.page_lease_id() == 0) return {};
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, request.set_file_locks().inode_id()));
+  if (!inode) return {};
+  for (pb::PageLease& lease : *inode->mutable_page_leases()) {
+    if (lease.lease_id() != request.page_lease_id() || !lease.is_writable() ||
+        lease.changed_at() >= outcome.locked_since())
+      continue;
+    lease.set_version(lease.version() + 1);
+    lease.set_changed_at(state.get_clock());
+    *outcome.mutable_page_lease() = lease;
+    put_inode(state, *inode);
+  }
+  return {};
+}
+
 Status check_page_lease(SetState& state, const pb::SetRequest& request) {
   const InodeId inode_id = find_written_inode(request);
   if (inode_id == 0 || request.reserve_chunks().purpose() == pb::ReserveChunks::PURPOSE_ABANDON ||

@@ -21,6 +21,10 @@ const pb::PageLease* find_page_lease(const pb::Inode& inode, std::uint64_t lease
 // repeated, and with kLockExpired if the lease has been fenced.
 Status change_page_lease(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome);
 
+// Call it after the acquisition of a lock, whose `outcome` has locked_since. A later loss of the sender's
+// stores then also affects the sessions that have joined its locks. Returns a changed lease in `outcome`.
+Status update_lease_of_lock_holder(SetState& state, const pb::SetRequest& request, pb::Outcome& outcome);
+
 // For a change of content: fails with kWouldBlock if it needs a page lease, and with kLockExpired if its
 // lease has been fenced.
 Status check_page_lease(SetState& state, const pb::SetRequest& request);

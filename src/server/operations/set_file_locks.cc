@@ -1,6 +1,7 @@
 // Replaces or renews a session's advisory locks on one inode. Read-only clients take shared locks.
 #include "layout/file_lock_rules.h"
 #include "namespace/file_locks.h"
+#include "namespace/page_leases.h"
 #include "namespace/records.h"
 #include "server/field_validation.h"
 #include "server/operation_list.h"
@@ -28,7 +29,8 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  return set_file_locks(context.state, request.set_file_locks(), request.retry_id(), context.outcome);
+  SHOAL_TRY(set_file_locks(context.state, request.set_file_locks(), request.retry_id(), context.outcome));
+  return update_lease_of_lock_holder(context.state, request, context.outcome);
 }
 
 bool is_renewal(SetState& state, const pb::SetFileLocks& change, std::uint64_t session_id) {
