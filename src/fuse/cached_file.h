@@ -15,7 +15,7 @@
 // - No pass of a synchronization waits for a READ that is waiting. A READ, and a change that delays READs,
 // wait only for a pass, never for wait_until_applied (journal/page-cache-deadlocks.md). The definitions are
 // in cached_file.cc (attributes and size), cached_file_expiry.cc, cached_file_growth.cc, cached_file_io.cc
-// (content), cached_file_open.cc and cached_file_sizes.cc.
+// (content), cached_file_open.cc, cached_file_shutdown.cc and cached_file_sizes.cc.
 #pragma once
 
 #include <list>
@@ -141,6 +141,10 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   void set_locks(FileLocks& locks) { locks_ = &locks; }
   // Fails every later fill that a mapping could modify.
   void stop_writable_fills() { are_writable_fills_stopped_ = true; }
+  // Call it after stop_writable_fills. Writes back and removes every page.
+  Task<> revoke_writable_pages();
+  // Call it if a mapping may exist whose writeback can no longer arrive. Reports its stores as lost.
+  void record_disconnection();
   // For a direct READ.
   Task<Result<Bytes>> read_content(OpenFile& file, std::uint64_t offset, std::size_t length);
   // Answers a READ into the page cache.
@@ -186,6 +190,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   struct PendingFill {
     PageRange pages;
     Request* request;  // It is answered early if it is failed or abandoned, and then locks no page.
+    std::optional<MonotonicTime> blocking_since = std::nullopt;  // When it was first seen beside a lowering.
   };
 
   // Returns the pages of the unanswered READs.
@@ -200,6 +205,11 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool may_discard_content(std::uint64_t end) const;
   // Fails with kBusy if may_discard_content stays true.
   Task<Status> wait_until_caching_is_safe(pid_t thread_id, std::uint64_t end);
+  // Answers the READs beyond size_ for which a lowering has waited too long, as at the end of the file.
+  void answer_truncated_fills();
+  // Returns true if the running lowerings can zero no cached content. Caching beyond size_ then waits for
+  // them.
+  bool try_bypass_lowering();
   // Returns true once every lowering has returned, and the clipped pages are removed.
   bool poll_lowering();
   // Returns false while a greater size would expose the zeros that a lowering of the size leaves in a page.
@@ -326,6 +336,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   MonotonicTime unconditional_reply_time_;
   bool has_filled_ = false;
   bool are_writable_fills_stopped_ = false;
+  bool is_writeback_finished_ = false;  // Every store is saved or reported as lost, and no other can follow.
   bool has_write_failed_ = false;  // Since the last SETATTR. The kernel then ignores the call's other WRITEs.
   bool may_have_changed_ = false;  // Since the file was opened.
   bool was_size_unknown_ = false;

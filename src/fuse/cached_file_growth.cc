@@ -17,6 +17,10 @@ constexpr Duration kThreadCheckDelay = 10ms;
 constexpr Duration kCachingTimeout = 3s;
 // A truncation holds back the writeback for which a lowering can wait.
 constexpr Duration kGrowingTruncationTimeout = 3s;
+// A lowering waits for the pages of every READ, which can wait for an unreachable set.
+constexpr Duration kTruncatedFillTimeout = 1s;
+// It outlasts a failover, because fills can fail once growth has bypassed a lowering.
+constexpr Duration kBlockedLoweringTimeout = 5s;
 
 }  // namespace
 
@@ -81,8 +85,40 @@ Task<Status> CachedFile::wait_until_caching_is_safe(pid_t thread_id, std::uint64
   co_return {};
 }
 
+void CachedFile::answer_truncated_fills() {
+  // The kernel would return the padding of a short reply as data if its size were greater than size_.
+  const bool is_size_applied = !is_kernel_size_greater_ && !has_lowering_failed_ && !may_raise_late() &&
+                               !is_truncation_unconfirmed_ && may_send_size();
+  for (PendingFill& fill : pending_fills_) {
+    if (!fill.blocking_since) fill.blocking_since = kernel_.loop.now();
+    if (kernel_.loop.now() - *fill.blocking_since < kTruncatedFillTimeout || !is_size_applied ||
+        fill.request->is_answered() || fill.pages.lower() < size_ || is_changing_pages(fill.pages) ||
+        !has_activity(Activity::Type::kFill, PageRanges(fill.pages)))
+      continue;
+    kernel_file_.get_pages().add_pages(fill.pages);
+    clipped_pages_ += fill.pages;
+    fill.request->send_reply(fuse_reply_buf, "", std::size_t{0});
+  }
+}
+
+// A lowering goes on to remove every page. It can zero nothing while no page from its size on is cached.
+// It may be blocked at an earlier page, so those pages are removed here. Only a modified one blocks that.
+bool CachedFile::try_bypass_lowering() {
+  const PageRange tail = get_kernel_pages(size_);
+  if (kernel_file_.may_have_pages(tail)) {
+    if (tail_removal_.empty()) tail_removal_.spawn(kernel_file_.remove_pages(PageRanges(tail)));
+    return false;
+  }
+  for (const pid_t thread_id : lowerer_.list_applying_threads())
+    lowering_replies_.add_reply(thread_id, size_);
+  return true;
+}
+
 bool CachedFile::poll_lowering() {
-  if (lowerer_.is_applying_reply()) return false;
+  if (lowerer_.is_applying_reply()) {
+    answer_truncated_fills();
+    return false;
+  }
   lowered_sizes_.start_expiry();
   if (!clipped_pages_.empty()) clipped_page_removals_.spawn(remove_pages(std::exchange(clipped_pages_, {})));
   return clipped_page_removals_.empty();
@@ -90,7 +126,14 @@ bool CachedFile::poll_lowering() {
 
 bool CachedFile::prepare_growth() {
   poll_truncation_barrier();
-  return !is_truncation_unconfirmed_ && poll_lowering();
+  if (is_truncation_unconfirmed_) return false;
+  if (poll_lowering()) return true;
+  const auto is_stalled = [this](const PendingFill& fill) {
+    return !fill.request->is_answered() && fill.blocking_since &&
+           kernel_.loop.now() - *fill.blocking_since >= kBlockedLoweringTimeout;
+  };
+  return lowerer_.is_applying_reply() && std::ranges::any_of(pending_fills_, is_stalled) &&
+         try_bypass_lowering();
 }
 
 Task<> CachedFile::wait_until_growth_is_safe() {
@@ -108,21 +151,13 @@ Task<Status> CachedFile::wait_until_growth_is_safe(Duration timeout) {
   co_return {};
 }
 
-// A lowering goes on to remove every page. It can zero nothing while no page from its size on is cached.
-// It may be blocked at an earlier page, so those pages are removed here. Only a modified one blocks that.
 Task<Status> CachedFile::prepare_growing_truncation() {
   const MonotonicTime deadline = kernel_.loop.now() + kGrowingTruncationTimeout;
   for (Duration timeout = kAcknowledgementTimeout;; timeout = kPollInterval) {
     const Status status = co_await wait_until_growth_is_safe(timeout);
     if (status || kernel_.loop.now() >= deadline) co_return status;
-    if (is_truncation_unconfirmed_) continue;
-    const PageRange tail = get_kernel_pages(size_);
-    if (!kernel_file_.may_have_pages(tail)) break;
-    if (tail_removal_.empty()) tail_removal_.spawn(kernel_file_.remove_pages(PageRanges(tail)));
+    if (!is_truncation_unconfirmed_ && try_bypass_lowering()) co_return {};
   }
-  for (const pid_t thread_id : lowerer_.list_applying_threads())
-    lowering_replies_.add_reply(thread_id, size_);
-  co_return {};
 }
 
 PageRange CachedFile::get_padding(std::uint64_t size) {

@@ -240,6 +240,8 @@ Task<> CachedFile::wait_for_writeback(PageRanges pages) {
 Task<> CachedFile::remove_pages(PageRanges pages) {
   co_await kernel_file_.remove_pages(pages);
   if (lease_->is_writable() && !kernel_.caller.waits_for_writeback()) co_await wait_for_writeback(pages);
+  // Without a connection, a removal discards modified pages.
+  if (allows_writable_mapping() && !kernel_.caller.is_connected()) record_disconnection();
 }
 
 Task<> CachedFile::remove_accessed_pages(PageRanges pages) {

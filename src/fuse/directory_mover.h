@@ -72,8 +72,8 @@ class DirectoryMover {
   // outdated and the lookup must be repeated.
   Task<NodeId> add_directory(const NodeLocation& location, const Attributes& attributes, pid_t thread_id,
                              MonotonicTime fetch_time);
-  // The caller may be creating a bind mount of the file.
-  void record_file_lookup() { may_have_new_uses_ = true; }
+  // Call it for the LOOKUP or RELEASE of a file, because a path or a descriptor can become a bind mount.
+  void record_file_use() { may_have_new_uses_ = true; }
   // Returns the directory whose dentry a LOOKUP that arrives now may be revalidating, or 0.
   NodeId find_revalidated_node(const NodeLocation& location);
   // Call it before such a LOOKUP is answered with an error or another inode, which drops the dentry from the

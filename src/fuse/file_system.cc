@@ -59,6 +59,7 @@ Task<> FileSystem::revoke_writable_pages() {
 
 Task<> FileSystem::close_all_files() {
   is_closing_ = true;
+  files_.record_disconnection();
   client_.get_watches().abandon_watches();
   while (!tasks_.empty()) co_await operation_finished_.wait();
   for (const std::uint64_t handle_id : files_.list_handle_ids()) co_await close_file_handle(handle_id);

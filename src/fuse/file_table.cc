@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMaxConcurrentRemovalCount = 16;
 
 Task<Status> remove_all_pages(std::shared_ptr<CachedFile> cache) {
-  co_await cache->remove_pages(PageRanges(get_pages(0)));
+  co_await cache->revoke_writable_pages();
   co_return {};
 }
 
@@ -131,6 +131,13 @@ Task<> FileTable::revoke_writable_pages() {
     if (inode->cache->allows_writable_mapping()) removals.push_back(remove_all_pages(inode->cache));
   }
   co_await await_all(kernel_.loop, std::move(removals), kMaxConcurrentRemovalCount);
+}
+
+void FileTable::record_disconnection() {
+  for (const auto& [handle_id, handle] : handles_) {
+    if ((handle->open_flags & O_ACCMODE) == O_RDWR && !handle->is_released)
+      handle->inode->cache->record_disconnection();
+  }
 }
 
 void FileTable::update_permissions(const Attributes& permissions) {

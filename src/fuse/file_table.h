@@ -41,6 +41,7 @@ struct OpenDescription {
   NodeId node_id = 0;
   int open_flags = 0;
   bool is_writable = false;
+  bool is_released = false;  // The kernel sends RELEASE only after the writeback of the handle's mappings.
   WritebackErrors::Cursor error_cursor;
   FilePositionGuard read_guard;
   FilePositionGuard write_guard;
@@ -58,6 +59,8 @@ class FileTable {
   FileLocks& get_locks(std::uint64_t handle_id);
   // Makes the kernel write back the stores to every mapping. Later page faults in those files fail.
   Task<> revoke_writable_pages();
+  // Call it once no request can arrive. Reports the stores that the kernel may still have as lost.
+  void record_disconnection();
 
   // Returns null unless the inode is open.
   [[nodiscard]] std::shared_ptr<CachedFile> find_cache(InodeId inode_id) const;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -79,6 +80,12 @@ Status KernelCaller::attach_device(int descriptor, std::filesystem::path mount_p
   if (device_.get() < 0 || ::ioctl(device_.get(), FUSE_DEV_IOC_CLONE, &descriptor) != 0)
     return make_system_error(errno, "cloning /dev/fuse");
   return threads_.attach_device(device_.get());
+}
+
+bool KernelCaller::is_connected() const {
+  // Without requested events, only the POLLERR of an aborted connection is reported.
+  pollfd device = {.fd = device_.get()};
+  return !is_detached_ && ::poll(&device, 1, 0) <= 0;
 }
 
 bool KernelCaller::is_own_thread(pid_t thread_id) {

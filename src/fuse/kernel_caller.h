@@ -41,6 +41,8 @@ class KernelCaller {
   [[nodiscard]] bool waits_for_writeback() const { return protocol_minor_ >= 45; }
   // See file_position_guard.h. Linux 6.12 has protocol 7.41.
   [[nodiscard]] bool advances_file_position() const { return protocol_minor_ <= 41; }
+  // False once the connection is aborted, or the mount has stopped reading requests.
+  [[nodiscard]] bool is_connected() const;
   [[nodiscard]] int get_device() const { return device_.get(); }
   [[nodiscard]] const MountPoint& get_mount_point() const { return mount_point_; }
   [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }

@@ -77,7 +77,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     if (node_id == 0) co_return co_await look_up_name(request, std::move(location));
   } else {
     node_id = nodes_.add_file(inode_id);
-    mover_.record_file_lookup();
+    mover_.record_file_use();
   }
   // The rules for owners and sticky directories use the attributes of this reply, without a GETATTR.
   if (!permissions_.record_permissions(node_id, attributes)) {

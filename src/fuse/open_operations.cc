@@ -108,7 +108,10 @@ Task<Status> FileSystem::flush_file(Request& request, fuse_file_info info) {
 Task<Status> FileSystem::release_file(Request& request, fuse_file_info info) {
   // The kernel ignores the result, and limits the number of background requests.
   request.send_reply(fuse_reply_err, 0);
-  if (info.fh != WritebackProbe::kHandleId) co_await close_file_handle(info.fh);
+  if (info.fh == WritebackProbe::kHandleId) co_return {};
+  files_.get_handle(info.fh)->is_released = true;
+  mover_.record_file_use();
+  co_await close_file_handle(info.fh);
   co_return {};
 }
 

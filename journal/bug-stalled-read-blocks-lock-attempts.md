@@ -1,0 +1,15 @@
+# Stalled read-ahead blocked lock attempts, and kept a closed file's lock
+
+Covers `locks3/stalled-read-blocks-lock-attempts`, found by a model that tested locks and page leases independently. The delay of 36 s for `LOCK_NB` was a regression.
+
+**Cause.** `ReleaseBarrier` waited without a limit for the READs of each handle that had seen a close. The kernel withholds RELEASE until read-ahead is answered.
+
+**Fix.** A READ is read-ahead if its thread has closed the file since. The barrier fails such a READ after 1 s, which no caller sees, and RELEASE follows.
+It waits for any other request until that is 5 s old, and the locks then count as held.
+
+**Open.** A READ does not say whether it is read-ahead, and failing another READ would give `EIO` or `SIGBUS`. Stalled read-ahead of a thread that
+does not close the file afterwards thus still keeps the lock: `caches/read-ahead-of-other-thread-keeps-lock`.
+
+**Cost.** Failed read-ahead is repeated if its pages are needed.
+
+**Tests.** `caches/stalled-read-blocks-lock-attempts` and `.closed`.
