@@ -18,6 +18,6 @@ A private directory with a cached dentry was rejected on paper. The kernel recla
 | Remaining case | Verdict |
 |---|---|
 | The root's lock is held, and `/proc` shows no descriptor, as for callers outside the mount's PID namespace | Open. The position after an append is wrong until the lock is free |
-| K69: before Linux 6.16, stores can be lost if the writeback probe fails | Open, but narrower. A blocked lookup now matters only without a descriptor in `/proc`. A mount whose user may not read the file is unchanged. Not run on such a kernel |
+| K69: before Linux 6.16, stores can be lost if the writeback probe fails | See [bug-held-writeback-loses-stores.md](bug-held-writeback-loses-stores.md) |
 | K82, first case: a late SETATTR reply when neither a path nor a descriptor leads to the file | Open, not tried |
 | A thread that truncates and then only computes blocks cached reads | Open, in that same case only |

@@ -23,7 +23,7 @@ The overloaded host gave the guest less than two cores, so most of the 365 mount
 | K69 | [Reproduced, and fixed for an unreadable file](bug-held-writeback-loses-stores.md) |
 | `MappedStoresTest`, and variant 0 of `SentinelEvictionTest` and `SyncfsTest` | 22 of 23 passed |
 | `NewMappingAfterALazyUnmountNeedsAnOpenDirectory` | Did not finish, while the test and the mount stayed busy. From reading, `MADV_POPULATE_WRITE` of 6.1 repeats a failed read for ever |
-| Twelve fault tests of `syncfs`, growth and appends | Passed. `growth-discards-stores` had 20 rounds and 2,000 mappings |
+| Eleven fault tests of `syncfs`, mappings and appends | Passed. `growth-discards-stores` had 20 rounds and 2,000 mappings |
 | `syncfs-overlaps-kill-of-mount` | Failed. In a repeat that also read the files, each mount whose `syncfs` succeeded had saved the store. The test assumes that no writeback precedes its fault |
 | `syncfs-returns-while-barrier-is-arming` | Showed [a bug of every kernel](bug-process-exit-fails-barrier.md), and was not repeated |
 | `cached-read-mixes-two-writes` | Failed. That is the known issue before 6.6 |
