@@ -12,7 +12,7 @@
 6. Add the option `page_cache` to fault tests that map files, and compile their workloads on the host.
 7. Run at most two tests at once. The mount tests had three servers instead of six.
 
-The overloaded host gave the guest less than two cores, so most of the 365 mount tests and most fault tests were not run. Nothing ran on 6.12.
+The overloaded host gave the guest less than two cores, so most of the 365 mount tests and most fault tests were not run. Only the three tests named below ran on 6.12.124.
 
 ## Results
 
@@ -20,11 +20,12 @@ The overloaded host gave the guest less than two cores, so most of the 365 mount
 |---|---|
 | K90: `OwnChangesAreVisibleAtOnce`, `StoppedMountGivesNoStaleAnswer`, `QueuedAppendsKeepTheirPositionsWhileTheMountIsStopped/1`, `StatNeverGoesBackwardsDuringATruncation/0` | No hang was reproduced. Each passed once, in 11 to 34 s of the guest's time. Beside four other tests, the last one exceeded 90 s. The first two run 14 polling threads, and the last runs three, which fits slowness |
 | K119: `RemoteChangesAreVisibleAtOnce` | Passed. It no longer counts requests, and `RequestCountsDoNotDependOnTheDepth` no longer exists. The promise checker's gap before 6.6 stays open |
-| K69 | [Reproduced, and fixed for an unreadable file](bug-held-writeback-loses-stores.md) |
+| K69 | [Reproduced, and fixed for an unreadable file](bug-held-writeback-loses-stores.md), also on 6.12 |
+| Nine `PageCacheTest` and three `QuietFileTest` cases of stores and cached reads | Passed, with that fix |
 | `MappedStoresTest`, and variant 0 of `SentinelEvictionTest` and `SyncfsTest` | 22 of 23 passed |
-| `NewMappingAfterALazyUnmountNeedsAnOpenDirectory` | Did not finish, while the test and the mount stayed busy. From reading, `MADV_POPULATE_WRITE` of 6.1 repeats a failed read for ever |
+| `NewMappingAfterALazyUnmountNeedsAnOpenDirectory` | Did not finish, while the test and the mount stayed busy. From reading, `MADV_POPULATE_WRITE` of 6.1 repeats a failed read for ever. It passed on 6.12 |
 | Eleven fault tests of `syncfs`, mappings and appends | Passed. `growth-discards-stores` had 20 rounds and 2,000 mappings |
 | `syncfs-overlaps-kill-of-mount` | Failed. In a repeat that also read the files, each mount whose `syncfs` succeeded had saved the store. The test assumes that no writeback precedes its fault |
 | `syncfs-returns-while-barrier-is-arming` | Showed [a bug of every kernel](bug-process-exit-fails-barrier.md), and was not repeated |
 | `cached-read-mixes-two-writes` | Failed. That is the known issue before 6.6 |
-| `direct-read-ends-during-writeback` | No verdict. It needs `mmap` of a descriptor with direct I/O, which 6.1 lacks |
+| `direct-read-ends-during-writeback` | No verdict. From reading, it needs `mmap` of a descriptor with direct I/O, which 6.1 lacks. On 6.12 it had not finished when the run ended, which is not diagnosed |
