@@ -189,7 +189,7 @@ class HotNameObject final : public TestObject {
   }
 
   void observe(const RecordingClient& client) override {
-    const VersionSet even_versions = {{0, kMaxVersion, 2}};
+    VersionSet even_versions = {{0, kMaxVersion, 2}};
     VersionSet odd_versions = {{1, kMaxVersion, 2}};
     if (generate_random(10) > 0) {
       return observe_status(client, {path_, even_versions}, [&](const FileStatus& status) {
