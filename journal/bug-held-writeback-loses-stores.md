@@ -11,7 +11,7 @@ then sleeps, replaces the lock: that caller can keep the lock while it waits for
 
 **Cost.** On such a file, a recall takes 5 s if any other holder of the lock waits for it. How often was not measured.
 
-**Test.** `tests/faults/mount/unreadable-file-loses-stores.py` delays the caller by 0.8 s. On [an emulated 6.1 and 6.12](old-kernels.md) it lost the store
+**Test.** `tests/faults/mount/unreadable-file-loses-stores.py` delays the caller by 0.8 s. On [an emulated 6.1 and 6.12](bug-old-kernels.md) it lost the store
 without the fix, and passed with it. On 6.16 or later it passes either way.
 
 | Rejected on paper | Why |

@@ -17,3 +17,5 @@ The calls in progress on a killed mount can fail up to 1 s later.
   A modified page beside the sentinel was tried (`bug-buffered-writes.md`). It would also make `remount,ro` fail.
 - From reading: the watchdog waits only 1 s for its removal, because a dead mount's unanswered truncation can block that.
 - From reading: the mount can be killed during `syncfs`, between acknowledging a failed WRITE and recording its error.
+
+`syncfs-overlaps-kill-of-mount` at first counted every successful `syncfs` as a violation, and failed on a slow host whose kernel had already saved the stores. It now reads the files.

@@ -2,7 +2,7 @@
 
 With --all-processes its watchdog dies too. With --control the servers resume instead, and syncfs must succeed.
 """
-# Properties: seconds=10 variant=all-processes
+# Properties: seconds=25 variant=all-processes
 import concurrent.futures
 import ctypes
 import mmap
@@ -11,7 +11,7 @@ import signal
 import sys
 import time
 
-from harness import IS_CONTROL, LocalCluster, list_children, run_test, write_file
+from harness import IS_CONTROL, LocalCluster, list_children, read_file, run_test, write_file
 
 MOUNT_COUNT = 6
 FILE_COUNT = 2
@@ -52,7 +52,12 @@ def check_syncfs():
     signal_servers(cluster, signal.SIGCONT)
     if IS_CONTROL:
         return any(results) and f"syncfs failed without a kill: results={results}"
-    return 0 in results and f"syncfs succeeded, but none of {len(mappings)} mappings was saved: results={results}"
+    # The kernel's flusher may have saved a mount's stores before the servers stopped.
+    reader = cluster.mount_volume()
+    for mount, result in zip(mounts, results):
+        paths = [f"{reader}/{mount.name}-{index}" for index in range(FILE_COUNT)]
+        if result == 0 and any(read_file(path) != b"new" for path in paths):
+            return f"syncfs succeeded, but not all of {len(mappings)} mappings were saved: results={results}"
 
 
 run_test(check_syncfs)
