@@ -27,3 +27,12 @@ A model that read the journal and the checkers independently listed these gaps. 
 F10 promises `EIO` for all I/O and lock calls on a file whose locks have expired, so the rule now names `unlock` and `locked-write` too.
 
 **Cost.** A rule's test runs one more seed.
+
+## The full plan with these rules
+
+It still fails. Neither run found a loss, and `fsck --scrub` was clean after both.
+
+| Load average | Calls | Violations |
+|---|--:|---|
+| About 80 | 7,697,534 | Three `version-regression`: a mount's load gave the old value after a library client had read the new one. In the case that was traced, a library write was waiting 0.7 s during a failover. That is K76 (`load-is-older-than-completed-read`), so the rule was kept |
+| Up to 240, beside compilers | 3,204,348 | 226 `stalled-call` in the first two minutes, two `ESTALE` from an unprivileged `open` and one `EBUSY` from an append, each after 44 s. They were not diagnosed, and the other run had none |
