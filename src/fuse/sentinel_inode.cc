@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <array>
 #include <string>
 #include <thread>
 #include <utility>
@@ -16,36 +15,56 @@
 namespace shoal {
 namespace {
 
-// The ioctl commands with which make_dirty waits for step 1, requests step 4, and requests the
-// invalid reply.
+// The ioctl commands of run_steps.
 constexpr unsigned kWaitForWrite = _IO('s', 1);
 constexpr unsigned kFinishSteps = _IO('s', 2);
 constexpr unsigned kMarkAsBad = _IO('s', 3);
-constexpr std::uint32_t kWriteSize = 2;
+constexpr unsigned kCheckFirstPageLock = _IO('s', 4);
+constexpr unsigned kUnlockSecondPage = _IO('s', 5);
 constexpr std::uint64_t kAttributeTimeoutSeconds = 86'400;
 constexpr Duration kPollInterval = 50us;
 constexpr int kMaxPollCount = 20'000;
 
 off_t get_page_size() { return ::sysconf(_SC_PAGESIZE); }
 
+off_t get_initial_size() { return SentinelInode::kPageCount * get_page_size(); }
+
+// The write begins at offset 0.
+std::uint32_t get_write_size() { return static_cast<std::uint32_t>(get_initial_size() + 1); }
+
 bool has_size(const FileDescriptor& file, off_t expected_size) {
   int size = 0;
   return ::ioctl(file.get(), FIONREAD, &size) == 0 && size == expected_size;
 }
 
-// Starts a READ of the page at `offset`. Returns false if the size does not become `expected_size`.
-bool read_ahead_and_wait(const FileDescriptor& file, off_t offset, off_t expected_size) {
-  if (::posix_fadvise(file.get(), offset, 1, POSIX_FADV_WILLNEED) != 0) return false;
+bool send_command(const FileDescriptor& file, unsigned command) {
+  return ::ioctl(file.get(), command, nullptr) == 0;
+}
+
+// Sends no READ if the page is cached or locked.
+bool start_read(const FileDescriptor& file, off_t page_index) {
+  return ::posix_fadvise(file.get(), page_index * get_page_size(), 1, POSIX_FADV_WILLNEED) == 0;
+}
+
+bool poll_until(const auto& condition) {
   for (int index = 0; index < kMaxPollCount; ++index) {
-    if (has_size(file, expected_size)) return true;
+    if (condition()) return true;
     std::this_thread::sleep_for(kPollInterval);
   }
   return false;
 }
 
+// Step 2. Returns true once the writer has raised the size, and cannot pass a locked page.
+bool block_writer(const FileDescriptor& file) {
+  const auto has_raised_size = [&] { return has_size(file, get_write_size()); };
+  return start_read(file, 0) && start_read(file, 1) &&
+         poll_until([&] { return start_read(file, 0) && send_command(file, kCheckFirstPageLock); }) &&
+         (has_raised_size() || (send_command(file, kUnlockSecondPage) && poll_until(has_raised_size)));
+}
+
 // Also requests step 4. Returns false unless the inode is bad and hashed.
 bool mark_as_bad(const FileDescriptor& directory, NodeId node_id, const FileDescriptor& file) {
-  if (::ioctl(file.get(), kMarkAsBad, nullptr) != 0) return false;
+  if (!send_command(file, kMarkAsBad)) return false;
   struct statx status = {};
   const bool is_bad = ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0;
   return !open_name(directory, make_private_name(node_id)) && errno == ENOENT && is_bad;
@@ -54,8 +73,8 @@ bool mark_as_bad(const FileDescriptor& directory, NodeId node_id, const FileDesc
 }  // namespace
 
 int write_sentinel(const FileDescriptor& file) {
-  const std::array<char, kWriteSize> content{};
-  return ::pwrite(file.get(), content.data(), content.size(), get_page_size() - 1) < 0 ? errno : 0;
+  const std::string content(get_write_size(), '\0');
+  return ::pwrite(file.get(), content.data(), content.size(), 0) < 0 ? errno : 0;
 }
 
 SentinelFile::SentinelFile(const FileDescriptor& directory, NodeId node_id)
@@ -68,20 +87,19 @@ FileDescriptor SentinelFile::open_file(int flags) const {
 int SentinelFile::run_steps(const FileDescriptor& file, bool skips_fsync) {
   if (!file_) return open_error_number_;
   if (!file) return errno;
-  const off_t page_size = get_page_size();
   int write_error_number = 0;
   std::jthread writer = start_thread([&] {
     write_error_number = writer_process_.write_in_process(file_, file);
-    if (write_error_number != 0) ::ioctl(file.get(), kFinishSteps, nullptr);
+    if (write_error_number != 0) send_command(file, kFinishSteps);
   });
-  const bool is_lowered = ::ioctl(file.get(), kWaitForWrite, nullptr) == 0 &&
-                          read_ahead_and_wait(file, 0, page_size + 1) &&
-                          read_ahead_and_wait(file, page_size, page_size);
+  const bool is_lowered = send_command(file, kWaitForWrite) && block_writer(file) &&
+                          start_read(file, SentinelInode::kPageCount) &&
+                          poll_until([&] { return has_size(file, get_initial_size()); });
   const bool is_bad = is_lowered && skips_fsync && mark_as_bad(directory_, node_id_, file);
-  ::ioctl(file.get(), kFinishSteps, nullptr);
+  send_command(file, kFinishSteps);
   writer.join();
   if (write_error_number != 0 && (!is_bad || write_error_number != EIO)) return write_error_number;
-  return is_lowered && has_size(file, page_size + 1) ? 0 : EPROTO;
+  return is_lowered && has_size(file, get_write_size()) ? 0 : EPROTO;
 }
 
 int SentinelFile::make_dirty(bool skips_fsync) {
@@ -112,18 +130,30 @@ void SentinelInode::send_reply(std::uint64_t& request_id, std::string_view body,
 
 fuse_attr SentinelInode::get_attributes() const {
   return {.ino = node_id_,
-          .size = static_cast<std::uint64_t>(get_page_size()),
+          .size = static_cast<std::uint64_t>(get_initial_size()),
           .mode = static_cast<mode_t>((node_id_ == kSentinelDirectoryId ? S_IFDIR : S_IFREG) | S_IRWXU),
           .nlink = 1,
           .uid = ::geteuid(),
           .gid = ::getegid()};
 }
 
+void SentinelInode::send_page(std::uint64_t& request_id) const {
+  send_reply(request_id, std::string(get_page_size(), '\0'));
+}
+
+void SentinelInode::handle_read(std::uint64_t request_id, std::uint64_t page_index) {
+  if (page_index >= kPageCount) return send_reply(request_id, {});
+  if (page_index == 0 && !std::exchange(has_read_first_page_, true)) return send_page(request_id);
+  if (page_index == 1 && write_request_id_ == 0) return send_page(request_id);
+  read_request_ids_[page_index] = request_id;
+  if (page_index == 1) send_struct(write_request_id_, fuse_write_out{.size = get_write_size()});
+}
+
 void SentinelInode::finish_steps() {
   has_finished_steps_ = true;
   send_struct(ioctl_request_id_, fuse_ioctl_out{.result = -ECANCELED});
-  send_struct(write_request_id_, fuse_write_out{.size = kWriteSize});
-  send_reply(read_request_id_, std::string(get_page_size(), '\0'));
+  send_struct(write_request_id_, fuse_write_out{.size = get_write_size()});
+  for (std::uint64_t& request_id : read_request_ids_) send_page(request_id);
 }
 
 bool SentinelInode::is_hashed() const {
@@ -164,19 +194,26 @@ void SentinelInode::handle_request(const fuse_in_header& header) {
       write_request_id_ = request_id;
       break;
     case FUSE_IOCTL:
-      if (static_cast<const fuse_ioctl_in*>(body)->cmd == kMarkAsBad) {
-        is_bad_ = true;
-        return send_struct(request_id, fuse_ioctl_out{});
+      switch (static_cast<const fuse_ioctl_in*>(body)->cmd) {
+        case kMarkAsBad:
+          is_bad_ = true;
+          return send_struct(request_id, fuse_ioctl_out{});
+        case kCheckFirstPageLock:
+          return send_struct(request_id, fuse_ioctl_out{.result = read_request_ids_[0] != 0 ? 0 : -EAGAIN});
+        case kUnlockSecondPage:
+          send_page(read_request_ids_[1]);
+          return send_struct(request_id, fuse_ioctl_out{});
+        case kWaitForWrite:
+          break;
+        default:
+          has_finished_steps_ = true;
       }
       ioctl_request_id_ = std::exchange(request_id, ioctl_request_id_);
       send_reply(request_id, {}, ECANCELED);
-      has_finished_steps_ |= static_cast<const fuse_ioctl_in*>(body)->cmd != kWaitForWrite;
       break;
     case FUSE_READ:
-      if (static_cast<const fuse_read_in*>(body)->offset != 0) return send_reply(request_id, {});
-      if (write_request_id_ == 0) return send_reply(request_id, std::string(get_page_size(), '\0'));
-      read_request_id_ = request_id;
-      return send_struct(write_request_id_, fuse_write_out{.size = kWriteSize});
+      handle_read(request_id, static_cast<const fuse_read_in*>(body)->offset / get_page_size());
+      break;
     case FUSE_FLUSH:
     case FUSE_RELEASE:
       return send_reply(request_id, {});

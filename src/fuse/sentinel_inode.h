@@ -3,11 +3,13 @@
 // The kernel writes a dirty inode back with a SETATTR, and syncfs waits for the reply. Without the writeback
 // cache, only generic_file_direct_write marks a FUSE inode dirty, if the size is below the end of its write
 // after it has invalidated the written pages. So SentinelFile and SentinelInode take these steps:
-// 1. A direct write extends the file from one page into a second one. Its WRITE stays unanswered.
-// 2. A READ locks the first page. The WRITE is answered, so the writer raises the size and waits for the
-// page.
-// 3. An empty reply to a READ of the second page lowers the size.
-// 4. The first READ is answered. The writer raises the size again, which proves that the inode is dirty.
+// 1. A direct write from page 0 extends the file into page 2. Its WRITE stays unanswered.
+// 2. A READ caches page 0, and an unanswered one locks page 1. The WRITE is answered, so the writer removes
+//    page 0 and waits for page 1. An unanswered READ then locks page 0.
+//    A kernel that also invalidates the pages before it raises the size has not raised it yet. Then the READ
+//    of page 1 is answered, so the writer raises the size and waits for page 0.
+// 3. An empty reply to a READ of page 2 lowers the size.
+// 4. The READs are answered. The writer raises the size again, which proves that the inode is dirty.
 //
 // Invariant: a dirty sentinel has a mapping in a SentinelWriter, whose removal writes it back. The
 // kernel prints a warning, or panics, if it evicts a dirty FUSE inode.
@@ -19,6 +21,7 @@
 
 #include <linux/fuse.h>
 
+#include <array>
 #include <cerrno>
 #include <string_view>
 
@@ -61,6 +64,8 @@ class SentinelFile {
 // Answers the requests for one sentinel, or for their directory.
 class SentinelInode {
  public:
+  static constexpr int kPageCount = 2;  // Before the write.
+
   // `device` is the descriptor from which the requests are read.
   SentinelInode(int device, NodeId node_id, int writeback_error_number = 0)
       : device_(device), node_id_(node_id), writeback_error_number_(writeback_error_number) {}
@@ -84,6 +89,8 @@ class SentinelInode {
     send_reply(request_id, {reinterpret_cast<const char*>(&body), sizeof(body)});
   }
   [[nodiscard]] fuse_attr get_attributes() const;
+  void handle_read(std::uint64_t request_id, std::uint64_t page_index);
+  void send_page(std::uint64_t& request_id) const;
   void finish_steps();
   // Some kernels remove a bad inode from the inode hash table, and then do not write it back.
   [[nodiscard]] bool is_hashed() const;
@@ -92,12 +99,13 @@ class SentinelInode {
   NodeId node_id_;
   int writeback_error_number_;
   bool is_bad_ = false;
+  bool has_read_first_page_ = false;
   bool has_finished_steps_ = false;
   bool has_writeback_begun_ = false;
   // The unanswered requests, or 0.
   std::uint64_t ioctl_request_id_ = 0;
   std::uint64_t write_request_id_ = 0;
-  std::uint64_t read_request_id_ = 0;
+  std::array<std::uint64_t, kPageCount> read_request_ids_{};
   std::uint64_t setattr_request_id_ = 0;
 };
 
