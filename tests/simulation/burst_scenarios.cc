@@ -1,6 +1,7 @@
 // Many clients transfer more file content at once than a server's admission budget.
 #include <algorithm>
 
+#include "client/page_lease.h"
 #include "layout/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
@@ -137,6 +138,38 @@ void run_write_burst_with_paused_leader(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// The writes wait for a page lease. Its holder needs budget for its writeback, or is cut off.
+template <bool kIsCutOff>
+void run_write_burst_on_leased_file(Simulation& simulation) {
+  constexpr std::size_t kClientCount = 20;
+  TestBed test_bed(simulation, generate_options(simulation), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  WriteBurst burst(test_bed, kClientCount, inode_id);
+  {
+    const std::unique_ptr<OpenFile> other_file =
+        test_bed.get_client().open_file(test_bed.create_unrecorded_file());
+    Client& holder = test_bed.connect_client("holder").client;
+    const std::unique_ptr<OpenFile> file = holder.open_file(inode_id);
+    // This exceeds a connection's window, so it must be offered.
+    const Bytes content(std::string(kBudget, 'h'));
+    expect_value(simulation.run_task(file->write(0, content)), "the holder's write");
+    const auto lease = holder.get_page_lease(inode_id);
+    PageLease::Pin pin = expect_value(
+        simulation.run_task(lease->pin_pages(get_pages(0, kBudget), PageLease::Purpose::kWritableFill)),
+        "the holder's pin");
+    if (kIsCutOff) simulation.get_network().isolate("holder");
+    burst.start_writes();
+    simulation.run_for(100ms);
+    expect_value(simulation.run_task(other_file->write(0, content), 2s), "writing another file");
+    if (!kIsCutOff) expect_value(simulation.run_task(file->write_pages(0, content), 2s), "the writeback");
+    expect_true(burst.get_finished_count() == 0, "a write did not wait for the page lease");
+    pin.reset();
+    burst.wait_for_writes(kClientCount, kIsCutOff ? 30s : 2s);
+    simulation.get_network().heal();
+  }
+  test_bed.verify_convergence();
+}
+
 enum class QueueEvent : std::uint8_t { kNone, kPausedLeader, kSlotMove };
 
 // A client waits for admission for longer than the grace period of a file that it has open and that is
@@ -216,6 +249,8 @@ const DirectedScenarios kScenarios{
     {"queued-renewal-with-paused-leader", run_queued_handle_renewal<QueueEvent::kPausedLeader>},
     {"queued-renewal-with-move", run_queued_handle_renewal<QueueEvent::kSlotMove>},
     {"write-burst-with-paused-leader", run_write_burst_with_paused_leader},
+    {"write-burst-on-leased-file", run_write_burst_on_leased_file<false>},
+    {"write-burst-with-cut-off-holder", run_write_burst_on_leased_file<true>},
 };
 
 }  // namespace

@@ -282,13 +282,24 @@ void run_revival_of_former_owner(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
-// The store is down while the move finishes.
+// The move finishes, but the store gets no reply to its orders.
 void run_revival_after_unrecorded_handoff(Simulation& simulation) {
   RevivalTestBed bed(simulation, 1);
   const std::string content(512 * kKiB, 'o');
   const std::vector<Location> locations = start_slow_move(bed, content);
-  for (Node* node : bed.cluster.list_config_nodes()) node->machine.crash();
-  simulation.run_for(5min);
+  {
+    bool has_read_from_destination = false;
+    PacketGate replies(simulation, [&](const SetPacket& packet) {
+      has_read_from_destination |=
+          packet.is_request(pb::SetRequest::kReadChunk) && packet.request.set_id() == 2;
+      return packet.is_reply(pb::SetRequest::kRunMove);
+    });
+    simulation.run_for(10min);
+    expect_true(bed.cluster.fetch_status().sets(1).slot_count() == 0, "the store has recorded the handoff");
+    for (Node* node : bed.cluster.list_config_nodes()) node->machine.crash();
+    bed.expect_content(locations, content);
+    expect_true(has_read_from_destination, "the handoff did not precede the revival");
+  }
   bed.revive_set();
   bed.cluster.wait_until_healthy();
   bed.expect_content(locations, content);

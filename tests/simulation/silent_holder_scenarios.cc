@@ -1,5 +1,6 @@
 // Failovers do not restart the wait for a client that is cut off, nor shorten it for a live one.
 #include "client/file_locks.h"
+#include "client/page_lease.h"
 #include "layout/file_lock_rules.h"
 #include "layout/protocol_limits.h"
 #include "simulation/failure.h"
@@ -53,7 +54,23 @@ void run_lock_holder_through_failovers(Simulation& simulation) {
               "the lock expired after {} ms", delay / 1ms);
 }
 
-const DirectedScenarios kScenarios{{"lock-holder-through-failovers", run_lock_holder_through_failovers}};
+void run_page_holder_through_failovers(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = test_bed.create_file({kRootInodeId, "file"}, S_IFREG, "content");
+  const auto holder = test_bed.connect_client("holder").client.get_page_lease(inode_id);
+  const PageLease::Pin pin =
+      expect_value(simulation.run_task(holder->pin_pages(get_pages(0, 1), PageLease::Purpose::kWritableFill)),
+                   "the holder's pin");
+  simulation.get_network().isolate("holder");
+  const Operation& read = test_bed.start_operation(test_bed.connect_client("reader"),
+                                                   {.type = kRead, .inode_id = inode_id, .length = 16});
+  const Duration delay = kill_leaders_until(test_bed, [&] { return read.has_returned(); });
+  expect_true(11s <= delay && delay <= 20s, "the holder was fenced after {} ms", delay / 1ms);
+  expect_true(read.content == "content", "wrong result after the fence: {}", read.describe());
+}
+
+const DirectedScenarios kScenarios{{"lock-holder-through-failovers", run_lock_holder_through_failovers},
+                                   {"page-holder-through-failovers", run_page_holder_through_failovers}};
 
 }  // namespace
 }  // namespace shoal::simulation
