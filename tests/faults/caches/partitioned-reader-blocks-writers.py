@@ -25,6 +25,8 @@ from harness import (
 
 IS_MAPPED = "--mapped" in sys.argv
 FILE_SIZE = 24 * MIB
+# A fence takes 11 to 14 s, and a reader must not need one.
+MAX_DELAY_SECONDS = 20 if IS_MAPPED else 10
 READER = (
     "import mmap, os, sys; mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ);"
     " print(flush=True); input(); mapping[:]; input(); print(mapping[:].count(b'y'), flush=True)"
@@ -54,8 +56,8 @@ def check_promise():
         start_time = time.monotonic()
         result = get_call_result(function, descriptor, argument, 0)
         log(f"{function.__name__} on the healthy mount: {result} after {time.monotonic() - start_time:.1f} s")
-        if result != "success" or time.monotonic() - start_time > 20:
-            return f"{function.__name__} failed or took over 20 s"
+        if result != "success" or time.monotonic() - start_time > MAX_DELAY_SECONDS:
+            return f"{function.__name__} failed or took over {MAX_DELAY_SECONDS} s"
     if IS_MAPPED:
         return None
     cluster.set_drop_rules()

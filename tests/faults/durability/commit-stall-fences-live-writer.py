@@ -2,6 +2,7 @@
 file. A third client's publish of another file times out. With --control, that client has the default
 request_timeout.
 """
+import concurrent.futures
 import os
 import threading
 import time
@@ -21,17 +22,16 @@ def check_promise():
     for _ in range(2):
         writer.library.write_range(file, b"A", 0)
     cluster.drop_large_packets(leader, followers)
-    writes = threading.Thread(
-        target=lambda: [writer.library.write_range(file, byte * 4096, 0) for byte in (b"B", b"C")]
+    writes = concurrent.futures.ThreadPoolExecutor(1).submit(
+        lambda: [writer.library.write_range(file, byte * 4096, 0) for byte in (b"B", b"C")]
     )
-    writes.start()
-    writes.join(0.5)
+    concurrent.futures.wait([writes], 0.5)
     threading.excepthook = lambda failure: log("a call failed:", failure.exc_value)
     threading.Thread(target=publisher.publish_file, args=("/other", bytes(4096))).start()
     threading.Thread(target=other_writer.library.write_range, args=(other_file, b"D", 8192)).start()
     time.sleep(20)
     cluster.set_drop_rules()
-    writes.join()
+    writes.result()
     try:
         writer.library.fsync(file)
     except OSError as error:

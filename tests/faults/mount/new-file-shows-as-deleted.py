@@ -11,9 +11,11 @@ import sys
 import threading
 import time
 
-from harness import IS_CONTROL, LocalCluster, read_file, require_timing, run_test, wait_until
+from harness import IS_CONTROL, LocalCluster, log, read_file, require_timing, run_test, wait_until
 
 EXECUTOR = concurrent.futures.ThreadPoolExecutor(2)
+MIN_CREATION_COUNT = 100
+MAX_KERNEL_RACE_RATE = 0.05
 
 
 def create_file(path):
@@ -40,15 +42,20 @@ def test_blocked_lookup(cluster, directory):
 
 
 def test_polling(_cluster, directory):
-    deadline = time.monotonic() + 10
-    while (now := time.monotonic()) < deadline:
-        path = f"{directory}/{now}"
+    deadline, creation_count, wrong_paths = time.monotonic() + 10, 0, []
+    while time.monotonic() < deadline or creation_count < MIN_CREATION_COUNT:
+        creation_count += 1
+        path = f"{directory}/{creation_count}"
         creation = EXECUTOR.submit(create_file, path)
         while not IS_CONTROL and not creation.done():
             os.path.exists(path)
         if creation.result() != path:
-            return f"/proc shows {creation.result()}"
-    return None
+            wrong_paths.append(creation.result())
+    log(summary := f"{len(wrong_paths)} of {creation_count} new descriptors have a wrong path")
+    # The expected failure accepts only the second description.
+    if len(wrong_paths) > MAX_KERNEL_RACE_RATE * creation_count:
+        return summary
+    return wrong_paths and f"/proc shows {wrong_paths[0]}"
 
 
 def test_creation():
