@@ -1,10 +1,11 @@
 """A client's `servers` lists a server with a revoked credential, which serves a volume of its own.
 
-With --control: the settings do not list that server.
+With --alone, the settings list no other server. With --control, they do not list that server.
 """
 import os
+import sys
 
-# Properties: seconds=15
+# Properties: seconds=15 variant=alone
 from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, run_test
 from harness.files import write_settings
 
@@ -27,6 +28,8 @@ def test_revoked_server():
     cluster.run_checked("credentials", "revoke", "leaked", "--allow-unused")
 
     addresses = [cluster["s1"].address, cluster["s2"].address, cluster["s3"].address if IS_CONTROL else revoked_address]
+    if "--alone" in sys.argv:
+        addresses = addresses[-1:]
     config = write_settings(f"{TEST_DIRECTORY}/reader.toml", dict(servers=addresses, credential="client.pem"))
     for index in range(MOUNT_COUNT):
         if (names := os.listdir(cluster.mount_volume(f"reader{index}", config=config))) != ["expected"]:

@@ -1,10 +1,11 @@
 """A mount inside a user namespace reads a world-readable file below a directory whose ACL names an unmapped group.
 
-With --control the ACL names the one mapped group.
+With --getfacl it reads that ACL instead. With --control the ACL names the one mapped group.
 """
 import os
+import sys
 
-# Properties: seconds=10
+# Properties: seconds=10 variant=getfacl
 from harness import IS_CONTROL, SHOAL, TEST_DIRECTORY, LocalCluster, run_command, run_test, write_file
 
 
@@ -17,14 +18,15 @@ def test_acl():
         run_command("chown", "-R", "1000", root + "/project")
         run_command("chmod", "-R", "a+rX", root + "/project")
         run_command("setfacl", "-m", f"group:{0 if IS_CONTROL else 2000}:rx", root + "/project")
+    program, path = ("getfacl", "project") if "--getfacl" in sys.argv else ("cat", "project/file")
     result = run_command(
         "unshare",
         "-Urm",
         "sh",
         "-c",
-        f"""cat {TEST_DIRECTORY}/project/file || exit 99
+        f"""{program} {TEST_DIRECTORY}/{path} || exit 99
         {SHOAL} mount --config {cluster.client_config} --log-file {inner}.log {inner} || exit 99
-        cat {inner}/project/file; status=$?; umount -l {inner}; exit $status""",
+        {program} {inner}/{path}; status=$?; umount -l {inner}; exit $status""",
         check=False,
     )
     assert result.returncode in (0, 1), result.stderr

@@ -1,10 +1,11 @@
 """After a power loss, one member has a flipped bit in its last log frame, one lags, and the third starts late.
 
-With --control, no bit is flipped.
+With --zeroed, a part of that frame becomes zeros instead. With --control, the frame is intact.
 """
+import sys
 import time
 
-# Properties: seconds=30
+# Properties: seconds=30 variant=zeroed
 from harness import (
     IS_CONTROL,
     Cluster,
@@ -15,6 +16,7 @@ from harness import (
     remove_host_marks,
     run_test,
 )
+from harness.files import erase_content
 
 
 def check_promise():
@@ -32,7 +34,8 @@ def check_promise():
     cluster.stop_nodes(*cluster.nodes)
     remove_host_marks()
     if not IS_CONTROL:
-        flip_bit_in_content(damaged, make_content(paths[-1], 4096))
+        damage_content = erase_content if "--zeroed" in sys.argv else flip_bit_in_content
+        damage_content(damaged, make_content(paths[-1], 4096))
     for node in cluster.nodes.values():
         if node is not late:
             node.start()

@@ -71,12 +71,23 @@ def flip_bit(path, offset):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
-def flip_bit_in_content(node, content):
-    """Flips one bit in the node's stored copy of `content`."""
+def locate_content(node, content):
+    """Returns the path and the offset of the node's stored copy of `content`."""
     for path in glob.glob(node.data_directory + "/segments/*"):
         if (offset := read_file(path).find(content[:64])) >= 0:
-            return flip_bit(path, offset + 100)
+            return path, offset
     raise SetupError(f"{node.name} does not store the content")
+
+
+def flip_bit_in_content(node, content):
+    path, offset = locate_content(node, content)
+    flip_bit(path, offset + 100)
+
+
+def erase_content(node, content):
+    path, offset = locate_content(node, content)
+    with open(path, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes(len(content)), offset)
 
 
 def remove_host_marks(data_directory=""):
