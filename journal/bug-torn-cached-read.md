@@ -34,5 +34,5 @@ A quiet file still gets a cached handle where a direct one would cause a worse b
 In `tests/faults`, `mount/cached-read-mixes-two-writes` and `mount/wrong-clock-mixes-two-writes` fail without the fix. `mount/io-uring-reads-quiet-file.untraceable` checks the
 second row, and `mount/untraceable-read-mixes-two-writes` is its expected failure.
 
-`QuietFileTest`, `MountTest.ACachedReadFailsAfterItsLockHasExpired`, `history/expired-write-leaves-stale-pages` and `programs/slow-root-call-breaks-cached-reads` mount with `page_cache`,
+`QuietFileTest`, `CachedReadTest` and `history/expired-write-leaves-stale-pages` mount without `CAP_SYS_PTRACE`,
 and require with `mincore` that their reads are cached.

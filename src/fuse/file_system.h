@@ -46,7 +46,6 @@ class FileSystem {
              FileSystemOptions options);
 
   void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
-  [[nodiscard]] bool reads_through_page_cache() const { return options_.uses_page_cache; }
   SyncBarrier& get_sync_barrier() { return sync_barrier_; }
   [[nodiscard]] bool has_mapped_files() const { return read_buffers_.has_mapped_files(); }
 

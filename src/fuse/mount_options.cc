@@ -51,7 +51,7 @@ constexpr auto kOptionDefinitions = std::to_array<OptionDefinition>({
     {"rw", "", "Allow changes; the default", set_flag<&MountOptions::is_read_only, false>},
     {"allow_other", "", "Let all users of this host use the mount, subject to file permissions",
      set_flag<&MountOptions::allows_other_users>},
-    {"page_cache", "", "Use the page cache, for shared mmap before Linux 6.6; I/O is then not atomic",
+    {"page_cache", "", "Before Linux 6.6, use the page cache, for shared mmap; I/O is then not atomic",
      set_flag<&MountOptions::uses_page_cache>},
     {"log_file", "FILE", "Append the log to this file instead of syslog", set_text<&MountOptions::log_path>},
     {"metrics_address", "HOST:PORT", "Serve Prometheus metrics", set_text<&MountOptions::metrics_address>},

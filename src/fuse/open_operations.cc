@@ -21,12 +21,11 @@ int get_access_mask(int flags) {
 }  // namespace
 
 // Through the page cache, the kernel splits a write at its first partial page, and stores an append at an
-// offset that may be outdated. A lowering of the size can zero a write there.
+// offset that may be outdated. A lowering of the size can zero a write there. A cached read can mix two
+// writes, or return the padding of a former last page (journal/bug-cached-read-returns-padding.md).
 bool FileSystem::uses_direct_io(int flags) const {
-  if ((flags & O_ACCMODE) == O_WRONLY ||
-      (is_writable(flags) && (can_map_direct_io_ || (flags & O_APPEND) != 0)))
-    return true;
-  return !reads_through_page_cache();
+  return can_map_direct_io_ || !options_.uses_page_cache || (flags & O_ACCMODE) == O_WRONLY ||
+         (is_writable(flags) && (flags & O_APPEND) != 0);
 }
 
 Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeId node_id,

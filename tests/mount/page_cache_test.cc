@@ -9,6 +9,8 @@
 #include <csignal>
 #include <future>
 
+#include "mount/kernel_features.h"
+
 namespace shoal::mount_test {
 
 INSTANTIATE_TEST_SUITE_P(Mount, PageCacheTest, testing::Bool());
@@ -166,7 +168,7 @@ TEST_P(PageCacheTest, AFailedAsynchronousWriteTruncatesNothing) {
   EXPECT_EQ(read_file(second_ / "file"), "c");
 }
 
-TEST_F(MountTest, WithPageCacheAReadLeavesItsPagesForOtherDescriptors) {
+TEST_F(MountTest, ThePageCacheOptionCachesReadsOnlyIfDirectIoAllowsNoMapping) {
   const path file_path = add_mount({"-o", "page_cache"}) / "file";
   write_file(second_ / "file", "content");
   const FileDescriptor file = open_file(file_path, O_RDONLY);
@@ -174,7 +176,7 @@ TEST_F(MountTest, WithPageCacheAReadLeavesItsPagesForOtherDescriptors) {
   const Mapping mapping(open_file(file_path, O_RDONLY), kPageSize, PROT_READ);
   unsigned char is_resident = 0;
   ASSERT_EQ(::mincore(mapping.get_data(), kPageSize, &is_resident), 0);
-  EXPECT_EQ(is_resident, 1);
+  EXPECT_EQ(is_resident, can_map_direct_io() ? 0 : 1);
 }
 
 TEST_P(PageCacheTest, StatAfterAnOwnWriteKeepsTheOtherMappedPages) {

@@ -1,11 +1,14 @@
 // Cached reads of files that have not changed for some seconds. Their pages outlast their descriptors.
+#include <linux/capability.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 #include <future>
 #include <latch>
 
 #include "cluster/metrics_client.h"
+#include "mount/kernel_features.h"
 #include "mount/page_cache_test.h"
 
 namespace shoal::mount_test {
@@ -59,23 +62,44 @@ bool is_first_page_cached(const FileDescriptor& file) {
   return (residency & 1U) != 0;
 }
 
-// Repeats the read, because an expired watch removes the page too.
-bool reads_through_page_cache(const FileDescriptor& file) {
-  for (int attempt_index = 0; attempt_index < 100; ++attempt_index) {
-    if (!read_at(file, 0, 1).empty() && is_first_page_cached(file)) return true;
+// Retries, because the mount's estimate of the servers' time can lag, and an expired watch removes the page.
+FileDescriptor open_cached_file(const path& file_path) {
+  for (int attempt_index = 0; attempt_index < 1000; ++attempt_index) {
+    FileDescriptor file = open_file(file_path, O_RDONLY);
+    if (!read_at(file, 0, 1).empty() && is_first_page_cached(file)) return file;
+    std::this_thread::sleep_for(10ms);
   }
-  return false;
+  return {};
 }
 
-// With the parameter true, so many mounts use each file that proxies lease it.
-class QuietFileTest : public MountTest, public testing::WithParamInterface<bool> {
+class CachedReadTest : public MountTest {
  protected:
   void SetUp() override {
+    if (can_map_direct_io() && (!is_kernel_at_least("6.13") || ::geteuid() != 0))
+      GTEST_SKIP() << "cached reads require Linux before 6.6, or root and Linux after 6.12";
     MountTest::SetUp();
+  }
+
+  // The mount may not trace this process, and so gives it cached handles of quiet files.
+  path add_caching_mount(const std::vector<std::string>& options = {}) {
+    // Each thread has its own bounding set.
+    const auto add_restricted_mount = [&] {
+      if (can_map_direct_io()) EXPECT_EQ(::prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE), 0);
+      return add_mount(options);
+    };
+    return std::async(std::launch::async, add_restricted_mount).get();
+  }
+};
+
+// With the parameter true, so many mounts use each file that proxies lease it.
+class QuietFileTest : public CachedReadTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    CachedReadTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
     metrics_address_ = get_metrics_address(cluster_, 0);
-    while (GetParam() && readers_.size() < 4) readers_.push_back(add_mount({"-o", "page_cache"}));
-    first_ = readers_.emplace_back(add_mount({"-o", "page_cache", "--metrics-address", metrics_address_}));
+    while (GetParam() && readers_.size() < 4) readers_.push_back(add_caching_mount());
+    first_ = readers_.emplace_back(add_caching_mount({"--metrics-address", metrics_address_}));
   }
 
   // Afterwards the kernel of each reader has their pages.
@@ -87,8 +111,7 @@ class QuietFileTest : public MountTest, public testing::WithParamInterface<bool>
         for (const std::string& name : names) ASSERT_TRUE(read_file(mount_point / name) == content_);
       }
     }
-    for (const std::string& name : names)
-      ASSERT_TRUE(reads_through_page_cache(open_file(first_ / name, O_RDONLY))) << name;
+    for (const std::string& name : names) ASSERT_TRUE(open_cached_file(first_ / name)) << name;
   }
 
   void create_file_for_each_change() {
@@ -216,13 +239,13 @@ TEST_P(QuietFileTest, ACutOffMountAnswersNoRead) {
   for (auto& result : results) EXPECT_EQ(result.get(), content_.substr(0, 10));
 }
 
-TEST_F(MountTest, ACachedReadFailsAfterItsLockHasExpired) {
-  first_ = add_mount({"-o", "page_cache"});
+TEST_F(CachedReadTest, ACachedReadFailsAfterItsLockHasExpired) {
+  first_ = add_caching_mount();
   write_file(second_ / "file", "old");
   std::this_thread::sleep_for(kQuietPeriod);
-  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  const FileDescriptor file = open_cached_file(first_ / "file");
+  ASSERT_TRUE(file);
   ASSERT_EQ(::flock(file.get(), LOCK_SH), 0);
-  ASSERT_TRUE(reads_through_page_cache(file));
   EXPECT_EQ(read_content(file), "old");
   ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
   const FileDescriptor writer = open_file(second_ / "file", O_WRONLY);

@@ -24,7 +24,8 @@ def read_bytes(path, flags=0):
 def check_agreement():
     cluster = BridgedCluster(6)
     writer = cluster.mount_volume()
-    reader = cluster.mount_volume(options=cluster.mount_options + ",page_cache")
+    # A caller that its mount may not trace gets cached handles of quiet files.
+    reader = cluster.mount_volume(prefix=["setpriv", "--bounding-set", "-sys_ptrace"])
     third = cluster.mount_volume()
     inode_servers = cluster.locate_path("/")["inode"]["servers"]
     chunk_servers, names = [name for name in cluster.server_names if name not in inode_servers], []
