@@ -131,13 +131,17 @@ Task<Result<Bytes>> FileReader::read_piece(const pb::Attributes& attributes, Chu
                                            Strategy strategy) {
   if (strategy == Strategy::kDirect) co_return co_await read_chunk_range(session_, attributes, range);
   std::shared_ptr<ContentCache::Item> item = session_.content.find(attributes, range);
-  if (!item) {
+  const bool is_shared = item != nullptr;
+  if (!is_shared) {
     const std::optional<ChunkRange> cached_range = choose_cached_range(attributes.size(), range, strategy);
     if (!cached_range) co_return co_await read_chunk_range(session_, attributes, range);
     item = session_.content.add(attributes, *cached_range,
                                 read_chunk_range(session_, attributes, *cached_range));
   }
   while (!item->content) co_await item->loaded.wait();
+  // The deadline of an earlier request is not that of this read.
+  if (is_shared && item->content->code() == ErrorCode::kTimeout)
+    co_return co_await read_chunk_range(session_, attributes, range);
   SHOAL_CO_TRY(*item->content);
   co_return (*item->content)->slice(range.bytes.begin - item->bytes.begin, range.get_length());
 }

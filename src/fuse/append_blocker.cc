@@ -6,8 +6,13 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <latch>
 #include <memory>
 #include <span>
+
+#include "fuse/thread_start.h"
 
 namespace shoal {
 namespace {
@@ -16,6 +21,7 @@ constexpr Duration kRetryDelay = 500ms;
 // Each needs a thread of the KernelCaller, and so do the watchdog's other calls.
 constexpr std::size_t kMaxOtherFileCount = 256;  // Writable files without a known appender.
 constexpr std::size_t kMaxFileCount = 1024 + kMaxOtherFileCount;
+constexpr std::size_t kSpareThreadCount = 4;
 
 using DescriptorPaths = std::map<InodeId, std::filesystem::path>;
 
@@ -28,6 +34,15 @@ void find_descriptors(dev_t device, DescriptorPaths& paths) {
     if (found_device == device && paths.contains(inode_id)) paths[inode_id] = match;
   }
   ::globfree(&matches);
+}
+
+// True if the process's limits leave room for the threads that remove pages and raise sizes.
+bool can_start_spare_threads() {
+  std::latch release(1);
+  std::array<std::jthread, kSpareThreadCount> threads;
+  for (std::jthread& thread : threads) thread = try_start_thread([&release] { release.wait(); });
+  release.count_down();
+  return std::ranges::all_of(threads, &std::jthread::joinable);
 }
 
 }  // namespace
@@ -62,7 +77,7 @@ Task<> AppendBlocker::run_searches() {
 Task<> AppendBlocker::hold_lock(InodeId inode_id, std::filesystem::path descriptor_path) {
   const std::function<int()> lock_inode = [descriptor_path, file_id = FileId(device_, inode_id)] {
     const FileDescriptor file(::open(descriptor_path.c_str(), O_PATH | O_CLOEXEC));
-    if (get_file_id(file.get(), "") != file_id) return 0;
+    if (get_file_id(file.get(), "") != file_id || !can_start_spare_threads()) return 0;
     const std::string own_path = fmt::format("/proc/thread-self/fd/{}", file.get());
     // Under the lock, the kernel checks the permissions. No file has an attribute in this namespace.
     ::removexattr(own_path.c_str(), "shoal.none");

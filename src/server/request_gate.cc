@@ -104,8 +104,11 @@ Task<Status> RequestGate::wait_until_runnable(const pb::SetRequest& request, boo
   if (ticket == nullptr) ticket = &own_ticket;
   std::optional<MonotonicTime> start_time;
   while (true) {
-    while (is_read && context_.deadlines.has_overdue_proposal())
+    while (is_read && context_.deadlines.has_overdue_proposal()) {
+      // The destination of a move relies on this set to redirect renewals.
+      SHOAL_CO_TRY(context_.state.check_ownership(request));
       co_await sleep_for(context_.loop, kYieldDelay);
+    }
     if (is_read && !context_.log.has_leader_lease()) {
       ticket->leave_queue();
       SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
@@ -201,6 +204,13 @@ Result<Duration> RequestGate::handle_blocker(const pb::SetRequest& request, cons
     for (const pb::Intent* intent :
          context_.state.transactions.list_holding_intents(make_inode_key(request.get_attributes()))) {
       if (!intent->step().has_hold_parent()) check_grace_period(intent->transaction());
+    }
+  } else if (blocker.lock && blocker.lock->is_exclusive) {
+    // So do those of the shared holders, of which one dead client can have many.
+    const pb::Transaction* requester = find_transaction(request);
+    for (const pb::Intent* intent : context_.state.transactions.list_holding_intents(blocker.lock->key)) {
+      if (requester == nullptr || get_transaction_id(intent->transaction()) != get_transaction_id(*requester))
+        check_grace_period(intent->transaction());
     }
   }
   if (request.has_detach_directory() || must_yield(request, blocker)) {
