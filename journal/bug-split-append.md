@@ -12,7 +12,8 @@ A request that could continue an unidentified one is never taken for a first one
 | Script | Cause | Fix |
 |---|---|---|
 | `mount/failed-async-write-duplicates-append` | The failure of any WRITE erased the record of a running call, whose later parts were then appended again | A record ends only with its own call, or at a WRITE whose caller holds the inode's lock |
-| `storage/refused-append-keeps-space` | A refused append left its chunks beyond the end of the file | The client cancels it. The chunks of a killed appender, and up to 4 MiB of a refused batch, still stay until the file's next write beyond its first chunk |
+| `storage/refused-append-keeps-space` | A refused append left its chunks beyond the end of the file | The client cancels it. For a killed appender, see bug-long-append-times-out.md |
+| `mount/append-after-async-append-is-split`, and its variant `short` | After a call that was not gathered, the thread's next append was taken for its continuation | A thread that is blocked in `io_submit` or `io_uring_enter` leaves no record. Another record ends when the thread's count of write calls (`syscw`) rises |
 
 **Rejected on paper.** Acknowledging the requests and appending at the last: if that fails, the kernel reports the earlier ones as written.
 

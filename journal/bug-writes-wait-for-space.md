@@ -16,11 +16,14 @@ A model that tested space independently found `candidate-withholds-enospc`. In t
 
 **Cost.** A write fails after 40 s even if a move has restarted the grace period of the files that it waits for.
 
-**Open.** `shoal_check_promises run --faults full-disk` still failed in 2 of 2 runs on a saturated machine: four writes of several MiB took 52 to 64 s,
-against its limit of 49 s. From reading, the 40 s start again after a file's create, for each part into which the kernel splits a write, for each set that a
-create tries, and at a new leader. Only that run shows it.
+**Split writes.** `shoal_check_promises run --faults full-disk` still failed in 2 of 2 runs on a saturated machine: four writes of several MiB took 52 to 64 s,
+against its limit of 49 s. The 40 s started again for each part of a call. All parts now carry the call's start time. After a WRITE of over 0.5 s, a mount reads
+the thread's count of write calls from `/proc`, which tells the call's next WRITE from the next call.
 
-**Tests.** That script, and `SpaceWaitQueueTest`. No test in CI covers the 40 s.
+**Open**, from reading. The 40 s start again at a new leader, for each set that a create tries, for each batch of appends that precedes an append, and for each part of
+a `splice`, an asynchronous write or the write of a caller that the mount may not trace.
+
+**Tests.** That script, `SpaceWaitQueueTest`, and `storage/split-write-restarts-wait-for-space`, whose write took 113 s before the fix.
 
 | Row | Verdict |
 |---|---|

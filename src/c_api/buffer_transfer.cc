@@ -26,10 +26,12 @@ Task<Result<std::size_t>> read_into_buffer(OpenFile& file, std::uint64_t offset,
   co_return read_size;
 }
 
-Task<Status> write_from_buffer(OpenFile& file, std::uint64_t offset, std::string_view content) {
+Task<Status> write_from_buffer(OpenFile& file, std::uint64_t offset, std::string_view content,
+                               MonotonicTime call_start_time) {
   while (!content.empty()) {
     const std::size_t length = get_transfer_size(offset, content.size());
-    SHOAL_CO_TRY(co_await file.write(offset, Bytes(std::string(content.substr(0, length)))));
+    SHOAL_CO_TRY(
+        co_await file.write_part(offset, Bytes(std::string(content.substr(0, length))), call_start_time));
     offset += length;
     content.remove_prefix(length);
   }

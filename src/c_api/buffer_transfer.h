@@ -10,6 +10,7 @@ namespace shoal::c_api {
 // Returns the number of bytes read, which is less than buffer.size() only at the end of the file.
 Task<Result<std::size_t>> read_into_buffer(OpenFile& file, std::uint64_t offset, std::span<char> buffer);
 // Copies `content`, because a queued request can outlive the call.
-Task<Status> write_from_buffer(OpenFile& file, std::uint64_t offset, std::string_view content);
+Task<Status> write_from_buffer(OpenFile& file, std::uint64_t offset, std::string_view content,
+                               MonotonicTime call_start_time);
 
 }  // namespace shoal::c_api

@@ -53,8 +53,9 @@ extern "C" ssize_t shoal_pwrite(shoal_file* file, const void* content, size_t le
     SHOAL_TRY(check_not_negative("offset", offset));
     return file->client.run_task([&](Volume& volume) -> Task<Result<std::size_t>> {
       SHOAL_CO_TRY(co_await prepare_write(volume, *file));
-      SHOAL_CO_TRY(
-          co_await write_from_buffer(*file->file, offset, {static_cast<const char*>(content), length}));
+      SHOAL_CO_TRY(co_await write_from_buffer(*file->file, offset,
+                                              {static_cast<const char*>(content), length},
+                                              volume.get_client().get_router().get_loop().now()));
       co_return length;
     });
   });

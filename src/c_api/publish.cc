@@ -7,7 +7,7 @@ namespace {
 
 Task<Status> save_content(Client& client, InodeId inode_id, std::string_view content) {
   const std::unique_ptr<OpenFile> file = client.open_file(inode_id);
-  co_return co_await write_from_buffer(*file, 0, content);
+  co_return co_await write_from_buffer(*file, 0, content, client.get_router().get_loop().now());
 }
 
 }  // namespace

@@ -16,6 +16,11 @@ constexpr Duration kSpaceCheckPeriod = 100ms;
 // An unlink across sets reaches the inode within this time.
 constexpr Duration kUnlinkResolutionDelay = 300ms;
 constexpr Duration kPendingSpaceTimeout = kOrphanGracePeriod + 10s;
+constexpr Duration kAppendRenewalPeriod = 500ms;
+// An append sends as many chunks at a time as take about this long.
+constexpr Duration kAppendBatchDuration = 1s;
+// After this many cancellations, as by truncations, repeating an append's chunks is no progress.
+constexpr std::uint32_t kMaxAppendRestartCount = 8;
 
 // Returns the first parts of the hole [begin, end) in the later chunks that `data_ranges` overlap.
 std::vector<ChunkRange> list_hole_ranges(std::uint64_t begin, std::uint64_t end,
@@ -78,7 +83,7 @@ Status check_file_range(std::uint64_t offset, std::uint64_t length) {
 
 Status FileWriter::check_deadline() const {
   const Duration timeout = session_.router.get_request_timeout();
-  if (session_.get_loop().now() - start_time_ < timeout) return {};
+  if (session_.get_loop().now() - progress_time_ < timeout) return {};
   return make_error(ErrorCode::kTimeout, "every attempt of a write to inode {} was fenced for {} s",
                     inode_id_, timeout / 1s);
 }
@@ -151,11 +156,48 @@ Task<Result<pb::Outcome>> FileWriter::modify(Modification modification) {
   co_return co_await modify_stripes(std::move(modification));
 }
 
+Task<Status> FileWriter::renew_append(std::uint64_t epoch) {
+  pb::SetRequest request;
+  request.mutable_renew_append()->set_inode_id(inode_id_);
+  request.mutable_renew_append()->set_data_epoch(epoch);
+  const SetReply reply = co_await session_.router.call_slot(get_slot(inode_id_), std::move(request));
+  co_return reply.get_status();
+}
+
+// Concurrent requests share the link but each has its own timeout, so the first batch is one chunk.
 Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modification,
-                                                        const pb::StripeState& stripes) {
+                                                        const pb::StripeState& stripes,
+                                                        std::uint32_t attempt_index) {
+  EventLoop& loop = session_.get_loop();
+  MonotonicTime batch_start_time = loop.now();
+  // An append that waits for an unreachable set must not block the file's other writers.
+  const Duration stall_timeout =
+      kAppendBatchDuration * (1 << std::min(attempt_index, kMaxAppendRestartCount));
+  Status renewal;
+  const auto renew_periodically = [&]() -> Task<> {
+    while (renewal.code() != ErrorCode::kStaleDataEpoch) {
+      co_await sleep_for(loop, kAppendRenewalPeriod);
+      if (loop.now() - batch_start_time < stall_timeout)
+        renewal = co_await renew_append(stripes.data_epoch());
+    }
+  };
+  TaskScope renewals;
+  renewals.spawn(renew_periodically());
+
   const std::vector<ChunkRange> ranges = list_later_ranges(modification.offset, modification.end, stripes);
-  for (const Status& status : co_await modify_later_chunks(modification, stripes, ranges))
-    SHOAL_CO_TRY(status);
+  std::size_t batch_size = 1;
+  for (std::span<const ChunkRange> remaining = ranges; !remaining.empty();) {
+    const std::span<const ChunkRange> batch = remaining.first(std::min(batch_size, remaining.size()));
+    remaining = remaining.subspan(batch.size());
+    const std::vector<Status> statuses = co_await modify_later_chunks(modification, stripes, batch);
+    SHOAL_CO_TRY(combine_statuses(statuses));
+    if (attempt_index < kMaxAppendRestartCount) progress_time_ = loop.now();
+    if (renewal.code() == ErrorCode::kStaleDataEpoch) co_return renewal.error();
+    const Duration duration = loop.now() - batch_start_time;
+    batch_start_time += duration;
+    if (duration < kAppendBatchDuration / 2) batch_size = std::min(batch_size * 2, kMaxConcurrentChunkCount);
+    if (duration > kAppendBatchDuration) batch_size = (batch_size + 1) / 2;
+  }
   co_return co_await modify_inode(modification, &stripes);
 }
 
@@ -224,6 +266,11 @@ Task<Result<pb::Outcome>> FileWriter::call_inode(pb::SetRequest request, std::ve
 Task<SetReply> FileWriter::call_under_page_lease(pb::SetRequest request, std::vector<Bytes> payloads) {
   while (true) {
     SetReply reply = co_await call_under_grant(session_, grant_, get_slot(inode_id_), request, payloads);
+    // The request has waited behind another client's append, which makes progress.
+    if (reply.get_code() == ErrorCode::kConflict && (request.has_append() || request.has_reserve_chunks())) {
+      progress_time_ = session_.get_loop().now();
+      continue;
+    }
     if (reply.get_code() != ErrorCode::kLockExpired) co_return reply;
     const Status status = co_await page_lease_.replace_lost_lease(access_, reply.get_status());
     if (!status) co_return make_reply(status);
@@ -242,7 +289,7 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
                                             ChunkRange range) {
   pb::SetRequest request = make_chunk_write(inode_id_, range, stripes);
   if (modification.content.empty()) request.mutable_write_chunk()->set_hole_length(range.get_length());
-  request.mutable_write_chunk()->set_call_age_seconds((session_.get_loop().now() - start_time_) / 1s);
+  request.mutable_write_chunk()->set_call_age_seconds((session_.get_loop().now() - call_start_time_) / 1s);
   const SetReply reply =
       co_await session_.call_chunk_write(get_chunk_slot(inode_id_, range.index), std::move(request),
                                          slice_payload(modification.content, modification.offset, range));
@@ -257,7 +304,7 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   write.set_offset(modification.offset);
   write.set_finishes_append(modification.finishes_append);
   write.set_closes_write(modification.closes_write);
-  write.set_call_age_seconds((session_.get_loop().now() - start_time_) / 1s);
+  write.set_call_age_seconds((session_.get_loop().now() - call_start_time_) / 1s);
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
   if (!modification.content.empty() && modification.end > modification.offset)
     write.set_end(modification.end);
@@ -287,7 +334,6 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::u
     request.mutable_append()->set_attempt_index(attempt_index);
     if (expected_size) request.mutable_append()->set_expected_size(*expected_size);
     const SetReply reply = co_await call_under_page_lease(std::move(request), payloads);
-    if (reply.get_code() == ErrorCode::kConflict) continue;
     if (reply.get_code() != ErrorCode::kNeedsTransaction) {
       SHOAL_CO_TRY(reply.get_status());
       co_return reply.response.outcome();
@@ -295,8 +341,8 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::u
     const std::uint64_t offset = reply.response.outcome().offset();
     const Modification modification{
         .offset = offset, .end = offset + content.size(), .content = content, .finishes_append = true};
-    Result<pb::Outcome> outcome =
-        co_await write_exclusively(modification, reply.response.outcome().attributes().stripes());
+    Result<pb::Outcome> outcome = co_await write_exclusively(
+        modification, reply.response.outcome().attributes().stripes(), attempt_index);
     if (outcome) outcome->set_offset(offset);
     // A hole without ranges changes no content. Its reservation cancels the append, which frees the chunks.
     if (outcome.code() == ErrorCode::kNoSpace)

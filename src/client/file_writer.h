@@ -25,6 +25,8 @@ class FileWriter {
         access_(access),
         grant_(find_lock_grant(session, inode_id)) {}
 
+  void set_call_start_time(MonotonicTime time) { call_start_time_ = time; }
+
   // Both need a non-empty `content` within the size limit. The outcome has the file's attributes, and the
   // offset of an append.
   Task<Result<pb::Outcome>> write(std::uint64_t offset, Bytes content);
@@ -52,7 +54,8 @@ class FileWriter {
   Task<Result<pb::Outcome>> modify(Modification modification);
   // For the holder of an append's epoch.
   Task<Result<pb::Outcome>> write_exclusively(const Modification& modification,
-                                              const pb::StripeState& stripes);
+                                              const pb::StripeState& stripes, std::uint32_t attempt_index);
+  Task<Status> renew_append(std::uint64_t epoch);
   Task<Result<pb::Outcome>> modify_stripes(Modification modification);
   Task<Result<pb::Outcome>> reserve_chunks(const Modification& modification, Interval chunk_indexes,
                                            Purpose purpose, std::optional<std::uint64_t> previous_epoch = {});
@@ -71,7 +74,8 @@ class FileWriter {
   PageLease& page_lease_;
   PageLease::Access& access_;
   std::shared_ptr<LockGrant> grant_;
-  MonotonicTime start_time_ = session_.get_loop().now();
+  MonotonicTime call_start_time_ = session_.get_loop().now();  // The wait for space counts from it.
+  MonotonicTime progress_time_ = call_start_time_;  // The timeout of fenced attempts counts from it.
 };
 
 }  // namespace shoal

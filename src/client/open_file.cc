@@ -37,10 +37,15 @@ class FileHandle final : public OpenFile {
   }
 
   Task<Status> write(std::uint64_t offset, Bytes content) override {
+    return write_part(offset, std::move(content), session_.get_loop().now());
+  }
+
+  Task<Status> write_part(std::uint64_t offset, Bytes content, MonotonicTime call_start_time) override {
     SHOAL_CO_TRY(check_file_range(offset, content.size()));
     if (content.empty()) co_return {};
     PageLease::Access access{.pages = get_pages(offset, content.size()), .may_extend_file = true};
     FileWriter writer(session_, inode_id_, *page_lease_, access);
+    writer.set_call_start_time(call_start_time);
     const auto start = [&] { return writer.write(offset, content); };
     co_return to_status(co_await page_lease_->run_access(access, start));
   }

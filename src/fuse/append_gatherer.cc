@@ -1,5 +1,7 @@
 #include "fuse/append_gatherer.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <fstream>
 #include <sstream>
@@ -7,6 +9,7 @@
 #include "client/append_limit.h"
 #include "fuse/caller_memory.h"
 #include "fuse/thread_status.h"
+#include "fuse/write_call_count.h"
 
 namespace shoal {
 namespace {
@@ -42,11 +45,24 @@ std::optional<Bytes> read_call_content(pid_t thread_id, const SystemCall& call, 
   return Bytes(std::move(content));
 }
 
+bool has_caller_buffers(const SystemCall& call) {
+  return call.has_single_buffer() || call.is_vectored_write();
+}
+
+// The submitter of an asynchronous write that extends the file stays in its call until the last reply.
+bool is_blocked_submission(const KernelWrite& write) {
+  if (!write.is_append && !write.arrival.extends_kernel_size) return false;
+  const std::optional<SystemCall> call = parse_system_call(read_system_call_text(write.thread_id));
+  return call && (call->number == SYS_io_submit || call->number == SYS_io_uring_enter);
+}
+
 }  // namespace
 
 void AppendGatherer::expect_continuation(const KernelWrite& write, std::uint64_t appended_end) {
-  if (write.arrival.end != appended_end)
-    continuations_[{write.thread_id, write.arrival.end}] = {write.arrival.sequence, appended_end};
+  if (write.arrival.end == appended_end) return;
+  continuations_[{write.thread_id, write.arrival.end}] = {
+      write.arrival.sequence, appended_end,
+      appended_end == 0 ? read_write_call_count(write.thread_id) : std::nullopt};
 }
 
 void AppendGatherer::record_failure(const WriteArrival& arrival) {
@@ -70,12 +86,16 @@ bool AppendGatherer::skip_appended_part(const KernelWrite& write) {
 
 Task<> AppendGatherer::gather_content(KernelCaller& kernel, std::optional<SystemCall> call,
                                       KernelWrite& write) {
-  const bool may_continue_call = continuations_.erase({write.thread_id, write.offset}) != 0;
+  const auto continuation = continuations_.extract({write.thread_id, write.offset});
   if (call && call->has_single_buffer() && call->arguments[2] == write.content.size()) co_return;
+  // No other WRITE of such a call can be gathered either.
+  if (call ? !has_caller_buffers(*call) : is_blocked_submission(write)) co_return;
   expect_continuation(write, 0);
-  if (may_continue_call || write.is_in_page_cache || !call ||
-      !(call->has_single_buffer() || call->is_vectored_write()))
-    co_return;
+  if (write.is_in_page_cache || !call) co_return;
+  if (continuation) {
+    const std::optional<std::uint64_t> previous_count = continuation.mapped().write_call_count;
+    if (!previous_count || read_write_call_count(write.thread_id) <= previous_count) co_return;
+  }
 
   const auto result = std::make_shared<std::optional<Bytes>>();
   const std::function<int()> read = [result, call = *call, thread_id = write.thread_id, offset = write.offset,

@@ -25,6 +25,7 @@ class AppendGatherer {
   struct Continuation {
     std::uint64_t previous_sequence = 0;  // Of the call's latest WRITE.
     std::uint64_t appended_end = 0;       // In the kernel's offsets. 0 if the call was not gathered.
+    std::optional<std::uint64_t> write_call_count;  // Only if the call was not gathered.
   };
 
   void expect_continuation(const KernelWrite& write, std::uint64_t appended_end);

@@ -65,6 +65,7 @@ struct KernelWrite {
   bool is_append = false;
   bool is_ambiguous = false;      // It may be an append. It fails with kBusy if that would make a difference.
   bool is_in_page_cache = false;  // The kernel has copied the content to its pages.
+  MonotonicTime call_start_time;
 };
 
 class CachedFile final : public FileCache, public std::enable_shared_from_this<CachedFile> {
@@ -283,7 +284,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<> remove_changed_pages(PageRange pages);
   Task<> remove_written_pages(const KernelWrite& write, bool has_failed);
   Task<Status> write_leased_content(OpenFile& file, std::uint64_t offset, Bytes content);
-  Task<Result<std::size_t>> write_chunks_in_order(OpenFile& file, std::uint64_t offset, Bytes content);
+  Task<Result<std::size_t>> write_chunks_in_order(OpenFile& file, std::uint64_t offset, Bytes content,
+                                                  MonotonicTime call_start_time);
   Task<Result<std::size_t>> apply_write(OpenFile& file, KernelWrite write);
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
   Task<Status> try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease,

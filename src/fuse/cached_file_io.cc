@@ -348,13 +348,13 @@ Task<Result<std::size_t>> CachedFile::write_content(OpenFile& file, KernelWrite 
 
 // Each chunk's set can be full. In this order, the changed bytes are a prefix that a short count can report.
 Task<Result<std::size_t>> CachedFile::write_chunks_in_order(OpenFile& file, std::uint64_t offset,
-                                                            Bytes content) {
+                                                            Bytes content, MonotonicTime call_start_time) {
   SHOAL_CO_TRY(check_file_range(offset, content.size()));
   std::size_t written_length = 0;
   while (written_length < content.size()) {
     const std::uint64_t position = offset + written_length;
     const Bytes part = content.slice(written_length, kChunkSize - position % kChunkSize);
-    const Status status = co_await file.write(position, part);
+    const Status status = co_await file.write_part(position, part, call_start_time);
     if (!status && written_length != 0) {
       if (status.code() == ErrorCode::kNoSpace) break;
       add_former_size(size_);
@@ -415,7 +415,8 @@ Task<Result<std::size_t>> CachedFile::apply_write(OpenFile& file, KernelWrite wr
     SHOAL_CO_ASSIGN(is_appended, co_await try_append_at_offset(file, offset, write.content));
   }
   if (!is_appended) {
-    SHOAL_CO_ASSIGN(length, co_await write_chunks_in_order(file, offset, std::move(write.content)));
+    SHOAL_CO_ASSIGN(length, co_await write_chunks_in_order(file, offset, std::move(write.content),
+                                                           write.call_start_time));
   }
   // The kernel keeps its size after an asynchronous write that it has taken for an overwrite.
   const bool needs_own_raise =

@@ -154,12 +154,15 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   const std::size_t length = content.size();
   CachedFile& cache = *handle->inode->cache;
   const WriteArrival arrival = cache.record_write_request(offset, length);
+  const pid_t thread_id = request.get_thread_id();
+  const MonotonicTime call_start_time = handle->slow_writes.take_start_time(thread_id, offset, loop_.now());
   KernelWrite write{.arrival = arrival,
-                    .thread_id = request.get_thread_id(),
+                    .thread_id = thread_id,
                     .offset = offset,
                     .content = std::move(content),
                     .is_append = (info.flags & O_APPEND) != 0,
-                    .is_in_page_cache = !is_direct_io(info)};
+                    .is_in_page_cache = !is_direct_io(info),
+                    .call_start_time = call_start_time};
   if (write.is_in_page_cache) record_cached_pages(*handle->inode);
   const bool may_append = write.is_append || arrival.may_append;
   Task<Result<std::size_t>> unordered = identify_and_write(request.get_caller(), *handle, std::move(write));
@@ -169,6 +172,7 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   if (!written_length) handle->inode->append_gatherer.record_failure(arrival);
   co_await cache.finish_write(arrival, static_cast<bool>(written_length));
   SHOAL_CO_TRY(written_length);
+  handle->slow_writes.record_write(thread_id, arrival.end, call_start_time, loop_.now());
   request.send_reply(fuse_reply_write, *written_length);
   co_return {};
 }

@@ -15,6 +15,7 @@
 #include "fuse/file_position_guard.h"
 #include "fuse/read_buffer.h"
 #include "fuse/release_barrier.h"
+#include "fuse/slow_write_calls.h"
 #include "fuse/writeback_errors.h"
 
 namespace shoal {
@@ -45,6 +46,7 @@ struct OpenDescription {
   WritebackErrors::Cursor error_cursor;
   FilePositionGuard read_guard;
   FilePositionGuard write_guard;
+  SlowWriteCalls slow_writes;
 };
 
 class FileTable {

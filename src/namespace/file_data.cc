@@ -111,7 +111,7 @@ Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& requ
   SHOAL_TRY(modify_chunk(state, {request.inode_id(), 0}, *inode.mutable_first_chunk(), request.offset(),
                          payload_size, request.hole_length()));
   SHOAL_TRY(update_block_map(state, attributes, request, payload_size));
-  if (request.finishes_append()) attributes.mutable_stripes()->set_append_pending(false);
+  if (request.finishes_append()) set_append_pending(state, attributes, false);
   // A greater size must not expose the bytes of an unfinished append.
   if (is_extension(request, payload_size) && request.end() > attributes.size() &&
       attributes.stripes().append_pending()) {
@@ -184,7 +184,7 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
   } else {
     stripes.set_data_epoch(stripes.data_epoch() + 1);
   }
-  stripes.set_append_pending(true);
+  set_append_pending(state, attributes, true);
   add_reservation(attributes, {get_chunk_index(attributes.size()), get_chunk_index(end - 1) + 1});
   save_inode(state, inode, outcome);
   return ErrorCode::kNeedsTransaction;

@@ -84,6 +84,7 @@ Result<std::uint64_t> close_fenced_write(pb::StripeState& stripes, std::uint64_t
 }
 
 void remove_finished_work_record(SetState& state, const pb::Attributes& attributes) {
+  if (attributes.stripes().append_pending() && state.command_version >= 2) return;
   if (attributes.stripes().truncations().empty() && !attributes.stripes().has_open_writes())
     state.store.remove(make_key(Table::kTruncated, attributes.inode_id()));
 }
@@ -122,6 +123,13 @@ Status close_write(SetState& state, pb::Attributes& attributes) {
   SHOAL_TRY(remove_blocks(state, attributes, attributes.size(), kMaxFileSize));
   remove_finished_work_record(state, attributes);
   return {};
+}
+
+void set_append_pending(SetState& state, pb::Attributes& attributes, bool is_pending) {
+  attributes.mutable_stripes()->set_append_pending(is_pending);
+  if (state.command_version < 2) return;
+  if (is_pending) state.store.put(make_key(Table::kTruncated, attributes.inode_id()), {});
+  remove_finished_work_record(state, attributes);
 }
 
 Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Outcome& outcome) {
@@ -165,7 +173,9 @@ Status expire_open_writes(SetState& state, const pb::ExpireOpenWrites& request) 
   SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, request.inode_id()));
   if (!inode) return {};
   pb::Attributes& attributes = *inode->mutable_attributes();
-  if (attributes.stripes().open_writes().started_at() == request.started_at())
+  const pb::StripeState& stripes = attributes.stripes();
+  if (request.append_epoch() != 0 ? stripes.append_pending() && stripes.data_epoch() == request.append_epoch()
+                                  : stripes.open_writes().started_at() == request.started_at())
     SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
   put_inode(state, *inode);
   return {};

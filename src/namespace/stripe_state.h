@@ -11,19 +11,21 @@
 
 namespace shoal {
 
-// These three change `attributes`, which the caller saves.
+// These change `attributes`, which the caller saves.
 void add_reservation(pb::Attributes& attributes, Interval chunk_indexes);
 // Hides the bytes from `size` on in every later chunk, and fences the open writes.
 Status truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t size);
 // Ends one open write of the current epoch, whose size has been published.
 Status close_write(SetState& state, pb::Attributes& attributes);
+// While an append is pending, a kTruncated record lets the leader find and expire it.
+void set_append_pending(SetState& state, pb::Attributes& attributes, bool is_pending);
 
 // Returns the attributes in `outcome`, and for a fenced write the file size at its fence as the offset.
 Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Outcome& outcome);
 
 // Fences the writes to every chunk, which a fenced write lease may have left in flight. Changes `attributes`.
 void fence_leased_writes(pb::Attributes& attributes);
-// Fences the open writes that began at `request.started_at`, whose clients are presumed dead.
+// Fences the open writes or the append that `request` names, whose clients are presumed dead.
 Status expire_open_writes(SetState& state, const pb::ExpireOpenWrites& request);
 // Fences the writes to every chunk after a lock has expired.
 Status fence_chunk_writes(SetState& state, InodeId inode_id);

@@ -1,9 +1,12 @@
 #include "server/append_batcher.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
+#include "layout/file_lock_rules.h"
+#include "layout/protocol_limits.h"
 #include "namespace/inodes.h"
 #include "namespace/retry_records.h"
 #include "routing/chunk_content.h"
@@ -13,30 +16,25 @@ namespace {
 
 constexpr std::uint64_t kMaxBatchBytes = 4 * kChunkSize;
 
-// Returns how long a client may hold the epoch before another append cancels it. It grows with each attempt,
-// so that a slow client still finishes.
+// Returns how long a client keeps its turn without a renewal. It grows with the attempts, because a congested
+// link delays renewals.
 Duration get_grace_period(const pb::Append& append) {
-  const auto chunk_count = static_cast<int>(append.length() / kChunkSize);
-  return (1s + chunk_count * 20ms) * (1 << std::min(append.attempt_index(), 5U));
+  return 2s * (1 << std::min(append.attempt_index(), 2U));
 }
 
 }  // namespace
 
-AppendBatcher::AppendBatcher(LeaderContext& context, MutationProposer& proposer, StripeGate& stripe_gate)
+AppendBatcher::AppendBatcher(LeaderContext& context, MutationProposer& proposer, StripeGate& stripe_gate,
+                             PendingAppends& pending_appends)
     : context_(context),
       proposer_(proposer),
       stripe_gate_(stripe_gate),
+      pending_appends_(pending_appends),
       queues_(context, [this](RequestBatch batch) { return process_batch(std::move(batch)); }) {}
 
 std::optional<std::uint64_t> AppendBatcher::find_file_size(InodeId inode_id) {
   const Result<pb::Inode> inode = get_regular_file(context_.state, inode_id);
   return inode ? std::optional(inode->attributes().size()) : std::nullopt;
-}
-
-std::uint64_t AppendBatcher::get_pending_epoch(InodeId inode_id) {
-  const Result<pb::Inode> inode = get_inode(context_.state, inode_id);
-  if (!inode || !inode->attributes().stripes().append_pending()) return 0;
-  return inode->attributes().stripes().data_epoch();
 }
 
 AppendBatcher::Method AppendBatcher::choose_method(const pb::SetRequest& request,
@@ -62,6 +60,18 @@ Task<> AppendBatcher::propose_append(pb::SetRequest& request, std::vector<Bytes>
     if (get_error_code(response.outcome()) != ErrorCode::kStalePlan) co_return;
   }
   response = co_await queues_.submit_request(std::move(key), request, std::move(payloads));
+  if (get_error_code(response.outcome()) == ErrorCode::kUnavailable)
+    co_await try_defer_request(request, response);
+}
+
+// The refusal is logged, so that no other copy of the request takes effect.
+Task<bool> AppendBatcher::try_defer_request(pb::SetRequest& request, pb::SetResponse& response) {
+  if (!granted_inode_ids_.contains(find_written_inode(request))) co_return false;
+  pb::SetCommand plan;
+  plan.set_refusal_code(static_cast<std::uint32_t>(ErrorCode::kConflict));
+  response.Clear();
+  co_await proposer_.propose(request, {}, response, Urgency::kImmediate, &plan);
+  co_return true;
 }
 
 // Processes the leading requests that have one method.
@@ -96,12 +106,19 @@ Task<> AppendBatcher::grant_epoch_to_client(QueuedRequest& item) {
   pb::Append& append = *item.request.mutable_append();
   RecordQueues::Ticket ticket = stripe_gate_.make_ticket();
   co_await stripe_gate_.wait_for_access(append.inode_id(), StripeAccess::kAppend, ticket);
-  append.set_cancelled_epoch(get_pending_epoch(append.inode_id()));
+  append.set_cancelled_epoch(pending_appends_.get_epoch(append.inode_id()));
   const Status status = co_await propose_item(item, {}, {});
   if (status.code() != ErrorCode::kNeedsTransaction) co_return;
-  const MonotonicTime deadline = context_.loop.now() + get_grace_period(append);
-  while (get_pending_epoch(append.inode_id()) != 0 && context_.loop.now() < deadline)
-    co_await context_.command_applied.wait_for(deadline - context_.loop.now());
+  const InodeId inode_id = append.inode_id();
+  const std::uint64_t epoch = pending_appends_.get_epoch(inode_id);
+  granted_inode_ids_.insert(inode_id);
+  const absl::Cleanup end_turn = [&] { granted_inode_ids_.erase(inode_id); };
+  while (epoch != 0 && pending_appends_.get_epoch(inode_id) == epoch) {
+    const Duration remaining_time =
+        get_grace_period(append) - pending_appends_.measure_idle_time(inode_id, epoch);
+    if (remaining_time <= 0s) break;
+    co_await context_.command_applied.wait_for(remaining_time);
+  }
 }
 
 Task<> AppendBatcher::append_staged(RequestBatch batch) {
@@ -146,7 +163,7 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
   request.mutable_append()->set_inode_id(inode_id);
   request.mutable_append()->set_length(content.size());
   // A pending append has failed, has exceeded its grace period, or began under an earlier leader.
-  request.mutable_append()->set_cancelled_epoch(get_pending_epoch(inode_id));
+  request.mutable_append()->set_cancelled_epoch(pending_appends_.get_epoch(inode_id));
   const std::uint32_t channel = context_.retry_ids.acquire_channel(request, context_.state.get_clock());
   pb::SetResponse response;
   co_await proposer_.propose(request, {}, response);
@@ -157,6 +174,15 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
   const pb::StripeState& stripes = outcome.attributes().stripes();
   const std::uint64_t end = outcome.offset() + content.size();
   const Interval indexes = get_later_chunks(outcome.offset(), end);
+  // An expiry would restart the batch's wait for space.
+  const auto renew_periodically = [&]() -> Task<> {
+    while (true) {
+      co_await sleep_for(context_.loop, kOpenWriteTimeout / 2);
+      pending_appends_.record_renewal(inode_id, stripes.data_epoch());
+    }
+  };
+  TaskScope renewals;
+  renewals.spawn(renew_periodically());
   std::vector<Task<SetReply>> writes;
   for (ChunkIndex index = indexes.begin; index < indexes.end; ++index) {
     const ChunkRange range = get_chunk_range(index, outcome.offset(), end);

@@ -3,21 +3,29 @@
 // For a batch of appends that carry their content, the leader takes the file's append epoch, writes all of
 // the content to the chunks, and then proposes each request with its offset. That entry raises the size and
 // has the request's retry record, so an append takes effect once, whichever leaders have staged it. A larger
-// append gets the epoch in its turn, and its client writes the chunks.
+// append gets the epoch in its turn, and its client writes the chunks. The client keeps its turn while it
+// renews the epoch.
 #pragma once
+
+#include <set>
 
 #include "server/batch_queues.h"
 #include "server/mutation_proposer.h"
+#include "server/pending_appends.h"
 #include "server/stripe_gate.h"
 
 namespace shoal {
 
 class AppendBatcher {
  public:
-  AppendBatcher(LeaderContext& context, MutationProposer& proposer, StripeGate& stripe_gate);
+  AppendBatcher(LeaderContext& context, MutationProposer& proposer, StripeGate& stripe_gate,
+                PendingAppends& pending_appends);
 
   // As MutationProposer::propose, for an Append.
   Task<> propose_append(pb::SetRequest& request, std::vector<Bytes> payloads, pb::SetResponse& response);
+  // For a request that has waited for its turn. If a client's append has the turn, refuses it with kConflict,
+  // on which its sender starts a new request with a new timeout.
+  Task<bool> try_defer_request(pb::SetRequest& request, pb::SetResponse& response);
 
  private:
   enum class Method : std::uint8_t {
@@ -30,8 +38,6 @@ class AppendBatcher {
   Method choose_method(const pb::SetRequest& request, const std::vector<Bytes>& payloads,
                        std::optional<std::uint64_t> file_size);
   std::optional<std::uint64_t> find_file_size(InodeId inode_id);
-  // Returns 0 if no append is pending.
-  std::uint64_t get_pending_epoch(InodeId inode_id);
 
   Task<> process_batch(RequestBatch batch);
   Task<> grant_epoch_to_client(QueuedRequest& item);
@@ -43,6 +49,8 @@ class AppendBatcher {
   LeaderContext& context_;
   MutationProposer& proposer_;
   StripeGate& stripe_gate_;
+  PendingAppends& pending_appends_;
+  std::set<InodeId> granted_inode_ids_;  // The files in which a client's append has the turn.
   BatchQueues queues_;
 };
 

@@ -30,8 +30,9 @@ IntervalSet get_outdated_chunks(const pb::StripeState& stripes) {
 
 }  // namespace
 
-ChunkCollector::ChunkCollector(LeaderContext& context, const OpenWriteDeadlines& open_writes)
-    : context_(context), open_writes_(open_writes) {
+ChunkCollector::ChunkCollector(LeaderContext& context, const OpenWriteDeadlines& open_writes,
+                               PendingAppends& pending_appends)
+    : context_(context), open_writes_(open_writes), pending_appends_(pending_appends) {
   for (const bool are_removed : {false, true}) tasks_.spawn(process_files(are_removed));
   tasks_.spawn(check_changed_chunks());
   tasks_.spawn(sweep_chunks());
@@ -76,6 +77,7 @@ Task<> ChunkCollector::process_files(bool are_removed) {
   co_await context_.wait_for_verified_ownership();
   for (std::string cursor;;) {
     if (cursor.empty()) co_await processing_requested_.wait_for(kProcessingPeriod);
+    if (cursor.empty() && !are_removed) pending_appends_.remove_ended_appends();
     std::vector<Task<Status>> files;
     std::size_t key_count = 0;
     const auto add_file = [&](std::string_view key, std::string_view value) {
@@ -117,6 +119,7 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
   }
   const pb::StripeState& stripes = inode->attributes().stripes();
   if (stripes.has_open_writes()) SHOAL_CO_TRY(co_await expire_open_writes(inode_id, stripes.open_writes()));
+  if (stripes.append_pending()) SHOAL_CO_TRY(co_await expire_append(inode_id, stripes.data_epoch()));
   if (stripes.truncations().empty()) co_return {};
   trim.mutable_stripes()->set_data_epoch(stripes.data_epoch());
   *trim.mutable_stripes()->mutable_truncations() = stripes.truncations();
@@ -136,6 +139,14 @@ Task<Status> ChunkCollector::expire_open_writes(InodeId inode_id, pb::OpenWrites
   pb::SetCommand command;
   command.mutable_expire_open_writes()->set_inode_id(inode_id);
   command.mutable_expire_open_writes()->set_started_at(writes.started_at());
+  co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
+}
+
+Task<Status> ChunkCollector::expire_append(InodeId inode_id, std::uint64_t epoch) {
+  if (pending_appends_.measure_idle_time(inode_id, epoch) < kOpenWriteTimeout) co_return {};
+  pb::SetCommand command;
+  command.mutable_expire_open_writes()->set_inode_id(inode_id);
+  command.mutable_expire_open_writes()->set_append_epoch(epoch);
   co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
 }
 

@@ -7,12 +7,14 @@
 #include "common/generation_cache.h"
 #include "server/leader_context.h"
 #include "server/open_write_deadlines.h"
+#include "server/pending_appends.h"
 
 namespace shoal {
 
 class ChunkCollector {
  public:
-  ChunkCollector(LeaderContext& context, const OpenWriteDeadlines& open_writes);
+  ChunkCollector(LeaderContext& context, const OpenWriteDeadlines& open_writes,
+                 PendingAppends& pending_appends);
 
   // A delayed request may create a chunk's record after its file was removed, so the file is checked later.
   void record_chunk_changes(const pb::SetRequest& request);
@@ -37,6 +39,7 @@ class ChunkCollector {
   Task<> process_files(bool are_removed);
   Task<Status> process_file(InodeId inode_id, std::string record);
   Task<Status> expire_open_writes(InodeId inode_id, pb::OpenWrites writes);
+  Task<Status> expire_append(InodeId inode_id, std::uint64_t epoch);
   // If some owners are unreachable, trims the chunks of the others once, and fails with kUnavailable.
   Task<Status> trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes);
   Task<Status> trim_selected_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes,
@@ -56,6 +59,7 @@ class ChunkCollector {
 
   LeaderContext& context_;
   const OpenWriteDeadlines& open_writes_;
+  PendingAppends& pending_appends_;
   SlotsByInode unchecked_slots_;
   GenerationCache<InodeId, PartialTrim> partial_trims_{kMinPartialTrimCount};
   Notifier processing_requested_{context_.loop};

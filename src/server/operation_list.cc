@@ -50,6 +50,7 @@ std::span<const Operation* const> list_operations() {
       &kReleaseEvictedClientOperation,
       &kReleaseReadLeaseOperation,
       &kReleaseWriteLeaseOperation,
+      &kRenewAppendOperation,
       &kRenewHandlesOperation,
       &kRenewPageLeaseOperation,
       &kRenewReadLeasesOperation,

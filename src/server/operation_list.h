@@ -49,6 +49,7 @@ extern const Operation kRelayMoveOperation;
 extern const Operation kReleaseEvictedClientOperation;
 extern const Operation kReleaseReadLeaseOperation;
 extern const Operation kReleaseWriteLeaseOperation;
+extern const Operation kRenewAppendOperation;
 extern const Operation kRenewHandlesOperation;
 extern const Operation kRenewPageLeaseOperation;
 extern const Operation kRenewReadLeasesOperation;

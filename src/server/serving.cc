@@ -88,8 +88,13 @@ Task<Status> serve_deferred_proposal(SetLeader& leader, LeaderCall& call) {
 
 Task<> propose_mutation(SetLeader& leader, LeaderCall& call, Urgency urgency) {
   RecordQueues::Ticket ticket = leader.stripe_gate.make_ticket();
-  if (const std::optional<StripeAccess> access = find_stripe_access(call.request, call.payloads))
+  if (const std::optional<StripeAccess> access = find_stripe_access(call.request, call.payloads)) {
     co_await leader.stripe_gate.wait_for_access(find_written_inode(call.request), *access, ticket);
+    // A reservation would cancel an append. One under a page lease may be a writeback that a recall awaits.
+    if (call.request.has_reserve_chunks() && call.request.page_lease_id() == 0) {
+      if (co_await leader.appends.try_defer_request(call.request, call.reply.response)) co_return;
+    }
+  }
   co_await leader.proposer.propose(call.request, std::move(call.payloads), call.reply.response, urgency);
 }
 

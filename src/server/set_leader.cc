@@ -17,7 +17,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       short_leases(context, transport),
       move_announcer(transport),
       garbage_collector(context),
-      chunk_collector(context, open_writes),
+      chunk_collector(context, open_writes, pending_appends),
       closed_files(context, transport, file_uses, garbage_collector, chunk_collector),
       proposer(context, gate, space_gate, leases, short_leases, open_writes),
       file_watches(context, transport),

@@ -59,13 +59,14 @@ class SetLeader {
   GarbageCollector garbage_collector;
   LockExpirer lock_expirer{context};
   OpenWriteDeadlines open_writes{context};
+  PendingAppends pending_appends{context};
   ChunkCollector chunk_collector;
   ClosedFileCollector closed_files;
   UsageReporter usage_reporter{context, closed_files};
   SpaceGate space_gate{context, closed_files, usage_reporter};
   MutationProposer proposer;
   StripeGate stripe_gate{context, open_writes};
-  AppendBatcher appends{context, proposer, stripe_gate};
+  AppendBatcher appends{context, proposer, stripe_gate, pending_appends};
   ReplacementBatcher replacements{context, proposer};
   FileWatchManager file_watches;
   PageLeaseManager page_leases;

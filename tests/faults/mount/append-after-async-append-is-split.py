@@ -1,12 +1,15 @@
 """A thread appends through AIO, and then makes a split append while another mount appends. It must stay whole.
 
+With --short the first append is a write that ends at an inaccessible page of its buffer.
 With --control the first append is synchronous.
 """
-# Properties: seconds=5
+# Properties: seconds=5 variant=short
 import ctypes
+import mmap
 import os
 import platform
 import struct
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, MIB, LocalCluster, read_file, require, run_test, wait_until
@@ -30,11 +33,20 @@ def write_asynchronously(descriptor, content):
     return event[2]
 
 
+def write_before_inaccessible_page(descriptor, content):
+    source, offset = os.memfd_create("buffer"), mmap.PAGESIZE - len(content)
+    os.pwrite(source, content + bytes(mmap.PAGESIZE), offset)
+    buffer = mmap.mmap(source, 0)
+    os.ftruncate(source, mmap.PAGESIZE)
+    return os.write(descriptor, memoryview(buffer)[offset:])
+
+
 def check_append():
     cluster = LocalCluster(3)
     paths = [cluster.mount_volume() + "/log" for _ in range(2)]
     first, second = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in paths)
-    require((os.write if IS_CONTROL else write_asynchronously)(first, HEADER) == len(HEADER), "the append failed")
+    write_header = write_before_inaccessible_page if "--short" in sys.argv else write_asynchronously
+    require((os.write if IS_CONTROL else write_header)(first, HEADER) == len(HEADER), "the append failed")
 
     def append_after_growth():
         wait_until(lambda: os.fstat(second).st_size > len(HEADER), 30, 0.001)

@@ -1,9 +1,10 @@
 """An overwrite crosses a chunk boundary while one set is full. If it gives ENOSPC, the file must be unchanged.
 
-With --control the overwrite lies within the first chunk.
+With --library it uses shoal_pwrite. With --control the overwrite lies within the first chunk.
 """
-# Properties: seconds=15
+# Properties: seconds=15 variant=library
 import os
+import sys
 
 from harness import (
     IS_CONTROL,
@@ -34,12 +35,19 @@ def check_promise():
         if size >= 256 and client.library.write_range(file, os.urandom(size), 0) < 0:
             size //= 4
 
+    def overwrite_range(path, content, offset):
+        if "--library" in sys.argv:
+            file = client.open_file(path, os.O_WRONLY)
+            return get_call_result(client.library.check_result, client.library.write_range(file, content, offset))
+        descriptor = os.open(root + path, os.O_WRONLY)
+        result = get_call_result(os.pwrite, descriptor, content, offset)
+        os.close(descriptor)
+        return result
+
     refused_count = changed_count = old_mtime_count = 0
     for path in paths:
         mtime = client.get_times(path)[0]
-        descriptor = os.open(root + path, os.O_WRONLY)
-        result = get_call_result(os.pwrite, descriptor, b"n" * (MIB // 2), MIB // 2 + (0 if IS_CONTROL else 4096))
-        os.close(descriptor)
+        result = overwrite_range(path, b"n" * (MIB // 2), MIB // 2 + (0 if IS_CONTROL else 4096))
         refused_count += result == "ENOSPC"
         if result == "ENOSPC" and client.read_file(path) != OLD_CONTENT:
             changed_count += 1

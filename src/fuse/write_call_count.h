@@ -1,0 +1,15 @@
+// Tells the WRITEs of one system call from those of the thread's next call.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+
+namespace shoal {
+
+// Returns the number of write, writev, sendfile and similar calls that the thread has completed. No value
+// without permission to trace it.
+std::optional<std::uint64_t> read_write_call_count(pid_t thread_id);
+
+}  // namespace shoal

@@ -1,0 +1,29 @@
+#include "server/pending_appends.h"
+
+#include "namespace/inodes.h"
+
+namespace shoal {
+
+std::uint64_t PendingAppends::get_epoch(InodeId inode_id) {
+  const Result<pb::Inode> inode = get_inode(context_.state, inode_id);
+  if (!inode || !inode->attributes().stripes().append_pending()) return 0;
+  return inode->attributes().stripes().data_epoch();
+}
+
+void PendingAppends::record_renewal(InodeId inode_id, std::uint64_t epoch) {
+  renewal_times_[{inode_id, epoch}] = context_.loop.now();
+}
+
+Duration PendingAppends::measure_idle_time(InodeId inode_id, std::uint64_t epoch) {
+  const MonotonicTime now = context_.loop.now();
+  return now - renewal_times_.try_emplace({inode_id, epoch}, now).first->second;
+}
+
+void PendingAppends::remove_ended_appends() {
+  std::erase_if(renewal_times_, [this](const auto& item) {
+    const auto [inode_id, epoch] = item.first;
+    return epoch == 0 || get_epoch(inode_id) != epoch;
+  });
+}
+
+}  // namespace shoal
