@@ -93,19 +93,25 @@ bool uses_mapping_of_killed_mount(const Call& call, const Call& fault) {
          call.result.ends_with(std::generic_category().message(ENOTCONN));
 }
 
-// The fence of a client that has used a mapped file fails the page faults of the mounts that shared it.
+// The fence of a client that may have stored to a file fails the page faults of the mounts that shared it.
+// A mount that has restarted since then shared nothing.
 bool uses_mapping_with_lost_stores(const Call& call, const Call& fault, const CallList& calls) {
   // The last renewal can precede the fault by 1 s, and a leader counts whole seconds.
   constexpr Duration kMinFenceDelay = kMinExpiryDuration - 2s;
+  const auto is_writable_open_by_holder = [&](const Call& other) {
+    return other.client == fault.client && other.operation == "open-read-write" && other.path == call.path &&
+           !precedes(fault, other);
+  };
+  const auto is_restart_of_caller = [&](const Call& other) {
+    return other.object == kClientKilled && other.client == call.client && !precedes(other, fault) &&
+           precedes(other, call);
+  };
   return (fault.object == kClientKilled || can_expire_grants(fault)) &&
          call.result.ends_with(make_system_error(EIO, "SIGBUS").message) &&
          call.end_time - fault.start_time >= kMinFenceDelay &&
          call.start_time - fault.end_time < kMaxMappingAge &&
-         find_call(
-             calls,
-             [&](const Call& other) {
-               return other.client == fault.client && other.path == call.path && !precedes(fault, other);
-             }) != nullptr;
+         find_call(calls, is_writable_open_by_holder) != nullptr &&
+         find_call(calls, is_restart_of_caller) == nullptr;
 }
 
 // Returns the first store that the msync or increment `sync` should save, or null.

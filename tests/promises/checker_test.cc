@@ -114,19 +114,24 @@ TEST(MappingCheckTest, AllowsSigbusAfterAKillOnlyOnTheKilledMount) {
   EXPECT_THAT(find_violated_rules({load, fault}), ElementsAre("application-error"));
 }
 
-TEST(MappingCheckTest, AllowsSigbusOnAnotherMountOnlyAfterTheFenceOfAUserOfTheFile) {
+TEST(MappingCheckTest, AllowsSigbusOnASurvivingMountOnlyAfterTheFenceOfAWriterOfTheFile) {
   const Call fault = make_fault(10, 20, kClientKilled);
-  Call store = make_call(CallKind::kBufferedUpdate, 5, 6, 1);
+  Call open = make_call(CallKind::kStep, 5, 6);
+  open.operation = "open-read-write";
   Call load = make_call(CallKind::kObservation, 30, 12'000, 0, EIO);
   load.client = "survivor";
-  load.path = store.path = "mapped";
   load.result = make_system_error(EIO, "SIGBUS").message;
-  EXPECT_THAT(find_violated_rules({store, fault, load}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({open, fault, load}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({open, fault, make_fault(10, 20, kClientKilled, "survivor"), load}),
+              ElementsAre("application-error"));
   Call early_load = load;
   early_load.end_time = 9s;
-  EXPECT_THAT(find_violated_rules({store, fault, early_load}), ElementsAre("application-error"));
-  store.path = "other";
-  EXPECT_THAT(find_violated_rules({store, fault, load}), ElementsAre("application-error"));
+  EXPECT_THAT(find_violated_rules({open, fault, early_load}), ElementsAre("application-error"));
+  for (const auto field : {&Call::client, &Call::operation, &Call::path}) {
+    Call other_call = open;
+    other_call.*field = "other";
+    EXPECT_THAT(find_violated_rules({other_call, fault, load}), ElementsAre("application-error"));
+  }
 }
 
 TEST(MappingCheckTest, AllowsALateMsyncToFailOnlyForAStoreThatWasIsolated) {

@@ -170,12 +170,13 @@ Status TestObject::rename_file(const RecordingClient& client, const std::string&
 Result<std::unique_ptr<File>> TestObject::open_file(const RecordingClient& client, const std::string& path,
                                                     int flags, AccessMethod access_method) const {
   std::unique_ptr<File> file;
-  SHOAL_TRY(
-      client.record_change(describe_call(CallKind::kStep, (flags & O_CREAT) != 0 ? "create" : "open", path),
-                           [&](FileSystem& file_system) -> Status {
-                             SHOAL_ASSIGN(file, file_system.open_file(path, flags, 0701));
-                             return file->set_access_method(access_method);
-                           }));
+  const char* const operation = (flags & O_ACCMODE) == O_RDWR ? "open-read-write" : "open";
+  SHOAL_TRY(client.record_change(
+      describe_call(CallKind::kStep, (flags & O_CREAT) != 0 ? "create" : operation, path),
+      [&](FileSystem& file_system) -> Status {
+        SHOAL_ASSIGN(file, file_system.open_file(path, flags, 0701));
+        return file->set_access_method(access_method);
+      }));
   return file;
 }
 
