@@ -126,6 +126,17 @@ TEST_F(DirectoryMoveTest, DirectoryThatWasMovedAndRemovedDoesNotLeadToItsOldPare
   EXPECT_EQ(read_at(queued, "settings"), "queued");
 }
 
+TEST_F(DirectoryMoveTest, DirectoryThatWasRemovedAfterAnAnnouncedMoveDoesNotLeadToItsOldParent) {
+  const FileDescriptor job = open_file(first_ / "queued/job", O_PATH);
+  rename_remotely("queued/job", "running/job");
+  std::filesystem::remove_all(second_ / "running/job");
+  // A mount that has applied the move reaches the last parent, as a local file system does.
+  const int error_number = get_errno(::unlinkat(job.get(), "../settings", 0));
+  EXPECT_EQ(error_number, exists(second_ / "running/settings") ? ESTALE : 0);
+  EXPECT_EQ(get_status(job).st_nlink, 0);
+  EXPECT_EQ(read_file(second_ / "queued/settings"), "queued");
+}
+
 TEST_F(DirectoryMoveTest, RemovedOrReplacedWorkingDirectoryHasNoPath) {
   for (const bool is_replaced : {false, true}) {
     current_path(first_ / "queued/job/output");

@@ -6,6 +6,7 @@
 #include <barrier>
 #include <thread>
 
+#include "cluster/metrics_client.h"
 #include "common/units.h"
 #include "mount/permissions_test.h"
 #include "posix/acl.h"
@@ -82,6 +83,7 @@ class NameCoherenceTest : public PermissionsTest {
   void SetUp() override {
     PermissionsTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
+    second_ = add_mount({"--metrics-address", get_metrics_address(cluster_, 0)});
     ASSERT_EQ(::chmod(mount_directory_.get_path().c_str(), 0755), 0);
   }
 
@@ -101,12 +103,22 @@ class NameCoherenceTest : public PermissionsTest {
     std::filesystem::create_symlink("a/b", first_ / top / "link");
   }
 
-  // Repeats `function` as kMember, often enough for the mount to request leases.
-  static void warm_caches(const std::function<void()>& function) {
-    std::jthread([&] {
-      set_member_ids();
-      for (int call_count = 0; call_count < 20; ++call_count) function();
-    }).join();
+  double count_server_requests() {
+    return scrape_metrics(get_metrics_address(cluster_, 0)).at("shoal_mount_server_requests_total");
+  }
+
+  // Repeats `function` as kMember until the second mount has answered it without a request to a server.
+  void warm_caches(const std::function<void()>& function) {
+    constexpr int kCallCount = 20;
+    for (const auto deadline = Clock::now() + 2min; Clock::now() < deadline;) {
+      const double request_count = count_server_requests();
+      std::jthread([&] {
+        set_member_ids();
+        for (int call_count = 0; call_count < kCallCount; ++call_count) function();
+      }).join();
+      if (count_server_requests() - request_count < kCallCount) return;
+    }
+    ADD_FAILURE() << "the second mount answered no call from its cache";
   }
 
   // Runs every case while its probe is repeated. `run_changes` gets the function that makes all changes.
