@@ -63,7 +63,7 @@ Task<bool> NodeOpener::call_with_process_descriptor(std::shared_ptr<Call> call) 
   co_return error_number == 0;
 }
 
-Task<bool> NodeOpener::call_with_node(NodeFunction function, bool detaches_mount) {
+Task<bool> NodeOpener::call_with_node(NodeFunction function, bool detaches_mount, bool* needs_lookup) {
   if (is_closed_) co_return true;
   const auto call = std::make_shared<Call>();
   call->function = std::move(function);
@@ -80,6 +80,7 @@ Task<bool> NodeOpener::call_with_node(NodeFunction function, bool detaches_mount
     ++blocked_lookup_count_;
     const bool is_called = co_await call_with_process_descriptor(call);
     if (is_called) co_return true;
+    if (needs_lookup != nullptr) *needs_lookup = !call->has_started;
   }
   while (!lookup->is_finished) co_await lookup->finished.wait();
   co_return call->has_started.load();

@@ -26,7 +26,8 @@ class NodeOpener {
   void close_file() { is_closed_ = true; }
   // Returns false if no path leads to a descriptor that `function` accepts.
   // `detaches_mount` changes the mount table; see open_names.
-  Task<bool> call_with_node(NodeFunction function, bool detaches_mount = true);
+  // Sets `*needs_lookup` once only a lookup that has not returned can provide the descriptor.
+  Task<bool> call_with_node(NodeFunction function, bool detaches_mount = true, bool* needs_lookup = nullptr);
 
  private:
   struct Call;

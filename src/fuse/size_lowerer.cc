@@ -18,6 +18,9 @@ constexpr Duration kPollInterval = 100us;
 constexpr Duration kLookupTimeout = 1s;
 // The kernel discards replies during a truncation or an extending cached write, which can wait for a READ.
 constexpr Duration kGetattrTimeout = 2s;
+// Fewer discarded replies can be coincidences.
+constexpr int kMinDiscardedReplyCount = 10;
+constexpr Duration kSlowThreadTimeout = 30s;
 
 }  // namespace
 
@@ -38,6 +41,7 @@ struct SizeLowerer::Lowering {
         struct statx status = {};
         const int result = ::statx(node.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
         is_needed = (result == 0 || errno == EINTR) && is_awaited && needs_getattr();
+        if (is_needed) ++discarded_reply_count;
       }
       has_returned = true;
     };
@@ -48,23 +52,35 @@ struct SizeLowerer::Lowering {
     is_awaited = false;
   }
 
+  // After a timeout, the kernel can return the padding of a short READ as data. So the short timeouts need
+  // evidence that the lowering is blocked, and not merely slow.
+  [[nodiscard]] Duration get_timeout() const {
+    if (needs_lookup && !has_node) return kLookupTimeout;
+    return discarded_reply_count >= kMinDiscardedReplyCount ? kGetattrTimeout : kSlowThreadTimeout;
+  }
+
   std::atomic<pid_t> thread_id = -1;
+  std::atomic<bool> has_node = false;
+  std::atomic<int> discarded_reply_count = 0;
   std::atomic<bool> is_awaited = true;  // By lower_size.
   std::atomic<bool> has_returned = false;
   std::atomic<bool> is_confirmed = false;
+  bool needs_lookup = false;
   bool is_answered = false;
   bool is_lookup_late = false;
 };
 
 Task<> SizeLowerer::run_lowering(std::uint64_t size, std::shared_ptr<Lowering> lowering) {
   const NodeOpener::NodeFunction refresh_node = [size, lowering](const FileDescriptor& node) {
+    lowering->has_node = true;
     lowering->refresh_size(node, size);
     // Closing the node can sleep, so the result is published first.
     lowering->has_returned = true;
     lowering->is_awaited = false;
     return true;
   };
-  const bool is_called = co_await opener_.call_with_node(refresh_node);
+  const bool is_called =
+      co_await opener_.call_with_node(refresh_node, /*detaches_mount=*/true, &lowering->needs_lookup);
   lowering->is_awaited = false;
   std::erase(lowerings_, lowering);
   if (is_called && lowering->is_lookup_late) handle_late_return_();
@@ -77,8 +93,7 @@ Task<bool> SizeLowerer::lower_size(std::uint64_t size, std::function<bool()> is_
   lowerings_.push_back(lowering);
   tasks_.spawn(run_lowering(size, lowering));
   const MonotonicTime start_time = loop_.now();
-  while (lowering->is_awaited && !is_cancelled() &&
-         loop_.now() - start_time < (lowering->thread_id < 0 ? kLookupTimeout : kGetattrTimeout))
+  while (lowering->is_awaited && !is_cancelled() && loop_.now() - start_time < lowering->get_timeout())
     co_await sleep_for(loop_, kPollInterval);
   lowering->is_lookup_late =
       lowering->is_awaited.exchange(false) && lowering->thread_id < 0 && !is_cancelled();
