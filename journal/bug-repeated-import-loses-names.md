@@ -14,6 +14,7 @@ Restoring every imported slot was rejected by reasoning: it would bring back the
 
 **Cost.** One record in each source, and one for each move that was running to a set at its revival.
 
-**Open, from reading.** If the source is revived too, from a survivor that missed the handoff, the time is lost, and the names are not restored. That takes four lost disks, and has no test.
+**A revived source**, found by reading. If its survivor had missed the handoff, the repeated handoff carried the current time, and the names were lost. A set now records the time of
+its survivor's last command, in one record for each revival, and a repeated handoff carries that time.
 
-**Tests.** That script, and the scenario `repeated-import-of-wide-entries`.
+**Tests.** That script, and the scenarios `repeated-import-of-wide-entries` and `repeated-handoff-of-wide-entries`.

@@ -35,6 +35,21 @@ Status restore_root_directory(SetState& state) {
   });
 }
 
+// A revived set serves nothing before it has verified its ownership. So the records of a handoff that it
+// repeats are as old as the survivor of its first unverified revival.
+Status record_repeated_handoff(Store& store, const pb::Move& move) {
+  SHOAL_ASSIGN(const std::uint64_t verified_version, get_integer_record(store, make_verified_revival_key()));
+  std::string survivor_time;
+  SHOAL_TRY(store.scan(make_survivor_time_key(verified_version + 1), make_survivor_time_key(UINT64_MAX),
+                       [&](std::string_view /*key*/, std::string_view value) {
+                         survivor_time = value;
+                         return false;
+                       }));
+  if (!survivor_time.empty())
+    store.put(make_handoff_time_key(), encode_integer(move.epoch()) + survivor_time);
+  return {};
+}
+
 }  // namespace
 
 // No move has epoch 0.
@@ -109,6 +124,8 @@ Status MoveState::advance(const pb::AdvanceMove& request) {
                    is_backlog_within(request.sent_change_id(), request.max_backlog_bytes()));
       if (!is_bounded) return {};
       store_.put(make_handoff_time_key(), encode_integer(move.epoch()) + encode_integer(state_.get_clock()));
+    } else if (request.phase() == pb::MOVE_PHASE_HANDED_OFF) {
+      SHOAL_TRY(record_repeated_handoff(store_, move));
     }
     outgoing_->set_phase(request.phase());
     const pb::MovePhase last_serving_phase = is_enforced(SafetyRule::kStopServingAtHandoff)

@@ -9,6 +9,11 @@ namespace shoal {
 // -> the version of the last revival after which the set has verified its ownership
 inline std::string make_verified_revival_key() { return make_key(Table::kIdentity) + 'V'; }
 
+// -> the timestamp of the last command that the survivor of a revival had
+inline std::string make_survivor_time_key(std::uint64_t revival_version) {
+  return make_key(Table::kIdentity, std::uint8_t{'S'}, revival_version);
+}
+
 // -> the epoch and the timestamp of the set's last handoff
 inline std::string make_handoff_time_key() { return make_key(Table::kOutgoingMove) + 'T'; }
 

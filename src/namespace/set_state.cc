@@ -7,6 +7,7 @@
 #include "namespace/inodes.h"
 #include "namespace/logical_clock.h"
 #include "namespace/records.h"
+#include "namespace/revival_records.h"
 
 namespace shoal {
 namespace {
@@ -78,6 +79,8 @@ Status SetState::initialize(const pb::InitializeSet& request) {
 
 void SetState::start_command(const pb::SetCommand& command) {
   const Timestamp previous_clock = get_clock();
+  if (command.has_revival_count() && command.revival_version() > counters_.revival_version())
+    store.put(make_survivor_time_key(command.revival_version()), encode_integer(previous_clock));
   advance_clock(counters_, command);
   SHOAL_CHECK(get_clock() >= previous_clock, "the logical clock never decreases: clock={} previous_clock={}",
               get_clock(), previous_clock);
