@@ -46,13 +46,13 @@ class StorageNode {
   Task<> prepare_to_stop();
 
   [[nodiscard]] std::uint64_t get_member_id() const { return replica_.get_status().member_id(); }
+  [[nodiscard]] pb::Heartbeat make_heartbeat() const;
   [[nodiscard]] pb::NodeStatus get_status() const;
   [[nodiscard]] SetStatistics get_statistics() const { return set_host_.get_statistics(); }
 
  private:
   ReplicaOptions make_replica_options();
   Task<> start_heartbeats();
-  [[nodiscard]] pb::Heartbeat make_heartbeat() const;
 
   Transport& transport_;
   const VolumeLayout& layout_;

@@ -137,10 +137,30 @@ class RunningStorageServer final : public StorageServer {
   Task<> become_spare() {
     loop_.get_logger().info("erasing the data of former set {}", node_->get_status().replica().group_id());
     co_await sleep_for(loop_, Duration::zero());  // Leaves the node's call stack.
-    node_.reset();
-    Status status = co_await erase_replica_data(loop_, disk_, index_factory_);
+    Status status = co_await erase_node();
     if (status) status = start_node();
     if (!status && options_.on_fatal_error) options_.on_fatal_error(status.error());
+  }
+
+  // The heartbeats continue, or the store would take a long erasure for a stop and forget the server.
+  Task<Status> erase_node() {
+    pb::Heartbeat heartbeat = node_->make_heartbeat();
+    // The store must not use this replica as a leader, as a survivor or in a restore.
+    pb::ReplicaStatus& replica = *heartbeat.mutable_replica();
+    replica.set_role(pb::ReplicaStatus::REVOKED);
+    replica.clear_last_term();
+    replica.clear_last_index();
+    replica.clear_members();
+    node_.reset();
+    const auto make_heartbeat = [&] {
+      heartbeat.set_wall_time(loop_.get_wall_time_ns());
+      return heartbeat;
+    };
+    ConfigLink link(transport_, layout_, options_.config_addresses, get_config_members(),
+                    options_.heartbeat_interval,
+                    {make_heartbeat, [](const pb::ServerUpdate& /*update*/) {}, options_.on_fatal_error,
+                     [this](const auto& addresses) { save_config_members(addresses); }});
+    co_return co_await erase_replica_data(loop_, disk_, index_factory_);
   }
 
   [[nodiscard]] pb::LocalState get_local_state() const {

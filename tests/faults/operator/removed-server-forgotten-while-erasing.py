@@ -1,15 +1,18 @@
 """A server is retired with remove-server, and erasing its replica takes 8 s. strace delays its unlink calls, which
-stands for a large disk. With --control, nothing is delayed.
+stands for a large disk. With --control, nothing is delayed. With --expired, the erasure outlasts replacement_delay.
 """
 import subprocess
+import sys
 import time
 
-# Properties: seconds=20
+# Properties: seconds=20 variant=expired
 from harness import IS_CONTROL, Cluster, make_content, require, run_test, wait_until
 
 
 def check_promise():
     cluster = Cluster()
+    if "--expired" in sys.argv:
+        cluster.store_settings["replacement_delay"] = "1s"
     cluster.create_volume(4, 1)
     require(cluster.connect_client().publish_file("/file", make_content("file", 1 << 20)) == 0, "publish failed")
     replica_set = cluster.get_set(1)
