@@ -3,11 +3,14 @@
 #include <fmt/ranges.h>
 
 #include "routing/node_call.h"
+#include "runtime/async.h"
 
 namespace shoal {
 namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
+// Two heartbeat intervals. A server that has been silent for this long, and does not answer, has stopped.
+constexpr Duration kMaxRunningSilence = 2s;
 
 std::string encode_operation(pb::ConfigRequest request) {
   request.clear_expected_version();
@@ -34,19 +37,29 @@ Task<std::set<std::string>> fetch_reserved_spares(Transport& transport, const Se
   std::set<std::string> names;
   if (!request.has_add_servers() && !request.has_replace_server() && !request.has_remove_server())
     co_return names;
-  std::vector<Address> addresses;
-  for (const auto& [name, server] : monitor.get_configuration().get_servers()) {
-    if (!monitor.is_unassigned(server)) continue;
-    addresses.push_back(server.address());
-    // Such a server runs although it may not answer.
-    if (monitor.find_heartbeat(name)->is_relayed()) names.insert(name);
+  // A server that does not answer is asked again, until it counts as stopped or has sent another heartbeat.
+  for (std::optional<MonotonicTime> first_failure_time;;) {
+    std::vector<std::string> asked_names;
+    std::vector<Address> addresses;
+    for (const auto& [name, server] : monitor.get_configuration().get_servers()) {
+      if (!monitor.is_unassigned(server)) continue;
+      asked_names.push_back(name);
+      addresses.push_back(server.address());
+    }
+    const auto nodes = co_await fetch_node_statuses(transport, std::move(addresses), kProbeTimeout);
+    bool is_complete = true;
+    names.clear();
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const std::string& name = asked_names[index];
+      if (!nodes[index] && monitor.get_silence(name) >= kMaxRunningSilence) continue;
+      if (!nodes[index] || nodes[index]->stop_reservation_ms() > 0) names.insert(name);
+      if (nodes[index] || monitor.find_heartbeat(name) == nullptr) continue;
+      is_complete &= first_failure_time && monitor.get_reports().at(name).received_at > *first_failure_time;
+    }
+    if (is_complete) co_return names;
+    if (!first_failure_time) first_failure_time = transport.get_loop().now();
+    co_await sleep_for(transport.get_loop(), kProbeTimeout);
   }
-  const auto nodes = co_await fetch_node_statuses(transport, std::move(addresses), kProbeTimeout);
-  for (const Result<pb::NodeStatus>& node : nodes) {
-    if (node && node->stop_reservation_ms() > 0) names.insert(node->name());
-    if (node && node->stop_reservation_ms() == 0) names.erase(node->name());
-  }
-  co_return names;
 }
 
 Status check_no_reserved_member(const pb::ChangePlan& plan, const std::set<std::string>& reserved_names) {

@@ -1,8 +1,10 @@
 """The link between a spare and the store's leader is down, so its heartbeats are relayed. `safe-to-stop` reserves it,
 and `replace-server` must not make it a member. With --control, the link works.
+With --one-way, only the leader's connections to the spare fail, so nothing is relayed.
 """
-# Properties: seconds=20
+# Properties: seconds=20 variant=one-way
 import re
+import sys
 import time
 
 from harness import IS_CONTROL, Cluster, block_connections, require, run_test
@@ -17,7 +19,7 @@ def check_promise():
     store_leader = next(node for node in cluster.list_store_members() if node.address == leader_address)
     time.sleep(3)  # The spare learns the members of the store from a heartbeat.
     if not IS_CONTROL:
-        block_connections([(spare, store_leader), (store_leader, spare)])
+        block_connections([(store_leader, spare)] + ([] if "--one-way" in sys.argv else [(spare, store_leader)]))
     time.sleep(14)
     require(cluster.run_admin("safe-to-stop", spare.name).returncode == 0, "the stop was refused")
     cluster.run_admin("replace-server", members[-1])
