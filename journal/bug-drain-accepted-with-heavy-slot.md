@@ -1,10 +1,14 @@
-# A drain is accepted although one slot fits no other set
+# A drain was accepted although one slot fit no other set
 
-Open. Found by a model that tested moves independently: `namespace/drain-accepted-with-heavy-slot`. A set's data is in one directory that exceeds
-the free space of each other set. `drain-set` succeeds, but the drain does not finish until a set is added. The status warns of a cancelled move.
+**Found by** a model that tested moves independently.
+
+**How it showed.** In `namespace/drain-accepted-with-heavy-slot` a set's data is in one directory that exceeds the free space of each other set.
+`drain-set` succeeded, but the drain did not finish.
 
 **Cause.** `SpacePlanner::check_moves_fit` assumes that all slots of a set have equal bytes.
 
-**Fix.** Not attempted. The command would have to wait for a survey of the slots' sizes.
+**Fix.** The command measures the set's slots, places them by size into the space of the other sets, and refuses with the first slot that does not fit.
 
-**Test.** The script, which is expected to fail.
+**Cost and limits.** It measures for at most 3 s. A slot that it does not reach, or that grows later, still shows only as a cancelled move in the status.
+
+**Test.** That script.

@@ -7,6 +7,7 @@
 #include "config/leader_announcer.h"
 #include "config/membership_changes.h"
 #include "config/reconciler.h"
+#include "config/space_planner.h"
 #include "config/stop_check.h"
 #include "layout/outcome.h"
 #include "rpc/message_codec.h"
@@ -144,6 +145,9 @@ Status Controller::handle_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId
 
 Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::ConfigResponse& response) {
   const std::set<std::string> reserved_names = co_await fetch_reserved_spares(transport_, monitor_, request);
+  const SetId drained_id = request.drain_set().cancel() ? kNoSet : request.drain_set().set_id();
+  SlotUsage usage;
+  if (drained_id != kNoSet) usage = co_await rebalancer_.sample_slot_usage(drained_id);
   Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) -> Status {
     response.Clear();
     if (const auto version = configuration_.find_request_version(request.request_id())) {
@@ -152,6 +156,8 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
     }
     pb::ConfigurationChange planned = change;
     SHOAL_TRY(plan_admin_change(monitor_, request, loop_.generate_random() | 1U, planned));
+    if (drained_id != kNoSet)
+      SHOAL_TRY(SpacePlanner(monitor_, &usage).check_slots_fit(configuration_, drained_id));
     if (request.has_revive_set()) {
       planned.mutable_sets(0)->mutable_revival()->set_known_committed_index(
           updater_.get_committed_index(*configuration_.find_set(planned.sets(0).id())));

@@ -45,7 +45,7 @@ bool has_unrecorded_revival(const pb::SetRecord& set, const pb::Heartbeat& heart
   return !is_removed(set) && heartbeat.replica().revival_version() > set.revival().version();
 }
 
-// A server sends no heartbeats while it erases its replica, so until then its silence does not show a stop.
+// A server sends no heartbeats while it closes the replica that it erases, so that silence is not a stop.
 bool has_reported_empty_disk(const ServerMonitor& monitor, const std::string& name) {
   const auto report = monitor.get_reports().find(name);
   return report != monitor.get_reports().end() && report->second.heartbeat.replica().group_id() == kNoSet;

@@ -24,6 +24,7 @@ class Rebalancer {
 
   // Records what has finished, records the next moves, and starts what is due. One call at a time.
   Task<Status> run_pass();
+  Task<SlotUsage> sample_slot_usage(SetId set_id) { return survey_.sample_set(set_id); }
 
   [[nodiscard]] std::vector<pb::MoveProgress> get_move_progress() const;
   void add_warnings(pb::ClusterStatus& status) const;

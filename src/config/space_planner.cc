@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <queue>
 
 namespace shoal {
 namespace {
@@ -70,6 +71,34 @@ Status SpacePlanner::check_moves_fit(std::span<const pb::PlannedMove> moves) con
     return make_error(ErrorCode::kNoSpace,
                       "set {} cannot hold its share of the data: required_bytes={:.0f} usable_bytes={:.0f}",
                       set_id, required_bytes, std::max(set.usable_bytes, 0.0));
+  }
+  return {};
+}
+
+Status SpacePlanner::check_slots_fit(const Configuration& configuration, SetId drained_id) const {
+  std::priority_queue<double> usable_bytes;
+  for (const auto& [set_id, set] : configuration.get_sets()) {
+    if (set_id != drained_id && !set.is_draining()) usable_bytes.push(sets_.at(set_id).usable_bytes);
+  }
+  const SlotMap slot_map = configuration.compute_future_slot_map();
+  std::priority_queue<std::pair<double, Slot>> slots;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if ((*usage_)[slot] > 0 && slot_map.find_owner(slot).set_id == drained_id)
+      slots.emplace((*usage_)[slot], slot);
+  }
+  // The largest slot goes to the set with the most space.
+  for (; !slots.empty() && !usable_bytes.empty(); slots.pop()) {
+    const auto [slot_bytes, slot] = slots.top();
+    const double max_usable_bytes = usable_bytes.top();
+    if (slot_bytes > max_usable_bytes) {
+      return make_error(
+          ErrorCode::kNoSpace,
+          "no other set can hold slot {} of set {}, which moves as a whole: add a set, or free space: "
+          "required_bytes={:.0f} usable_bytes={:.0f}",
+          slot, drained_id, slot_bytes, std::max(max_usable_bytes, 0.0));
+    }
+    usable_bytes.pop();
+    usable_bytes.push(max_usable_bytes - slot_bytes);
   }
   return {};
 }

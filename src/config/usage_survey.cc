@@ -103,6 +103,19 @@ Task<> UsageSurvey::run_survey() {
   on_finished_();
 }
 
+Task<SlotUsage> UsageSurvey::sample_set(SetId set_id) {
+  SlotUsage usage(kSlotCount);
+  Notifier finished(loop_);
+  const auto run_measurement = [&]() -> Task<> {
+    static_cast<void>(co_await measure_set(set_id, usage));
+    finished.notify_all();
+  };
+  TaskScope scope;
+  if (get_stored_bytes(set_id) > 0) scope.spawn(run_measurement());
+  if (!scope.empty()) co_await finished.wait_for(kMaxMoveDelay);
+  co_return usage;
+}
+
 // A slot that changes owner meanwhile may be counted twice or not at all.
 Task<Status> UsageSurvey::measure_set(SetId set_id, SlotUsage& usage) {
   pb::SetRequest request;

@@ -36,6 +36,9 @@ class UsageSurvey {
   [[nodiscard]] bool is_leveling() const { return usage_ && remaining_round_count_ > 0; }
   void finish_leveling_round(bool has_moves);
 
+  // Measures one set, apart from any survey. Slots that it does not reach within seconds have no bytes.
+  Task<SlotUsage> sample_set(SetId set_id);
+
  private:
   [[nodiscard]] std::uint64_t get_stored_bytes(SetId set_id) const;
   [[nodiscard]] std::uint64_t get_total_stored_bytes() const;
