@@ -18,6 +18,7 @@ saves its revocation, which therefore survives a restart.
 **K11** is narrowed, and the rest has no possible fix. Two former members that have never reached the store or the survivor see exactly what two members see
 after a power loss, when they must serve. A lease from the store would silence them, but file I/O must work without the store.
 `durability/isolated-former-members-confirm-writes` shows the lost write, and is expected to fail.
+It restarts only the processes, after which the fault model requires two members to serve. With their host marks removed, as after the power-off that the procedure requires, it loses no write.
 
 **K13** is a limit, from reading. Emptied configuration servers that list only each other are step 2 of a restore, so they must form a store. It has no volume,
 publishes nothing, and refuses to create one while a live server holds another's data.

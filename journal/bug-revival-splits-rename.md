@@ -1,17 +1,27 @@
-# A revival leaves a rename between sets half done
+# A revival left a rename between sets half done
 
-**Found by** a model that read the documentation (the rest of K3). **Open.**
+**Found by** a model that read the documentation (the rest of K3).
 
-**How it shows.** In `durability/revival-leaves-file-without-name` a file from before the survivor stopped has neither name. Its inode is intact, but no command can name it.
+**How it showed.** In `durability/revival-leaves-file-without-name` an old file had neither name, and no command could reach it. A file that was renamed the other way
+had two names and one link, so the removal of either name freed it. A model that tested the operator's tools independently found that a directory
+whose inode alone was on the revived set kept its old parent id, so calls below it on a mount timed out with `ESTALE`.
 
 **Cause.** The other set discards its intent and the removed entry once a majority of the revived set has committed.
 
-**Options.** They were compared by reasoning, and none was built.
+**Fix.** `shoal fsck --repair`, which ends the revival procedure, acts on the confirmed findings of the check. It names unreachable files and directories in `/lost+found`,
+raises link counts, and leaves each directory one name. Each repair is a transaction of existing steps, and requires that the inode is unchanged since its check.
+It never lowers a link count. A file without a name keeps its link count, so no collector frees it before the repair.
 
-| Option | Verdict |
+| Rejected by reasoning | Why |
 |---|---|
 | Commit only when every voter has the step | One stopped server would stop renames, against the fault model |
-| Keep both steps until every voter of both sets has them, and repeat them after a revival | The records grow for the whole outage. A step can depend on a lost `mkdir`, or on a later change within the revived set, so it cannot always be repeated |
-| `fsck` gives such an inode a new name, and corrects link counts | It would recover the data, and is the most promising. The steps `insert_entry`, `add_link` and `set_parent` suffice, but `fsck` changes nothing today |
+| Keep both steps until every voter of both sets has them, and repeat them after a revival | The records grow for the whole outage, and a step can depend on a lost `mkdir` |
 
-**Test.** That script, which is expected to fail.
+**Cost.** A repair takes one check of the namespace for each pass, usually two.
+
+**Tests.** That script, and the scenarios `repair-of-split-renames` and `repair-of-unreachable-trees`, which run two repairs concurrently.
+The script now runs the repair, accepts a name in `/lost+found`, and also checks the file with two names and that directory.
+
+**Open.** The removal of one of two names *before* the repair frees the file: the variant `early-removal` is expected to fail. The set of the inode has no record of the
+rename, so every set would have to keep all removed files from before the revival until a repair ends, and a volume without a repair would fill. That was not built.
+The entries of a lost wide directory cannot be removed, since a removal needs the directory. Their files get names in `/lost+found`, and `fsck` keeps reporting the entries.

@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 
 #include "admin/fsck.h"
+#include "admin/fsck/name_repair.h"
 #include "cli/admin_command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -81,8 +82,12 @@ void print_report_text(const FsckReport& report) {
              format_rounded_size(report.blob_bytes));
 }
 
-Task<Status> check_volume(const AdminContext& context, FsckOptions options) {
+Task<Status> check_volume(const AdminContext& context, FsckOptions options, bool repairs_names) {
   options.settle_timeout = context.request_timeout;
+  const auto print_repair = [&context](const std::string& message) {
+    fmt::print(context.prints_json ? stderr : stdout, "REPAIR: {}\n", message);
+  };
+  if (repairs_names) SHOAL_CO_TRY(co_await fsck::repair_names(context.client, options, print_repair));
   bool is_first_fault = true;
   options.consume_fault = [&](const Fault& fault) {
     if (!context.prints_json) return print_fault_text(fault);
@@ -95,18 +100,27 @@ Task<Status> check_volume(const AdminContext& context, FsckOptions options) {
   if (report.is_clean())
     co_return Error{ErrorCode::kUnavailable,
                     "a part of the volume changed during every scan: repeat the check"};
-  co_return make_error(ErrorCode::kCorruption, "the volume is not clean: fault_count={}", report.fault_count);
+  const bool is_repairable = !report.misnamed_inodes.empty() || !report.cyclic_directory_ids.empty() ||
+                             !report.lost_wide_directory_ids.empty();
+  co_return make_error(
+      ErrorCode::kCorruption, "the volume is not clean: fault_count={}{}", report.fault_count,
+      is_repairable && !repairs_names ? "; run `shoal fsck --repair` before you remove any name" : "");
 }
 
 }  // namespace
 
 void add_fsck_command(CLI::App& parent) {
   const auto options = std::make_shared<FsckOptions>();
+  const auto repairs_names = std::make_shared<bool>(false);
   CLI::App& command = add_admin_command(
       parent, "fsck", "Check every invariant and compare replicas; safe while the volume is in use",
       {"shoal fsck --config admin.toml", "shoal fsck --config admin.toml --scrub --require-all-replicas"},
-      [options](const AdminContext& context) { return check_volume(context, *options); },
+      [options, repairs_names](const AdminContext& context) {
+        return check_volume(context, *options, *repairs_names);
+      },
       options->settle_timeout);
+  command.add_flag("--repair", *repairs_names,
+                   "First correct link counts, and name unreachable files in /lost+found");
   command.add_flag("--scrub", options->scrub, "Also verify the checksums of all file data on every replica");
   command.add_flag("--require-all-replicas", options->require_all_replicas,
                    "Count a replica that is down or being rebuilt as a fault");

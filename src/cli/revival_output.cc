@@ -38,7 +38,8 @@ void print_revival(const pb::Revival& revival) {
   fmt::print("The former disks of {} are never used again, and are erased if they return.\n",
              fmt::join(list_revoked_names(revival), ", "));
   fmt::print(
-      "The set serves once a spare has been rebuilt. Then remount the clients and run `shoal fsck`.\n");
+      "The set serves once a spare has been rebuilt. Then remount the clients and run `shoal fsck --repair` "
+      "before you resume work.\n");
 }
 
 }  // namespace shoal

@@ -1,5 +1,6 @@
 // Revivals from a member that has missed changes which other sets have seen.
 #include "admin/fsck.h"
+#include "admin/fsck/name_repair.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -103,10 +104,10 @@ class RevivalTestBed {
     return survivor;
   }
 
-  // Revives the first set whose survivor is stopped. Starts all nodes but `stopped_nodes`, and connects a new
-  // client, as the procedure requires.
-  void revive_set(const NodeList& stopped_nodes = {}) {
-    const auto lost_set = lost_nodes_.extract(lost_nodes_.begin());
+  // Revives the first set from `min_set_id` on whose survivor is stopped. Starts all nodes but
+  // `stopped_nodes`, and connects a new client, as the procedure requires.
+  void revive_set(const NodeList& stopped_nodes = {}, SetId min_set_id = 1) {
+    const auto lost_set = lost_nodes_.extract(lost_nodes_.lower_bound(min_set_id));
     for (Node* node : lost_set.mapped()) Cluster::erase_disk(*node);
     cluster.start_all_nodes();
     for (Node* node : stopped_nodes) node->machine.crash();
@@ -131,6 +132,23 @@ class RevivalTestBed {
   FsckReport check_volume() {
     return expect_value(simulation_.run_task(run_fsck(cluster.get_admin(), {.bucket_count = 1024}), 1h),
                         "fsck");
+  }
+
+  void rename_entry(const Location& source, const Location& destination) {
+    expect_success(client->rename(source, destination), "renaming " + source.name);
+  }
+
+  // Runs two repairs concurrently, and returns the id of /lost+found.
+  InodeId repair_names() {
+    std::vector<Task<Status>> repairs;
+    while (repairs.size() < 2)
+      repairs.push_back(
+          fsck::repair_names(cluster.get_admin(), {.bucket_count = 1024}, [](const std::string&) {}));
+    EventLoop& loop = cluster.get_admin().get_transport().get_loop();
+    for (const Status& status : simulation_.run_task(await_all(loop, std::move(repairs)), 1h)) {
+      if (!status) fail_scenario("a repair failed: {}", status.error().to_string());
+    }
+    return look_up_inode({kRootInodeId, "lost+found"});
   }
 
   TestBed test_bed;
@@ -198,6 +216,8 @@ void run_revival_after_widening_and_move(Simulation& simulation) {
 
 // Set 2 takes slots over from set 3 without its survivor. One directory widens before that handoff, and one
 // after it. The revived set attaches to both before it imports the slots again.
+// With kRevivesSource, set 3 is revived too, from a survivor that has only the first widening.
+template <bool kRevivesSource>
 void run_repeated_import_of_wide_entries(Simulation& simulation) {
   RevivalTestBed bed(simulation, 3);
   bed.create_spread_files(std::string(kChunkSize, 'o'));
@@ -216,14 +236,16 @@ void run_repeated_import_of_wide_entries(Simulation& simulation) {
          0)
     simulation.run_for(10ms);
   bed.update_rebalance(true, 16 * kKiB);
-  bed.stop_survivor(2);
+  Node* destination_survivor = bed.stop_survivor(2);
   bed.create_files(early_id, "new", kWideningThreshold);
   for (const Location& location : removed_locations)
     bed.expect_success(bed.client->unlink(location), "removing a file");
+  if (kRevivesSource) bed.stop_survivor(3);
   bed.update_rebalance(false);
   bed.wait_for_warning("a member of set 2 lacks committed changes");
   bed.create_files(late_id, "new", kWideningThreshold);
 
+  if (kRevivesSource) bed.revive_set({destination_survivor}, 3);
   bed.revive_set(bed.cluster.list_members(3));
   for (const Location& location : attaching_locations) bed.create_file(location);
   bed.cluster.start_all_nodes();
@@ -487,6 +509,73 @@ void run_removal_of_dangling_names(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
+// Set 2 loses its half of each rename. What it received has no name, and what it gave away has two.
+void run_repair_of_split_renames(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
+  const InodeId revived_id = bed.create_directory_on_set({kRootInodeId, "revived"}, 2);
+  std::vector<Location> sources = bed.create_files(intact_id, "unnamed", 4);
+  std::vector<InodeId> unnamed_ids;
+  unnamed_ids.reserve(sources.size());
+  for (const Location& location : sources) unnamed_ids.push_back(bed.look_up_inode(location));
+  expect_value(bed.run_task(bed.client->link(unnamed_ids.front(), {intact_id, "link"})), "linking a file");
+  bed.create_file(sources.emplace_back(Location{revived_id, "duplicate"}));
+  std::map<std::string, InodeId> directory_ids;
+  for (const SetId home_id : {1, 2}) {
+    for (const Location& location : {Location{intact_id, fmt::format("received{}", home_id)},
+                                     Location{revived_id, fmt::format("sent{}", home_id)}}) {
+      directory_ids[location.name] = bed.create_directory_on_set(sources.emplace_back(location), home_id);
+      bed.create_file({directory_ids[location.name], "file"});
+    }
+  }
+  bed.stop_survivor(2);
+  for (const Location& source : sources)
+    bed.rename_entry(source, {source.directory_id == intact_id ? revived_id : intact_id, source.name});
+  simulation.run_for(10s);
+  bed.revive_set();
+  simulation.run_for(10min);  // Every collection of garbage runs.
+  expect_true(bed.check_volume().misnamed_inodes.size() == sources.size(), "a rename was not split");
+
+  const InodeId found_id = bed.repair_names();
+  bed.cluster.expect_clean_fsck();
+  bed.expect_success(bed.client->unlink({intact_id, "link"}), "removing a link");
+  bed.expect_success(bed.client->unlink({revived_id, "duplicate"}), "removing one of two names");
+  simulation.run_for(10min);
+  bed.expect_content({{intact_id, "duplicate"}});
+  const Location extra_name{found_id, std::to_string(bed.look_up_inode({intact_id, "duplicate"}))};
+  expect_true(!bed.run_task(bed.client->lookup(extra_name)), "both repairs raised the link count");
+  for (const InodeId inode_id : unnamed_ids) bed.expect_content({{found_id, std::to_string(inode_id)}});
+  for (const Location& location : {Location{found_id, std::to_string(directory_ids["received1"])},
+                                   Location{found_id, std::to_string(directory_ids["received2"])},
+                                   Location{intact_id, "sent1"}, Location{revived_id, "sent2"}}) {
+    bed.expect_content({{bed.look_up_inode(location), "file"}});
+  }
+  bed.cluster.expect_clean_fsck();
+}
+
+// The revival closes a cycle of directories, and loses a wide directory into which an old file was moved.
+void run_repair_of_unreachable_trees(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
+  const InodeId revived_id = bed.create_directory_on_set({kRootInodeId, "revived"}, 2);
+  const InodeId outer_id = bed.create_directory_on_set({intact_id, "outer"}, 2);
+  const InodeId inner_id = bed.create_directory_on_set({outer_id, "inner"}, 1);
+  const InodeId file_id = bed.create_file({intact_id, "file"});
+  bed.stop_survivor(2);
+  bed.rename_entry({outer_id, "inner"}, {revived_id, "inner"});
+  bed.rename_entry({intact_id, "outer"}, {inner_id, "outer"});
+  const InodeId wide_id = bed.create_directory_on_set({revived_id, "wide"}, 2);
+  bed.create_files(wide_id, "lost", 4 * kWideningThreshold);
+  bed.rename_entry({intact_id, "file"}, bed.test_bed.find_name_on_set(wide_id, 1));
+  simulation.run_for(10s);
+  bed.revive_set();
+
+  const InodeId found_id = bed.repair_names();
+  bed.expect_content({{found_id, std::to_string(file_id)}});
+  const InodeId top_id = bed.look_up_inode({found_id, std::to_string(std::min(outer_id, inner_id))});
+  bed.look_up_inode({top_id, top_id == outer_id ? "inner" : "outer"});
+}
+
 const DirectedScenarios kScenarios{
     {"revival-of-widened-home", run_revival_of_widened_home},
     {"revival-of-widened-share", run_revival_of_widened_share},
@@ -500,7 +589,10 @@ const DirectedScenarios kScenarios{
     {"revival-of-source-and-destination", run_revival_of_source_and_destination},
     {"revival-of-waiting-source", run_revival_of_waiting_source},
     {"revival-before-recorded-import", run_revival_before_recorded_import},
-    {"repeated-import-of-wide-entries", run_repeated_import_of_wide_entries},
+    {"repeated-import-of-wide-entries", run_repeated_import_of_wide_entries<false>},
+    {"repeated-handoff-of-wide-entries", run_repeated_import_of_wide_entries<true>},
+    {"repair-of-split-renames", run_repair_of_split_renames},
+    {"repair-of-unreachable-trees", run_repair_of_unreachable_trees},
     {"repeated-revival", run_repeated_revival},
     {"fsck-after-lost-content", run_fsck_after_lost_content},
     {"removal-of-dangling-names", run_removal_of_dangling_names}};

@@ -10,7 +10,7 @@ Task<Status> AncestorCheck::check_ancestors(InodeId directory_id) {
   // Concurrent renames can make one walk see a cycle that never existed, but not two walks the same one.
   const InodeId first_id = cycle.begin()->first;
   SHOAL_CO_ASSIGN(const ChangeTimes repeated_cycle, co_await find_cycle(first_id));
-  if (repeated_cycle != cycle || !reported_ids_.insert(first_id).second) co_return {};
+  if (repeated_cycle != cycle || !report_.cyclic_directory_ids.insert(first_id).second) co_return {};
   checked_ids_.insert(first_id);
   report_.add_fault(
       {FaultKind::kUnreachableDirectory,

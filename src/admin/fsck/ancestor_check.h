@@ -28,7 +28,6 @@ class AncestorCheck {
   std::size_t max_cache_size_;
   FsckReport& report_;
   absl::flat_hash_set<InodeId> checked_ids_;
-  absl::flat_hash_set<InodeId> reported_ids_;
 };
 
 }  // namespace shoal::fsck

@@ -150,6 +150,7 @@ Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& optio
   const auto check_page = [&](SetId set_id, const RecordPage& page) -> Task<Status> {
     PageChecker checker(buckets, revived_at, report);
     for (const pb::Record& record : page) {
+      if (is_ignored_entry(record, options)) continue;
       if (const std::optional<Fault> fault = decode_record(record, checker)) {
         report.add_fault({fault->kind, fmt::format("replica set {}: {}", set_id, fault->message)});
       }

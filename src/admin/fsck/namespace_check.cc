@@ -73,14 +73,16 @@ Timestamp find_last_revival_time(const SetDescriptions& descriptions) {
   return revived_at;
 }
 
-Task<Result<Scan>> scan_objects(Router& router, std::uint32_t page_size, Selector is_selected) {
+Task<Result<Scan>> scan_objects(Router& router, const FsckOptions& options, Selector is_selected) {
   SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
   ReferenceCounter counter(std::move(is_selected), find_last_revival_time(before));
-  const auto count_references = [&counter](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
-    for (const pb::Record& record : page) decode_record(record, counter);
+  const auto count_references = [&](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
+    for (const pb::Record& record : page) {
+      if (!is_ignored_entry(record, options)) decode_record(record, counter);
+    }
     co_return {};
   };
-  SHOAL_CO_TRY(co_await scan_volume(router, page_size, count_references));
+  SHOAL_CO_TRY(co_await scan_volume(router, options.page_size, count_references));
   SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
   co_return Scan{.findings = counter.get_findings(),
                  .oldest_intent_time = counter.get_oldest_intent_time(),
@@ -116,8 +118,7 @@ class SuspectList {
         if (!is_pending) ++suspect.repeat_count;
       }
       if (scan.is_snapshot || suspect.repeat_count == kConfirmingScanCount) {
-        report_.leaked_chunk_count += suspect.finding.leaked_chunk_count;
-        for (Fault& fault : suspect.finding.faults) report_.add_fault(std::move(fault));
+        report_finding(name, std::move(suspect.finding));
       } else {
         suspects.emplace(name, std::move(suspect));
       }
@@ -130,6 +131,14 @@ class SuspectList {
   [[nodiscard]] std::size_t size() const { return suspects_.size(); }
 
  private:
+  void report_finding(const ObjectName& name, Finding finding) {
+    report_.leaked_chunk_count += finding.leaked_chunk_count;
+    for (Fault& fault : finding.faults) report_.add_fault(std::move(fault));
+    if (finding.misnamed_inode && report_.misnamed_inodes.size() < FsckReport::kMaxMisnamedInodeCount)
+      report_.misnamed_inodes.push_back(*std::move(finding.misnamed_inode));
+    if (finding.is_lost_wide_directory) report_.lost_wide_directory_ids.insert(std::get<InodeId>(name));
+  }
+
   FsckReport& report_;
   absl::btree_map<ObjectName, Suspect> suspects_;
 };
@@ -142,7 +151,7 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
   const MonotonicTime deadline = loop.now() + options.settle_timeout;
   for (int settled_count = 0; settled_count < kMaxScanCount;) {
     ++report.scan_count;
-    SHOAL_CO_ASSIGN(Scan scan, co_await scan_objects(router, options.page_size, is_selected));
+    SHOAL_CO_ASSIGN(Scan scan, co_await scan_objects(router, options, is_selected));
     // The first scan selects the suspects of all later ones.
     if (suspects.size() == 0 && !scan.has_all_slots && !report.may_have_missed_slots) {
       report.may_have_missed_slots = loop.now() >= deadline;

@@ -161,6 +161,11 @@ std::optional<Fault> decode_record(const pb::Record& record, RecordVisitor& visi
   }
 }
 
+bool is_ignored_entry(const pb::Record& record, const FsckOptions& options) {
+  return get_table(record.key()) == Table::kWideEntry && record.key().size() > kIdSize &&
+         options.lost_wide_directory_ids.contains(read_big_endian<InodeId>(record.key(), 1));
+}
+
 std::uint32_t get_expected_reference_count(const pb::Attributes& attributes) {
   if (attributes.inode_id() == kRootInodeId) return 0;
   return attributes.has_directory() ? std::min(attributes.link_count(), 1U) : attributes.link_count();

@@ -49,6 +49,9 @@ class RecordVisitor {
 // Passes the content of `record` to `visitor`, unless it cannot be decoded. Returns its first fault.
 std::optional<Fault> decode_record(const pb::Record& record, RecordVisitor& visitor);
 
+// True for a wide entry of one of options.lost_wide_directory_ids.
+bool is_ignored_entry(const pb::Record& record, const FsckOptions& options);
+
 // The number of entries that must name the inode.
 std::uint32_t get_expected_reference_count(const pb::Attributes& attributes);
 

@@ -96,6 +96,10 @@ Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& in
   Finding finding;
   check_references(inode_id, inode, finding);
   check_entries(inode_id, inode, finding);
+  finding.misnamed_inode = find_misnamed_inode(inode);
+  finding.is_lost_wide_directory =
+      inode.wide_entry_count > 0 &&
+      (!inode.attributes || inode.attributes->directory().spread() == pb::SPREAD_NARROW);
   if (!inode.attributes) {
     if (inode_id == kRootInodeId)
       add_fault(finding, FaultKind::kMissingInode, "the root directory is missing");
@@ -142,6 +146,25 @@ void ReferenceCounter::check_references(InodeId inode_id, const InodeCounts& ino
   add_fault(finding, is_unreachable ? FaultKind::kUnreachableDirectory : FaultKind::kLinkCount,
             "inode {} is named by {} entries instead of {}: change_time={}", inode_id,
             inode.references.size(), expected_count, inode.attributes->change_time());
+}
+
+std::optional<MisnamedInode> ReferenceCounter::find_misnamed_inode(const InodeCounts& inode) {
+  if (!inode.attributes) return std::nullopt;
+  const pb::Attributes& attributes = *inode.attributes;
+  const std::uint32_t expected_count = get_expected_reference_count(attributes);
+  const InodeId parent_id = attributes.directory().parent_id();
+  if (expected_count == 0 || (inode.references.size() == expected_count &&
+                              (parent_id == 0 || inode.references.front().directory_id == parent_id))) {
+    return std::nullopt;
+  }
+  MisnamedInode misnamed{.inode_id = attributes.inode_id(),
+                         .file_type = attributes.mode() & S_IFMT,
+                         .link_count = attributes.link_count(),
+                         .parent_id = parent_id,
+                         .change_time = attributes.change_time()};
+  for (const Reference& reference : inode.references)
+    misnamed.names.emplace_back(reference.directory_id, reference.name);
+  return misnamed;
 }
 
 void ReferenceCounter::check_entries(InodeId inode_id, const InodeCounts& inode, Finding& finding) {

@@ -20,6 +20,8 @@ using ObjectName = std::variant<InodeId, BlobName>;
 struct Finding {
   std::vector<Fault> faults;
   std::uint64_t leaked_chunk_count = 0;
+  std::optional<MisnamedInode> misnamed_inode;
+  bool is_lost_wide_directory = false;
 
   friend bool operator==(const Finding&, const Finding&) = default;
 };
@@ -73,6 +75,7 @@ class ReferenceCounter final : public RecordVisitor {
 
   [[nodiscard]] Finding evaluate_inode(InodeId inode_id, const InodeCounts& inode) const;
   static void check_references(InodeId inode_id, const InodeCounts& inode, Finding& finding);
+  static std::optional<MisnamedInode> find_misnamed_inode(const InodeCounts& inode);
   static void check_entries(InodeId inode_id, const InodeCounts& inode, Finding& finding);
   static Finding evaluate_blob(BlobName name, const BlobCounts& blob);
 

@@ -28,6 +28,8 @@ struct FsckOptions {
   // If set, it takes the listed faults, with their paths, whenever the report has more than
   // kMaxListedFaultCount. The report keeps only later ones.
   std::function<void(const Fault&)> consume_fault{};
+  // For a repair: the wide entries of these directories do not count as names.
+  std::set<std::uint64_t> lost_wide_directory_ids{};
 };
 
 enum class FaultKind : std::uint8_t {
@@ -65,8 +67,21 @@ struct Fault {
   friend bool operator==(const Fault&, const Fault&) = default;
 };
 
+// An inode whose names disagree with its link count or its parent id.
+struct MisnamedInode {
+  std::uint64_t inode_id = 0;
+  std::uint32_t file_type = 0;
+  std::uint32_t link_count = 0;
+  std::uint64_t parent_id = 0;
+  std::int64_t change_time = 0;
+  std::vector<std::pair<std::uint64_t, std::string>> names{};  // Each with the id of its directory.
+
+  friend bool operator==(const MisnamedInode&, const MisnamedInode&) = default;
+};
+
 struct FsckReport {
   static constexpr std::size_t kMaxListedFaultCount = 1000;
+  static constexpr std::size_t kMaxMisnamedInodeCount = 100'000;
 
   void add_fault(Fault fault);
   [[nodiscard]] bool is_clean() const { return fault_count == 0; }
@@ -75,6 +90,11 @@ struct FsckReport {
   std::uint64_t fault_count = 0;
   std::vector<Fault> faults;  // The first kMaxListedFaultCount, and all that have an inode_id.
   std::set<std::string> unrepairable_blob_keys;
+
+  // The faults that a repair acts on.
+  std::vector<MisnamedInode> misnamed_inodes;       // The first kMaxMisnamedInodeCount.
+  std::set<std::uint64_t> cyclic_directory_ids;     // One of each cycle.
+  std::set<std::uint64_t> lost_wide_directory_ids;  // They have wide entries, but are missing or narrow.
 
   // These are not faults.
   std::map<std::string, std::uint64_t> repaired_blob_counts;  // By server name. No count is 0.

@@ -1,43 +1,48 @@
-"""An old file on set 1 is renamed into a directory on set 2, and set 2 is revived from a member that missed the
-rename. With --control, that member stops after the rename.
+"""One old file is renamed from set 1 to set 2, and one the other way. Set 2 is revived from a member that missed both
+renames, which leaves one file no name and the other two. After `fsck --repair`, one of the two names is removed.
+With --early-removal, that precedes the repair. With --control, the member stops after the renames.
+A directory whose inode is on set 2 also moves within set 1, which leaves it a wrong parent id.
 """
-# Properties: seconds=20
+# Properties: seconds=20 variant=early-removal
 import signal
+import sys
 import time
 
-from harness import IS_CONTROL, Cluster, require, require_within, run_test
+from harness import IS_CONTROL, Cluster, make_directory_on_set, read_file, require, run_test
 
 
 def check_promise():
     cluster = Cluster()
     cluster.create_volume(6)
     client = cluster.connect_client()
-
-    def find_path(paths, set_id):
-        return next(path for path in paths if cluster.locate_path(path)["inode"]["set_id"] == set_id)
-
-    directories = [f"/directory-{index}" for index in range(40)]
-    require(all(client.mkdir(path, 0o755) == 0 for path in directories), "mkdir failed")
-    old_path, new_path = (find_path(directories, set_id) + "/file" for set_id in (1, 2))
-    require(client.publish_file(old_path, b"content") == 0, "publish failed")
+    intact, revived = (make_directory_on_set(cluster, client, f"set{set_id}-", set_id) for set_id in (1, 2))
+    renames = {f"{intact}/received": f"{revived}/received", f"{revived}/sent": f"{intact}/sent"}
+    require(all(client.publish_file(path, b"content") == 0 for path in renames), "publish failed")
+    inode_numbers = {path: client.get_inode_number(path) for path in renames}
+    moved, parent = (make_directory_on_set(cluster, client, *item) for item in (("moved", 2), ("parent", 1)))
+    require(client.publish_file(f"{moved}/file", b"content") == 0, "publish failed")
     survivor, *lost_members = (cluster[name] for name in cluster.list_members(2))
-    time.sleep(2)
+    cluster.run_checked("fsck", "--require-all-replicas")  # The survivor has the files.
     if not IS_CONTROL:
         survivor.stop(signal.SIGTERM)
-    require(client.rename(old_path, new_path, 0) == 0, "rename failed")
+    require(all(client.rename(*paths, 0) == 0 for paths in renames.items()), "rename failed")
+    require(client.rename(moved, parent + moved, 0) == 0, "the rename of the directory failed")
     time.sleep(3)
-    survivor.stop(signal.SIGTERM)
-    for node in lost_members:
-        node.erase_disk()
-    for node in (survivor, *lost_members):
-        node.start()
-    arguments = ["revive-set", 2, "--accept-data-loss"]
-    require_within(lambda: cluster.run_admin(*arguments, is_quiet=True).returncode == 0, 60, "the revival")
+    cluster.revive_set(2, survivor, lost_members)
     require(cluster.wait_until_healthy(), "the revived set is not healthy")
     client = cluster.connect_client()
-    results = [client.read_file(path) for path in (old_path, new_path)]
-    if results.count(b"content") != 1:
-        return f"the file does not have exactly one of its names: {results=}"
+    if "--early-removal" in sys.argv:
+        client.unlink(f"{revived}/sent")
+    repair = cluster.run_admin("fsck", "--repair")
+    client.unlink(f"{revived}/sent")
+    for old_path, new_path in renames.items():
+        results = [client.read_file(path) for path in (old_path, new_path, f"/lost+found/{inode_numbers[old_path]}")]
+        if results.count(b"content") != 1:
+            return f"{old_path} does not have exactly one name: {results=}"
+    if repair.returncode != 0:
+        return f"the volume is not clean after the repair: {repair.stdout}"
+    if read_file(f"{cluster.mount_volume()}{parent}{moved}/file") != b"content":
+        return "the file in the moved directory has other content"
 
 
 run_test(check_promise)

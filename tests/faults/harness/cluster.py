@@ -173,6 +173,16 @@ class Cluster(Volume):
             node.start()
         return exit_codes
 
+    def revive_set(self, set_id, survivor, lost_members):
+        """Erases the nodes `lost_members`, restarts them and `survivor`, and orders the revival."""
+        survivor.stop(signal.SIGTERM)
+        for node in lost_members:
+            node.erase_disk()
+        for node in (survivor, *lost_members):
+            node.start()
+        arguments = ["revive-set", set_id, "--accept-data-loss"]
+        require_within(lambda: self.run_admin(*arguments, is_quiet=True).returncode == 0, 60, "the revival")
+
     def restart_store_empty(self):
         """Steps 1 and 2 of the restore procedure in docs/administration.md."""
         for node in self.list_nodes("config-server"):

@@ -1,0 +1,259 @@
+#include "admin/fsck/name_repair.h"
+
+#include <algorithm>
+
+#include "admin/fsck/namespace_check.h"
+#include "admin/fsck/ownership_check.h"
+#include "client/client.h"
+#include "client/lookup.h"
+#include "client/steps.h"
+#include "common/escape.h"
+
+namespace shoal::fsck {
+namespace {
+
+constexpr std::string_view kLostAndFoundName = "lost+found";
+// Bounds the steps of one transaction. The next pass continues.
+constexpr std::size_t kMaxRepairedLinkCount = 64;
+
+pb::Step make_add_link(InodeId inode_id) {
+  pb::Step step;
+  step.set_add_link(inode_id);
+  return step;
+}
+
+// Prepares `step`, which locks the inode. Fails with kStaleHandle if the inode has changed since its check.
+Task<Status> lock_unchanged_inode(Transaction& transaction, pb::Step step, const MisnamedInode& inode) {
+  SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
+  // Link steps share their lock, but the outcome of all but the first has no link count.
+  const pb::Attributes& attributes = transaction.get_outcome().attributes();
+  const bool is_unchanged = attributes.change_time() == inode.change_time &&
+                            attributes.link_count() == inode.link_count &&
+                            attributes.directory().parent_id() == inode.parent_id;
+  co_return is_unchanged ? Status() : ErrorCode::kStaleHandle;
+}
+
+Status ignore_concurrent_change(const Status& status) {
+  const ErrorCode code = status.code();
+  const bool is_changed =
+      code == ErrorCode::kStaleHandle || code == ErrorCode::kNotFound || code == ErrorCode::kExists;
+  return is_changed ? Status() : status;
+}
+
+class NameRepair {
+ public:
+  NameRepair(Transport& transport, const RouterOptions& options, RepairLogger log_repair)
+      : client_(transport, options), session_(transport, options), log_repair_(std::move(log_repair)) {}
+
+  Task<Status> run_passes(AdminClient& admin, FsckOptions options) {
+    SHOAL_CO_TRY(co_await client_.connect(options.settle_timeout));
+    SHOAL_CO_TRY(co_await session_.router.fetch_layout(options.settle_timeout));
+    const auto fetch_recorded_layout = [&admin] { return admin.fetch_layout(); };
+    while (true) {
+      FsckReport report;
+      SHOAL_CO_TRY(co_await check_ownership(session_.router, fetch_recorded_layout, options, report));
+      const bool has_all_owners = report.is_clean();
+      SHOAL_CO_TRY(co_await check_namespace(session_.router, options, report));
+      if (!has_all_owners || report.may_have_missed_slots) {
+        co_return Error{ErrorCode::kUnavailable,
+                        "a repair needs one stable owner for each slot: run `shoal rebalance wait` first"};
+      }
+      // A directory never becomes narrow again, so this also validates the ids that the check has used.
+      report.lost_wide_directory_ids.insert(options.lost_wide_directory_ids.begin(),
+                                            options.lost_wide_directory_ids.end());
+      SHOAL_CO_ASSIGN(const auto lost_ids, co_await omit_wide_directories(report.lost_wide_directory_ids));
+      if (std::exchange(options.lost_wide_directory_ids, lost_ids) != lost_ids) continue;
+      has_repaired_ = false;
+      SHOAL_CO_TRY(co_await repair_inodes(report));
+      if (!has_repaired_) break;
+    }
+    co_await client_.disconnect(options.settle_timeout);
+    co_return {};
+  }
+
+ private:
+  Task<Result<std::set<InodeId>>> omit_wide_directories(const std::set<InodeId>& directory_ids) {
+    std::set<InodeId> remaining_ids;
+    for (const InodeId directory_id : directory_ids) {
+      const Result<Attributes> directory = co_await client_.get_attributes(directory_id);
+      if (directory.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(directory);
+      if (!directory || !directory->is_wide) remaining_ids.insert(directory_id);
+    }
+    co_return remaining_ids;
+  }
+
+  Task<Status> repair_inodes(const FsckReport& report) {
+    for (const MisnamedInode& inode : report.misnamed_inodes) {
+      Task<Status> repair = S_ISDIR(inode.file_type)                ? repair_directory(inode)
+                            : inode.names.size() > inode.link_count ? raise_link_count(inode)
+                                                                    : add_file_names(inode);
+      SHOAL_CO_TRY(ignore_concurrent_change(co_await repair));
+    }
+    // A cycle of parent ids is a cycle of names only once each directory's name is in its parent.
+    if (has_repaired_) co_return {};
+    for (const InodeId directory_id : report.cyclic_directory_ids)
+      SHOAL_CO_TRY(ignore_concurrent_change(co_await break_cycle(directory_id)));
+    co_return {};
+  }
+
+  Task<Status> raise_link_count(const MisnamedInode& inode) {
+    const std::size_t added_count = std::min(inode.names.size() - inode.link_count, kMaxRepairedLinkCount);
+    const auto plan = [&](Transaction& transaction) -> Task<Status> {
+      transaction.set_decision_slot(get_slot(inode.inode_id));
+      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, make_add_link(inode.inode_id), inode));
+      for (std::size_t index = 1; index < added_count; ++index)
+        SHOAL_CO_TRY(co_await transaction.prepare(make_add_link(inode.inode_id)));
+      co_return co_await transaction.commit({});
+    };
+    SHOAL_CO_TRY(co_await Transaction::run(session_, plan));
+    record_repair(fmt::format("raised the link count of inode {} to {}", inode.inode_id,
+                              inode.link_count + added_count));
+    co_return {};
+  }
+
+  Task<Status> add_file_names(const MisnamedInode& inode) {
+    const std::size_t added_count = std::min(inode.link_count - inode.names.size(), kMaxRepairedLinkCount);
+    SHOAL_CO_ASSIGN(const auto locations, co_await find_unused_names(inode.inode_id, added_count));
+    const auto plan = [&](Transaction& transaction) -> Task<Status> {
+      transaction.set_decision_slot(get_slot(inode.inode_id));
+      // These two steps only advance the change time, which makes a concurrent repair skip the inode.
+      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, make_add_link(inode.inode_id), inode));
+      SHOAL_CO_TRY(co_await transaction.prepare(make_drop_link(inode.inode_id)));
+      for (const Location& location : locations) {
+        SHOAL_CO_TRY(co_await transaction.prepare(
+            make_insert_entry(session_.make_entry_name(location), inode.inode_id, inode.file_type)));
+      }
+      co_return co_await transaction.commit({});
+    };
+    SHOAL_CO_TRY(co_await Transaction::run(session_, plan));
+    for (const Location& location : locations) record_new_name(inode.inode_id, location);
+    co_return {};
+  }
+
+  // Leaves the directory one name, preferably that in its parent, and makes the parent id agree with it.
+  Task<Status> repair_directory(const MisnamedInode& inode) {
+    std::vector<Location> locations;
+    locations.reserve(inode.names.size());
+    for (const auto& [directory_id, name] : inode.names) locations.push_back({directory_id, name});
+    if (locations.empty()) {
+      SHOAL_CO_ASSIGN(locations, co_await find_unused_names(inode.inode_id, 1));
+    }
+    const auto in_parent = std::ranges::find(locations, inode.parent_id, &Location::directory_id);
+    const Location kept = in_parent == locations.end() ? locations.front() : *in_parent;
+    const auto plan = [&](Transaction& transaction) -> Task<Status> {
+      transaction.set_decision_slot(get_slot(inode.inode_id));
+      pb::Step set_parent;
+      set_parent.mutable_set_parent()->set_directory_id(inode.inode_id);
+      set_parent.mutable_set_parent()->set_parent_id(kept.directory_id);
+      set_parent.mutable_set_parent()->set_recalls_permissions(true);
+      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, std::move(set_parent), inode));
+      for (const Location& location : locations) {
+        if (location == kept && !inode.names.empty()) continue;
+        const pb::EntryName name = session_.make_entry_name(location);
+        pb::Step step = location == kept ? make_insert_entry(name, inode.inode_id, S_IFDIR)
+                                         : make_remove_entry(name, pb::Step::RemoveEntry::PURPOSE_RENAME);
+        if (step.has_remove_entry()) step.mutable_remove_entry()->set_checked_inode_id(inode.inode_id);
+        SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
+      }
+      co_return co_await transaction.commit({});
+    };
+    SHOAL_CO_TRY(co_await Transaction::run(session_, plan));
+    co_await announce_directory_move(session_, inode.inode_id, kept);
+    if (inode.names.empty()) {
+      record_new_name(inode.inode_id, kept);
+    } else {
+      record_repair(fmt::format("made entry \"{}\" of directory {} the only name of directory {}",
+                                escape_name(kept.name), kept.directory_id, inode.inode_id));
+    }
+    co_return {};
+  }
+
+  Task<Status> break_cycle(InodeId directory_id) {
+    SHOAL_CO_ASSIGN(const Attributes directory, co_await client_.get_attributes(directory_id));
+    SHOAL_CO_ASSIGN(const InodeId lost_and_found_id, co_await open_lost_and_found());
+    if (directory.parent_id == lost_and_found_id) co_return {};
+    const std::unique_ptr<DirectoryStream> stream = client_.open_directory(directory.parent_id);
+    while (true) {
+      SHOAL_CO_ASSIGN(const std::vector<DirectoryEntry> entries, co_await stream->read_page());
+      if (entries.empty()) co_return {};
+      const auto entry = std::ranges::find(entries, directory_id, &DirectoryEntry::inode_id);
+      if (entry == entries.end()) continue;
+      const Location source{directory.parent_id, entry->name};
+      SHOAL_CO_ASSIGN(const auto locations, co_await find_unused_names(directory_id, 1));
+      SHOAL_CO_TRY(co_await client_.rename(source, locations.front(), RenameMode::kNoReplace));
+      record_new_name(directory_id, locations.front());
+      co_return {};
+    }
+  }
+
+  // Creates /lost+found if it is missing.
+  Task<Result<InodeId>> open_lost_and_found() {
+    const Location location{kRootInodeId, std::string(kLostAndFoundName)};
+    SHOAL_CO_ASSIGN(const Attributes root, co_await client_.get_permissions(kRootInodeId));
+    NewFile new_directory;
+    new_directory.mode = S_IFDIR | 0700;
+    new_directory.uid = root.uid;
+    new_directory.gid = root.gid;
+    Result<Attributes> directory = co_await client_.lookup(location);
+    if (directory.code() == ErrorCode::kNotFound)
+      directory = co_await client_.create(location, new_directory);
+    if (directory.code() == ErrorCode::kExists) directory = co_await client_.lookup(location);
+    if (!directory) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot create /{}: {}", kLostAndFoundName,
+                           directory.error().to_string());
+    }
+    // The lost parent may have been all that protected a file.
+    if (S_ISDIR(directory->mode) && (directory->mode & 077) == 0 &&
+        (directory->uid == 0 || directory->uid == root.uid)) {
+      co_return directory->inode_id;
+    }
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "/{} is not a private directory of the root directory's owner, so rename it: "
+                         "mode={:#o} uid={}",
+                         kLostAndFoundName, directory->mode, directory->uid);
+  }
+
+  // Returns `name_count` locations in /lost+found: ID, ID.1, ID.2 and so on.
+  Task<Result<std::vector<Location>>> find_unused_names(InodeId inode_id, std::size_t name_count) {
+    SHOAL_CO_ASSIGN(const InodeId directory_id, co_await open_lost_and_found());
+    std::vector<Location> locations;
+    for (std::size_t index = 0; locations.size() < name_count; ++index) {
+      const Location location{directory_id,
+                              index == 0 ? std::to_string(inode_id) : fmt::format("{}.{}", inode_id, index)};
+      const Result<pb::Outcome> entry = co_await fetch_entry(session_, location);
+      if (entry.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(entry);
+      if (!entry) locations.push_back(location);
+    }
+    co_return locations;
+  }
+
+  void record_new_name(InodeId inode_id, const Location& location) {
+    record_repair(fmt::format("gave inode {} the name /{}/{}", inode_id, kLostAndFoundName, location.name));
+  }
+
+  void record_repair(const std::string& message) {
+    has_repaired_ = true;
+    log_repair_(message);
+  }
+
+  Client client_;
+  Session session_;  // For the transactions that no operation of a Client runs.
+  RepairLogger log_repair_;
+  bool has_repaired_ = false;  // In the current pass.
+};
+
+}  // namespace
+
+Task<Status> repair_names(AdminClient& client, FsckOptions options, RepairLogger log_repair) {
+  SHOAL_CO_ASSIGN(const VolumeLayout layout, co_await client.fetch_layout());
+  RouterOptions router_options{.request_timeout = options.settle_timeout};
+  for (const SetId set_id : layout.list_current_sets()) {
+    for (const pb::ServerEndpoint& server : layout.find_set(set_id)->servers())
+      router_options.seed_addresses.push_back(server.address());
+  }
+  options.consume_fault = [](const Fault& /*fault*/) {};  // Bounds the memory of the reports.
+  NameRepair repair(client.get_transport(), router_options, std::move(log_repair));
+  co_return co_await repair.run_passes(client, std::move(options));
+}
+
+}  // namespace shoal::fsck
