@@ -20,7 +20,9 @@ A model that tested space independently found `candidate-withholds-enospc`. In t
 against its limit of 49 s. The 40 s started again for each part of a call. All parts now carry the call's start time. After a WRITE of over 0.5 s, a mount reads
 the thread's count of write calls from `/proc`, which tells the call's next WRITE from the next call.
 
-**Open**, from reading. The 40 s start again at a new leader, for each set that a create tries, for each batch of appends that precedes an append, and for each part of
+**Open.** One run after that fix, on a saturated machine, still had two library steps over the limit: 51.6 s and 49.5 s. The first consists of a create, a write
+and a close, which the checker times together, and other steps of that run waited 10 s. The cause of the second was not determined.
+From reading, the 40 s start again at a new leader, for each set that a create tries, for each batch of appends that precedes an append, and for each part of
 a `splice`, an asynchronous write or the write of a caller that the mount may not trace.
 
 **Tests.** That script, `SpaceWaitQueueTest`, and `storage/split-write-restarts-wait-for-space`, whose write took 113 s before the fix.
