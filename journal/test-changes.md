@@ -226,3 +226,69 @@ The same reader found the test changes of `08981a2`, `30e01c7` and `226c6f5` as 
 and those of `e9b0f03` and `5d7e319` justified.
 
 `AnAppendFlagOverwritesNothingAfterALazyUnmount` also passes without the fix that it came with, so it does not provoke that race.
+
+## From `7691dfe` to `38f91ad6`
+
+A model that had written none of them read every change to a test of `7691dfe`, and every change to a later test after its first commit.
+It did not compare the fault tests' first commits with the testers' scripts. Added cases, renamed interfaces and deleted markers are not listed.
+"Fails on `7691dfe`" means that it ran the changed test on that commit, and saw the bug.
+
+### Weaker, and restored
+
+No second reader has checked these restorations.
+
+| Test | What it had stopped detecting | Restoration |
+|---|---|---|
+| `revival-after-unrecorded-handoff` | The handoff never happened, in 5 of 5 seeds: a move no longer copies while the store is down | It withholds the replies to the orders, and asserts an unrecorded handoff |
+| `writer-through-failovers`, `write-burst-on-leased-file`, `write-burst-with-cut-off-holder` | Deleted with write leases, although page leases have the same promises | Rewritten for a page lease with the same time limits, the first as `page-holder-through-failovers`. The count of writes is omitted, since a page lease refuses each once |
+| `NameCoherenceTest` | It no longer required a cached answer before the change | It repeats the probe until some call sends no request to a server |
+| `DirectoryThatWasMovedAndRemovedDoesNotLeadToItsOldParent` | The move became an unannounced one | A second test has the announced move |
+| The checker's `SIGBUS` | Excused after the fence of a mere reader, and on a mount that had restarted | Neither is excused |
+| `commit-stall-fences-live-writer` | An error of the last write was only logged | It fails the test |
+| `new-file-shows-as-deleted.polling` | Any rate of wrong paths was an expected failure | Over 5% fails. **Still weaker** than the mount test, which allowed none and was therefore flaky |
+| `partitioned-reader-blocks-writers` | Unchanged, but its 20 s would have allowed a fence of the reader | 10 s for a reader. The write takes 0.6 s |
+
+### Weaker, and not restored
+
+| Test | No longer detected | Reason |
+|---|---|---|
+| Mounts in a PID namespace run without LeakSanitizer | Leaks on the paths of callers without a process id | The sanitizer needs that namespace's `/proc`. Not attempted |
+| `inherited-descriptor-loses-position`, `io-uring-reads-quiet-file` | The first accepts `EIO` for the second read. The second became an expected failure | An open bug in the README, and a regression for unchanged files. Both still fail on a repeated byte |
+| `undecided-directory-time` | An aborted rename advances its directory's times | The product does so, which only the journal said. `docs/posix.md` now does |
+| `revival-leaves-file-without-name` | It runs `fsck --repair` first, and accepts a name in `/lost+found` | That is the documented procedure, outside P1. Its variant `early-removal` keeps the open case |
+| `ProxyTestBed::connect_reader` | It skips sessions whose 8 candidate slots have one owner | They have no second proxy |
+
+### Changed with the documented behaviour
+
+| Behaviour | Tests |
+|---|---|
+| Writes are not buffered | Calls of `sync`, `append-after-fence`, `recalled-writer` and two cases of `OpenFileTest` are gone. `SyncfsTest` loses stores instead. `late-fenced-write` and `evicted-reader` still catch their disabled rules. `StreamingTest` writes concurrently |
+| The kernel has no timeouts, and a create commits in MKNOD | The four deleted unit tests of `fuse`, the counts of kernel requests, the retractions in `CreationEventsTest` and `MountPointTest`, the parameter of `CreationTest`, `NodeTable`, the set-up of `UntraceableCallerTest` |
+| Quiet files use direct I/O | `QuietFileTest` and `expired-write-leaves-stale-pages` use an untraceable caller, and now assert a cached handle. `slow-root-call-breaks-cached-reads` uses `sendfile` and a mapping |
+| Walks prefetch no content | `walk-requests` compares sizes instead of reading. Its limits are unchanged |
+| Moves wait for every voter of the destination | `revival-after-move-loses-old-names`, `revival-of-new-owner`, `late-initial-member`. `revival-before-recorded-import` has the former case of the second |
+| Heartbeats are relayed | `unreachable-config-leader` adds a check, and `unreachable-config-store` has its former state |
+| Single results | A reservation survives a crash; an incomplete revocation exits with 1; `DamagedBlobsTest` counts the file as a fourth fault; a fenced mapping gets `SIGBUS`; a late truncation succeeds; only a persistent read error empties a server; fsck lists every named file; wire version 4 |
+
+### As strict, or stricter
+
+| Tests | Evidence |
+|---|---|
+| `namespace/handoff-to-full-set`, `shared-file-system-overfills` | Both fail on `7691dfe`. Their earlier workloads pass too, the second also with 384 MiB |
+| Both `defragmentation-*`, the three `slow-root-call-*`, `cached-read-mixes-two-writes`, `expired-write-leaves-stale-pages`, `resume-leaves-partial-files`, `stream-threads-take-last-descriptors`, `commit-stall-fences-live-writer` | Each fails on `7691dfe` |
+| `syncfs-misses-lost-write`, `replacement-spreads-divergence` | By reading. On `7691dfe` both end with an error: a write gives `EIO`, and the host mark has another format |
+| `syncfs-overlaps-kill-of-mount` | A success is accepted only if the files have the stores |
+| `utimensat-takes-effect-twice` | If the time becomes visible during the pause, the steps are the original ones |
+| `revival-after-unrecorded-move`, `revival-after-widening-and-move`, `revival-of-waiting-source`, `rename-during-batch` | Each asserts that it has reached its trigger |
+| `store-rollback-reuses-move-epoch`, `damaged-blob-stops-move`, `safe-to-stop-counts-stalled-member` | Narrower conditions for a pass. The first ends at the store's warning, and reads no file |
+| `watchdog-late-with-many-open-files`, `append-fails-long-after-a-pause` | The same limits. They reserve more cores, and so run beside fewer tests |
+| The simulator's model and rule tests | No returned write may be lost, no timed-out one may take effect later, and a seed must pass with its rule |
+| The checker's other rules | Plain reads must be atomic, and `EIO` needs 12 s of isolation. `stalled-call` replaces a limit of 45 s that applied only before a kill. With its 15 s for load, it cannot verify a documented bound of a few seconds |
+
+### Fixes without an effective test
+
+| Row | State |
+|---|---|
+| K122, writers that fence each other | Obsolete: `a1b8ad05` removed that limit |
+| K122, `FUSE_HAS_SYNCFS` | Later kernel patches have bit 44 as unchanged context. The flag is still untested |
+| The rest of K122, and K64 | Open, not attempted |
