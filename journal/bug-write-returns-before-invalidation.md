@@ -24,3 +24,23 @@ write waits for no watch, which is the deleted exception. It now requires that a
   second round for each write, which removes the pages and blocks fills before the commit. A writable page lease is such a round, and the script
   passed when its writer held one. But the write then waited 11.6 s for the stopped reader, where 3 s are promised, and only 64 clients could read the file. A separate
   protocol was not built: it would block every fill for as long as a large file has an open write. The zeros beside a truncation are [fixed](bug-truncation-zeroes-spliced-bytes.md).
+
+### Second attempt for K76: readers wait
+
+In a prototype, the leader withheld the reply to each read of a first chunk until every other watcher had acknowledged the file's pending notifications.
+The script passed, and so did its variant `mapped-reader`, in which a load sees the new bytes first. It was discarded for a deadlock:
+a fill locks its page and waits for another mount's removal, which waits for that mount's own fill. Only the removal's timeout of 1 s ends that.
+
+| 10 s of one-byte writes, beside mounts that load the byte | Writes | Longest write | Writes over 0.9 s |
+|---|--:|--:|--:|
+| 2 mounts, unchanged code | 8,193 | 8 ms | 0 |
+| 2 mounts, prototype | 5,576 | 1.06 s | 1 |
+| 3 mounts, prototype | 693 | 2.06 s | 7 |
+
+| Continuation | Obstacle, on paper |
+|---|---|
+| Only direct reads wait | Two loads still disagree, and the promise checker reports that too |
+| A removal skips a waiting fill, which starts again | Concurrent writers starve a page fault |
+| Later chunks | They change before any notification, so each read needs a further request to the inode's leader, and a notification of its own during an open write |
+| A new leader | It does not know the unfinished notifications, so reads of recently changed files would wait for up to 2.9 s |
+| Remove the pages before the commit | The kernel's size cannot be invalidated, so appends keep the bug |
