@@ -33,3 +33,8 @@ without `CAP_SYS_PTRACE`. `programs/slow-root-call-breaks-cached-reads` also rea
 | Raise the size only after `POSIX_FADV_DONTNEED` has evicted the page, which proves that it has no reference | A pipe or a mapping keeps its reference for any time |
 | Wait until the thread of a short READ sleeps again | A busy reader would delay every append, and a reader of a valid page sends no request |
 | Repeat a short READ whose page is being removed | Continuous appends would starve it, and in one trace the reply was current |
+
+Two leads come from reading, and neither was observed:
+
+- With iomap reads, the source marks a page beyond the size as valid without a READ. A `sendfile` that was forced to resume after a truncation left such a page on Linux 7.3, but the next reader sent a READ for it.
+- `KernelCaller::raise_size` takes a thread that is not runnable to have raised the size. It may be sleeping before that, or be invisible in another PID namespace's `/proc`.

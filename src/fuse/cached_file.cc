@@ -280,7 +280,10 @@ Task<bool> CachedFile::synchronize_once() {
   co_await lower_kernel_size();
   const std::uint64_t size = attributes_.size;
   const std::uint64_t truncation_count = truncation_count_;
+  ActivityGuard growth;
   if (std::exchange(has_outdated_pages_, false) && has_filled_) {
+    // A truncation may follow the growth. A page that is filled meanwhile would then be padded below `size`.
+    if (size > size_) growth = start_activity(Activity::Type::kChange, get_kernel_pages(size_));
     // Once the last writable lease has ended, other sessions change the file without one.
     const bool is_leased = lease_->is_writable() || !std::exchange(has_unleased_change_, false);
     const PageRanges unleased_pages =
@@ -294,6 +297,7 @@ Task<bool> CachedFile::synchronize_once() {
     is_kernel_size_smaller_ = true;
     may_have_shrunk_ |= attributes_.size < size;
   }
+  growth.reset();
   co_await raise_kernel_size();
   retire_greater_sizes(size_);
   // The caller of an overdue SETATTR can still restore a former size.
