@@ -141,8 +141,9 @@ Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, s
   if (!status) {
     files_.get_writeback_errors().record_error(handle->inode->permissions.inode_id, status);
     // Without the barrier, only a failed WRITE makes syncfs fail.
-    if (sync_barrier_.is_unavailable()) co_return status;
-    sync_barrier_.start_error_report(to_errno(status.code()));
+    if (sync_barrier_.is_unavailable())
+      co_return make_error(ErrorCode::kIo, "{}", status.error().to_string());
+    sync_barrier_.start_error_report();
   }
   request.send_reply(fuse_reply_write, content.size());
   co_return {};

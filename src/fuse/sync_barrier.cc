@@ -146,35 +146,35 @@ Task<> SyncBarrier::run_sentinel(int failure_count) {
     save_time_ = loop_.now();
   }
   const Status status = co_await save_writes_();
-  if (!status) start_error_report(to_errno(status.code()));
+  if (!status) start_error_report();
   while (is_reporting_) co_await changed_.wait();
 }
 
-void SyncBarrier::start_error_report(int error_number) {
+void SyncBarrier::start_error_report() {
   if (receives_syncfs_) return;
-  queued_error_number_ = error_number;
+  has_queued_error_ = true;
   if (!std::exchange(is_reporting_, true)) tasks_.spawn(report_queued_errors());
 }
 
 Task<> SyncBarrier::report_queued_errors() {
   bool has_warned = false;
-  while (const int error_number = std::exchange(queued_error_number_, 0)) {
-    const int result = co_await report_error(error_number);
+  while (std::exchange(has_queued_error_, false)) {
+    const int result = co_await report_error();
     if (result == 0) continue;
     if (!std::exchange(has_warned, true))
       loop_.get_logger().warn("{}",
                               make_system_error(result, "recording lost stores for syncfs").to_string());
-    queued_error_number_ = error_number;
+    has_queued_error_ = true;
     co_await sleep_for(loop_, kRetryInterval);
   }
   is_reporting_ = false;
   changed_.notify_all();
 }
 
-Task<int> SyncBarrier::report_error(int error_number) {
+Task<int> SyncBarrier::report_error() {
   int result = 0;
   for (const bool skips_fsync : {false, true}) {
-    const NodeId node_id = add_sentinel(error_number).get_node_id();
+    const NodeId node_id = add_sentinel(EIO).get_node_id();
     const std::function<int(const FileDescriptor&)> write_back =
         [node_id, skips_fsync](const FileDescriptor& directory) {
           return directory ? SentinelFile(directory, node_id).write_back_inode(skips_fsync) : errno;

@@ -57,7 +57,8 @@ class SyncBarrier {
   [[nodiscard]] bool is_unavailable() const { return attempt_error_number_ != 0; }
 
   // Makes the next syncfs on every descriptor fail, also one that is waiting for the barrier.
-  void start_error_report(int error_number);
+  // The error is always EIO, because some kernels do not record ETIMEDOUT.
+  void start_error_report();
 
   // For `save_writes`. Calls fsync on an open file from an own thread, and returns the error number or 0.
   // Returns no value if it cannot open the file.
@@ -81,7 +82,7 @@ class SyncBarrier {
   void finish_attempt(int error_number);
   [[nodiscard]] bool needs_close(const SentinelHolder& holder) const;
   // Returns the error number of a failed attempt, or 0.
-  Task<int> report_error(int error_number);
+  Task<int> report_error();
   Task<> report_queued_errors();
 
   EventLoop& loop_;
@@ -102,7 +103,7 @@ class SyncBarrier {
   MonotonicTime save_time_;
   MonotonicTime attempt_time_;
   int attempt_error_number_ = 0;  // Of the last attempt that has ended.
-  int queued_error_number_ = 0;
+  bool has_queued_error_ = false;
   bool is_reporting_ = false;
   std::vector<std::shared_ptr<Call>> calls_;
   Notifier changed_;
