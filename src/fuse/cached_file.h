@@ -95,6 +95,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // Call it as each WRITE of a system call arrives, and finish_write before its reply.
   WriteArrival record_write_request(std::uint64_t offset, std::uint64_t length);
   Task<> finish_write(WriteArrival arrival, bool has_succeeded);
+  void record_short_write(std::uint64_t end);
   // False if the caller of a request that has just arrived cannot have read `size` under the inode's lock.
   [[nodiscard]] bool is_kernel_size(std::uint64_t size) const;
   [[nodiscard]] bool has_write_failed() const { return has_write_failed_; }
@@ -260,6 +261,12 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // These add `size` to the sets in cached_file_sizes.cc.
   void add_former_size(std::uint64_t size);
   void add_greater_size(std::uint64_t size);
+  // For a reply whose caller raises the kernel's size to `end`, if that size is smaller.
+  void record_extension_reply(std::uint64_t end);
+  // For a reply that lowers the kernel's size to `end`, if that size is greater.
+  void record_short_fill(std::uint64_t end);
+  // True if a size in those sets satisfies `predicate`.
+  [[nodiscard]] bool has_other_size(const std::function<bool(std::uint64_t)>& predicate) const;
   void handle_former_size_expiry(std::uint64_t size, bool has_acquired_lock);
   void remove_former_sizes();
   // For the greater sizes up to `max_size`, which the kernel no longer has.

@@ -185,6 +185,7 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, PageRa
     content = content.slice(0, size_ - std::min(size_, pages.lower()));
     clipped_pages_ += pages & get_kernel_pages(size_);
   }
+  if (content.size() < length(pages)) record_short_fill(pages.lower() + content.size());
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   if (recent_fills_.size() == kRecentFillCount) recent_fills_.erase(recent_fills_.begin());
   if (allows_writable_mapping())
@@ -456,6 +457,7 @@ Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, st
   is_kernel_size_smaller_ |= !mode.keeps_size && offset + length > size_;
   if (!mode.keeps_size) {
     record_written_end(offset + length);
+    record_extension_reply(offset + length);
     reply_size_ = offset + length;
   }
   extension.reset();

@@ -8,6 +8,13 @@
 //   greater_sizes_      the kernel may have it, until a lowering is confirmed or size_ reaches it;
 //   former_sizes_       a call may have read it, until that call releases the lock;
 //   unconfirmed_sizes_  no own thread could acquire the lock, so the next request may still have it.
+//
+// The kernel takes its size from these sources only:
+//   attributes in a reply, and the mount's raise   a value of size_;
+//   the watchdog's raise                           kUnknownFileSize;
+//   the end of a WRITE or FALLOCATE                record_extension_reply, and then reply_size_;
+//   the end of a short WRITE                       record_short_write;
+//   the end of a short READ into the page cache    record_short_fill.
 #include <algorithm>
 
 #include "fuse/cached_file.h"
@@ -19,6 +26,13 @@ bool CachedFile::is_kernel_size(std::uint64_t size) const {
          former_sizes_.contains(size) ||
          (!unconfirmed_sizes_.empty() && *unconfirmed_sizes_.begin() <= size &&
           size <= *unconfirmed_sizes_.rbegin());
+}
+
+bool CachedFile::has_other_size(const std::function<bool(std::uint64_t)>& predicate) const {
+  return std::ranges::any_of(unapplied_sizes_.get_sizes(), predicate) ||
+         std::ranges::any_of(greater_sizes_, predicate) ||
+         std::ranges::any_of(former_sizes_.get_sizes(), predicate) ||
+         std::ranges::any_of(unconfirmed_sizes_, predicate);
 }
 
 bool CachedFile::may_raise_late() const {
@@ -70,18 +84,38 @@ void CachedFile::replace_size(std::uint64_t size) {
   }
 }
 
+void CachedFile::record_extension_reply(std::uint64_t end) {
+  if (end > size_) {
+    unapplied_sizes_.add_size(end);
+  } else if (end < size_ && needs_raise(end) &&
+             has_other_size([end](std::uint64_t size) { return size < end; })) {
+    // The caller can overtake the raise to size_.
+    add_former_size(end);
+  } else {
+    return;
+  }
+  request_synchronization();
+}
+
+void CachedFile::record_short_write(std::uint64_t end) {
+  unapplied_sizes_.add_size(end);
+  request_synchronization();
+}
+
+void CachedFile::record_short_fill(std::uint64_t end) {
+  // The lowering of that greater size also retires `end`.
+  if (end > size_ && has_other_size([end](std::uint64_t size) { return size > end; }))
+    greater_sizes_.insert(end);
+}
+
 WriteArrival CachedFile::record_write_request(std::uint64_t offset, std::uint64_t length) {
   WriteArrival arrival{
       .sequence = ++write_request_count_,
       .end = offset + length,
       .may_append = is_kernel_size(offset) || offset == continuation_offset_ || is_unknown_offset(offset),
       .precedes_expiry = kernel_file_.is_marker_queued()};
-  const auto is_below_end = [&](std::uint64_t size) { return size < arrival.end; };
   arrival.extends_kernel_size = size_ < arrival.end && !kernel_file_.has_size_expired() &&
-                                std::ranges::all_of(unapplied_sizes_.get_sizes(), is_below_end) &&
-                                std::ranges::all_of(greater_sizes_, is_below_end) &&
-                                std::ranges::all_of(former_sizes_.get_sizes(), is_below_end) &&
-                                std::ranges::all_of(unconfirmed_sizes_, is_below_end);
+                                !has_other_size([&](std::uint64_t size) { return size >= arrival.end; });
   continuation_offset_ = arrival.may_append ? std::optional(arrival.end) : std::nullopt;
   // The caller held the lock after their replacement, so later callers have read a newer size.
   unconfirmed_sizes_.clear();
@@ -95,18 +129,18 @@ Task<> CachedFile::finish_write(WriteArrival arrival, bool has_succeeded) {
     co_await kernel_file_.raise_size(size);
     if (size > size_) add_greater_size(size);
   }
+  if (has_succeeded) record_extension_reply(arrival.end);
   if (arrival.sequence != write_request_count_) co_return;
   continuation_offset_.reset();
-  if (has_succeeded) reply_size_ = arrival.end;
+  if (has_succeeded) reply_size_ = arrival.end <= size_ ? arrival.end : 0;
   if (arrival.end == size_) {
     if (has_succeeded && arrival.extends_kernel_size && !has_write_failed_) remove_former_sizes();
     co_return;
   }
+  if (!arrival.may_append) co_return;
   // The call's next WRITE has this offset.
-  if (arrival.may_append) add_former_size(arrival.end);
-  const bool raises_late = reply_size_ > size_;
-  if (raises_late) unapplied_sizes_.add_size(std::exchange(reply_size_, 0));
-  if (arrival.may_append || raises_late) request_synchronization();
+  add_former_size(arrival.end);
+  request_synchronization();
 }
 
 void CachedFile::record_sent_size() {

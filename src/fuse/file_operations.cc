@@ -173,6 +173,7 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   if (!written_length) handle->inode->append_gatherer.record_failure(arrival);
   co_await cache.finish_write(arrival, static_cast<bool>(written_length));
   SHOAL_CO_TRY(written_length);
+  if (*written_length < length) cache.record_short_write(offset + *written_length);
   handle->slow_writes.record_write(thread_id, arrival.end, call_start_time, loop_.now());
   request.send_reply(fuse_reply_write, *written_length);
   co_return {};

@@ -15,6 +15,7 @@
 #include <mutex>
 #include <set>
 
+#include "fuse/system_call.h"
 #include "fuse/thread_status.h"
 #include "runtime/async.h"
 
@@ -136,7 +137,19 @@ Task<std::optional<int>> KernelCaller::call_until_blocked(std::function<int()> f
 }
 
 Task<std::optional<int>> KernelCaller::notify_until_blocked(std::function<int()> notify) {
-  return run_until_blocked(std::move(notify), [] { return true; }, /*ends_thread=*/false);
+  const auto thread_id = std::make_shared<std::atomic<pid_t>>();
+  const auto publish_and_notify = [thread_id, notify = std::move(notify)] {
+    *thread_id = ::gettid();
+    return notify();
+  };
+  // A thread that sleeps before its system call, as in a page fault, has not notified the kernel yet.
+  const auto may_be_in_call = [thread_id] {
+    if (*thread_id == 0) return false;
+    const std::string_view text = read_system_call_text(*thread_id);
+    const std::optional<SystemCall> call = parse_system_call(text);
+    return text.empty() || (call && call->number == SYS_writev);
+  };
+  return run_until_blocked(publish_and_notify, may_be_in_call, /*ends_thread=*/false);
 }
 
 Task<std::optional<int>> KernelCaller::run_until_blocked(std::function<int()> function,
