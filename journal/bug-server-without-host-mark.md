@@ -8,6 +8,6 @@
 
 **Fix.** It exits, and names the path and the reason.
 
-**Cost.** A server needs a tmpfs at `/dev/shm`. A local user who creates its directory there first keeps it from starting until that is removed.
+**Cost.** A server needs a tmpfs at `/dev/shm`.
 
 **Test.** That script.

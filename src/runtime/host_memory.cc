@@ -22,8 +22,34 @@ namespace fs = std::filesystem;
 // ancestors.
 constexpr std::size_t kMappedBytes = HostMemory::kWordCount * sizeof(std::uint64_t);
 
+bool is_own_directory(const fs::path& path) {
+  struct stat attributes{};
+  return ::lstat(path.c_str(), &attributes) == 0 && S_ISDIR(attributes.st_mode) &&
+         attributes.st_uid == ::geteuid();
+}
+
+// Any user can take a predictable name in /dev/shm first, and release it later. So this user's directories
+// are `base_path` and `base_path`.XXXXXX, as far as it owns them. Returns the one that holds `file_name`, if
+// any.
+Result<fs::path> find_or_create_directory(const fs::path& base_path, const std::string& file_name) {
+  if (::mkdir(base_path.c_str(), 0700) < 0 && errno != EEXIST)
+    return make_file_error("create directory", base_path);
+  fs::path own_path;
+  std::error_code error;
+  for (fs::directory_iterator entry(base_path.parent_path(), error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (entry->path().stem() != base_path.filename() || !is_own_directory(entry->path())) continue;
+    own_path = entry->path();
+    if (::access((own_path / file_name).c_str(), F_OK) == 0) break;
+  }
+  if (error) return make_file_error("list", base_path.parent_path(), error.value());
+  if (!own_path.empty()) return own_path;
+  std::string random_path = base_path.native() + ".XXXXXX";
+  if (::mkdtemp(random_path.data()) == nullptr) return make_file_error("create directory", random_path);
+  return fs::path(random_path);
+}
+
 Result<FileDescriptor> open_private_directory(const fs::path& path) {
-  if (::mkdir(path.c_str(), 0700) < 0 && errno != EEXIST) return make_file_error("create directory", path);
   FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
   struct stat attributes{};
   struct statfs file_system{};
@@ -83,14 +109,15 @@ void remove_obsolete_files(const FileDescriptor& directory, const fs::path& path
 
 fs::path HostMemory::get_default_directory() { return fmt::format("/dev/shm/shoal-{}", ::geteuid()); }
 
-Result<HostMemory> HostMemory::open(const fs::path& data_directory, const fs::path& directory) {
+Result<HostMemory> HostMemory::open(const fs::path& data_directory, const fs::path& base_path) {
   std::error_code error;
   const std::string owner_path = fs::canonical(data_directory, error);
   if (error) return make_file_error("resolve", data_directory, error.value());
+  const std::string name = fmt::format("{:016x}", hash_bytes(owner_path));
+  SHOAL_ASSIGN(const fs::path directory, find_or_create_directory(base_path, name));
   SHOAL_ASSIGN(const FileDescriptor parent, open_private_directory(directory));
   remove_obsolete_files(parent, directory);
 
-  const std::string name = fmt::format("{:016x}", hash_bytes(owner_path));
   const std::string record = encode_owner(owner_path);
   FileDescriptor file(::openat(parent.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   // The write also allocates the page, so a full tmpfs causes no SIGBUS later.

@@ -17,10 +17,11 @@ class HostMemory {
   // Returns /dev/shm/shoal-UID.
   static std::filesystem::path get_default_directory();
 
-  // Requires that the caller has locked `data_directory`. Creates `directory` if it is missing, and removes
-  // its files whose data directories were deleted. Fails unless it is on tmpfs and private to the user.
+  // Requires that the caller has locked `data_directory`. The file is in the directory `base_path`, or
+  // in `base_path`.XXXXXX if another user has taken that name. Removes that directory's files whose data
+  // directories were deleted. Fails unless it is on tmpfs and private to the user.
   static Result<HostMemory> open(const std::filesystem::path& data_directory,
-                                 const std::filesystem::path& directory = get_default_directory());
+                                 const std::filesystem::path& base_path = get_default_directory());
 
   [[nodiscard]] std::span<std::uint64_t> get_words() const { return {words_.get(), kWordCount}; }
 
