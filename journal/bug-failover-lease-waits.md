@@ -24,13 +24,28 @@ All three terms include the 0.7 s for which a stopped mount's kernel keeps a siz
 lets a throttled `stat` [report the watchdog's size](kernel-limits.md#the-old-size-during-a-change-of-leader). That would trade a delay for a wrong answer, so it was not tried.
 Test: `failover-delays-change-of-shared-file`.
 
+No other rule for the successor is sound with these terms. Take a holder that the old leader served just before it failed, and that the
+successor cannot reach. The successor has the same log and receives the same messages as without that holder, which answers from its cache for a whole term.
+Counting from the old leader's last possible grant gains nothing after a kill, because the election follows the end of its lease at once.
+So the bound needs terms of 0.58 s, or a log entry that names every holder before its first grant. The latter makes a read wait for a commit, and was not built.
+
 K44, the stall of 1.1 to 1.9 s during growth with a failed leader, is open with it. Its length fits these waits, but it was neither traced nor measured again.
 
-## Open: a failover restarts the wait for a failed proxy (K47)
+## Fixed: a failover restarted the wait for a failed proxy (K47)
 
 With one of two sets down, a create waited 12.5 s, and 17.7 s if the other set was restarted meanwhile. The promise is 12 s.
-A new leader does not know when the proxy last renewed. The elapsed wait would have to be logged, as it is for [locks](silent-holders.md). That was not tried.
-Test: `failover-restarts-wait-for-failed-proxy`.
+
+**Cause.** A new leader or owner does not know when the proxy last renewed.
+
+**Fix.** Every 250 ms, a waiting revocation logs the elapsed part of the term in the record's mark, as is done for [locks](silent-holders.md).
+No leader grants a lease under such a mark, and every renewal since the revocation has carried the recall. So all leases end within the rest of the term.
+A mark whose change was abandoned is removed. The create took 12.0 s, and 13.1 s with a restart of all three servers.
+
+**Cost.** Four log entries a second for every 128 waiting records. A failover still adds its own duration and up to 250 ms, since no clock spans it.
+
+**Tests.** The scenario `failovers-of-cut-off-owner` checks the total wait in virtual time, and that the proxy's reader sees the change.
+`failover-restarts-wait-for-failed-proxy` allowed 0.8 s for the restart of a whole set, which has no promised duration. It now requires that the call
+returns within 12 s of that restart, which a restarted wait cannot.
 
 ## Limit: a dead client's locks
 

@@ -14,7 +14,7 @@ Status record_lock_silence(SetState& state, const pb::Silence& silence) {
   return {};
 }
 
-void record_writer_silence(SetState& state, const pb::Silence& silence) {
+void record_mark_silence(SetState& state, const pb::Silence& silence) {
   const pb::LeaseMark* existing = state.leases.find(silence.key());
   if (existing == nullptr || existing->marked_at() != silence.record_timestamp()) return;
   pb::LeaseMark mark = *existing;
@@ -38,7 +38,7 @@ Status record_silences(SetState& state, const pb::RecordSilences& request) {
     if (get_table(silence.key()) == Table::kFileLocks) {
       SHOAL_TRY(record_lock_silence(state, silence));
     } else {
-      record_writer_silence(state, silence);
+      record_mark_silence(state, silence);
     }
   }
   return {};

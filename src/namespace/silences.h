@@ -1,4 +1,4 @@
-// The logged silence of a lock holder or of a recalled writer, from which the next leader or owner counts on.
+// The logged silence of a lock holder or of a recalled proxy, from which the next leader or owner counts on.
 // Invariant: it is at most the time for which leaders could have received a renewal, and did not.
 #pragma once
 

@@ -178,6 +178,15 @@ bool LeaseGrantor::has_pending_recall(const LeaseKey& key) const {
   return pending != pending_recalls_.end() && pending->first.first == key;
 }
 
+Duration LeaseGrantor::get_remaining_recall_time(const LeaseKey& key) const {
+  Duration remaining_time{};
+  for (auto pending = pending_recalls_.lower_bound({key, 0});
+       pending != pending_recalls_.end() && pending->first.first == key; ++pending) {
+    remaining_time = std::max(remaining_time, pending->second.deadline - context_.loop.now());
+  }
+  return remaining_time;
+}
+
 Task<> LeaseGrantor::wait_for_recalls(LeaseKey key) {
   while (has_pending_recall(key)) {
     auto& [id, pending] = *pending_recalls_.lower_bound({key, 0});

@@ -56,6 +56,8 @@ class LeaseGrantor {
   // With recall id 0, the holder has ended all its leases and takes no more.
   void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall);
   [[nodiscard]] bool has_pending_recall(const LeaseKey& key) const;
+  // Returns the time until the last lease with a pending recall of `key` expires.
+  [[nodiscard]] Duration get_remaining_recall_time(const LeaseKey& key) const;
   Task<> wait_for_recalls(LeaseKey key);
   // No later renewal extends a lease that a proxy has now.
   void end_proxy_epochs();

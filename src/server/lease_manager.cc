@@ -121,6 +121,7 @@ Task<> LeaseManager::remove_unused_marks() {
     for (const auto& [key, mark] : marks) {
       if (is_shared_mark(mark)) {
         ++shared_mark_count_;
+        if (mark.silence_ms() != 0 && get_holders(key).revocation.expired()) unused_keys.push_back(key);
         continue;
       }
       const Holders& holders = get_holders(key);

@@ -4,12 +4,16 @@
 // A record with a shared mark is leased only to proxies (server/lease_proxy.h), for long terms. Any other is
 // leased to clients, for short terms. A new leader or owner recalls the former from every set, and waits out
 // the latter.
+//
+// While a revocation waits for a silent proxy, the elapsed part of the term is logged in the shared mark as
+// its silence. No lease is granted under such a mark, so a new leader or owner waits only for the rest.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -80,6 +84,7 @@ class LeaseManager {
     bool is_marking = false;
     bool has_quiet_grants = false;          // Of a wide directory's attributes, since the last invalidation.
     Timestamp recalled_takeover_clock = 0;  // The proxies' leases from before that takeover were recalled.
+    Timestamp recalled_mark_timestamp = 0;  // All leases under the mark with this marked_at were recalled.
   };
 
   Holders& get_holders(const std::string& key);
@@ -100,6 +105,9 @@ class LeaseManager {
   void recall_inherited_leases(const std::string& key, const pb::LeaseMark& mark);
   void recall_moved_leases();
   Task<std::shared_ptr<Revocation>> revoke_read_leases(std::string key);
+  // Returns the revocation of `key` if it still waits for a proxy, and then adds its silence to `command`.
+  std::shared_ptr<Revocation> add_proxy_silence(const std::string& key, pb::SetCommand& command);
+  Task<> log_proxy_silences();
   Task<Status> remove_mark_batch(std::span<std::string> keys);
   // Requires more shared marks than one batch.
   std::vector<std::string> list_oldest_shared_marks();
@@ -120,6 +128,8 @@ class LeaseManager {
   Notifier marking_finished_{context_.loop};
   std::map<std::string, Holders> holders_;
   GenerationCache<std::string, MonotonicTime> recall_times_;
+  std::set<std::string> revoking_shared_keys_;
+  TaskScope silence_task_;
   TaskScope tasks_;
 };
 

@@ -4,6 +4,7 @@
 #include "common/safety_rule.h"
 #include "layout/lease_names.h"
 #include "namespace/leases.h"
+#include "namespace/silences.h"
 #include "server/clock_error.h"
 #include "server/lease_manager.h"
 #include "server/move_announcer.h"
@@ -21,6 +22,10 @@ constexpr Duration kProxyTermPerSet = 1s;
 constexpr Duration kMinProxyTerm = 10s;
 constexpr Duration kMaxProxyTerm = 60s;
 constexpr Duration kMaxMarkWait = 100ms;
+// A failover or a move extends the wait for a silent proxy by up to this period.
+constexpr Duration kSilenceLogPeriod = 250ms;
+// Keeps a command below the size of a bulk command, which later ones can overtake.
+constexpr std::size_t kMaxSilenceBatchSize = 128;
 
 static_assert(std::max(kMaxDirectoryTerm, kProxyClientTerm) <= LeaseManager::kMaxReadLeaseTerm);
 
@@ -110,6 +115,7 @@ void LeaseManager::grant_to_proxy(const LeaseTarget& target, const pb::SetReques
   holders.last_used = context_.loop.now();
   const Duration term = update_proxy_term();
   const pb::LeaseMark* mark = context_.state.leases.find(target.key);
+  if (mark != nullptr && mark->silence_ms() != 0) return;
   if (mark == nullptr || !is_shared_mark(*mark) || mark->term_ms() * 1ms < term ||
       (mark->max_proxy_set_id() < proxy_set_id && is_enforced(SafetyRule::kLogProxySets))) {
     if (holders.is_marking) return;
@@ -191,15 +197,19 @@ void LeaseManager::invalidate_fenced_files(const pb::ExpireFileLocks& expiry) {
 
 MonotonicTime LeaseManager::get_inherited_expiry(const pb::LeaseMark& mark) const {
   if (mark.marked_at() > takeover_clock_ || !is_enforced(SafetyRule::kWaitOutPreviousLeases)) return {};
-  return takeover_time_ + add_clock_error(mark.term_ms() * 1ms);
+  return std::min(takeover_time_, context_.loop.now() - mark.silence_ms() * 1ms) +
+         add_clock_error(mark.term_ms() * 1ms);
 }
 
 void LeaseManager::recall_inherited_leases(const std::string& key, const pb::LeaseMark& mark) {
   const MonotonicTime expiry_time = get_inherited_expiry(mark);
-  if (expiry_time <= context_.loop.now() || !is_shared_mark(mark) ||
-      std::exchange(get_holders(key).recalled_takeover_clock, takeover_clock_) == takeover_clock_) {
+  if (expiry_time <= context_.loop.now() || !is_shared_mark(mark)) return;
+  Holders& holders = get_holders(key);
+  // A later takeover brings no further leases under a mark with a silence.
+  if (mark.silence_ms() != 0 &&
+      std::exchange(holders.recalled_mark_timestamp, mark.marked_at()) == mark.marked_at())
     return;
-  }
+  if (std::exchange(holders.recalled_takeover_clock, takeover_clock_) == takeover_clock_) return;
   for (SetId set_id = 1; set_id <= mark.max_proxy_set_id(); ++set_id)
     grantor_.start_inherited_recall(to_lease_key(key), set_id, expiry_time);
 }
@@ -231,10 +241,47 @@ Task<std::shared_ptr<LeaseManager::Revocation>> LeaseManager::revoke_read_leases
     const Duration delay = is_shared_mark(*mark) ? 0s : get_inherited_expiry(*mark) - now;
     if (delay <= 0s && !grantor_.has_pending_recall(lease_key)) break;
     recall_times_[key] = now;
+    if (is_shared_mark(*mark)) {
+      revoking_shared_keys_.insert(key);
+      if (silence_task_.empty()) silence_task_.spawn(log_proxy_silences());
+    }
     co_await (delay > 0s ? sleep_for(context_.loop, delay) : grantor_.wait_for_recalls(lease_key));
     recall_times_[key] = context_.loop.now();
   }
   co_return revocation;
+}
+
+std::shared_ptr<LeaseManager::Revocation> LeaseManager::add_proxy_silence(const std::string& key,
+                                                                          pb::SetCommand& command) {
+  const pb::LeaseMark* mark = context_.state.leases.find(key);
+  if (mark == nullptr || !is_shared_mark(*mark) || get_holders(key).revocation.expired()) return nullptr;
+  // The slot may have left and returned, with other leases.
+  recall_inherited_leases(key, *mark);
+  const Duration remaining_time = grantor_.get_remaining_recall_time(to_lease_key(key));
+  if (remaining_time == 0s) return nullptr;
+  add_silence(command, key, mark->marked_at(),
+              std::max<Duration>(add_clock_error(mark->term_ms() * 1ms) - remaining_time, 0s));
+  return get_holders(key).revocation.lock();
+}
+
+Task<> LeaseManager::log_proxy_silences() {
+  while (!revoking_shared_keys_.empty()) {
+    co_await sleep_for(context_.loop, kSilenceLogPeriod);
+    for (std::set<std::string> keys = std::exchange(revoking_shared_keys_, {}); !keys.empty();) {
+      pb::SetCommand command;
+      // They prevent grants until the marks do, even if their requests are cancelled.
+      RevocationList revocations;
+      while (!keys.empty() && revocations.size() < kMaxSilenceBatchSize) {
+        auto key = keys.extract(keys.begin());
+        if (std::shared_ptr<Revocation> revocation = add_proxy_silence(key.value(), command)) {
+          revocations.push_back(std::move(revocation));
+          revoking_shared_keys_.insert(std::move(key));
+        }
+      }
+      if (!revocations.empty())
+        static_cast<void>(co_await context_.start_proposal(command, {}, Urgency::kImmediate));
+    }
+  }
 }
 
 void LeaseManager::record_proxy_use(InodeId inode_id, bool is_directory) {

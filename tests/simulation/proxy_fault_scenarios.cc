@@ -171,6 +171,29 @@ void run_cut_off_owner(Simulation& simulation) {
   test_bed.verify_last_change(reader, test_bed.directory_id);
 }
 
+// The proxy goes on serving its reader until its lease expires, so the wait must not be too short either.
+void run_failovers_of_cut_off_owner(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  test_bed.start_renewals(reader, kOtherId);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.block_links(test_bed.get_cluster().list_members(kOwnerId),
+                       test_bed.get_cluster().list_members(kProxyId));
+  const Operation& change = test_bed.start_change(test_bed.directory_id);
+  Duration outage_duration{};
+  for (int count = 0; count < 2; ++count) {
+    simulation.run_for(3s);
+    const Duration crash_time = simulation.now();
+    test_bed.restart_leader(kOwnerId);
+    test_bed.wait_for_leader(kOwnerId);
+    outage_duration += simulation.now() - crash_time;
+  }
+  expect_true(
+      test_bed.wait_for_return(change).return_time - change.call_time < kMaxOutageDelay + outage_duration,
+      "a new owner restarted the wait for a proxy: {}", change.describe());
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
 void run_proxy_set_outage(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
@@ -404,6 +427,7 @@ const DirectedScenarios kScenarios{{"link-during-prefetch", run_link_during_pref
                                    {"deposed-proxy", run_deposed_proxy},
                                    {"deposed-owner", run_deposed_owner},
                                    {"cut-off-owner", run_cut_off_owner},
+                                   {"failovers-of-cut-off-owner", run_failovers_of_cut_off_owner},
                                    {"proxy-set-outage", run_proxy_set_outage},
                                    {"owner-failovers-during-recall", run_owner_failovers_during_recall},
                                    {"change-long-after-failover", run_change_long_after_failover},

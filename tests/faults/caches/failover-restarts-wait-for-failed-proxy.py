@@ -1,6 +1,7 @@
 """While one of two sets is down, a change of a shared directory on the other may wait 12 s for the failed proxy.
 
 The owner restarts before the call, so that its new leader recalls from every set, and again during the call.
+The call must then wait only for the rest, so it must return within 12 s of that restart.
 With --control the second restart is omitted.
 """
 # Properties: seconds=35 timeout=120
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, Cluster, log, run_test
 
-MAX_DELAY = 12 + 2 * 0.4
+PROXY_WAIT = 12
 
 
 def check_promise():
@@ -33,11 +34,12 @@ def check_promise():
     start_time = time.monotonic()
     change = ThreadPoolExecutor(1).submit(clients[0].publish_file, "/file")
     time.sleep(5)
+    restart_time = time.monotonic()
     if not IS_CONTROL:
         restart_owner()
     change.result()
     log(description := f"the create took {time.monotonic() - start_time:.1f} s")
-    return time.monotonic() - start_time > MAX_DELAY and description
+    return time.monotonic() - restart_time >= PROXY_WAIT and description
 
 
 run_test(check_promise)
