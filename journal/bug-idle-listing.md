@@ -10,4 +10,5 @@ A model that stressed the system independently found `stress/idle-listing-makes-
 **Cost.** One more commit on each set for a listing that lasts over 1 s.
 
 **Open: the tombstones of K35.** RocksDB still passes the tombstones of a mass removal within one step. That is a delay, and gives no wrong result.
-A bound needs scans that can be suspended while an entry is applied. It was not attempted, and has no test.
+A bound needs scans that can be suspended while an entry is applied. It was not attempted.
+`LocalEngineTest.FirstScanPassesEveryTombstoneOnTheEventLoop` is its expected failure. It counts tombstones, since the stall depends on the machine.

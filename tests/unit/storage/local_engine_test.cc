@@ -1,6 +1,8 @@
 // The engine on the real event loop, disk and RocksDB.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <rocksdb/perf_context.h>
 
 #include <fstream>
 #include <set>
@@ -147,6 +149,25 @@ TEST_F(LocalEngineTest, FindsAKeyThatIsWrittenAmongTombstones) {
     commit({{key, "again"}});
   }
   EXPECT_EQ(loop_.run_until_complete(read_state(*engine_)).size(), 3U);
+}
+
+// An expected failure: the README lists the stall after a mass removal.
+TEST_F(LocalEngineTest, FirstScanPassesEveryTombstoneOnTheEventLoop) {
+  constexpr std::uint64_t kKeyCount = 3000;
+  Operations operations;
+  for (std::uint64_t index = 0; index < kKeyCount; ++index)
+    operations.push_back({fmt::format("key{}", index), "value"});
+  commit(operations);
+  ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
+  // No compaction drops the tombstones while it exists.
+  const std::unique_ptr<Checkpoint> checkpoint = engine_->create_checkpoint();
+  for (Operation& operation : operations) operation.value.reset();
+  commit(operations);
+  ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
+  rocksdb::get_perf_context()->Reset();
+  ASSERT_TRUE(engine_->scan("key", "kez", [](std::string_view, std::string_view) { return false; }));
+  const std::uint64_t tombstone_count = rocksdb::get_perf_context()->internal_delete_skipped_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(tombstone_count, kKeyCount), "tombstone_count");
 }
 
 TEST(LocalFileTest, ReportsAnUnreadableBlockAsCorruption) {
