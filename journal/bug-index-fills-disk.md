@@ -21,5 +21,5 @@ In one run with the full reserve of 1 GiB, on ext4 disks of 17 GB with 2.2 GB fr
 |---|---|
 | K22, reuse | Fixed as far as measured: compactions no longer hide space. In one run on ext4, 10,094 of 10,283 removed 4 KiB files fit again |
 | K22, a chunk on a full set | A limit: a chunk's slot decides its set |
-| K25 | Open. Another program filled three ext4 disks for 3 s, took the released ballast too, and kept its files. Removals succeeded, and two members freed their space. The third could not flush its index, and the set accepted no write in the next 30 s. `storage/other-program-takes-ballast` is expected to fail. Freeing needs an index flush, and that program takes whatever a server releases for it |
+| K25 | [Fixed](bug-other-program-takes-ballast.md) |
 | K26 | A limit, now of at most 1/16 of the reserve. In one run, commits paused for at most 0.5 s once the other program's files were removed. RocksDB retries every 5 s |

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "runtime/file_descriptor.h"
+#include "storage/ballast_file_system.h"
 
 namespace shoal::storage {
 namespace {
@@ -62,7 +63,7 @@ class CheckedFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
 
 class CheckedFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  CheckedFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  CheckedFileSystem() : FileSystemWrapper(create_ballast_file_system()) {}
 
   [[nodiscard]] const char* Name() const override { return "CheckedFileSystem"; }
 

@@ -115,6 +115,12 @@ Result<CleaningPlan> plan_cleaning(SegmentFiles& files, SegmentId segment_id,
                                        : plan_economical_cleaning(std::move(live_extents), file_size);
 }
 
+CleaningPlan plan_hole_punching(std::span<const Extent> live_extents, std::uint64_t file_size) {
+  CleaningPlan plan{.holes = find_holes(live_extents, file_size, kDiskBlockSize)};
+  plan.allocated_bytes = subtract_holes(file_size, plan.holes);
+  return plan;
+}
+
 std::span<const Extent> get_copy_group(std::span<const Extent> extents, std::uint64_t max_bytes) {
   const std::size_t max_count = std::min(extents.size(), kMaxGroupBlobCount);
   std::size_t count = 0;

@@ -34,6 +34,9 @@ struct CleaningPlan {
 Result<CleaningPlan> plan_cleaning(SegmentFiles& files, SegmentId segment_id,
                                    std::vector<Extent> live_extents, CleaningMode mode);
 
+// Frees every whole block outside `live_extents`, and moves nothing.
+CleaningPlan plan_hole_punching(std::span<const Extent> live_extents, std::uint64_t file_size);
+
 // Returns the first `extents` that one synced write copies: at least one, and about `max_bytes` at most.
 std::span<const Extent> get_copy_group(std::span<const Extent> extents, std::uint64_t max_bytes);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <limits>
+#include "storage/emergency_ballast.h"
+#include "storage/space_monitor.h"
 
 namespace shoal::storage {
 namespace {
@@ -18,6 +20,7 @@ constexpr std::size_t kMaxAppliedCachedEntryCount = 4096;
 constexpr Duration kBacklogPollInterval = 1ms;
 // In units of reclaim_interval. The wait is bounded, because the garbage may be in the log itself.
 constexpr int kMaxSpaceWaitIntervalCount = 2;
+constexpr std::uint64_t kRetainedBallastPercent = 95;  // After each kNoSpaceRetryDelay.
 
 std::uint64_t get_cache_charge(const LogEntry& entry) {
   return entry.get_byte_count() + kCachedEntryOverheadBytes;
@@ -174,9 +177,13 @@ Task<> SegmentedLog::write_frames() {
 // A write that finds the disk full is repeated with the same content. A failed sync is never repeated.
 Task<Result<Frame>> SegmentedLog::write_frame(Frame frame) {
   const auto shared_frame = std::make_shared<Frame>(std::move(frame));
-  while (true) {
+  // The log leaves half of the emergency ballast for the index flush that frees space. If that frees too
+  // little, it needs the removals of this frame, or its sync.
+  std::uint64_t min_ballast_size =
+      compute_ballast_size(context_.options, context_.statistics.segment_bytes) / 2;
+  for (;; min_ballast_size = min_ballast_size * kRetainedBallastPercent / 100) {
     const MonotonicTime start_time = context_.loop.now();
-    const Status status = co_await start_write(shared_frame);
+    const Status status = co_await start_write(shared_frame, min_ballast_size);
     if (status) {
       context_.sync_latencies.add_sample(start_time, context_.loop.now());
       co_return std::move(*shared_frame);
@@ -188,7 +195,8 @@ Task<Result<Frame>> SegmentedLog::write_frame(Frame frame) {
 
 // A small frame goes from the event loop to the device. A large one would take the loop too long to encode,
 // and the kernel does not extend a file asynchronously.
-Future<Status> SegmentedLog::start_write(const std::shared_ptr<Frame>& frame) {
+Future<Status> SegmentedLog::start_write(const std::shared_ptr<Frame>& frame,
+                                         std::uint64_t min_ballast_size) {
   std::uint64_t byte_count = 0;
   for (const LogEntryPointer& entry : frame->entries) byte_count += get_cache_charge(*entry);
   if (allocator_.has_high_write_rate()) frame_buffer_->use_huge_pages();
@@ -197,11 +205,14 @@ Future<Status> SegmentedLog::start_write(const std::shared_ptr<Frame>& frame) {
     const std::size_t size = encode_frame(*frame, salt, *buffer, min_size).size();
     return SyncedWrite{file, frame->header.position.offset, buffer->get_bytes(size)};
   };
+  const auto run_write = [&disk = context_.disk, min_ballast_size](const SyncedWrite& write) {
+    return write_with_emergency_space(disk, write, min_ballast_size);
+  };
   if (byte_count > kMaxEventLoopFrameBytes)
-    return context_.run_on_disk(DiskQueue::kLog, [encode] { return write_and_sync(encode()); });
+    return context_.run_on_disk(DiskQueue::kLog, [run_write, encode] { return run_write(encode()); });
   SyncedWrite write = encode();
   if (write.content.size() > allocator_.get_preallocated_bytes())
-    return context_.run_on_disk(DiskQueue::kLog, [write] { return write_and_sync(write); });
+    return context_.run_on_disk(DiskQueue::kLog, [run_write, write] { return run_write(write); });
   const Promise<Status> promise(context_.loop);
   context_.disk.submit_synced_write(std::move(write),
                                     [promise](Status status) { promise.set_value(std::move(status)); });

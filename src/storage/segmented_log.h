@@ -45,7 +45,7 @@ class SegmentedLog {
   Frame collect_frame();
   Task<> write_frames();
   Task<Result<Frame>> write_frame(Frame frame);
-  Future<Status> start_write(const std::shared_ptr<Frame>& frame);
+  Future<Status> start_write(const std::shared_ptr<Frame>& frame, std::uint64_t min_ballast_size);
   void finish_frame(Frame frame);
   Task<Status> load_run(LogIndex index);
   [[nodiscard]] LogEntryPointer find_loaded_entry(LogIndex index) const;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "storage/aligned_buffer.h"
+#include "storage/emergency_ballast.h"
 
 namespace shoal::storage {
 namespace {
@@ -32,19 +33,30 @@ std::uint64_t get_min_available_bytes(const EngineContext& context) {
                   get_min_free_bytes(context) + kOpenSegmentCount * context.options.min_segment_bytes);
 }
 
-std::uint64_t compute_ballast_size(const StorageOptions& options, std::uint64_t used_bytes) {
-  return std::clamp(std::bit_floor(used_bytes / kUsedBytesPerBallastByte), options.min_segment_bytes,
-                    options.max_segment_bytes);
+// Returns 0 for a missing file.
+Result<std::uint64_t> measure_ballast(Disk& disk, const char* path) {
+  const Result<std::shared_ptr<File>> file = disk.open_file(path, {});
+  if (file.code() == ErrorCode::kNotFound) return std::uint64_t{0};
+  SHOAL_TRY(file);
+  return (*file)->get_size();
+}
+
+Status grow_ballast(Disk& disk, const char* path, std::uint64_t size) {
+  SHOAL_ASSIGN(const std::shared_ptr<File> file, disk.open_file(path, {.create = true}));
+  SHOAL_ASSIGN(const std::uint64_t current_size, file->get_size());
+  return current_size < size ? file->allocate(size) : Status();
 }
 
 // Returns how much the ballast grows until segments take `segment_bytes`, or 0 while it is deleted.
 Result<std::uint64_t> measure_ballast_growth(Disk& disk, const StorageOptions& options,
                                              std::uint64_t segment_bytes) {
-  const Result<std::shared_ptr<File>> file = disk.open_file(kBallastPath, {});
-  if (file.code() == ErrorCode::kNotFound) return std::uint64_t{0};
-  SHOAL_TRY(file);
-  SHOAL_ASSIGN(const std::uint64_t size, (*file)->get_size());
-  return std::max(size, compute_ballast_size(options, segment_bytes)) - size;
+  std::uint64_t growth_bytes = 0;
+  for (const char* path : {kBallastPath, kEmergencyBallastPath}) {
+    SHOAL_ASSIGN(const std::uint64_t size, measure_ballast(disk, path));
+    if (size == 0) break;
+    growth_bytes += std::max(size, compute_ballast_size(options, segment_bytes)) - size;
+  }
+  return growth_bytes;
 }
 
 Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace& space,
@@ -55,16 +67,21 @@ Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace
     return status.code() == ErrorCode::kNotFound ? Status() : status;
   }
   const std::uint64_t size = compute_ballast_size(options, used_bytes);
-  if (space.available_bytes < reserve_bytes + size) return {};
-  SHOAL_ASSIGN(const std::shared_ptr<File> file, disk.open_file(kBallastPath, {.create = true}));
-  SHOAL_ASSIGN(const std::uint64_t current_size, file->get_size());
-  return current_size < size ? file->allocate(size) : Status();
+  if (space.available_bytes < reserve_bytes + 2 * size) return {};
+  SHOAL_TRY(grow_ballast(disk, kEmergencyBallastPath, size));
+  return grow_ballast(disk, kBallastPath, size);
 }
 
 }  // namespace
 
 std::uint64_t get_reserve_bytes(const StorageOptions& options, std::uint64_t total_bytes) {
   return std::min(options.reserve_bytes, total_bytes / kTotalBytesPerReserveByte);
+}
+
+std::uint64_t compute_ballast_size(const StorageOptions& options, std::uint64_t used_bytes) {
+  return std::clamp(std::bit_floor(used_bytes / kUsedBytesPerBallastByte), options.min_segment_bytes,
+                    options.max_segment_bytes) /
+         2;
 }
 
 Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
@@ -88,6 +105,12 @@ Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
   return DiskCapacity{.total_bytes = total_bytes,
                       .segment_bytes = segment_bytes - excess_bytes,
                       .index_headroom_bytes = headroom_bytes - std::min(headroom_bytes, excess_bytes)};
+}
+
+Status refill_emergency_ballast(Disk& disk, const StorageOptions& options, std::uint64_t allocated_bytes) {
+  const Status status =
+      grow_ballast(disk, kEmergencyBallastPath, compute_ballast_size(options, allocated_bytes));
+  return status.code() == ErrorCode::kNoSpace ? Status() : status;
 }
 
 bool is_measurement_due(const EngineContext& context, std::uint64_t logged_bytes) {

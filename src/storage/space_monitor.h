@@ -1,5 +1,5 @@
 // Measures and divides the disk space, and maintains the ballast: a file that is deleted when the disk
-// fills, so that removals can still be logged and the index flushed.
+// fills, and that of storage/emergency_ballast.h, so that removals can still be logged and the index flushed.
 //
 // Data is admitted while more than the reserve is available. The free space, in units of the reserve, decides
 // the rest: below 2 garbage is freed urgently, below 3/4 new data waits for that, below 3/8 the log is no
@@ -16,9 +16,15 @@ namespace shoal::storage {
 
 std::uint64_t get_reserve_bytes(const StorageOptions& options, std::uint64_t total_bytes);
 
+// Of each of the two ballast files, while segments take `used_bytes`.
+std::uint64_t compute_ballast_size(const StorageOptions& options, std::uint64_t used_bytes);
+
 // Adjusts the ballast and measures a disk on which segments take `allocated_bytes`. Blocks.
 Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
                                       std::uint64_t allocated_bytes, const IndexSize& index_size = {});
+
+// Takes whatever free space it needs, before another program does. Blocks.
+Status refill_emergency_ballast(Disk& disk, const StorageOptions& options, std::uint64_t allocated_bytes);
 
 // True if the disk must be measured again after `logged_bytes`. The index, and other servers on the same file
 // system, grow with the log and can take a multiple of it.

@@ -35,7 +35,9 @@ std::uint64_t sum_new_garbage(std::span<const CleaningCandidate> candidates) {
 }  // namespace
 
 Task<> SpaceReclaimer::free_space() {
-  if (context_.loop.now() >= retry_time_) retry_failed_segments();
+  if (context_.loop.now() >= retry_time_ ||
+      (has_deferred_moves_ && context_.space.free_bytes >= context_.options.min_segment_bytes))
+    retry_failed_segments();
   if (!is_short_of_space(context_)) co_await run_pass(CleaningMode::kEconomical);
   while (is_short_of_space(context_)) {
     if (!co_await run_pass(CleaningMode::kUrgent)) break;
@@ -104,8 +106,13 @@ Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
     if (copy_budget_bytes_ == 0 || is_short_of_space(context_) != (mode == CleaningMode::kUrgent)) break;
   }
   if (!is_short_of_space(context_)) co_return has_succeeded;
-  const Status synced = co_await context_.run_on_disk(DiskQueue::kBackground,
-                                                      [files = files_] { return files->sync_removals(); });
+  const Status synced = co_await context_.run_on_disk(
+      DiskQueue::kBackground,
+      [files = files_, &disk = context_.disk, options = context_.options,
+       allocated_bytes = state_.get_catalog().get_totals().allocated_bytes]() -> Status {
+        SHOAL_TRY(files->sync_removals());
+        return refill_emergency_ballast(disk, options, allocated_bytes);
+      });
   co_return has_succeeded&& synced;
 }
 
@@ -115,10 +122,13 @@ void SpaceReclaimer::update_space() {
   context_.space = compute_space(context_, usage);
 }
 
-// An unreadable segment is left alone until retry_time_, or until it changes, as when the scrub repairs it.
 void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
   context_.loop.get_logger().warn("cannot free space: segment_id={}: {}", segment_id, error.to_string());
-  if (error.code == ErrorCode::kNoSpace) return;
+  if (error.code != ErrorCode::kNoSpace) defer_segment(segment_id);
+}
+
+// The segment is left alone until it is retried, or until it changes, as when the scrub repairs it.
+void SpaceReclaimer::defer_segment(SegmentId segment_id) {
   SegmentUsage& usage = state_.get_catalog().modify_usage(segment_id);
   usage.tolerated_garbage_bytes += usage.get_new_garbage_bytes();
   usage.irreducible_garbage_bytes = usage.get_garbage_bytes();
@@ -129,6 +139,7 @@ void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
 }
 
 void SpaceReclaimer::retry_failed_segments() {
+  has_deferred_moves_ = false;
   for (const SegmentId segment_id : std::exchange(failed_segment_ids_, {})) {
     if (!state_.get_catalog().get_usage_table().contains(segment_id)) continue;
     SegmentUsage& usage = state_.get_catalog().modify_usage(segment_id);
@@ -186,6 +197,27 @@ Task<Status> SpaceReclaimer::punch_hole(SegmentId segment_id, Hole hole) {
   co_return {};
 }
 
+Task<Status> SpaceReclaimer::punch_holes(SegmentId segment_id, std::span<const Hole> holes) {
+  if (holes.empty()) co_return {};
+  for (const Hole& hole : holes) SHOAL_CO_TRY(co_await punch_hole(segment_id, hole));
+  // Otherwise a power loss could restore blocks that the usage record counts as freed.
+  co_return co_await run_on_segment(segment_id, &File::sync);
+}
+
+Task<Status> SpaceReclaimer::shrink_without_copying(SegmentId segment_id, std::span<const Extent> extents) {
+  SHOAL_CO_ASSIGN(const std::uint64_t size,
+                  co_await context_.run_on_disk(DiskQueue::kBackground, [files = files_, segment_id] {
+                    return files->get_segment_size(segment_id);
+                  }));
+  const CleaningPlan plan = plan_hole_punching(extents, size);
+  SHOAL_CO_TRY(co_await punch_holes(segment_id, plan.holes));
+  state_.get_catalog().modify_usage(segment_id).allocated_bytes = plan.allocated_bytes;
+  // Each further pass would spend emergency ballast on its index flush.
+  defer_segment(segment_id);
+  has_deferred_moves_ = true;
+  co_return {};
+}
+
 Task<Status> SpaceReclaimer::delete_segment(SegmentId segment_id) {
   if (should_pace_freeing()) {
     const Result<std::uint64_t> size = co_await context_.run_on_disk(
@@ -210,12 +242,10 @@ Task<Status> SpaceReclaimer::shrink_segment(CleaningCandidate candidate,
   }
   SHOAL_CO_ASSIGN(CleaningPlan plan, co_await context_.run_on_disk(
                                          DiskQueue::kBackground, [files = files_, segment_id, mode = mode_,
-                                                                  live = *std::move(extents)]() mutable {
+                                                                  live = *extents]() mutable {
                                            return plan_cleaning(*files, segment_id, std::move(live), mode);
                                          }));
-  for (const Hole& hole : plan.holes) SHOAL_CO_TRY(co_await punch_hole(segment_id, hole));
-  // Otherwise a power loss could restore blocks that the usage record counts as freed.
-  if (!plan.holes.empty()) SHOAL_CO_TRY(co_await run_on_segment(segment_id, &File::sync));
+  SHOAL_CO_TRY(co_await punch_holes(segment_id, plan.holes));
   SegmentUsage& usage = state_.get_catalog().modify_usage(segment_id);
   usage.allocated_bytes = plan.allocated_bytes;
   usage.tolerated_garbage_bytes = plan.extents_to_move.empty() ? plan.garbage_bytes : 0;
@@ -230,7 +260,10 @@ Task<Status> SpaceReclaimer::shrink_segment(CleaningCandidate candidate,
        !remaining.empty() && !should_abandon_moves();) {
     const std::span<const Extent> group = get_copy_group(remaining, copy_budget_bytes_);
     remaining = remaining.subspan(group.size());
-    SHOAL_CO_TRY(co_await move_extents(segment_id, {group.begin(), group.end()}));
+    const Status status = co_await move_extents(segment_id, {group.begin(), group.end()});
+    if (status.code() == ErrorCode::kNoSpace)
+      SHOAL_CO_TRY(co_await shrink_without_copying(segment_id, *extents));
+    SHOAL_CO_TRY(status);
   }
   co_return {};
 }

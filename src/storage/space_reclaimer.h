@@ -34,6 +34,7 @@ class SpaceReclaimer {
   void update_space();
   Task<> wait_for_readers();
   void handle_failure(SegmentId segment_id, const Error& error);
+  void defer_segment(SegmentId segment_id);
   void retry_failed_segments();
   Future<Status> run_on_segment(SegmentId segment_id, std::function<Status(File&)> work);
   // True if the pass has used its copy budget, or a load has started that would have deferred it.
@@ -41,6 +42,9 @@ class SpaceReclaimer {
   [[nodiscard]] bool should_pace_freeing() const;
   // Frees `hole`, a few MiB at a time while should_pace_freeing().
   Task<Status> punch_hole(SegmentId segment_id, Hole hole);
+  Task<Status> punch_holes(SegmentId segment_id, std::span<const Hole> holes);
+  // For a disk that has no space for a copy. `extents` are those of the flushed index.
+  Task<Status> shrink_without_copying(SegmentId segment_id, std::span<const Extent> extents);
   Task<Status> delete_segment(SegmentId segment_id);
   Task<Status> shrink_segment(CleaningCandidate candidate, std::shared_ptr<IndexReader> snapshot);
   Task<Status> move_extents(SegmentId segment_id, std::vector<Extent> extents);
@@ -57,7 +61,8 @@ class SpaceReclaimer {
   bool was_busy_at_pass_start_ = false;
   std::optional<SegmentPosition> pack_end_;  // The pack that receives moved blobs.
   absl::btree_set<SegmentId> failed_segment_ids_;
-  MonotonicTime retry_time_;  // Of failed_segment_ids_.
+  bool has_deferred_moves_ = false;  // Some of them are retried as soon as space is free.
+  MonotonicTime retry_time_;         // Of failed_segment_ids_.
 };
 
 }  // namespace shoal::storage

@@ -1,14 +1,19 @@
 """Another program fills the disks of a set, and takes what the servers release. Removals must still free space.
 
+With --small-files, two of three files are truncated, so that the servers must copy the others to free space.
 With --control, that program removes its files again.
 """
-# Properties: seconds=40 needs=loop
+# Properties: seconds=40 needs=loop variant=small-files
 import os
+import sys
 import time
 
 from harness import IS_CONTROL, MIB, Cluster, get_call_result, log, publish_files, run_test, wait_until
 
-PATHS = [f"/file{index}" for index in range(40)]
+HAS_SMALL_FILES = "--small-files" in sys.argv
+FILE_COUNT, FILE_SIZE = (1500, 24 * 1024) if HAS_SMALL_FILES else (40, MIB)
+PATHS = [f"/file{index}" for index in range(FILE_COUNT)]
+TRUNCATED_PATHS = PATHS[::3] + PATHS[1::3] if HAS_SMALL_FILES else PATHS
 
 
 def fill_disk(descriptor):
@@ -23,7 +28,8 @@ def check_promise():
         cluster.create_disk(name, 256)
     cluster.create_volume(3)
     client = cluster.connect_client()
-    publish_files(client, PATHS, MIB)
+    publish_files(client, PATHS, FILE_SIZE)
+    time.sleep(3 if HAS_SMALL_FILES else 0)  # An idle server flushes its index.
     descriptors = [os.open(disk + "/other", os.O_WRONLY | os.O_CREAT) for disk in cluster.disks.values()]
     for _ in range(500):
         for descriptor in descriptors:
@@ -32,13 +38,13 @@ def check_promise():
     for descriptor in descriptors if IS_CONTROL else []:
         os.ftruncate(descriptor, 0)
     start_time = time.monotonic()
-    for path in PATHS:
+    for path in TRUNCATED_PATHS:
         if result := client.truncate(path, 0):
             return f"no space was freed: shoal_truncate returned {result}"
     is_writable = wait_until(lambda: client.publish_file("/new", bytes(MIB)) == 0, 20)
     log(f"after {time.monotonic() - start_time:.1f} s, free MiB:", [cluster.get_free_mib(n) for n in cluster.disks])
     if not is_writable:
-        return "no space was freed by the truncation of all files"
+        return f"no space was freed by the truncation of {len(TRUNCATED_PATHS)} files"
 
 
 run_test(check_promise)
