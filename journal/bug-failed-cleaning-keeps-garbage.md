@@ -19,4 +19,4 @@ Found by a model that read the storage code. After a transient error, a segment'
 | `EIO` from `sync_file_range` aborts in RocksDB | A limit: the server must stop after a failed sync anyway, and restarts normally |
 | Each repaired blob takes a pack outside the space check | Open, not reproduced |
 | A repair asks a silent peer first | Open, not reproduced |
-| A leader whose large packets are dropped never hands over | Open; see bug-delay-verdicts.md |
+| A leader whose large packets are dropped never hands over | Fixed; see bug-leader-with-wrong-mtu.md |

@@ -16,6 +16,7 @@ void add_set(const pb::ReplicaSet& replica_set, std::span<const Result<pb::NodeS
   pb::SetStatus& set = *status.add_sets();
   set.set_id(replica_set.id());
   std::uint64_t leader_term = 0;
+  bool has_checksum_mismatch = false;
   for (int index = 0; index < replica_set.servers_size(); ++index) {
     const pb::ServerEndpoint& endpoint = replica_set.servers(index);
     const pb::ReplicaStatus replica = nodes[index] ? nodes[index]->replica() : pb::ReplicaStatus();
@@ -36,13 +37,14 @@ void add_set(const pb::ReplicaSet& replica_set, std::span<const Result<pb::NodeS
       leader_term = replica.term();
       set.set_leader_name(endpoint.name());
       set.set_is_disputed(replica.is_disputed());
+      has_checksum_mismatch = replica.has_checksum_mismatch();
     }
   }
   if (set.leader_name().empty() || set.is_disputed()) return;
   const bool is_complete = std::ranges::all_of(set.members(), [](const pb::MemberStatus& member) {
     return member.is_alive() && !member.is_rejoining() && member.divergence().empty();
   });
-  set.set_health(is_complete ? pb::SetStatus::HEALTHY : pb::SetStatus::DEGRADED);
+  set.set_health(is_complete && !has_checksum_mismatch ? pb::SetStatus::HEALTHY : pb::SetStatus::DEGRADED);
 }
 
 }  // namespace

@@ -82,6 +82,14 @@ pb::SetStatus build_set_status(const ServerMonitor& monitor, const pb::SetRecord
   return status;
 }
 
+void report_checksum_mismatch(const ServerMonitor& monitor, pb::SetStatus& set, pb::ClusterStatus& status) {
+  const pb::Heartbeat* leader = monitor.find_leader(set.id());
+  if (leader == nullptr || !leader->replica().has_checksum_mismatch()) return;
+  status.add_warnings(
+      fmt::format("the write checksums of set {} differ, and its replicas are being compared", set.id()));
+  if (set.health() == pb::SetStatus::HEALTHY) set.set_health(pb::SetStatus::DEGRADED);
+}
+
 // A member answers Raft heartbeats even if it cannot write its log.
 void report_stalled_logs(const ServerMonitor& monitor, pb::SetStatus& set, pb::ClusterStatus& status) {
   const pb::Heartbeat* leader = monitor.find_leader(set.id());
@@ -112,6 +120,7 @@ void add_set_statuses(const ServerMonitor& monitor, pb::ClusterStatus& status) {
     set.set_slot_count(slots_by_owner[set_id].count_values());
     set.set_target_slot_count(targets[index]);
     report_stalled_logs(monitor, set, status);
+    report_checksum_mismatch(monitor, set, status);
   }
 }
 

@@ -12,8 +12,9 @@ constexpr Duration kPollTimeout = 2s;
 // How long a member may be unreachable, or behind the comparison entry.
 constexpr Duration kMemberTimeout = 5s;
 
-bool has_majority_digest(const pb::ReplicaComparison& comparison, const wire::Membership& membership) {
-  return std::ranges::any_of(count_voters(comparison, membership), [&](const auto& item) {
+bool has_majority_digest(const pb::ReplicaComparison& comparison, const wire::Membership& membership,
+                         const absl::btree_set<MemberId>& copy_ids) {
+  return std::ranges::any_of(count_voters(comparison, membership, copy_ids), [&](const auto& item) {
     return item.second >= get_majority(membership.voters_size());
   });
 }
@@ -21,13 +22,23 @@ bool has_majority_digest(const pb::ReplicaComparison& comparison, const wire::Me
 }  // namespace
 
 std::map<std::uint64_t, int> count_voters(const pb::ReplicaComparison& comparison,
-                                          const wire::Membership& membership) {
+                                          const wire::Membership& membership,
+                                          const absl::btree_set<MemberId>& copy_ids) {
   std::map<std::uint64_t, int> voter_counts;
   for (const pb::MemberDigest& digest : comparison.digests()) {
+    const MemberId id = digest.member().id();
     if (digest.error().empty())
-      voter_counts[digest.digest()] += is_voter(membership, digest.member().id()) ? 1 : 0;
+      voter_counts[digest.digest()] += is_voter(membership, id) && !copy_ids.contains(id) ? 1 : 0;
   }
   return voter_counts;
+}
+
+bool Comparison::is_unverified_copy() const { return node_.metadata.get().unverified_copy_index() != 0; }
+
+void Comparison::record_verification(LogIndex index) {
+  if (!is_unverified_copy() || index <= node_.metadata.get().unverified_copy_index()) return;
+  node_.metadata.edit().clear_unverified_copy_index();
+  node_.metadata.save();
 }
 
 void Comparison::keep_checkpoint() {
@@ -36,6 +47,7 @@ void Comparison::keep_checkpoint() {
   jobs_.erase(index);
   Job& job = jobs_.try_emplace(index, node_.loop).first->second;
   job.checkpoint = node_.engine.create_checkpoint();
+  job.reply.set_is_unverified_copy(is_unverified_copy());
   renew(index, job);
 }
 
@@ -90,13 +102,15 @@ Task<Result<pb::ReplicaComparison>> Comparison::compare_replicas(bool scrub, Mem
       std::make_shared<LogEntry>(LogEntry{.kind = static_cast<std::uint8_t>(EntryKind::kComparison)}),
       Urgency::kImmediate, applied);
   SHOAL_CO_ASSIGN(const std::any index, co_await applied.get_future());
+  absl::btree_set<MemberId> copy_ids;
   const pb::ReplicaComparison comparison =
-      co_await collect_digests(std::any_cast<LogIndex>(index), scrub, learner_id);
-  if (node_.is_running() && node_.leader) node_.leader->handle_comparison(comparison);
+      co_await collect_digests(std::any_cast<LogIndex>(index), scrub, learner_id, copy_ids);
+  if (node_.is_running() && node_.leader) node_.leader->handle_comparison(comparison, copy_ids);
   co_return comparison;
 }
 
-Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scrub, MemberId learner_id) {
+Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scrub, MemberId learner_id,
+                                                        absl::btree_set<MemberId>& copy_ids) {
   wire::DigestRequest request;
   request.set_index(index);
   request.set_scrub(scrub);
@@ -105,7 +119,7 @@ Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scr
   absl::btree_set<MemberId> pending_ids;
   Notifier changed(node_.loop);
   const auto fill_digest = [&](pb::MemberDigest& digest) -> Task<> {
-    digest = co_await collect_digest(digest.member(), request);
+    digest = co_await collect_digest(digest.member(), request, copy_ids);
     pending_ids.erase(digest.member().id());
     changed.notify_all();
   };
@@ -119,7 +133,7 @@ Task<pb::ReplicaComparison> Comparison::collect_digests(LogIndex index, bool scr
   }
   const auto is_learner_decided = [&] {
     return learner_id != 0 && !pending_ids.contains(learner_id) &&
-           has_majority_digest(comparison, node_.memberships.get_latest());
+           has_majority_digest(comparison, node_.memberships.get_latest(), copy_ids);
   };
   while (!pending_ids.empty() && !is_learner_decided()) co_await changed.wait();
   comparison.set_is_consistent(std::ranges::all_of(comparison.digests(), [&](const pb::MemberDigest& digest) {
@@ -138,7 +152,8 @@ Task<Result<wire::DigestReply>> Comparison::request_digest(const pb::RaftMember&
   co_return reply.envelope.digest_reply();
 }
 
-Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::DigestRequest request) {
+Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::DigestRequest request,
+                                                  absl::btree_set<MemberId>& copy_ids) {
   pb::MemberDigest result;
   *result.mutable_member() = member;
   Backoff backoff(node_.loop, 10ms, 500ms);
@@ -146,6 +161,7 @@ Task<pb::MemberDigest> Comparison::collect_digest(pb::RaftMember member, wire::D
     const Result<wire::DigestReply> reply = co_await request_digest(member, request);
     if (reply && reply->state() == wire::DigestReply::FINISHED) {
       result.set_digest(reply->digest());
+      if (reply->is_unverified_copy()) copy_ids.insert(member.id());
       result.set_error(reply->error());
       result.set_repaired_count(reply->repaired_count());
       *result.mutable_unrepairable_keys() = reply->unrepairable_keys();

@@ -4,15 +4,19 @@
 // asks for it, so that replaying the log after a restart computes none.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 
 #include "raft/messenger.h"
 
 namespace shoal::raft {
 
-// By digest. A learner's digest is listed and has no vote, because its state is a copy of a voter's.
+// By digest. The digests of learners and of `copy_ids` are listed and have no vote, because their states are
+// copies of a voter's.
 std::map<std::uint64_t, int> count_voters(const pb::ReplicaComparison& comparison,
-                                          const wire::Membership& membership);
+                                          const wire::Membership& membership,
+                                          const absl::btree_set<MemberId>& copy_ids = {});
 
 class Comparison {
  public:
@@ -25,6 +29,11 @@ class Comparison {
   // See Replica::compare_replicas. With a `learner_id`, it waits only until that member has answered and a
   // majority of the voters agrees.
   Task<Result<pb::ReplicaComparison>> compare_replicas(bool scrub, MemberId learner_id = 0);
+
+  // True from a rebuild until a comparison shows that this replica has not copied an error of its source.
+  [[nodiscard]] bool is_unverified_copy() const;
+  // Reports that the comparison at `index` has verified this replica's state.
+  void record_verification(LogIndex index);
 
   void record_checksum_mismatch() { ++checksum_mismatch_count_; }
   [[nodiscard]] std::uint64_t get_checksum_mismatch_count() const { return checksum_mismatch_count_; }
@@ -39,14 +48,16 @@ class Comparison {
     TaskScope computation;
   };
 
-  // Collects the members' digests for the comparison entry at `index`.
-  Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub, MemberId learner_id);
+  // Collects the members' digests for the comparison entry at `index`. Adds unverified copies to `copy_ids`.
+  Task<pb::ReplicaComparison> collect_digests(LogIndex index, bool scrub, MemberId learner_id,
+                                              absl::btree_set<MemberId>& copy_ids);
   void renew(LogIndex index, Job& job);
   Task<> run_job(Job& job, bool scrub);
   Task<Result<std::uint64_t>> compute_digest(Job& job, bool scrub);
   Task<Result<wire::DigestReply>> request_digest(const pb::RaftMember& member,
                                                  const wire::DigestRequest& request);
-  Task<pb::MemberDigest> collect_digest(pb::RaftMember member, wire::DigestRequest request);
+  Task<pb::MemberDigest> collect_digest(pb::RaftMember member, wire::DigestRequest request,
+                                        absl::btree_set<MemberId>& copy_ids);
 
   Node& node_;
   std::map<LogIndex, Job> jobs_;

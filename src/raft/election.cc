@@ -12,6 +12,8 @@ constexpr Duration kMaxVoteTimeout = 12s;
 constexpr int kJitterLatencyFactor = 4;
 constexpr Duration kMinDepartureDelay = 2s;
 constexpr Duration kMaxDepartureDelay = 1min;
+// Exceeds the election timeout of the other members with its greatest allowance.
+constexpr Duration kCampaignSuspensionDuration = 5s;
 // With up to this many voters and no swap, a member cannot rejoin without the candidate that it voted for.
 constexpr int kMaxSingleRoundVoterCount = 4;
 constexpr int kMinLearnerFailureCount = 16;
@@ -69,6 +71,8 @@ void Election::record_departure() {
   departure_delay_ = std::clamp(2 * departure_delay_, kMinDepartureDelay, kMaxDepartureDelay);
 }
 
+void Election::suspend_campaigns() { min_campaign_time_ = node_.loop.now() + kCampaignSuspensionDuration; }
+
 void Election::abandon_campaign() {
   if (!is_campaigning()) return;
   campaign_.cancel_all();
@@ -88,6 +92,7 @@ void Election::handle_leader_message(const wire::Envelope& envelope, ConnectionI
   failed_campaign_count_ = 0;
   vote_timeout_ = kMinVoteTimeout;
   departure_delay_ = Duration::zero();
+  min_campaign_time_ = MonotonicTime::min();
   campaign_.cancel_all();
   // Only a heartbeat ends a disconnect: a dead leader's appends may still arrive over their own connection.
   if (envelope.has_heartbeat()) {
@@ -113,7 +118,8 @@ void Election::handle_stale_heartbeat(Term term) {
 }
 
 bool Election::can_campaign() const {
-  return is_campaigning_enabled_ && node_.is_running() && !node_.leader && !node_.rebuild.is_installing();
+  return is_campaigning_enabled_ && node_.is_running() && !node_.leader && !node_.rebuild.is_installing() &&
+         node_.loop.now() >= min_campaign_time_;
 }
 
 void Election::handle_timeout() {

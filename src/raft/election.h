@@ -22,6 +22,8 @@ class Election {
   // Abandons the campaign, if any, but remembers the leader's connection and whether it has closed.
   void abandon_campaign();
   void disable_campaigns() { is_campaigning_enabled_ = false; }
+  // Lets members with shorter logs win: starts no campaign for 5 s, or until another member leads.
+  void suspend_campaigns();
 
   // See ReplicatedLog::delegate_lease. A former leader neither votes nor orders a campaign until it has
   // ended.
@@ -76,6 +78,7 @@ class Election {
   ConnectionId heartbeat_connection_id_ = 0;  // Of the last heartbeat.
   Term contact_term_ = 0;
   MonotonicTime next_contact_time_;
+  MonotonicTime min_campaign_time_ = MonotonicTime::min();
   MonotonicTime delegation_expiry_;  // By then, it has ended on every clock.
   // Stale heartbeats up to this term are already counted, or were merely in flight during a transfer.
   Term false_alarm_term_ = 0;

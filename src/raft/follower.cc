@@ -88,6 +88,7 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   if (heartbeat.rejoin_incarnation() == node_.rejoin.get_incarnation()) {
     stream_.rejoin_index = heartbeat.rejoin_index();
   }
+  node_.comparison.record_verification(heartbeat.verified_index());
   if (heartbeat.announces_handover()) node_.messenger.prepare_connections();
   if (heartbeat.has_rebuild_order()) node_.rebuild.start(order);
   check_rejoin();
@@ -98,6 +99,7 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
   reply.set_lease_expiry_ns(heartbeat.lease_expiry_ns());
   reply.set_applied_index(node_.applier.get_applied_index());
   reply.set_is_rebuilding(node_.rebuild.is_running());
+  reply.set_is_unverified_copy(node_.comparison.is_unverified_copy());
   // A rebuild that fills the disk frees the old state itself, and must not make the group refuse writes.
   if (!node_.rebuild.is_running()) {
     const StorageSpace space = node_.engine.get_space();

@@ -61,6 +61,7 @@ void Heartbeats::send_round() {
       heartbeat.set_rejoin_incarnation(member.contact.incarnation);
       heartbeat.set_rejoin_index(member.contact.rejoin_index);
     }
+    heartbeat.set_verified_index(member.verified_index);
     add_rebuild_order(member, heartbeat);
     node_.messenger.start_call(member.replicator.get_member(), Channel::kHeartbeat, std::move(packet));
   }
@@ -103,6 +104,7 @@ void Heartbeats::handle_reply(RemoteMember& member, const wire::HeartbeatReply& 
   contact.lease_expiry = std::max(contact.lease_expiry, MonotonicTime(Duration(reply.lease_expiry_ns())));
   contact.applied_index = reply.applied_index();
   contact.is_rebuilding = reply.is_rebuilding();
+  contact.is_unverified_copy = reply.is_unverified_copy();
   contact.is_out_of_space = reply.is_out_of_space();
   contact.space = reply.space();
   contact.load = reply.load();

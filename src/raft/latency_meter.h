@@ -17,7 +17,10 @@ class LatencyMeter {
   }
   // Acknowledges every request up to `number`.
   void record_reply(std::uint64_t number, MonotonicTime now) {
-    for (; !requests_.empty() && requests_.front().number <= number; requests_.pop_front()) add_sample(now);
+    for (; !requests_.empty() && requests_.front().number <= number; requests_.pop_front()) {
+      add_sample(now);
+      last_reply_latency_ = now - requests_.front().send_time;
+    }
   }
   void discard_requests() { requests_.clear(); }
 
@@ -31,6 +34,7 @@ class LatencyMeter {
   [[nodiscard]] bool has_sample() const { return has_sample_; }
   // Of the last finished interval that had a request.
   [[nodiscard]] Duration get_maximum() const { return maximum_; }
+  [[nodiscard]] Duration get_last_reply_latency() const { return last_reply_latency_; }
 
  private:
   struct Request {
@@ -48,6 +52,7 @@ class LatencyMeter {
   std::deque<Request> requests_;
   std::optional<Duration> current_maximum_;
   Duration maximum_{};
+  Duration last_reply_latency_{};
   bool has_sample_ = false;
 };
 

@@ -60,8 +60,9 @@ void Leader::handle_tick() {
     member.replicator.handle_tick(member.is_silent());
   }
   check_speed();
+  check_delivery();
   check_load();
-  if (node_.memberships.get_applied().is_disputed()) start_comparison();
+  if (needs_comparison()) start_comparison();
   converge_membership();
   previous_tick_commit_index_ = node_.applier.get_commit_index();
   tick_timer_.start(heartbeats_.get_interval(), [this] { handle_tick(); });
@@ -82,6 +83,10 @@ void Leader::handle_reply(const wire::Envelope& reply) {
     check_write_checksum(*member, reply.heartbeat_reply().write_checksum());
   }
   advance_commit_index();
+}
+
+void Leader::handle_failed_append(MemberId member_id) {
+  if (RemoteMember* member = quorum_.find(member_id)) member->replicator.record_loss();
 }
 
 void Leader::observe_incarnation(RemoteMember& member, const wire::Envelope& reply) {

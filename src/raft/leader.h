@@ -38,12 +38,16 @@ class Leader {
 
   // Takes the members out of service whose digest differs from that of a majority of the voters. If digests
   // differ and none has a majority, the group serves nothing until a later comparison finds one.
-  void handle_comparison(const pb::ReplicaComparison& comparison);
+  // The unverified copies `copy_ids` decide no difference between voters.
+  void handle_comparison(const pb::ReplicaComparison& comparison, const absl::btree_set<MemberId>& copy_ids);
+  [[nodiscard]] bool has_checksum_mismatch() const { return has_checksum_mismatch_; }
 
   void request_heartbeats() { heartbeats_.request_round(); }
   void announce_handover() { heartbeats_.announce_handover(); }
 
   void handle_reply(const wire::Envelope& reply);
+  // The connection that carries the entries for `member_id` has failed.
+  void handle_failed_append(MemberId member_id);
   // Another disk has answered at the address of `member_id`.
   void handle_other_disk(MemberId member_id, const wire::Envelope& reply);
   void handle_durable();
@@ -59,6 +63,7 @@ class Leader {
   void update_service();
 
   void check_write_checksum(const RemoteMember& member, const wire::WriteChecksum& checksum);
+  [[nodiscard]] bool needs_comparison() const;
   void start_comparison();
   Task<> run_comparison(MemberId learner_id);
 
@@ -68,6 +73,7 @@ class Leader {
   void abandon_transfer();
   void check_load();
   void check_speed();
+  void check_delivery();
   Task<> hand_over_to(MemberId successor_id);
 
   // Available, and close to the end of the log.
@@ -90,6 +96,7 @@ class Leader {
   bool is_serving_ = false;
   bool is_transferring_ = false;
   bool is_departing_ = false;
+  bool has_checksum_mismatch_ = false;  // Until a comparison finds a majority or a difference.
   pb::SlowCause handover_cause_ = pb::SLOW_CAUSE_NONE;  // Set while a slow leader hands over.
   MonotonicTime next_speed_check_time_ = MonotonicTime::min();
   MemberId successor_id_ = 0;

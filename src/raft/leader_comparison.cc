@@ -38,7 +38,19 @@ void Leader::check_write_checksum(const RemoteMember& member, const wire::WriteC
                                 member.replicator.get_member().name(), checksum.previous_index() + 1,
                                 checksum.last_index());
   node_.comparison.record_checksum_mismatch();
+  has_checksum_mismatch_ = true;
   start_comparison();
+}
+
+bool Leader::needs_comparison() const {
+  if (node_.memberships.get_applied().is_disputed()) return true;
+  bool has_unverified_state = has_checksum_mismatch_ || node_.comparison.is_unverified_copy();
+  for (const auto& [id, member] : quorum_.get_members()) {
+    if (!member.is_voter) continue;
+    if (!is_caught_up(member)) return false;
+    has_unverified_state |= member.contact.is_unverified_copy;
+  }
+  return has_unverified_state;
 }
 
 void Leader::start_comparison() {
@@ -55,22 +67,42 @@ Task<> Leader::run_comparison(MemberId learner_id) {
   co_await sleep_for(node_.loop, std::max(kMinComparisonPause, node_.loop.now() - start_time));
 }
 
-void Leader::handle_comparison(const pb::ReplicaComparison& comparison) {
+void Leader::handle_comparison(const pb::ReplicaComparison& comparison,
+                               const absl::btree_set<MemberId>& copy_ids) {
   if (comparison.index() < compared_index_) return;
   wire::Membership membership = node_.memberships.get_latest();
   const std::map<std::uint64_t, int> voter_counts = count_voters(comparison, membership);
-  const auto majority = std::ranges::find_if(
-      voter_counts, [&](const auto& item) { return item.second >= get_majority(membership.voters_size()); });
+  const std::map<std::uint64_t, int> independent_counts = count_voters(comparison, membership, copy_ids);
+  const int majority_count = get_majority(membership.voters_size());
+  const auto is_verified = [&](std::uint64_t digest) {
+    return independent_counts.at(digest) >= majority_count ||
+           voter_counts.at(digest) == membership.voters_size();
+  };
+  // Unless voters differ, a copy and its source suffice to promote a learner, since the third may be lost.
+  const bool do_voters_differ =
+      membership.is_disputed() ||
+      std::ranges::count_if(voter_counts, [](const auto& item) { return item.second > 0; }) > 1;
+  const auto majority = std::ranges::find_if(voter_counts, [&](const auto& item) {
+    return do_voters_differ ? is_verified(item.first) : item.second >= majority_count;
+  });
   const bool is_disputed = majority == voter_counts.end();
   if (is_disputed && voter_counts.size() < 2) return;
   compared_index_ = comparison.index();
+  has_checksum_mismatch_ = false;
 
   std::vector<MemberId> diverged_ids;
   verified_ids_.clear();
   if (!is_disputed) {
     for (const pb::MemberDigest& digest : comparison.digests()) {
-      if (digest.error().empty() && digest.digest() == majority->first)
-        verified_ids_.insert(digest.member().id());
+      if (!digest.error().empty() || digest.digest() != majority->first) continue;
+      const MemberId id = digest.member().id();
+      verified_ids_.insert(id);
+      if (!is_verified(digest.digest())) continue;
+      if (id == node_.get_id()) node_.comparison.record_verification(comparison.index());
+      if (RemoteMember* member = quorum_.find(id)) {
+        member->verified_index = comparison.index();
+        member->contact.is_unverified_copy = false;
+      }
     }
     node_.applier.get_checksums().drop_prefix(comparison.index());
     diverged_ids = list_other_members(comparison, majority->first);

@@ -83,6 +83,23 @@ void Leader::check_speed() {
   }
 }
 
+// If a majority answers heartbeats but receives no entries, this leader can neither commit nor hand over.
+// That majority can elect one of its own, provided that its votes count.
+void Leader::check_delivery() {
+  const auto failing_voter_count = std::ranges::count_if(quorum_.get_members(), [](const auto& item) {
+    const RemoteMember& member = item.second;
+    return member.is_voter && (!member.contact.is_rejoining || member.contact.has_proof) &&
+           member.replicator.is_delivery_failing();
+  });
+  if (failing_voter_count < get_majority(node_.memberships.get_latest().voters_size())) return;
+  node_.loop.get_logger().warn(
+      "raft: a majority answers heartbeats but receives no entries, stepping down (check the MTU): term={}",
+      node_.get_term());
+  handover_cause_ = pb::SLOW_CAUSE_NETWORK;
+  node_.election.suspend_campaigns();
+  node_.resign(std::nullopt);
+}
+
 bool Leader::start_transfer(MemberId successor_id) {
   if (std::ranges::none_of(quorum_.get_members(), [](const auto& item) {
         return item.second.is_voter && item.second.is_available();

@@ -85,9 +85,15 @@ void Messenger::start_call(const pb::RaftMember& recipient, Channel channel, Pac
 Task<> Messenger::dispatch_reply(pb::RaftMember recipient, Channel channel, Packet packet) {
   const MemberId recipient_id = recipient.id();
   const Term request_term = node_.get_term();
+  const bool is_append = packet.envelope.has_append();
   const Result<Packet> reply =
       co_await call_address(std::move(recipient), channel, std::move(packet), kDispatchedCallTimeout);
-  if (reply && request_term == node_.get_term()) node_.handle_reply(recipient_id, reply->envelope);
+  if (request_term != node_.get_term()) co_return;
+  if (reply) {
+    node_.handle_reply(recipient_id, reply->envelope);
+  } else if (is_append && reply.code() == ErrorCode::kUnavailable && node_.leader) {
+    node_.leader->handle_failed_append(recipient_id);
+  }
 }
 
 void Messenger::prepare_connections() {

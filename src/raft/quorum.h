@@ -28,6 +28,7 @@ struct Contact {
   MonotonicTime lease_expiry = MonotonicTime::min();
   LogIndex applied_index = 0;
   bool is_rebuilding = false;
+  bool is_unverified_copy = false;
   bool is_out_of_space = false;
   wire::Space space;  // total_bytes is 0 if it is unknown.
   wire::Load load;
@@ -54,7 +55,8 @@ struct RemoteMember {
   pb::SlowCause slow_cause = pb::SLOW_CAUSE_NONE;
   bool is_voter = false;
   int silent_tick_count = 0;
-  TaskScope verification;  // The comparison that precedes a promotion.
+  LogIndex verified_index = 0;  // As in wire::Heartbeat.
+  TaskScope verification;       // The comparison that precedes a promotion.
 };
 
 class Quorum {

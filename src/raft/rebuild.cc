@@ -120,7 +120,9 @@ Task<Result<Packet>> Rebuild::fetch_batch(const pb::RaftMember& source, wire::Ch
 }
 
 Task<Status> Rebuild::install(CheckpointInstaller& installer, AppliedPosition position) {
-  // The term must be durable before a state from that term is.
+  node_.metadata.edit().set_unverified_copy_index(position.index);
+  node_.metadata.save();
+  // The term must also be durable before a state from that term is.
   co_await node_.metadata.wait_until_saved();
   if (!node_.is_running()) co_return Error{ErrorCode::kUnavailable, "the replica is out of service"};
   // A log that holds the checkpoint's entry may hold later ones that this replica has acknowledged.

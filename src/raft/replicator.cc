@@ -8,6 +8,7 @@ namespace {
 constexpr std::uint64_t kMaxBatchBytes = kMiB;
 constexpr std::uint64_t kMaxWindowBytes = 16 * kMiB;
 constexpr int kMaxStalledTickCount = 2;
+constexpr int kMaxTickCountSinceLoss = 20;
 
 }  // namespace
 
@@ -116,13 +117,23 @@ void Replicator::clear_window() {
 
 void Replicator::restart() {
   match_index_ = 0;
+  received_index_ = 0;
+  tick_count_since_loss_.reset();
   next_index_ = node_.engine.get_last_index() + 1;
   rebuild_index_.reset();
   clear_window();
   send_probe();
 }
 
+void Replicator::record_loss() {
+  if (!tick_count_since_loss_ && received_index_ < last_sendable_index_) tick_count_since_loss_ = 0;
+}
+
+bool Replicator::is_delivery_failing() const { return tick_count_since_loss_ == kMaxTickCountSinceLoss; }
+
 void Replicator::handle_tick(bool is_member_silent) {
+  if (is_member_silent || rebuild_index_) tick_count_since_loss_.reset();
+  if (tick_count_since_loss_ && !is_delivery_failing()) ++*tick_count_since_loss_;
   if (rebuild_index_ || (!is_probing_ && match_index_ + 1 == next_index_)) return;
   if (is_member_silent) {
     is_probing_ = true;
@@ -133,6 +144,10 @@ void Replicator::handle_tick(bool is_member_silent) {
 
 void Replicator::handle_accepted(const wire::AppendAccepted& accepted) {
   if (rebuild_index_ || accepted.received_index() > node_.engine.get_last_index()) return;
+  if (accepted.received_index() > received_index_) {
+    received_index_ = accepted.received_index();
+    tick_count_since_loss_.reset();
+  }
   if (const LogIndex index = std::min(accepted.durable_index(), accepted.received_index());
       index > match_index_) {
     match_index_ = index;
@@ -162,6 +177,7 @@ void Replicator::handle_rejected(const wire::AppendRejected& rejected) {
     return;
   }
   next_index_ = std::max(*index, match_index_) + 1;
+  record_loss();
   clear_window();
   send_probe();
 }

@@ -27,6 +27,9 @@ class Replicator {
   [[nodiscard]] LatencyMeter& get_write_latency() { return write_latency_; }
   // Returns the size of the entries that the member has acknowledged since the last call.
   std::uint64_t take_acknowledged_bytes() { return std::exchange(acknowledged_bytes_, 0); }
+  // True if entries were lost in transit, and the member has since answered heartbeats for 20 ticks without
+  // receiving one. A slow link or disk delays entries, but loses none.
+  [[nodiscard]] bool is_delivery_failing() const;
 
   // Sends the entries up to `last_index`, now or when the window allows.
   void send_entries(LogIndex last_index);
@@ -36,6 +39,8 @@ class Replicator {
   void handle_tick(bool is_member_silent);
   void handle_accepted(const wire::AppendAccepted& accepted);
   void handle_rejected(const wire::AppendRejected& rejected);
+  // Reports that the entries in transit may be lost.
+  void record_loss();
 
  private:
   struct Batch {
@@ -58,6 +63,8 @@ class Replicator {
   pb::RaftMember member_;
   LogIndex next_index_;
   LogIndex match_index_ = 0;
+  LogIndex received_index_ = 0;               // The member holds the log up to here, synced or not.
+  std::optional<int> tick_count_since_loss_;  // Reset when received_index_ advances.
   LogIndex last_sendable_index_ = 0;
   bool is_probing_ = false;
   bool is_recovering_ = false;

@@ -105,7 +105,10 @@ std::vector<SlowMemberDetector::Voter> SlowMemberDetector::list_voters() const {
 void SlowMemberDetector::compare_disks(const std::vector<Voter>& voters) {
   std::vector<Duration> latencies;
   latencies.reserve(voters.size());
-  for (const Voter& voter : voters) latencies.push_back(voter.write_latency.get_maximum());
+  // The age of a write that has just started does not show that a disk is fast.
+  for (const Voter& voter : voters)
+    latencies.push_back(
+        std::max(voter.write_latency.get_maximum(), voter.write_latency.get_last_reply_latency()));
   std::ranges::sort(latencies);
   const Duration median_latency = latencies[latencies.size() / 2];
   for (const Voter& voter : voters) {

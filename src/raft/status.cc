@@ -68,6 +68,7 @@ pb::ReplicaStatus collect_status(const Node& node) {
   status.set_may_lack_committed_entries(!node.leader && node.election.is_blocked_by_loss());
   status.set_divergence(node.metadata.get().divergence());
   status.set_is_disputed(membership.is_disputed());
+  status.set_has_checksum_mismatch(node.leader && node.leader->has_checksum_mismatch());
   status.set_checksum_mismatch_count(node.comparison.get_checksum_mismatch_count());
   status.set_is_rebuilding(node.rebuild.is_running());
   status.set_rebuilt_bytes(node.rebuild.get_received_bytes());

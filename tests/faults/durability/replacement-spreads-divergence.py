@@ -1,14 +1,15 @@
 """Flips one bit of an xattr in one follower's memory, replaces the other, healthy follower, and runs fsck.
 
-With --control no server is replaced.
+With --rebuild that follower lags and is rebuilt instead. With --control it stays as it is.
 """
 import ctypes
 import glob
 import json
 import struct
+import sys
 import time
 
-# Properties: seconds=20 timeout=170
+# Properties: seconds=20 timeout=170 variant=rebuild
 from harness import (
     IS_CONTROL,
     BridgedCluster,
@@ -18,9 +19,11 @@ from harness import (
     require_timing,
     require_within,
     run_test,
+    wait_until,
 )
 
 VALUE = b"0-acknowledged-attribute-value"
+IS_REBUILD = "--rebuild" in sys.argv and not IS_CONTROL
 
 
 def get_attribute(client):
@@ -41,7 +44,7 @@ def list_diverged_servers(cluster):
 
 
 def check_promise():
-    cluster = BridgedCluster(3)
+    cluster = BridgedCluster(3, capacity="128MiB" if IS_REBUILD else None)  # The log retains 1/8 of it.
     client = cluster.connect_client(raises_errors=True)
     cluster.run_checked("add-servers", *cluster.start_servers(1), "--spares", 1)
     client.publish_file("/file", b"")
@@ -50,10 +53,18 @@ def check_promise():
     leader, *followers = cluster.list_members()
     damaged_name, replaced_name = sorted(followers, key=get_member_id)  # A rebuild's first source has the least id.
     flip_bit_in_memory(cluster[damaged_name].process.pid, VALUE)
+    if IS_REBUILD:
+        cluster.stop_nodes(replaced_name)
     for index in range(30):  # A new member gets a checkpoint only once the log's prefix has been dropped.
         client.publish_file(f"/other{index}", bytes(1 << 20))
     time.sleep(4)
-    if not IS_CONTROL:
+    if IS_REBUILD:
+        cluster[replaced_name].start()
+        require_within(lambda: "raft: rebuilt" in cluster[replaced_name].read_log(), 60, "the rebuild")
+        require_timing(f"rebuilding from {leader}" not in cluster[replaced_name].read_log(), "the source was healthy")
+        if wait_until(lambda: "Disputed:" in cluster.run_admin("status", is_quiet=True).stdout, 30):
+            return (names := list_diverged_servers(cluster)) and f"a dispute took {names} out of service"
+    elif not IS_CONTROL:
         cluster.run_checked("replace-server", replaced_name)
         is_replaced = lambda: replaced_name not in cluster.list_members() and cluster.wait_until_healthy(0)
         require_within(lambda: is_replaced() or list_diverged_servers(cluster), 120, "replacement or divergence")
@@ -63,7 +74,9 @@ def check_promise():
     time.sleep(3)
     diverged_names = list_diverged_servers(cluster)
     log(f"out of service: {diverged_names}; value={(value := get_attribute(client))}")
-    return value != VALUE or leader in diverged_names
+    if value != VALUE or leader in diverged_names:
+        return f"the damaged state has become the majority: {value=} {diverged_names=}"
+    require_timing(damaged_name in diverged_names, "the flipped bit did not reach the member's state")
 
 
 run_test(check_promise)

@@ -31,8 +31,8 @@ def configure_device(device, host_number, prefix=()):
 class BridgedCluster(Cluster):
     """Mounts must have their default names, from which their addresses are derived."""
 
-    def __init__(self, server_count, request_timeout="5m"):
-        super().__init__(request_timeout, memory="64MiB", capacity=None)
+    def __init__(self, server_count, request_timeout="5m", capacity=None):
+        super().__init__(request_timeout, memory="64MiB", capacity=capacity)
         self.namespaces = {}
         run_command("ip", "link", "add", "br0", "type", "bridge")
         configure_device("br0", 1)

@@ -31,6 +31,15 @@ class DivergenceTest : public GroupFixture {
     simulation.run_for(5s);
   }
 
+  void rebuild_server(Server& server) {
+    server.machine.crash();
+    group.write_commands(100, 16 * kKiB);
+    simulation.run_for(5s);
+    group.start(server);
+    simulation.run_for(10s);
+    ASSERT_GT(server.get_status().rebuilt_bytes(), 0U);
+  }
+
   // The second follower is down, so `wrong_server` and the other member each have one vote.
   void expect_dispute_until_third_member_returns(Server* wrong_server) {
     second_follower->machine.crash();
@@ -65,6 +74,22 @@ TEST_F(DivergenceTest, CopyOfADivergedFollowerGetsNoVote) {
   Group::erase_disk(spare);
   group.start(spare);
   group.set_desired_members(2, {leader, second_follower, &spare});
+}
+
+TEST_F(DivergenceTest, RebuiltVoterHasAVoteOnceItIsVerified) {
+  rebuild_server(*second_follower);
+  leader->state_machine->stray_value = 1;
+  group.write_commands(1);
+  EXPECT_TRUE(wait_for_divergence(leader));
+}
+
+TEST_F(DivergenceTest, StatusShowsAChecksumMismatchUntilTheComparisonEnds) {
+  first_follower->state_machine->stray_value = 1;
+  group.write_commands(1);
+  EXPECT_TRUE(group.wait_until([this] { return leader->get_status().has_checksum_mismatch(); }));
+  EXPECT_TRUE(wait_for_divergence(first_follower));
+  EXPECT_FALSE(leader->get_status().has_checksum_mismatch());
+  group.write_commands(1);
 }
 
 TEST_F(DivergenceTest, SpareDoesNotDecideADispute) {

@@ -44,6 +44,32 @@ TEST_F(ElectionTest, IsolatedLeaderStepsDownAndAnswersNothing) {
   EXPECT_NE(&group.wait_for_leader(), leader);
 }
 
+TEST_F(ElectionTest, LeaderWhoseEntriesAreLostIsReplaced) {
+  network.set_filter([this](const simulator::Packet& packet) -> std::optional<Duration> {
+    if (packet.get_source() == leader->get_address() && !packet.message.payloads.empty()) return std::nullopt;
+    return 0ms;
+  });
+  TaskScope writes;
+  writes.spawn(group.write(*leader, 0));
+  const Term term = leader->replica->get_term();
+  simulation.run_for(4s);
+  ASSERT_NE(&group.wait_for_leader(), leader);
+  group.write_commands(1);
+  simulation.run_for(1min);
+  EXPECT_EQ(leader->replica->get_term(), term + 1);
+}
+
+TEST_F(ElectionTest, LeaderWhoseEntriesAreDelayedStays) {
+  network.set_filter([](const simulator::Packet& packet) {
+    return packet.connection->channel == Channel::kDefault && packet.is_to_server() ? 20s : 0s;
+  });
+  const Term term = leader->replica->get_term();
+  EXPECT_TRUE(simulation.run_task(group.write(*leader, 0)));
+  EXPECT_EQ(leader->replica->get_term(), term);
+  network.set_filter(nullptr);
+  simulation.run_for(30s);
+}
+
 TEST_F(ElectionTest, PausedLeaderServesNoStaleRead) {
   leader->get_loop().pause();
   simulation.run_for(600ms);
