@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <glob.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -11,7 +12,9 @@
 #include <latch>
 #include <memory>
 #include <span>
+#include <utility>
 
+#include "fuse/system_call.h"
 #include "fuse/thread_start.h"
 
 namespace shoal {
@@ -45,13 +48,27 @@ bool can_start_spare_threads() {
   return std::ranges::all_of(threads, &std::jthread::joinable);
 }
 
+bool is_sleeping_in_removexattr(pid_t thread_id) {
+  const std::optional<SystemCall> call = parse_system_call(read_system_call_text(thread_id));
+  return call && call->number == SYS_removexattr;
+}
+
 }  // namespace
 
 void AppendBlocker::block_appends(InodeId inode_id, bool has_known_appenders) {
   const std::size_t max_file_count = has_known_appenders ? kMaxFileCount : kMaxOtherFileCount;
-  if (states_.contains(inode_id) || states_.size() >= max_file_count) return;
-  states_[inode_id] = State::kQueued;
-  if (searcher_.empty()) searcher_.spawn(run_searches());
+  if (const auto entry = attempts_.find(inode_id); entry != attempts_.end()) {
+    Attempt& attempt = *entry->second;
+    attempt.has_slept_in_call = attempt.has_slept_in_call || is_sleeping_in_removexattr(attempt.thread_id);
+  } else if (attempts_.size() < max_file_count) {
+    attempts_[inode_id] = std::make_shared<Attempt>();
+    if (searcher_.empty()) searcher_.spawn(run_searches());
+  }
+}
+
+bool AppendBlocker::is_blocking_appends(InodeId inode_id) const {
+  const auto entry = attempts_.find(inode_id);
+  return entry != attempts_.end() && entry->second->has_slept_in_call && entry->second->thread_id != 0;
 }
 
 Task<> AppendBlocker::run_searches() {
@@ -59,10 +76,8 @@ Task<> AppendBlocker::run_searches() {
     // The files that expire together share a search.
     co_await sleep_for(loop_, 0ms);
     const auto paths = std::make_shared<DescriptorPaths>();
-    for (auto& [inode_id, state] : states_) {
-      if (state != State::kQueued) continue;
-      state = State::kAttempted;
-      paths->try_emplace(inode_id);
+    for (auto& [inode_id, attempt] : attempts_) {
+      if (std::exchange(attempt->is_queued, false)) paths->try_emplace(inode_id);
     }
     if (paths->empty()) co_return;
     const std::function<int()> search = [device = device_, paths] {
@@ -75,17 +90,20 @@ Task<> AppendBlocker::run_searches() {
 }
 
 Task<> AppendBlocker::hold_lock(InodeId inode_id, std::filesystem::path descriptor_path) {
-  const std::function<int()> lock_inode = [descriptor_path, file_id = FileId(device_, inode_id)] {
+  const std::function<int()> lock_inode = [descriptor_path, file_id = FileId(device_, inode_id),
+                                           attempt = attempts_.at(inode_id)] {
     const FileDescriptor file(::open(descriptor_path.c_str(), O_PATH | O_CLOEXEC));
     if (get_file_id(file.get(), "") != file_id || !can_start_spare_threads()) return 0;
     const std::string own_path = fmt::format("/proc/thread-self/fd/{}", file.get());
+    attempt->thread_id = ::gettid();
     // Under the lock, the kernel checks the permissions. No file has an attribute in this namespace.
     ::removexattr(own_path.c_str(), "shoal.none");
+    attempt->thread_id = 0;
     return 0;
   };
   co_await kernel_.call(lock_inode);
   co_await sleep_for(loop_, kRetryDelay);
-  states_.erase(inode_id);
+  attempts_.erase(inode_id);
 }
 
 }  // namespace shoal

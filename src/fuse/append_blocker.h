@@ -5,9 +5,10 @@
 // mount answers no lookup, so the thread reaches the file through a process's descriptor in /proc.
 #pragma once
 
-#include <cstdint>
+#include <atomic>
 #include <filesystem>
 #include <map>
+#include <memory>
 
 #include "fuse/kernel_caller.h"
 #include "layout/placement.h"
@@ -23,9 +24,15 @@ class AppendBlocker {
   // Call it repeatedly. An attempt fails if no process that it may trace has a descriptor of the file. The
   // mount then refuses an append that has a wrong position.
   void block_appends(InodeId inode_id, bool has_known_appenders);
+  // True if block_appends has found that the thread holds the lock or waits for it, and it has not returned.
+  [[nodiscard]] bool is_blocking_appends(InodeId inode_id) const;
 
  private:
-  enum class State : std::uint8_t { kQueued, kAttempted };
+  struct Attempt {
+    bool is_queued = true;
+    bool has_slept_in_call = false;
+    std::atomic<pid_t> thread_id = 0;  // 0 outside the call that takes the lock.
+  };
 
   Task<> run_searches();
   Task<> hold_lock(InodeId inode_id, std::filesystem::path descriptor_path);
@@ -33,7 +40,7 @@ class AppendBlocker {
   EventLoop& loop_;
   KernelCaller& kernel_;
   dev_t device_;
-  std::map<InodeId, State> states_;
+  std::map<InodeId, std::shared_ptr<Attempt>> attempts_;
   TaskScope holders_;
   TaskScope searcher_;
 };

@@ -74,6 +74,8 @@ Task<Status> CachedFile::check_append_position(const KernelWrite& write) {
   if (!is_unknown && write.arrival.precedes_expiry) co_return {};
   if (!is_unknown && !outdated_size_ && !kernel_file_.has_size_expired()) co_return {};
   SHOAL_CO_TRY(co_await renew_watch());
+  // So does one that precedes the watchdog's lock. It can have waited for a page before it sent the WRITE.
+  if (!is_unknown && kernel_file_.has_blocked_appends()) co_return {};
   // The caller holds the inode's lock, so every later append has the restored size.
   request_synchronization();
   co_await wait_for_pass(/*may_block_removal=*/write.is_in_page_cache);

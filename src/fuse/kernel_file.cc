@@ -63,6 +63,10 @@ bool KernelFile::has_size_expired() const {
 
 bool KernelFile::is_marker_queued() const { return watchdog_entry_ && watchdog_entry_->is_marker_queued; }
 
+bool KernelFile::has_blocked_appends() const {
+  return watchdog_entry_ && watchdog_entry_->has_blocked_appends;
+}
+
 Task<bool> KernelFile::take_watchdog_raise() {
   using enum WatchdogEntry::SizeState;
   const std::shared_ptr<WatchdogEntry> entry = watchdog_entry_;

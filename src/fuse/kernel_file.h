@@ -39,6 +39,8 @@ class KernelFile {
   [[nodiscard]] bool has_size_expired() const;
   // True while the mount reads the requests that were queued before that expiry.
   [[nodiscard]] bool is_marker_queued() const;
+  // True if no append that began after that expiry can have read the former size.
+  [[nodiscard]] bool has_blocked_appends() const;
   // Returns true if the watchdog has raised the size since the last call.
   Task<bool> take_watchdog_raise();
 

@@ -202,6 +202,9 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
       if (use.has_writable_lease) tasks.spawn(run_padding_removal(index, expiry_time));
     }
     if (age < kSizeGracePeriod) return;
+    entry.has_blocked_appends =
+        blocker.is_blocking_appends(entry.inode_id) &&
+        (entry.size_state == WatchdogEntry::SizeState::kCurrent || entry.has_blocked_appends);
     mark_size_expired(kernel, entry, index);
     // Before the removal, the greater size would expose the padding of the last page.
     const bool has_no_padding = removal.finished == expiry_time || removal.padding_removed == expiry_time;

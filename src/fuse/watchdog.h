@@ -46,6 +46,8 @@ struct WatchdogEntry {
   std::atomic<SizeState> size_state;
   // The watchdog queues a marker when the size expires. The requests before it began with a current size.
   std::atomic<bool> is_marker_queued;
+  // An AppendBlocker has held or awaited the inode's lock since before the last expiry of the size.
+  std::atomic<bool> has_blocked_appends;
   std::atomic<InodeId> inode_id;
   std::atomic<SizeUse> size_use;
   std::atomic<std::uint64_t> file_size;
