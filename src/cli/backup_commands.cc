@@ -2,6 +2,7 @@
 #include "cli/admin_command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "common/escape.h"
 #include "runtime/whole_file.h"
 
 namespace shoal {
@@ -9,6 +10,11 @@ namespace {
 
 Task<Status> write_backup(const AdminContext& context, std::filesystem::path path, ExistingFile existing_file,
                           Address source) {
+  std::error_code error;
+  if (const auto status = std::filesystem::symlink_status(path, error);
+      exists(status) && !is_regular_file(status))
+    co_return make_error(ErrorCode::kExists, "{} exists and is not a regular file",
+                         escape_name(path.native()));
   Task<Result<std::string>> download =
       source.empty() ? context.client.export_backup() : context.client.export_backup_from(source);
   SHOAL_CO_ASSIGN(const std::string backup, co_await std::move(download));

@@ -16,6 +16,10 @@ Task<Status> remove_path(TreeCommand& command, const RemoveOptions& options, con
   if (path.mount && path.mount->is_mount_point)
     co_return Error{ErrorCode::kInvalidArgument, "cannot remove a mount point"};
   SHOAL_CO_ASSIGN(tree::VolumeLocation location, co_await command.resolve_path(std::move(path)));
+  if (text.ends_with('/')) {
+    const Result<DirectoryEntry> entry = co_await tree::look_up_entry(location);
+    if (entry && !S_ISDIR(entry->file_type) && !S_ISLNK(entry->file_type)) co_return ErrorCode::kNotDirectory;
+  }
   co_return co_await tree::remove_tree(command.loop, std::move(location), text, options.is_recursive,
                                        command.progress);
 }

@@ -82,6 +82,8 @@ class DestinationDirectory {
 
   virtual Task<Result<Attributes>> get_attributes(const std::string& name) = 0;
   virtual Task<Result<bool>> is_empty() = 0;
+  // True if the copy has written to that directory of the source, which a rename can cause in one volume.
+  [[nodiscard]] virtual bool is_destination(InodeId /*source_directory_id*/) const { return false; }
   virtual Task<Result<ExistingFile>> open_file(const std::string& name, const Attributes& attributes) = 0;
   // A concurrent copy that loses its partial file reports an error.
   virtual Task<Status> remove_partial_files() = 0;

@@ -80,6 +80,9 @@ class CopyVisitor final : public DirectoryVisitor {
   }
 
   Task<Result<std::unique_ptr<DirectoryVisitor>>> enter_directory(const DirectoryEntry& entry) override {
+    if (destination_->is_destination(entry.inode_id))
+      co_return Error{ErrorCode::kInvalidArgument,
+                      "is a directory of DESTINATION that was moved into SOURCE"};
     Metadata metadata;
     SHOAL_CO_ASSIGN(auto source, co_await source_->open_directory(entry, metadata));
     auto destination = co_await destination_->create_directory(get_copy_name(entry));

@@ -1,3 +1,4 @@
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "posix/acl.h"
@@ -28,6 +29,10 @@ class VolumeDestination final : public DestinationDirectory {
     const std::unique_ptr<DirectoryStream> stream = client_.open_directory(directory_.inode_id);
     SHOAL_CO_ASSIGN(const std::vector<DirectoryEntry> page, co_await stream->read_page());
     co_return Result<bool>(page.empty());
+  }
+
+  [[nodiscard]] bool is_destination(InodeId source_directory_id) const override {
+    return destination_ids_->contains(source_directory_id);
   }
 
   Task<Result<ExistingFile>> open_file(const std::string& /*name*/, const Attributes& attributes) override {
@@ -125,7 +130,11 @@ class VolumeDestination final : public DestinationDirectory {
     if (!S_ISDIR(inode->mode)) return ErrorCode::kNotDirectory;
     if (inode->inode_id == source_id_)
       return Error{ErrorCode::kInvalidArgument, "it is SOURCE, which cannot be copied into itself"};
-    return {std::make_unique<VolumeDestination>(client_, caller_, progress_, source_id_, *std::move(inode))};
+    if (source_id_) destination_ids_->insert(inode->inode_id);
+    auto child =
+        std::make_unique<VolumeDestination>(client_, caller_, progress_, source_id_, *std::move(inode));
+    child->destination_ids_ = destination_ids_;
+    return {std::move(child)};
   }
 
   Task<Status> change_directory(AttributeChanges changes) {
@@ -249,6 +258,9 @@ class VolumeDestination final : public DestinationDirectory {
   const Caller& caller_;
   Progress& progress_;
   std::optional<InodeId> source_id_;
+  // The directories of the whole copy, if its source is in this volume.
+  std::shared_ptr<absl::flat_hash_set<InodeId>> destination_ids_ =
+      std::make_shared<absl::flat_hash_set<InodeId>>();
   Attributes directory_;
 };
 

@@ -1,0 +1,12 @@
+# Three commands acted on files that were not meant
+
+Found by a model that tested the operator's tools independently.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `shoal cp` turned 2,300 files into over 64,000 after its destination was moved into its source | It compared the two only at the start | It refuses to enter a directory that it has written to. Cost: a set of those directories' ids | `library/copy-enters-moved-destination` |
+| `shoal rm FILE/` removed the file | The slash was dropped | `ENOTDIR` | `operator/command-replaces-file-of-other-type` |
+| `shoal backup --overwrite` replaced a FIFO or a symbolic link | It renames a temporary file | It refuses anything but a regular file | The same |
+
+`shoal rm -f` with a missing parent on the host still fails, deliberately: the path may lack its `shoal:` prefix.
+The same model saw a volume that was 56% full, mostly of index, become full by the upgrade. The changelog now says so.
