@@ -59,6 +59,22 @@ Task<std::string> remove_unmapped_entries(EventLoop& loop, const Request& reques
   co_return encode_acl(*acl);
 }
 
+// The kernel holds back writeback during a truncation's SETATTR, so two mounts that then recall each other's
+// modified pages deadlock. The probe for capabilities precedes that SETATTR.
+Task<> acquire_pages_if_truncating(EventLoop& loop, Client& client, InodeId inode_id, pid_t thread_id) {
+  const std::shared_ptr<PageLease> lease = client.get_page_lease(inode_id);
+  if (!lease->is_writable()) co_return;
+  const std::optional<SystemCall> call =
+      co_await find_system_call(loop, thread_id, client.get_router().get_request_timeout());
+  if (!call || call->is_io_uring_worker || (call->number != SYS_ftruncate && call->number != SYS_truncate))
+    co_return;
+  // The truncation pins the pages again, and reports any failure.
+  const Result<Attributes> attributes = co_await client.get_attributes(inode_id);
+  if (!attributes) co_return;
+  const PageRange pages = get_pages(std::min(call->arguments[1], attributes->size));
+  static_cast<void>(co_await lease->pin_pages(pages, PageLease::Purpose::kAccess));
+}
+
 }  // namespace
 
 Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id, std::string name,
@@ -66,6 +82,11 @@ Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id
   if (name == kVolumeIdAttributeName) {
     reply_value(request, std::to_string(client_.get_router().get_layout().get_volume_id()), max_size);
     co_return {};
+  }
+  if (const InodeId inode_id = nodes_.get_inode_id(node_id);
+      name == XATTR_NAME_CAPS && files_.find_cache(inode_id)) {
+    request.enable_abandonment();
+    co_await acquire_pages_if_truncating(loop_, client_, inode_id, request.get_thread_id());
   }
   SHOAL_CO_TRY(posix::check_attribute_name(name));
   request.enable_abandonment();
