@@ -6,8 +6,10 @@
 
 **Cause.** The drain waited for the move to the set, and that for a dead voter which no spare could replace. The estimate divided by the set's recorded slots, which were none.
 
-**Fix.** When such a member of a draining set is due for replacement and there is no spare, the store removes it from the set. Every voter then has the slots. The estimate is at most the set's size.
+**Fix.** `drain-set` refuses such a set, and names the server to restart or replace. The estimate is at most the set's size.
 
-**Cost.** The drain starts only after `replacement_delay`. The removed member is rebuilt if it returns.
+**Failed attempt.** The store removed the dead voter; see bug-removed-voter-leaves-set-unavailable.md.
+
+**Cost.** The set cannot be drained without that member or a spare. If the member fails after `drain-set`, the drain waits, and the status says why.
 
 **Test.** That script.

@@ -72,7 +72,10 @@ class AdminPlanner {
     if (set == nullptr || is_removed(*set)) {
       return make_error(ErrorCode::kNotFound, "no such set: set_id={}", request.set_id());
     }
-    if (!request.cancel()) SHOAL_TRY(check_room_without(set->id()));
+    if (!request.cancel()) {
+      SHOAL_TRY(check_room_without(set->id()));
+      SHOAL_TRY(check_incoming_moves(set->id()));
+    }
     (*change_.add_sets() = *set).set_is_draining(!request.cancel());
     return {};
   }
@@ -188,6 +191,21 @@ class AdminPlanner {
       *change_.mutable_layout()->add_assignments() =
           make_assignment(slots, {shares[index].set_id, change_.version(), change_.version()});
     }
+  }
+
+  // A drain follows the moves to its set, and those wait for every voter.
+  Status check_incoming_moves(SetId drained_id) const {
+    const pb::Heartbeat* leader = monitor_.find_leader(drained_id);
+    const auto is_incoming = [&](const auto& move) { return move.second.destination().id() == drained_id; };
+    if (leader == nullptr || std::ranges::none_of(configuration_.get_moves(), is_incoming)) return {};
+    for (const pb::MemberStatus& status : leader->replica().members()) {
+      if (!status.is_voter() || status.is_alive()) continue;
+      return make_error(ErrorCode::kNotPermitted,
+                        "set {} cannot be drained while a move to it waits for server {}, which is down: "
+                        "restart or replace that server",
+                        drained_id, status.member().name());
+    }
+    return {};
   }
 
   Status check_room_without(SetId drained_id) const {

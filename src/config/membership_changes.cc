@@ -66,8 +66,7 @@ class SetRepairPlanner {
     const pb::Heartbeat* leader = monitor_.find_leader(set.id());
     if (leader == nullptr) return false;
     return record_convergence(set, leader->replica()) || replace_lost_member(set, leader->replica()) ||
-           remove_lost_member(set, leader->replica()) || replace_undersized_learner(set, *leader) ||
-           update_weight(set);
+           replace_undersized_learner(set, *leader) || update_weight(set);
   }
 
  private:
@@ -132,24 +131,6 @@ class SetRepairPlanner {
         return true;
     }
     return false;
-  }
-
-  // A drain follows the moves to its set, and those wait for every voter. So without a spare, the set
-  // continues with the two voters that its commits already need.
-  bool remove_lost_member(pb::SetRecord& set, const pb::ReplicaStatus& leader) const {
-    const auto is_incoming = [&set](const auto& move) { return move.second.destination().id() == set.id(); };
-    if (!set.is_draining() || !is_converged(set) || set.members_size() < kReplicaCount ||
-        std::ranges::count_if(leader.members(), is_working_voter) < kReplicaCount - 1 ||
-        std::ranges::none_of(configuration_.get_moves(), is_incoming)) {
-      return false;
-    }
-    const auto lost_member = std::ranges::find_if(
-        set.members(), [&](const pb::RaftMember& member) { return is_lost(member, leader); });
-    if (lost_member == set.members().end()) return false;
-    *set.add_departing_members() = *lost_member;
-    set.mutable_members()->erase(lost_member);
-    set.set_membership_version(version_);
-    return true;
   }
 
   // A departing member that has returned needs no rebuild.
