@@ -22,6 +22,10 @@ constexpr std::chrono::seconds kErrorLifetime(2);
 constexpr std::chrono::seconds kInputLimitLifetime(30);
 // SstFileManager limits compactions only relative to a limit on all tables. No index reaches this one.
 constexpr std::uint64_t kMaxIndexBytes = std::uint64_t{1} << 62U;
+// These two limit the cost of full compactions: for each change, and for each second.
+constexpr std::uint64_t kMaxCompactedEntriesPerChange = 32;
+constexpr std::uint64_t kMaxCompactedBytesPerSecond = 4 * kMiB;
+constexpr std::uint64_t kMinChangeAgeSeconds = 10;
 
 std::uint64_t get_property(rocksdb::DB& database, const std::string& name) {
   std::uint64_t value = 0;
@@ -79,6 +83,31 @@ bool CompactionControl::check_for_failures(rocksdb::DB& database) {
   }
   if (std::exchange(error_count_, error_count) != error_count) error_expiry_time_ = now + kErrorLifetime;
   return now < error_expiry_time_;
+}
+
+// A tombstone or a small value can hide a value of any size, so no count or size of changes is negligible.
+bool CompactionControl::is_full_compaction_due(rocksdb::DB& database) {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database.GetLiveFilesMetaData(&tables);
+  if (tables.empty() || std::ranges::any_of(tables, &rocksdb::LiveFileMetaData::being_compacted))
+    return false;
+  const int last_level = std::ranges::max_element(tables, {}, &rocksdb::LiveFileMetaData::level)->level;
+  const std::uint64_t now_seconds = database.GetEnv()->NowMicros() / std::micro::den;
+  std::uint64_t byte_count = 0;
+  std::uint64_t entry_count = 0;
+  std::uint64_t change_count = 0;
+  std::uint64_t max_age_seconds = 0;
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    byte_count += table.size;
+    entry_count += table.num_entries;
+    if (table.level == last_level) continue;
+    change_count += table.num_entries;
+    // The wall clock may have been set back.
+    const auto [earlier_time, later_time] = std::minmax(table.oldest_ancester_time, now_seconds);
+    max_age_seconds = std::max(max_age_seconds, later_time - earlier_time);
+  }
+  return change_count * kMaxCompactedEntriesPerChange > entry_count ||
+         max_age_seconds >= std::max(kMinChangeAgeSeconds, byte_count / kMaxCompactedBytesPerSecond);
 }
 
 rocksdb::Status CompactionControl::merge_newest_tables(rocksdb::DB& database) {

@@ -26,6 +26,8 @@ class CompactionControl final : public rocksdb::EventListener {
   rocksdb::Status wait_for_compactions(rocksdb::DB& database);
   // Also updates the limit on the size of compactions.
   bool check_for_failures(rocksdb::DB& database);
+  // True if the tables above the last level should be merged into it, to drop the values that they hide.
+  static bool is_full_compaction_due(rocksdb::DB& database);
   // Compacts as many of the newest tables as fit, which drops the values that were overwritten since. Blocks.
   static rocksdb::Status merge_newest_tables(rocksdb::DB& database);
 

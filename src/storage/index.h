@@ -52,7 +52,7 @@ class Index : public IndexReader {
   [[nodiscard]] virtual std::uint64_t estimate_live_bytes() const { return 0; }
   // Blocks.
   virtual Result<IndexSize> measure_size() { return IndexSize(); }
-  // Starts to free the space of removed keys, if they are a considerable fraction of all keys.
+  // Starts to free the space of removed keys and overwritten values, if the changes are many or old.
   virtual Status start_tombstone_compaction() { return {}; }
   // Returns the paths of the files that hold the flushed batches.
   virtual std::vector<std::string> list_files() { return {}; }

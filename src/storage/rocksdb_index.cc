@@ -34,7 +34,6 @@ constexpr double kFilterBitsPerKey = 10;
 // A table is compacted early if any window of its keys holds this many tombstones.
 constexpr std::size_t kTombstoneWindowSize = 8192;
 constexpr std::size_t kTombstoneTriggerCount = 4096;
-constexpr std::uint64_t kMaxEntriesPerCompactedTombstone = 32;
 // The tables that trigger a compaction, and its output, then fit in the reserve of a small disk too.
 constexpr std::uint64_t kMinTablesPerReserve = 16;
 constexpr std::size_t kBatchOverheadBytesPerWrite = 8;
@@ -157,21 +156,12 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     return size;
   }
 
-  // RocksDB compacts by the size of a level, to which tombstones add little. A call moves them one level
-  // down.
+  // RocksDB compacts by the size of a level, to which tombstones and small values add little. A call moves
+  // them one level down.
   Status start_tombstone_compaction() override {
     if (compactions_->check_for_failures(*database_))
       return convert_status(storage::CompactionControl::merge_newest_tables(*database_), "compaction");
-    std::vector<rocksdb::LiveFileMetaData> tables;
-    database_->GetLiveFilesMetaData(&tables);
-    std::uint64_t entry_count = 0;
-    std::uint64_t tombstone_count = 0;
-    for (const rocksdb::LiveFileMetaData& table : tables) {
-      if (table.being_compacted) return {};
-      entry_count += table.num_entries;
-      tombstone_count += table.num_deletions;
-    }
-    if (tombstone_count * kMaxEntriesPerCompactedTombstone <= entry_count) return {};
+    if (!storage::CompactionControl::is_full_compaction_due(*database_)) return {};
     return convert_status(rocksdb::experimental::SuggestCompactRange(database_.get(), nullptr, nullptr),
                           "compaction");
   }

@@ -1,0 +1,42 @@
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "common/units.h"
+#include "storage/rocksdb_index.h"
+#include "support/temporary_directory.h"
+
+namespace shoal::storage {
+namespace {
+
+TEST(CompactionControlTest, FreesLargeValuesOfASmallFractionOfTheKeys) {
+  const TemporaryDirectory directory;
+  const auto factory = create_rocksdb_index_factory(directory.get_path(), 64 * kMiB);
+  const std::shared_ptr<Index> index = *factory->open_index("index");
+  const auto write_table = [&](int key_count, std::optional<std::string_view> value) {
+    for (int key_index = 0; key_index < key_count; ++key_index) {
+      const std::string key = std::to_string(key_index);
+      const IndexWrite write{key, value};
+      ASSERT_TRUE(index->write({&write, 1}));
+    }
+    ASSERT_TRUE(index->flush());
+  };
+  const auto compact_until = [&](absl::FunctionRef<bool()> condition) {
+    for (int attempt_count = 0; attempt_count < 600 && !condition(); ++attempt_count) {
+      EXPECT_TRUE(index->start_tombstone_compaction());
+      std::this_thread::sleep_for(100ms);
+    }
+    return condition();
+  };
+  // RocksDB merges four tables into the last level.
+  for (int table_index = 0; table_index < 3; ++table_index) write_table(5000, "small");
+  write_table(40, std::string(50'000, 'v'));
+  ASSERT_TRUE(compact_until([&] { return index->list_files().size() == 1; }));
+
+  write_table(40, "small");
+  write_table(20, std::nullopt);
+  EXPECT_TRUE(compact_until([&] { return index->measure_size()->file_bytes < 500 * kKiB; }));
+}
+
+}  // namespace
+}  // namespace shoal::storage
