@@ -20,12 +20,20 @@ A model that tested space independently found `candidate-withholds-enospc`. In t
 against its limit of 49 s. The 40 s started again for each part of a call. All parts now carry the call's start time. After a WRITE of over 0.5 s, a mount reads
 the thread's count of write calls from `/proc`, which tells the call's next WRITE from the next call.
 
-**Open.** One run after that fix, on a saturated machine, still had two library steps over the limit: 51.6 s and 49.5 s. The first consists of a create, a write
-and a close, which the checker times together, and other steps of that run waited 10 s. The cause of the second was not determined.
-From reading, the 40 s start again at a new leader, for each set that a create tries, for each batch of appends that precedes an append, and for each part of
-a `splice`, an asynchronous write or the write of a caller that the mount may not trace.
+**Restarts.** The next run had a `shoal_pwrite` of 49.5 s, and a create, write and close of 51.6 s, which the checker times together. A request carried the age that its call had at
+its first attempt, and the leader added the time in its queue. But it dropped a waiter after 2 s, while a client's backoff reaches 4 s. So after about 15 s of waiting, a request lost its position
+and its age, with no failover. The 40 s also restarted at a new leader, at each set that a create tried, for a defragmentation, and for each batch of appends.
 
-**Tests.** That script, `SpaceWaitQueueTest`, and `storage/split-write-restarts-wait-for-space`, whose write took 113 s before the fix.
+Now every attempt of every mutation carries the current age, and a waiter is kept for 5 s. A backoff ends with the 40 s, after which a call no longer waits behind others.
+A batch of appends has the age of its oldest, and its timeout fails only those of that age. The checker is unchanged.
+
+**Cost.** An abandoned request keeps its position for 5 s. An outage counts towards the 40 s. A queued append is sent again every 2.5 s, without a backoff.
+
+**Open, from reading.** The 40 s start again for each part of a `splice`, an asynchronous write or the write of a caller that the mount may not trace.
+The checker allows 34 s where the documents allow 40 s, which leaves 9 s for load, and one of its steps has three calls.
+
+**Tests.** That script, `SpaceWaitQueueTest`, `storage/failover-restarts-wait-for-space`, whose calls still waited after 75 s and now take 40 to 43 s,
+and `storage/split-write-restarts-wait-for-space`, whose write took 113 s before the fix.
 
 | Row | Verdict |
 |---|---|

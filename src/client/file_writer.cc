@@ -4,6 +4,7 @@
 
 #include "client/file_holes.h"
 #include "client/lookup.h"
+#include "routing/call_age.h"
 #include "routing/chunk_content.h"
 
 namespace shoal {
@@ -265,6 +266,7 @@ Task<Result<pb::Outcome>> FileWriter::call_inode(pb::SetRequest request, std::ve
 // Only the refused step is repeated, because other clients may have overwritten the earlier ones.
 Task<SetReply> FileWriter::call_under_page_lease(pb::SetRequest request, std::vector<Bytes> payloads) {
   while (true) {
+    set_call_age(request, session_.get_loop().now() - call_start_time_);
     SetReply reply = co_await call_under_grant(session_, grant_, get_slot(inode_id_), request, payloads);
     // The request has waited behind another client's append, which makes progress.
     if (reply.get_code() == ErrorCode::kConflict && (request.has_append() || request.has_reserve_chunks())) {
@@ -289,7 +291,7 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
                                             ChunkRange range) {
   pb::SetRequest request = make_chunk_write(inode_id_, range, stripes);
   if (modification.content.empty()) request.mutable_write_chunk()->set_hole_length(range.get_length());
-  request.mutable_write_chunk()->set_call_age_seconds((session_.get_loop().now() - call_start_time_) / 1s);
+  set_call_age(request, session_.get_loop().now() - call_start_time_);
   const SetReply reply =
       co_await session_.call_chunk_write(get_chunk_slot(inode_id_, range.index), std::move(request),
                                          slice_payload(modification.content, modification.offset, range));
@@ -304,7 +306,6 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   write.set_offset(modification.offset);
   write.set_finishes_append(modification.finishes_append);
   write.set_closes_write(modification.closes_write);
-  write.set_call_age_seconds((session_.get_loop().now() - call_start_time_) / 1s);
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
   if (!modification.content.empty() && modification.end > modification.offset)
     write.set_end(modification.end);

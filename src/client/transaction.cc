@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/transaction_id.h"
+#include "routing/call_age.h"
 #include "routing/reachability.h"
 
 namespace shoal {
@@ -17,9 +18,9 @@ bool needs_new_plan(ErrorCode code) {
 
 }  // namespace
 
-Transaction::Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index,
-                         bool is_first_attempt)
-    : session_(session), is_first_attempt_(is_first_attempt) {
+Transaction::Transaction(Session& session, MonotonicTime call_start_time, Timestamp priority,
+                         std::uint32_t attempt_index, bool is_first_attempt)
+    : session_(session), call_start_time_(call_start_time), is_first_attempt_(is_first_attempt) {
   identity_.set_session_id(session.id);
   identity_.set_sequence(session.allocate_sequence());
   identity_.set_started_at(session.router.get_clock());
@@ -28,12 +29,14 @@ Transaction::Transaction(Session& session, Timestamp priority, std::uint32_t att
 }
 
 Task<Status> Transaction::run(Session& session, Plan plan) {
-  const MonotonicTime deadline = session.get_loop().now() + session.router.get_request_timeout();
+  const MonotonicTime start_time = session.get_loop().now();
+  const MonotonicTime deadline = start_time + session.router.get_request_timeout();
   const Timestamp priority = session.router.get_clock();
   Backoff backoff(session.get_loop(), 1ms, 200ms);
   bool is_first_attempt = true;
   for (std::uint32_t conflict_count = 0; session.get_loop().now() < deadline;) {
-    Transaction transaction(session, priority, conflict_count, std::exchange(is_first_attempt, false));
+    Transaction transaction(session, start_time, priority, conflict_count,
+                            std::exchange(is_first_attempt, false));
     Status status = co_await plan(transaction);
     if (!transaction.participant_slots_.empty()) status = co_await transaction.finish(std::move(status));
     if (!needs_new_plan(status.code())) co_return status;
@@ -45,6 +48,7 @@ Task<Status> Transaction::run(Session& session, Plan plan) {
 
 Task<pb::Outcome> Transaction::send_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
   request.set_has_placement_alternative(has_placement_alternative_);
+  set_call_age(request, session_.get_loop().now() - call_start_time_);
   SetReply reply = co_await session_.call_mutation(slot, std::move(request), std::move(payloads));
   if (reply.get_code() == ErrorCode::kDirectoryIsWide) {
     session_.record_wide_directory(reply.response.outcome().attributes().inode_id());

@@ -44,7 +44,8 @@ class Transaction {
  private:
   enum class Phase : std::uint8_t { kPreparing, kCommitted, kRefused, kUnknown };
 
-  Transaction(Session& session, Timestamp priority, std::uint32_t attempt_index, bool is_first_attempt);
+  Transaction(Session& session, MonotonicTime call_start_time, Timestamp priority,
+              std::uint32_t attempt_index, bool is_first_attempt);
 
   Task<pb::Outcome> send_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads);
   Task<pb::Outcome> send_prepare(pb::Transaction identity, pb::Step step, std::size_t step_index,
@@ -55,6 +56,7 @@ class Transaction {
   Task<Status> finish(Status status);
 
   Session& session_;
+  MonotonicTime call_start_time_;
   pb::Transaction identity_;
   bool is_first_attempt_;
   bool has_placement_alternative_ = false;

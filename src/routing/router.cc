@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/protocol_limits.h"
+#include "routing/call_age.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -14,7 +15,6 @@ static_assert(kFirstAttemptTimeout <= kHandleRenewalPeriod);
 constexpr Duration kMaxAttemptTimeout = 30s;
 // A leader that keeps refusing is overloaded, and each retry delays the requests that it has accepted.
 constexpr Duration kFirstOverloadDelay = 20ms;
-constexpr Duration kMaxOverloadDelay = 4s;
 
 Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
   const pb::ReadChunk& read = request.read_chunk();
@@ -42,6 +42,19 @@ bool is_mutation(const pb::SetRequest& request) {
 bool has_other_leaders_deadline(const pb::SetRequest& request, const pb::SetResponse& response) {
   return request.has_deadline() && response.has_leader_time() &&
          request.deadline().leader_id() != response.leader_time().leader_id();
+}
+
+// `request` was first sent at `start_time`, and its refused attempt at `send_time`.
+Task<> wait_after_overload(EventLoop& loop, Backoff& backoff, const pb::SetRequest& request,
+                           MonotonicTime start_time, MonotonicTime send_time) {
+  const Duration attempt_duration = loop.now() - send_time;
+  // During a backoff, a queued append could miss a batch of later appends that then waits for space.
+  if (request.has_append() && attempt_duration >= kMaxSpaceWaitPerAttempt) co_return;
+  // A long backoff must not outlast the call's wait for space.
+  const Duration remaining_time = kSpaceWaitTimeout - get_call_age(request) - attempt_duration;
+  if (remaining_time > 0s && remaining_time < std::min(kMaxOverloadDelay, loop.now() - start_time))
+    co_return co_await sleep_for(loop, remaining_time);
+  co_await backoff.wait();
 }
 
 }  // namespace
@@ -96,6 +109,7 @@ bool Router::is_for_removed_set(const pb::SetRequest& request) const {
 
 Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads) {
   const MonotonicTime start_time = loop_.now();
+  const MonotonicTime call_start_time = start_time - get_call_age(request);
   // A refusal of the deadline would make the client send the content twice.
   if (request.has_deadline() && request.has_write_chunk() && has_bulk_content(payloads) &&
       !leader_clocks_.has_reply_since(find_owner(request.slot()), start_time - options_.request_timeout)) {
@@ -131,6 +145,8 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
 
     SetReply reply;
     reply.send_time = loop_.now();
+    if (request.has_retry_id() || request.has_write_chunk())
+      set_call_age(request, reply.send_time - call_start_time);
     description_sender_.prepare_attempt(request, reply.send_time);
     ++statistics_.request_count;
     Message message = encode_message(request, payloads);
@@ -183,7 +199,11 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
         if (!is_mutation(request)) co_return make_reply(delivery.error());
     }
     const bool is_overloaded = delivery && reply.get_code() == ErrorCode::kUnavailable;
-    if (++refusal_count > 1) co_await (is_overloaded ? overload_backoff : backoff).wait();
+    if (++refusal_count == 1) continue;
+    Task<> pause = is_overloaded
+                       ? wait_after_overload(loop_, overload_backoff, request, start_time, reply.send_time)
+                       : backoff.wait();
+    co_await pause;
   }
 }
 

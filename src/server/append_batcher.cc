@@ -125,8 +125,15 @@ Task<> AppendBatcher::append_staged(RequestBatch batch) {
   RecordQueues::Ticket ticket = stripe_gate_.make_ticket();
   co_await stripe_gate_.wait_for_access(batch.front()->request.append().inode_id(), StripeAccess::kAppend,
                                         ticket);
-  Result<pb::StagedAppend> staged = co_await stage_content(batch);
+  const auto oldest_item = std::ranges::min(batch, {}, &QueuedRequest::call_start_time);
+  Result<pb::StagedAppend> staged = co_await stage_content(batch, oldest_item->call_start_time);
   if (staged.code() == ErrorCode::kStaleDataEpoch) co_return;
+  const auto has_time_left = [this](const std::shared_ptr<QueuedRequest>& item) {
+    return context_.loop.now() - item->call_start_time < kSpaceWaitTimeout;
+  };
+  // The timeout of one call must not fail later ones, which join the next batch.
+  if (staged.code() == ErrorCode::kNoSpace && !has_time_left(oldest_item))
+    std::erase_if(batch, has_time_left);
   std::vector<Task<Status>> proposals;
   for (const std::shared_ptr<QueuedRequest>& item : batch) {
     pb::SetCommand plan;
@@ -150,7 +157,8 @@ Task<> AppendBatcher::append_staged(RequestBatch batch) {
   co_await await_all(context_.loop, std::move(proposals));
 }
 
-Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& batch) {
+Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& batch,
+                                                            MonotonicTime call_start_time) {
   std::string concatenation;
   for (const auto& item : batch) concatenation += item->payloads.front().view();
   const Bytes content(std::move(concatenation));
@@ -174,7 +182,7 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
   const pb::StripeState& stripes = outcome.attributes().stripes();
   const std::uint64_t end = outcome.offset() + content.size();
   const Interval indexes = get_later_chunks(outcome.offset(), end);
-  // An expiry would restart the batch's wait for space.
+  // After an expiry, the chunk writes would lose their positions in the wait for space.
   const auto renew_periodically = [&]() -> Task<> {
     while (true) {
       co_await sleep_for(context_.loop, kOpenWriteTimeout / 2);
@@ -186,8 +194,9 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
   std::vector<Task<SetReply>> writes;
   for (ChunkIndex index = indexes.begin; index < indexes.end; ++index) {
     const ChunkRange range = get_chunk_range(index, outcome.offset(), end);
-    writes.push_back(context_.call_mutation(get_chunk_slot(inode_id, index),
-                                            make_chunk_write(inode_id, range, stripes),
+    pb::SetRequest write = make_chunk_write(inode_id, range, stripes);
+    set_call_age(write, context_.loop.now() - call_start_time);
+    writes.push_back(context_.call_mutation(get_chunk_slot(inode_id, index), std::move(write),
                                             slice_payload(content, outcome.offset(), range)));
   }
   for (const SetReply& reply : co_await await_all(context_.loop, std::move(writes)))
@@ -201,6 +210,7 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
 Task<Status> AppendBatcher::propose_item(QueuedRequest& item, std::vector<Bytes> payloads,
                                          pb::SetCommand plan) {
   pb::SetResponse response;
+  set_call_age(item.request, context_.loop.now() - item.call_start_time);
   co_await proposer_.propose(item.request, std::move(payloads), response, Urgency::kImmediate, &plan);
   const Status status = to_status(response.outcome());
   if (status.code() != ErrorCode::kStalePlan) item.response.set_value(std::move(response));

@@ -43,7 +43,7 @@ class AppendBatcher {
   Task<> grant_epoch_to_client(QueuedRequest& item);
   Task<> append_staged(RequestBatch batch);
   // Returns the epoch and the offset of the batch's content.
-  Task<Result<pb::StagedAppend>> stage_content(const RequestBatch& batch);
+  Task<Result<pb::StagedAppend>> stage_content(const RequestBatch& batch, MonotonicTime call_start_time);
   Task<Status> propose_item(QueuedRequest& item, std::vector<Bytes> payloads, pb::SetCommand plan);
 
   LeaderContext& context_;

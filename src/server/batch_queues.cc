@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "routing/call_age.h"
 #include "server/record_queues.h"
 
 namespace shoal {
@@ -16,9 +17,10 @@ Task<pb::SetResponse> BatchQueues::submit_request(std::string key, pb::SetReques
                                                   std::vector<Bytes> payloads) {
   const Queue::key_type order(context_.get_priority(request), ++arrival_count_);
   const Promise<pb::SetResponse> response(context_.loop);
+  const MonotonicTime call_start_time = context_.loop.now() - get_call_age(request);
   const auto [queue, is_new] = queues_.try_emplace(key);
   queue->second[order] = std::make_shared<QueuedRequest>(
-      QueuedRequest{std::move(request), std::move(payloads), order.first, response});
+      QueuedRequest{std::move(request), std::move(payloads), order.first, response, call_start_time});
   const absl::Cleanup leave_queue = [&] {
     if (const auto current = queues_.find(key); current != queues_.end()) current->second.erase(order);
   };

@@ -16,6 +16,7 @@ struct QueuedRequest {
   std::vector<Bytes> payloads;
   Timestamp priority = 0;
   Promise<pb::SetResponse> response;
+  MonotonicTime call_start_time;
   std::uint32_t attempt_count = 0;  // For the processor.
 };
 

@@ -27,8 +27,9 @@ ChunkRewriter::ChunkRewriter(LeaderContext& context, SpaceGate& space_gate)
   tasks_.spawn(run_sweeps());
 }
 
-Task<Status> ChunkRewriter::defragment_chunk(ChunkId chunk_id, Timestamp priority) {
-  return rewrite_chunk(chunk_id, RewriteMode::kDefragmentation, priority);
+Task<Status> ChunkRewriter::defragment_chunk(ChunkId chunk_id, Timestamp priority,
+                                             MonotonicTime call_start_time) {
+  return rewrite_chunk(chunk_id, RewriteMode::kDefragmentation, priority, call_start_time);
 }
 
 // A chunk that has changed during the pause is left for later, since its next change would void the rewrite.
@@ -53,7 +54,8 @@ Task<> ChunkRewriter::run_compactions() {
 Task<Status> ChunkRewriter::compact_chunk(ChunkId chunk_id) {
   auto& candidates = context_.state.compaction_candidates;
   const Timestamp started_at = context_.state.get_clock();
-  const Status status = co_await rewrite_chunk(chunk_id, RewriteMode::kCompaction, started_at);
+  const Status status =
+      co_await rewrite_chunk(chunk_id, RewriteMode::kCompaction, started_at, context_.loop.now());
   // Writes on a full set wait for the candidates, so a chunk whose rewrite fails must not remain one.
   if (const auto candidate = candidates.find(chunk_id);
       candidate != candidates.end() && candidate->second <= started_at)
@@ -138,7 +140,8 @@ Task<Result<std::optional<pb::Chunk>>> ChunkRewriter::find_rewritable_chunk(Chun
   co_return chunk;
 }
 
-Task<Status> ChunkRewriter::rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Timestamp priority) {
+Task<Status> ChunkRewriter::rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Timestamp priority,
+                                          MonotonicTime call_start_time) {
   RecordQueues::Ticket chunk_ticket(queues_);
   chunk_ticket.join_queue(make_extent_list_key(chunk_id), priority);
   if (const bool has_turn = co_await chunk_ticket.wait_for_turn(kMaxQueueWait); !has_turn)
@@ -155,7 +158,7 @@ Task<Status> ChunkRewriter::rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Ti
   const bool adds_data = ranges != get_rewritten_ranges(*chunk, RewriteMode::kCompaction);
   if (adds_data || !space_gate_.try_reserve_copy(required_bytes)) {
     if (mode == RewriteMode::kCompaction) co_return ErrorCode::kNoSpace;
-    SHOAL_CO_TRY(co_await space_gate_.wait_and_reserve(required_bytes, chunk_id));
+    SHOAL_CO_TRY(co_await space_gate_.wait_and_reserve(required_bytes, chunk_id, call_start_time));
   }
   const absl::Cleanup release_space = [&] { space_gate_.release(required_bytes); };
   SHOAL_CO_TRY(co_await propose_rewrite(chunk_id, *chunk, ranges));

@@ -13,7 +13,7 @@ class ChunkRewriter {
   ChunkRewriter(LeaderContext& context, SpaceGate& space_gate);
 
   // Fails with kNoSpace if the zeros between the extents do not fit. `priority` orders the waiting rewrites.
-  Task<Status> defragment_chunk(ChunkId chunk_id, Timestamp priority);
+  Task<Status> defragment_chunk(ChunkId chunk_id, Timestamp priority, MonotonicTime call_start_time);
 
  private:
   Task<> run_compactions();
@@ -25,7 +25,8 @@ class ChunkRewriter {
 
   // Returns the chunk if it is owned and needs a rewrite in `mode`.
   Task<Result<std::optional<pb::Chunk>>> find_rewritable_chunk(ChunkId chunk_id, RewriteMode mode);
-  Task<Status> rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Timestamp priority);
+  Task<Status> rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Timestamp priority,
+                             MonotonicTime call_start_time);
   Task<Status> propose_rewrite(ChunkId chunk_id, const pb::Chunk& chunk, std::span<const Interval> ranges);
 
   LeaderContext& context_;

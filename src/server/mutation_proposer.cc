@@ -33,10 +33,23 @@ bool is_final_refusal(ErrorCode code) {
          code == ErrorCode::kInvalidArgument || is_space_refusal(code);
 }
 
+// Clears the fields of `request` that the log does not need while `function` runs.
+auto run_without_unlogged_fields(pb::SetRequest& request, const auto& function) {
+  const absl::Cleanup restore_fields = [&request, token = request.leader_token(),
+                                        age_ms = request.call_age_ms()] {
+    request.set_leader_token(token);
+    request.set_call_age_ms(age_ms);
+  };
+  request.clear_leader_token();
+  request.clear_call_age_ms();
+  return function();
+}
+
 }  // namespace
 
 Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> payloads,
                                  pb::SetResponse& response, Urgency urgency, const pb::SetCommand* plan) {
+  const MonotonicTime call_start_time = context_.loop.now() - get_call_age(request);
   // A batch can propose a request after its reply, when SetLeader no longer counts it as a change.
   std::optional<ShortLeaseManager::Change> change;
   if (plan != nullptr && change.emplace(short_leases_, request).has_conflicts())
@@ -48,7 +61,7 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     // The state machine answers a request that has run with its first outcome.
     admission = ErrorCode::kNoSpace;
     if (!request.has_retry_id() || !may_have_run(context_.state, request))
-      admission = co_await space_gate_.wait_and_reserve(required_bytes, request);
+      admission = co_await space_gate_.wait_and_reserve(required_bytes, request, call_start_time);
   }
   const std::int64_t reserved_bytes = admission ? required_bytes : 0;
   const absl::Cleanup release_space = [&] { space_gate_.release(reserved_bytes); };
@@ -108,11 +121,9 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     }
     const OpenWriteDeadlines::PendingToken reservation =
         status ? open_writes_.record_proposal(request) : nullptr;
-    const std::uint64_t leader_token = request.leader_token();
-    request.clear_leader_token();  // The log does not need it.
     const MonotonicTime deadline = std::min(get_deadline(request), exposure_deadline);
-    Future<Result<std::any>> result = context_.start_proposal(command, payloads, urgency, deadline);
-    request.set_leader_token(leader_token);
+    Future<Result<std::any>> result = run_without_unlogged_fields(
+        request, [&] { return context_.start_proposal(command, payloads, urgency, deadline); });
     {
       const RequestDeadlines::Proposal pending(context_.deadlines, deadline);
       proposed_bytes_ += reserved_bytes;
@@ -126,8 +137,8 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     if (code == ErrorCode::kFragmented) {
       join_chunk_queue(request, payloads, true, chunk_ticket);
       if (chunk_ticket.is_waiting()) continue;
-      const Status defragmented = co_await chunk_rewriter_.defragment_chunk(get_written_chunk(request),
-                                                                            context_.get_priority(request));
+      const Status defragmented = co_await chunk_rewriter_.defragment_chunk(
+          get_written_chunk(request), context_.get_priority(request), call_start_time);
       if (defragmented.code() == ErrorCode::kNoSpace) admission = defragmented;
       if (defragmented.code() == ErrorCode::kCorruption) co_return set_refusal(response, defragmented);
       if (!defragmented && admission) co_return set_refusal(response, ErrorCode::kUnavailable);

@@ -8,10 +8,6 @@
 namespace shoal {
 namespace {
 
-// Below the timeout of a client's first attempt.
-constexpr Duration kMaxWait = 2s;
-// By then, the files that were unlinked before a mutation began to wait are freed, with their chunks.
-constexpr Duration kRemovalTimeout = kOrphanGracePeriod + 6s;
 // A smaller mutation that fits does not wait behind others, so that bulk writes cannot stop all other work.
 constexpr std::int64_t kMinOrderedBytes = 64 * kKiB;
 // A checkpoint, or the log that a lagging member needs, can keep garbage for much longer.
@@ -114,17 +110,19 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueu
   const StorageSpace space = context_.log.get_space();
   PendingSpace pending = closed_files_.estimate_pending_space();
   pending.total.striped_bytes = std::max(pending.total.striped_bytes, volume_striped_bytes);
+  const MonotonicTime now = context_.loop.now();
+  // Such a mutation no longer waits behind others, which may belong to later calls.
+  const bool has_timed_out = now - waiter.start_time >= kSpaceWaitTimeout;
   if (try_reserve(byte_count, space,
                   std::min(estimate_local_bytes(context_.state, pending.unlinked),
                            get_reserve_bytes(space) / kReserveBytesPerAdvanceByte),
-                  waiter.earlier_bytes))
+                  has_timed_out ? 0 : waiter.earlier_bytes))
     return {};
   const std::int64_t missing_bytes = reserved_bytes_ + byte_count - space.usable_bytes;
-  const MonotonicTime now = context_.loop.now();
   if (missing_bytes > 0) {
     stall_.reset();
     if (!shortage_start_time_) shortage_start_time_ = now;
-    if (now - waiter.start_time > kRemovalTimeout) return ErrorCode::kNoSpace;
+    if (has_timed_out) return ErrorCode::kNoSpace;
     const bool is_expected = now - *shortage_start_time_ < kMinShortageDuration ||
                              estimate_local_bytes(context_.state, pending.total) >=
                                  missing_bytes + (is_first_check ? waiter.earlier_bytes : 0) ||
@@ -138,12 +136,12 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueu
 }
 
 Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
-                                           Duration call_age) {
+                                           MonotonicTime call_start_time) {
   const MonotonicTime now = context_.loop.now();
   const bool is_first_check = !wait_queue_.contains(waiter_id);
   SpaceWaitQueue::Waiter waiter =
       wait_queue_.renew_waiter(waiter_id, byte_count, now, context_.state.get_clock());
-  waiter.start_time -= call_age;
+  waiter.start_time = std::min(waiter.start_time, call_start_time);
   const Status status = check_and_reserve(byte_count, waiter, is_first_check, 0);
   if (status.code() != ErrorCode::kNoSpace || context_.state.get_owned_slots() == kAllSlots) co_return status;
   pb::SetResponse response;
@@ -154,22 +152,21 @@ Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, SpaceWaitQue
 }
 
 Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
-                                         Duration call_age) {
-  const MonotonicTime deadline = context_.loop.now() + kMaxWait;
-  Status status = co_await survey_and_reserve(byte_count, waiter_id, call_age);
+                                         MonotonicTime call_start_time) {
+  const MonotonicTime deadline = context_.loop.now() + kMaxSpaceWaitPerAttempt;
+  Status status = co_await survey_and_reserve(byte_count, waiter_id, call_start_time);
   while (status.code() == ErrorCode::kWouldBlock) {
     if (context_.loop.now() >= deadline) co_return ErrorCode::kUnavailable;
     co_await sleep_for(context_.loop, SpaceWaitQueue::kUpdatePeriod);
-    status = co_await survey_and_reserve(byte_count, waiter_id, call_age);
+    status = co_await survey_and_reserve(byte_count, waiter_id, call_start_time);
   }
   wait_queue_.remove_waiter(waiter_id);
   co_return status;
 }
 
-Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request) {
-  const std::chrono::seconds call_age(
-      std::max(request.write_chunk().call_age_seconds(), request.write_inode().call_age_seconds()));
-  return wait_and_reserve(byte_count, get_waiter_id(request), call_age);
+Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request,
+                                         MonotonicTime call_start_time) {
+  return wait_and_reserve(byte_count, get_waiter_id(request), call_start_time);
 }
 
 bool SpaceGate::should_delay_unlink(const pb::SetRequest& request) {

@@ -26,10 +26,11 @@ class SpaceGate {
   // system, can take a multiple of them before the member reports it.
   [[nodiscard]] bool is_proposal_limit_reached(std::int64_t proposed_bytes) const;
   // Fails with kNoSpace, or with kUnavailable if the space is still expected and the request should be
-  // repeated. `call_age` is the time that earlier requests of the same call have taken.
+  // repeated. kSpaceWaitTimeout counts from `call_start_time`.
   Task<Status> wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
-                                Duration call_age = {});
-  Task<Status> wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request);
+                                MonotonicTime call_start_time);
+  Task<Status> wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request,
+                                MonotonicTime call_start_time);
   // An unlink copies its inode's record, and a member that lacks the space for a compaction keeps both
   // copies. True if `request` must therefore wait until earlier unlinked files are freed.
   bool should_delay_unlink(const pb::SetRequest& request);
@@ -50,7 +51,7 @@ class SpaceGate {
                            std::int64_t volume_striped_bytes);
   // As check_and_reserve. Before it refuses, it asks for other sets' unlinked files, which have chunks here.
   Task<Status> survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
-                                  Duration call_age);
+                                  MonotonicTime call_start_time);
 
   LeaderContext& context_;
   ClosedFileCollector& closed_files_;

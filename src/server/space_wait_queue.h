@@ -7,6 +7,7 @@
 #include <list>
 
 #include "namespace/set_state.h"
+#include "routing/call_age.h"
 
 namespace shoal {
 
@@ -25,7 +26,7 @@ class SpaceWaitQueue {
 
   static constexpr Duration kUpdatePeriod = 10ms;
   // Exceeds a client's pause between two attempts.
-  static constexpr Duration kRenewalTimeout = 2s;
+  static constexpr Duration kRenewalTimeout = kMaxOverloadDelay + 1s;
 
   // Appends the waiter unless it is in the queue. It is removed kRenewalTimeout after the last call.
   Waiter renew_waiter(WaiterId id, std::int64_t byte_count, MonotonicTime now, Timestamp clock);
