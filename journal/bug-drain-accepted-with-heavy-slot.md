@@ -12,3 +12,5 @@
 **Cost and limits.** It measures for at most 3 s. A slot that it does not reach, or that grows later, still shows only as a cancelled move in the status.
 
 **Test.** That script.
+
+**A second drain** could strand the slot of a first, as a model that tested this fix independently found. The check now covers every draining set. Test: the variant `second`.

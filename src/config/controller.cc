@@ -147,7 +147,13 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
   const std::set<std::string> reserved_names = co_await fetch_reserved_spares(transport_, monitor_, request);
   const SetId drained_id = request.drain_set().cancel() ? kNoSet : request.drain_set().set_id();
   SlotUsage usage;
-  if (drained_id != kNoSet) usage = co_await rebalancer_.sample_slot_usage(drained_id);
+  if (drained_id != kNoSet) {
+    std::set<SetId> draining_ids{drained_id};
+    for (const auto& [set_id, set] : configuration_.get_sets()) {
+      if (set.is_draining()) draining_ids.insert(set_id);
+    }
+    usage = co_await rebalancer_.sample_slot_usage(std::move(draining_ids));
+  }
   Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) -> Status {
     response.Clear();
     if (const auto version = configuration_.find_request_version(request.request_id())) {

@@ -24,7 +24,9 @@ class Rebalancer {
 
   // Records what has finished, records the next moves, and starts what is due. One call at a time.
   Task<Status> run_pass();
-  Task<SlotUsage> sample_slot_usage(SetId set_id) { return survey_.sample_set(set_id); }
+  Task<SlotUsage> sample_slot_usage(std::set<SetId> set_ids) {
+    return survey_.sample_sets(std::move(set_ids));
+  }
 
   [[nodiscard]] std::vector<pb::MoveProgress> get_move_progress() const;
   void add_warnings(pb::ClusterStatus& status) const;

@@ -83,7 +83,9 @@ Status SpacePlanner::check_slots_fit(const Configuration& configuration, SetId d
   const SlotMap slot_map = configuration.compute_future_slot_map();
   std::priority_queue<std::pair<double, Slot>> slots;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if ((*usage_)[slot] > 0 && slot_map.find_owner(slot).set_id == drained_id)
+    if ((*usage_)[slot] == 0) continue;
+    const SetId owner_id = slot_map.find_owner(slot).set_id;
+    if (owner_id == drained_id || configuration.find_set(owner_id)->is_draining())
       slots.emplace((*usage_)[slot], slot);
   }
   // The largest slot goes to the set with the most space.

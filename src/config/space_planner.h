@@ -16,7 +16,8 @@ class SpacePlanner {
   [[nodiscard]] bool is_full(SetId set_id) const;
   // Fails with kNoSpace if a set cannot hold what `moves` send to it.
   [[nodiscard]] Status check_moves_fit(std::span<const pb::PlannedMove> moves) const;
-  // Fails with kNoSpace if a slot of `drained_id` fits no set that stays. Requires `usage`.
+  // Fails with kNoSpace if a slot of `drained_id` or of a draining set fits no set that stays.
+  // Requires `usage`.
   [[nodiscard]] Status check_slots_fit(const Configuration& configuration, SetId drained_id) const;
   [[nodiscard]] bool can_receive(SetId source_id, SetId destination_id, const SlotSet& slots) const;
   void reserve_space(SetId source_id, SetId destination_id, const SlotSet& slots);

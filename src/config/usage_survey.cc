@@ -103,15 +103,19 @@ Task<> UsageSurvey::run_survey() {
   on_finished_();
 }
 
-Task<SlotUsage> UsageSurvey::sample_set(SetId set_id) {
+Task<SlotUsage> UsageSurvey::sample_sets(std::set<SetId> set_ids) {
   SlotUsage usage(kSlotCount);
   Notifier finished(loop_);
   const auto run_measurement = [&]() -> Task<> {
-    static_cast<void>(co_await measure_set(set_id, usage));
+    std::vector<Task<Status>> measurements;
+    for (const SetId set_id : set_ids) {
+      if (get_stored_bytes(set_id) > 0) measurements.push_back(measure_set(set_id, usage));
+    }
+    co_await await_all(loop_, std::move(measurements));
     finished.notify_all();
   };
   TaskScope scope;
-  if (get_stored_bytes(set_id) > 0) scope.spawn(run_measurement());
+  scope.spawn(run_measurement());
   if (!scope.empty()) co_await finished.wait_for(kMaxMoveDelay);
   co_return usage;
 }

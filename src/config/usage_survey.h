@@ -36,8 +36,8 @@ class UsageSurvey {
   [[nodiscard]] bool is_leveling() const { return usage_ && remaining_round_count_ > 0; }
   void finish_leveling_round(bool has_moves);
 
-  // Measures one set, apart from any survey. Slots that it does not reach within seconds have no bytes.
-  Task<SlotUsage> sample_set(SetId set_id);
+  // Measures those sets, apart from any survey. Slots that it does not reach within seconds have no bytes.
+  Task<SlotUsage> sample_sets(std::set<SetId> set_ids);
 
  private:
   [[nodiscard]] std::uint64_t get_stored_bytes(SetId set_id) const;
