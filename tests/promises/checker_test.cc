@@ -177,6 +177,15 @@ TEST(StallCheckTest, AllowsAWholeOutageButOnlyTheBoundOfAFailover) {
     EXPECT_THAT(find_violated_rules({call, fault}), ElementsAre("stalled-call"));
 }
 
+TEST(StallCheckTest, LimitsTheLongestOfSeveralCalls) {
+  const Call fault = make_fault(0, 90'000, kDiskFull, "");
+  Call call = make_call(CallKind::kStep, 0, 70'000);
+  call.result = "longest_call_ms=40000 ";
+  EXPECT_THAT(find_violated_rules({call, fault}), IsEmpty());
+  call.result = "longest_call_ms=50000 ";
+  EXPECT_THAT(find_violated_rules({call, fault}), ElementsAre("stalled-call"));
+}
+
 TEST(StallCheckTest, AllowsOnlyALockWaiterToWaitForTheLocksOfAKilledClient) {
   const Call fault = make_fault(0, 1000, kClientKilled, "other");
   Call call = make_call(CallKind::kStep, 0, 27'000);

@@ -269,6 +269,7 @@ class FaultInjector {
   static Status write_filler(const RecordingClient& client, const std::string& path) {
     return client.record_change({.operation = "write", .path = path}, [&](FileSystem& file_system) -> Status {
       SHOAL_ASSIGN(const auto file, file_system.open_file(path, kExclusiveCreateFlags, 0644));
+      get_call_timer().start_next_call();
       SHOAL_TRY(file->write(0, std::string(8 * kMiB, 'x')));
       return file->close();
     });

@@ -16,6 +16,7 @@
 #include <mutex>
 
 #include "mount/kernel_features.h"
+#include "promises/call_timer.h"
 #include "promises/file_system.h"
 
 namespace shoal::promises {
@@ -76,6 +77,7 @@ class MountFile final : public File {
       return mapping_->store_word(offset, word);
     }
     for (std::size_t written_size = 0; written_size < content.size();) {
+      if (written_size != 0) get_call_timer().start_next_call();
       const ssize_t byte_count = pwrite(descriptor_, content.data() + written_size,
                                         content.size() - written_size, offset + written_size);
       SHOAL_TRY(check_return_value(byte_count, "pwrite"));

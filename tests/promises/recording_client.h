@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "promises/call_timer.h"
 #include "promises/caller_thread.h"
 #include "promises/file_system.h"
 #include "promises/record.h"
@@ -55,11 +56,14 @@ class RecordingClient {
                                const std::function<Result<Observation>(FileSystem&)>& function) const {
     call.client = name_;
     const auto pending_call = record_.begin_call(std::move(call));
+    get_call_timer() = {};
     Result<Observation> observation = function(*file_system_);
+    const std::string prefix = get_call_timer().finish_calls();
     if (observation) {
-      record_.end_call(pending_call, 0, observation->versions, observation->result);
+      record_.end_call(pending_call, 0, observation->versions, prefix + observation->result);
     } else {
-      record_.end_call(pending_call, to_errno(observation.code()), {}, observation.error().to_string());
+      record_.end_call(pending_call, to_errno(observation.code()), {},
+                       prefix + observation.error().to_string());
     }
     return observation;
   }

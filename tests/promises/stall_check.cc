@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "promises/call_timer.h"
+
 namespace shoal::promises {
 namespace {
 
@@ -36,12 +38,17 @@ Duration get_allowed_delay(const Call& call, const Call& fault) {
                                                                       : limit_overlap(lifetime);
 }
 
+Duration get_longest_duration(const Call& call) {
+  if (!call.result.starts_with(kLongestCallLabel)) return call.end_time - call.start_time;
+  return 1ms * std::stoll(call.result.substr(kLongestCallLabel.size()));
+}
+
 }  // namespace
 
 void check_stalls(const std::vector<const Call*>& calls, const std::vector<const Call*>& faults,
                   std::vector<Violation>& violations) {
   for (const Call* call : calls) {
-    const Duration duration = call->end_time - call->start_time;
+    const Duration duration = get_longest_duration(*call);
     if (call->kind == CallKind::kFault || duration <= kLoadAllowance) continue;
     Duration limit = kLoadAllowance;
     if (is_in_workload(*call, "unlinked") && call->operation == "open-read") limit += kMaxUnlinkedReadDelay;
