@@ -17,6 +17,8 @@ constexpr Duration kGrowingCachedWriteTimeout = 250ms;
 // A READ that waits for an unreachable set must not delay other clients' changes for longer.
 constexpr Duration kFirstRemovalTimeout = 1s;
 constexpr Duration kRemovalCheckPeriod = 100ms;
+// The threads of a stalled KernelCaller can all be waiting for pages whose READs need another thread.
+constexpr Duration kThreadStallTimeout = 5s;
 constexpr std::size_t kRecentFillCount = 64;
 
 // An append and a write at `offset` must both allow the result. If another client has meanwhile extended the
@@ -30,6 +32,12 @@ Task<Result<bool>> try_append_at_offset(OpenFile& file, std::uint64_t offset, By
   if (present.size() <= content.size() || present.view().find_first_not_of('\0') < content.size())
     co_return ErrorCode::kBusy;
   co_return false;
+}
+
+Task<> fail_during_thread_stall(EventLoop& loop, const KernelCaller& caller, Request& request) {
+  co_await sleep_for(loop, kThreadStallTimeout);
+  while (!caller.is_stalled(kThreadStallTimeout)) co_await sleep_for(loop, kRemovalCheckPeriod);
+  request.send_reply(fuse_reply_err, EBUSY);
 }
 
 }  // namespace
@@ -73,6 +81,8 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, std::uint6
   has_filled_ = true;
   const auto fill = pending_fills_.insert(pending_fills_.end(), {pages, &request});
   const absl::Cleanup finish = [&] { pending_fills_.erase(fill); };
+  TaskScope stall_check;
+  stall_check.spawn(fail_during_thread_stall(kernel_.loop, kernel_.caller, request));
   Duration removal_timeout = kFirstRemovalTimeout;
   for (bool needs_lease = false; !request.is_answered();) {
     node.record_missing_pages(pages);

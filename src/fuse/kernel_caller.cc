@@ -116,7 +116,18 @@ Task<int> KernelCaller::call_on_shared_thread(std::function<int()> function) {
   return run_job(std::move(function), /*ends_thread=*/false);
 }
 
-Task<int> KernelCaller::run_job(std::function<int()> function, bool ends_thread, Callback on_start) {
+Task<int> KernelCaller::call_for_node(std::uint64_t node_id, std::function<int()> function) {
+  return run_job(std::move(function), /*ends_thread=*/true,
+                 {.node_id = node_id, .includes_inode_locks = true});
+}
+
+// No request waits for a job of the watchdog.
+KernelCaller::Dependency KernelCaller::get_notification_dependency(std::uint64_t node_id) const {
+  return {.node_id = mount_point_.initial_path.empty() ? 0 : node_id};
+}
+
+Task<int> KernelCaller::run_job(std::function<int()> function, bool ends_thread, Dependency dependency,
+                                Callback on_start) {
   const Promise<int> finished(loop_);
   const auto result = std::make_shared<int>();
   ++running_count_;
@@ -127,7 +138,8 @@ Task<int> KernelCaller::run_job(std::function<int()> function, bool ends_thread,
                              --running_count_;
                              finished.set_value(*result);
                            },
-                       .ends_thread = ends_thread});
+                       .ends_thread = ends_thread,
+                       .dependency = dependency});
   co_return co_await finished.get_future();
 }
 
@@ -136,7 +148,8 @@ Task<std::optional<int>> KernelCaller::call_until_blocked(std::function<int()> f
   return run_until_blocked(std::move(function), std::move(has_taken_effect), /*ends_thread=*/true);
 }
 
-Task<std::optional<int>> KernelCaller::notify_until_blocked(std::function<int()> notify) {
+Task<std::optional<int>> KernelCaller::notify_until_blocked(std::uint64_t node_id,
+                                                            std::function<int()> notify) {
   const auto thread_id = std::make_shared<std::atomic<pid_t>>();
   const auto publish_and_notify = [thread_id, notify = std::move(notify)] {
     *thread_id = ::gettid();
@@ -149,12 +162,13 @@ Task<std::optional<int>> KernelCaller::notify_until_blocked(std::function<int()>
     const std::optional<SystemCall> call = parse_system_call(text);
     return text.empty() || (call && call->number == SYS_writev);
   };
-  return run_until_blocked(publish_and_notify, may_be_in_call, /*ends_thread=*/false);
+  return run_until_blocked(publish_and_notify, may_be_in_call, /*ends_thread=*/false,
+                           get_notification_dependency(node_id));
 }
 
 Task<std::optional<int>> KernelCaller::run_until_blocked(std::function<int()> function,
                                                          std::function<bool()> has_taken_effect,
-                                                         bool ends_thread) {
+                                                         bool ends_thread, Dependency dependency) {
   const auto thread_id = std::make_shared<std::atomic<pid_t>>();
   const std::function<int()> publishing_function = [thread_id, function = std::move(function)] {
     *thread_id = ::gettid();
@@ -165,7 +179,8 @@ Task<std::optional<int>> KernelCaller::run_until_blocked(std::function<int()> fu
   std::optional<int> result;
   const auto changed = std::make_shared<Notifier>(loop_);
   const auto run_call = [&]() -> Task<> {
-    Task<int> job = run_job(publishing_function, ends_thread, [changed] { changed->notify_all(); });
+    Task<int> job =
+        run_job(publishing_function, ends_thread, dependency, [changed] { changed->notify_all(); });
     result = co_await job;
     changed->notify_all();
   };
@@ -185,14 +200,14 @@ void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
 }
 
 Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges) {
-  Task<int> job =
-      run_job(make_invalidation(device_.get(), node_id, std::move(ranges)), /*ends_thread=*/false);
+  Task<int> job = run_job(make_invalidation(device_.get(), node_id, std::move(ranges)), /*ends_thread=*/false,
+                          get_notification_dependency(node_id));
   co_await job;
 }
 
 Task<bool> KernelCaller::try_invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges) {
   const std::function<int()> notify = make_invalidation(device_.get(), node_id, std::move(ranges));
-  const std::optional<int> result = co_await notify_until_blocked(notify);
+  const std::optional<int> result = co_await notify_until_blocked(node_id, notify);
   co_return result.has_value();
 }
 
@@ -229,7 +244,7 @@ void KernelCaller::cancel_retrievals() {
 
 Task<> KernelCaller::raise_size(std::uint64_t node_id, std::uint64_t size) {
   const std::function<int()> notify = std::bind_front(write_size_notification, device_.get(), size, node_id);
-  co_await notify_until_blocked(notify);
+  co_await notify_until_blocked(node_id, notify);
 }
 
 Task<std::size_t> KernelCaller::notify_nodes_until_blocked(std::vector<std::uint64_t> node_ids,

@@ -34,7 +34,7 @@ class KernelCaller {
 
   explicit KernelCaller(AsioEventLoop& loop);
 
-  // Call it first. `descriptor` is a FUSE device of the mount.
+  // Call it first. `descriptor` is a FUSE device of the mount. The watchdog passes no `mount_point`.
   Status attach_device(int descriptor, std::filesystem::path mount_point);
   void set_protocol_minor(unsigned minor) { protocol_minor_ = minor; }
   // Older kernels write back a copy of a page, and its invalidation does not wait for that.
@@ -47,6 +47,7 @@ class KernelCaller {
   [[nodiscard]] const MountPoint& get_mount_point() const { return mount_point_; }
   [[nodiscard]] bool has_running_calls() const { return running_count_ != 0; }
   [[nodiscard]] std::size_t get_running_call_count() const { return running_count_; }
+  [[nodiscard]] bool is_stalled(Duration timeout) const { return threads_.is_stalled(timeout); }
   [[nodiscard]] static bool is_own_thread(pid_t thread_id);
   // The expiry of many watches must not start the threads of all their lowerings at once; see size_lowerer.h.
   Semaphore& get_lowering_permits() { return lowering_permits_; }
@@ -57,6 +58,8 @@ class KernelCaller {
 
   // `function` must own its data, because it continues if the task is cancelled.
   Task<int> call(std::function<int()> function);
+  // As call, for a `function` that can wait for the node's pages or for an inode's lock.
+  Task<int> call_for_node(std::uint64_t node_id, std::function<int()> function);
   // As call, but is_own_thread is false for the thread, so its requests get the answers of any caller.
   Task<int> call_as_application(std::function<int()> function);
   // As call, for a `function` that sends no request and changes no state of its thread, which is then reused.
@@ -91,10 +94,15 @@ class KernelCaller {
   void cancel_retrievals();
 
  private:
-  Task<int> run_job(std::function<int()> function, bool ends_thread, Callback on_start = nullptr);
+  using Dependency = KernelThreadPool::Dependency;
+
+  [[nodiscard]] Dependency get_notification_dependency(std::uint64_t node_id) const;
+  Task<int> run_job(std::function<int()> function, bool ends_thread, Dependency dependency = {},
+                    Callback on_start = nullptr);
   Task<std::optional<int>> run_until_blocked(std::function<int()> function,
-                                             std::function<bool()> has_taken_effect, bool ends_thread);
-  Task<std::optional<int>> notify_until_blocked(std::function<int()> notify);
+                                             std::function<bool()> has_taken_effect, bool ends_thread,
+                                             Dependency dependency = {});
+  Task<std::optional<int>> notify_until_blocked(std::uint64_t node_id, std::function<int()> notify);
   Task<std::size_t> notify_nodes_until_blocked(std::vector<std::uint64_t> node_ids,
                                                std::function<int(std::uint64_t)> notify);
 

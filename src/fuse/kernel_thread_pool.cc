@@ -9,7 +9,10 @@
 #include <cerrno>
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
+#include <optional>
+#include <set>
 
 #include "fuse/thread_start.h"
 #include "runtime/file_descriptor.h"
@@ -21,6 +24,12 @@ constexpr std::size_t kMaxThreadCount = 4096;
 // Most jobs take less time than the start of a thread, so a burst of them needs few threads.
 constexpr std::size_t kMaxStartingThreadCount = 8;
 constexpr Duration kIdleTimeout = 5s;
+// The part of the reserve that takes no job with Dependency::includes_inode_locks.
+constexpr std::size_t kNotificationThreadCount = 4;
+// The reserve then serves another node, because a job can wait for an unreachable set or for the root's lock.
+constexpr Duration kReservationTimeout = 500ms;
+
+using Clock = std::chrono::steady_clock;
 
 void close_other_descriptors(int first_kept, int second_kept) {
   const auto [lower, upper] = std::minmax(first_kept, second_kept);
@@ -34,37 +43,85 @@ void close_other_descriptors(int first_kept, int second_kept) {
 }  // namespace
 
 struct KernelThreadPool::SharedState {
+  struct QueuedJob {
+    Job job;
+    Clock::time_point submission_time;
+  };
+
   void run_thread() {
     ::pthread_setname_np(::pthread_self(), "kernel-caller");
     close_other_descriptors(device, event.get());
     std::unique_lock lock(mutex);
     --starting_count;
     ++idle_count;
-    while (wait_for_job(lock) && run_next_job(lock)) continue;
+    if (idle_count > kReservedThreadCount) is_at_limit = false;
+    if (needs_thread()) ::eventfd_write(event.get(), 1);
+    while (std::optional<Job> job = wait_for_job(lock)) {
+      if (!run_job(std::move(*job), lock)) break;
+    }
     if (--thread_count == 0) changed.notify_all();
     lock.unlock();
     ::eventfd_write(event.get(), 1);
   }
 
-  // Returns false if the thread should end. The last idle thread stays.
-  bool wait_for_job(std::unique_lock<std::mutex>& lock) {
-    const auto has_event = [this] { return is_stopping || !jobs.empty(); };
-    if (!changed.wait_for(lock, kIdleTimeout, has_event) && idle_count == 1) changed.wait(lock, has_event);
+  [[nodiscard]] bool needs_thread() const {
+    return idle_count + starting_count <= jobs.size() + kReservedThreadCount;
+  }
+
+  [[nodiscard]] bool may_use_reserve(const Dependency& dependency, bool is_reserved) const {
+    if (is_reserved && dependency.node_id != 0 && dependency.node_id != reserving_node_id) return false;
+    // One such job may run even if the limit has never allowed a whole reserve.
+    return !dependency.includes_inode_locks || idle_count > kNotificationThreadCount ||
+           locking_job_count == 0;
+  }
+
+  // Removes the first job that an idle thread may start.
+  std::optional<Job> take_job() {
+    auto entry = jobs.begin();
+    if (idle_count <= kReservedThreadCount) {
+      if (!is_at_limit) return std::nullopt;
+      const bool is_reserved =
+          running_node_ids.contains(reserving_node_id) && Clock::now() < reservation_deadline;
+      entry = std::ranges::find_if(
+          jobs, [&](const QueuedJob& queued) { return may_use_reserve(queued.job.dependency, is_reserved); });
+      if (entry != jobs.end() && !is_reserved && entry->job.dependency.node_id != 0) {
+        reserving_node_id = entry->job.dependency.node_id;
+        reservation_deadline = Clock::now() + kReservationTimeout;
+      }
+    }
+    if (entry == jobs.end()) return std::nullopt;
+    Job job = std::move(entry->job);
+    jobs.erase(entry);
+    return job;
+  }
+
+  // Returns no value if the thread should end. The reserve and one more idle thread stay.
+  std::optional<Job> wait_for_job(std::unique_lock<std::mutex>& lock) {
+    std::optional<Job> job;
+    const auto has_event = [&] {
+      if (!is_stopping) job = take_job();
+      return is_stopping || job.has_value();
+    };
+    if (!changed.wait_for(lock, kIdleTimeout, has_event) && idle_count <= kReservedThreadCount + 1)
+      changed.wait(lock, has_event);
     --idle_count;
-    return !is_stopping && !jobs.empty();
+    if (is_at_limit && !jobs.empty()) changed.notify_one();
+    return job;
   }
 
   // Returns false if the thread should end.
-  bool run_next_job(std::unique_lock<std::mutex>& lock) {
-    Job job = std::move(jobs.front());
-    jobs.pop_front();
-    const bool wakes_loop = job.on_start || jobs.size() > idle_count;
+  bool run_job(Job job, std::unique_lock<std::mutex>& lock) {
+    const auto running_entry = running_node_ids.insert(job.dependency.node_id);
+    if (job.dependency.includes_inode_locks) ++locking_job_count;
+    const bool wakes_loop = job.on_start || (!jobs.empty() && needs_thread());
     if (job.on_start) callbacks.push_back(std::move(job.on_start));
     lock.unlock();
     if (wakes_loop) ::eventfd_write(event.get(), 1);
     job.work();
     const bool ends_thread = job.ends_thread;
     lock.lock();
+    running_node_ids.erase(running_entry);
+    if (job.dependency.includes_inode_locks) --locking_job_count;
     callbacks.emplace_back([job = std::move(job)]() mutable { job.on_complete(); });
     if (ends_thread) return false;
     ++idle_count;
@@ -78,11 +135,16 @@ struct KernelThreadPool::SharedState {
   FileDescriptor event;  // Wakes the loop, which runs the callbacks and starts threads.
   std::mutex mutex;
   std::condition_variable changed;
-  std::deque<Job> jobs;
+  std::list<QueuedJob> jobs;
   std::deque<Callback> callbacks;
   std::size_t thread_count = 0;
   std::size_t starting_count = 0;
   std::size_t idle_count = 0;
+  std::multiset<std::uint64_t> running_node_ids;
+  std::size_t locking_job_count = 0;  // Running jobs with Dependency::includes_inode_locks.
+  std::uint64_t reserving_node_id = 0;
+  Clock::time_point reservation_deadline;
+  bool is_at_limit = false;  // A thread has failed to start since the reserve was last refilled.
   bool is_stopping = false;
 };
 
@@ -110,29 +172,38 @@ Status KernelThreadPool::attach_device(int device) {
 void KernelThreadPool::submit_job(Job job) {
   {
     const std::scoped_lock lock(state_->mutex);
-    state_->jobs.push_back(std::move(job));
+    state_->jobs.push_back({std::move(job), Clock::now()});
   }
   state_->changed.notify_one();
   start_threads();
 }
 
-// One spare thread lets jobs run when the process has reached a limit on threads.
+bool KernelThreadPool::is_stalled(Duration timeout) const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->is_at_limit && !state_->jobs.empty() &&
+         Clock::now() - state_->jobs.front().submission_time >= timeout;
+}
+
 void KernelThreadPool::start_threads() {
   SharedState& state = *state_;
   std::unique_lock lock(state.mutex);
-  for (std::size_t count = state.starting_count;
-       count < kMaxStartingThreadCount && state.thread_count < kMaxThreadCount &&
-       state.idle_count + state.starting_count <= state.jobs.size();
+  const std::size_t max_starting_count =
+      kMaxStartingThreadCount + kReservedThreadCount - std::min(state.idle_count, kReservedThreadCount);
+  for (std::size_t count = state.starting_count; count < max_starting_count && state.needs_thread();
        ++count) {
-    ++state.thread_count;
+    const bool is_allowed = ++state.thread_count <= kMaxThreadCount;
     ++state.starting_count;
     lock.unlock();
-    std::jthread thread = try_start_thread([shared = state_] { shared->run_thread(); });
+    std::jthread thread;
+    if (is_allowed) thread = try_start_thread([shared = state_] { shared->run_thread(); });
     lock.lock();
     if (!thread.joinable()) {
       --state.thread_count;
       --state.starting_count;
-      if (!state.jobs.empty()) retry_timer_.start(kThreadStartRetryDelay, [this] { start_threads(); });
+      state.is_at_limit = true;
+      if (state.jobs.empty()) return;
+      state.changed.notify_one();
+      retry_timer_.start(kThreadStartRetryDelay, [this] { start_threads(); });
       return;
     }
     thread.detach();

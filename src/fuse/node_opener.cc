@@ -48,7 +48,7 @@ Task<> NodeOpener::run_lookup(bool detaches_mount, std::shared_ptr<Call> call,
       call->try_process_descriptors(mount_point, inode_id);
     return 0;
   };
-  co_await kernel_.call(look_up_node);
+  co_await kernel_.call_for_node(inode_id_, look_up_node);
   if (lookup->is_blocked) --blocked_lookup_count_;
   lookup->is_finished = true;
   lookup->finished.notify_all();
@@ -57,9 +57,9 @@ Task<> NodeOpener::run_lookup(bool detaches_mount, std::shared_ptr<Call> call,
 Task<bool> NodeOpener::call_with_process_descriptor(std::shared_ptr<Call> call) {
   const std::function<int()> search_processes = [mount_point = kernel_.get_mount_point(),
                                                  inode_id = inode_id_, call] {
-    return call->try_process_descriptors(mount_point, inode_id) ? 0 : ENODEV;
+    return !call->has_started && call->try_process_descriptors(mount_point, inode_id) ? 0 : ENODEV;
   };
-  const int error_number = co_await kernel_.call(search_processes);
+  const int error_number = co_await kernel_.call_for_node(inode_id_, search_processes);
   co_return error_number == 0;
 }
 

@@ -163,7 +163,7 @@ Task<int> PermissionInstaller::refresh_permissions(NodeId node_id) {
     return refresh_inode(
         names ? open_names(mount_point, *names) : open_private_name(mount_point, node_id, inode_id), *status);
   };
-  const int error_number = co_await kernel_.call(refresh);
+  const int error_number = co_await kernel_.call_for_node(node_id, refresh);
   if (error_number != 0) co_return error_number;
   if (names ? status->stx_ino != inode_id : !installations_.at(node_id)->has_refreshed) co_return EXDEV;
   const PermissionBits reported{status->stx_mode, status->stx_uid, status->stx_gid};

@@ -1,13 +1,16 @@
 #include "fuse/size_lowerer.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <mutex>
 #include <thread>
+
 #include "fuse/thread_start.h"
 
 namespace shoal {
@@ -25,14 +28,30 @@ constexpr Duration kSlowThreadTimeout = 30s;
 }  // namespace
 
 struct SizeLowerer::Lowering {
+  // Returns true if the kernel's size exceeds `size`. It sends no request.
+  bool check_size(int descriptor, const char* path, std::uint64_t size) {
+    struct statx status = {};
+    if (::statx(descriptor, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) return false;
+    if (status.stx_size <= size) is_confirmed = true;
+    return status.stx_size > size;
+  }
+
+  void set_observed_path(std::string path) {
+    const std::scoped_lock lock(mutex);
+    observed_path = std::move(path);
+  }
+
+  // For the loop. The mutex keeps the descriptor open, so the loop never releases the node's last reference.
+  void check_observed_path(std::uint64_t size) {
+    const std::scoped_lock lock(mutex);
+    if (observed_path.empty()) return;
+    check_size(AT_FDCWD, observed_path.c_str(), size);
+    if (is_confirmed) is_awaited = false;
+  }
+
   // Blocks. A second thread causes the GETATTR, so that this one can observe the size while that one waits.
   void refresh_size(const FileDescriptor& node, std::uint64_t size) {
-    const auto needs_getattr = [&] {
-      struct statx status = {};
-      if (::statx(node.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) return false;
-      if (status.stx_size <= size) is_confirmed = true;
-      return status.stx_size > size;
-    };
+    const auto needs_getattr = [&] { return check_size(node.get(), "", size); };
     if (!needs_getattr()) return;
     const auto send_getattr = [&] {
       thread_id = ::gettid();
@@ -47,7 +66,13 @@ struct SizeLowerer::Lowering {
     };
     const std::jthread thread = try_start_thread(send_getattr);
     // Lowerings that wait for a second thread could occupy all those that the process may have.
-    if (!thread.joinable()) send_getattr();
+    if (!thread.joinable()) {
+      std::error_code error;
+      const std::string thread_path = std::filesystem::read_symlink("/proc/thread-self", error);
+      set_observed_path(fmt::format("/proc/{}/fd/{}", thread_path, node.get()));
+      send_getattr();
+      set_observed_path({});
+    }
     while (!has_returned && is_awaited && needs_getattr()) std::this_thread::sleep_for(kPollInterval);
     is_awaited = false;
   }
@@ -59,6 +84,8 @@ struct SizeLowerer::Lowering {
     return discarded_reply_count >= kMinDiscardedReplyCount ? kGetattrTimeout : kSlowThreadTimeout;
   }
 
+  std::mutex mutex;
+  std::string observed_path;  // Of the node, while there is no second thread.
   std::atomic<pid_t> thread_id = -1;
   std::atomic<bool> has_node = false;
   std::atomic<int> discarded_reply_count = 0;
@@ -93,8 +120,10 @@ Task<bool> SizeLowerer::lower_size(std::uint64_t size, std::function<bool()> is_
   lowerings_.push_back(lowering);
   tasks_.spawn(run_lowering(size, lowering));
   const MonotonicTime start_time = loop_.now();
-  while (lowering->is_awaited && !is_cancelled() && loop_.now() - start_time < lowering->get_timeout())
+  while (lowering->is_awaited && !is_cancelled() && loop_.now() - start_time < lowering->get_timeout()) {
     co_await sleep_for(loop_, kPollInterval);
+    lowering->check_observed_path(size);
+  }
   lowering->is_lookup_late =
       lowering->is_awaited.exchange(false) && lowering->thread_id < 0 && !is_cancelled();
   co_return lowering->is_confirmed.load();

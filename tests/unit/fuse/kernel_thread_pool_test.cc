@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <latch>
+#include <map>
 #include <set>
 
 #include "runtime/async.h"
@@ -33,7 +34,8 @@ auto prevent_thread_starts() {
 class KernelThreadPoolTest : public testing::Test {
  protected:
   // Returns the id of the job's thread.
-  Task<pid_t> run_job(std::function<void()> work, bool ends_thread = false) {
+  Task<pid_t> run_job(std::function<void()> work, bool ends_thread = false,
+                      KernelThreadPool::Dependency dependency = {}) {
     const Promise<bool> finished(loop_);
     pid_t thread_id = 0;
     pool_.submit_job({.work =
@@ -42,7 +44,8 @@ class KernelThreadPoolTest : public testing::Test {
                             work();
                           },
                       .on_complete = [&] { finished.set_value(true); },
-                      .ends_thread = ends_thread});
+                      .ends_thread = ends_thread,
+                      .dependency = dependency});
     co_await finished.get_future();
     co_return thread_id;
   }
@@ -80,10 +83,35 @@ TEST_F(KernelThreadPoolTest, AThreadKeepsOnlyTheDevice) {
   });
 }
 
-TEST_F(KernelThreadPoolTest, TheSpareThreadRunsAllJobsAtAThreadLimit) {
+TEST_F(KernelThreadPoolTest, TheSpareThreadsRunAllJobsAtAThreadLimit) {
   ASSERT_TRUE(pool_.attach_device(device_.get()));
   const auto limit = prevent_thread_starts();
-  EXPECT_EQ(run_jobs(1000, [] {}), 1);
+  EXPECT_LE(run_jobs(1000, [] {}), KernelThreadPool::kReservedThreadCount + 1);
+}
+
+TEST_F(KernelThreadPoolTest, JobsThatWaitForInodeLocksLeaveThreadsForNotifications) {
+  ASSERT_TRUE(pool_.attach_device(device_.get()));
+  const auto limit = prevent_thread_starts();
+  std::latch notified(1);
+  std::vector<Task<pid_t>> jobs;
+  while (jobs.size() < 100)
+    jobs.push_back(run_job([&] { notified.wait(); }, false, {.node_id = 1, .includes_inode_locks = true}));
+  jobs.push_back(run_job([&] { notified.count_down(); }, false, {.node_id = 2}));
+  EXPECT_EQ(loop_.run_until_complete(await_all(loop_, std::move(jobs))).size(), 101);
+}
+
+TEST_F(KernelThreadPoolTest, EachNodeGetsAThreadForItsLaterJobAtAThreadLimit) {
+  ASSERT_TRUE(pool_.attach_device(device_.get()));
+  const auto limit = prevent_thread_starts();
+  std::map<std::uint64_t, std::latch> latches;
+  std::vector<Task<pid_t>> jobs;
+  for (std::uint64_t node_id = 1; node_id <= 100; ++node_id) {
+    std::latch& latch = latches.try_emplace(node_id, 1).first->second;
+    jobs.push_back(run_job([&latch] { latch.wait(); }, false, {.node_id = node_id}));
+  }
+  for (auto& entry : latches)
+    jobs.push_back(run_job([&entry] { entry.second.count_down(); }, false, {.node_id = entry.first}));
+  EXPECT_EQ(loop_.run_until_complete(await_all(loop_, std::move(jobs))).size(), 200);
 }
 
 TEST_F(KernelThreadPoolTest, AJobWaitsUntilAThreadCanStart) {
