@@ -138,6 +138,7 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
 void CachedFile::record_unconditional_reply(pid_t thread_id) {
   unconditional_reply_time_ = kernel_.loop.now();
   reply_size_ = size_;
+  record_lowering_reply();
   is_truncation_unconfirmed_ = true;
   does_reply_keep_size_ = size_before_truncation_.value_or(size_) == size_ && !is_raise_pending() &&
                           !is_kernel_size_greater_ && !has_lowering_failed_ && greater_sizes_.empty() &&
@@ -249,8 +250,13 @@ Task<> CachedFile::lower_kernel_size() {
       return is_outdated() || is_truncating_file() || kernel_file_.has_size_expired();
     };
     if (!is_cancelled()) {
-      const bool is_confirmed = co_await lowerer_.lower_size(size, is_cancelled);
-      if (is_confirmed || !is_cancelled()) has_lowering_failed_ = !is_confirmed;
+      const LoweringResult result = co_await lowerer_.lower_size(size, is_cancelled);
+      const bool is_confirmed = result == LoweringResult::kConfirmed;
+      if (is_confirmed || !is_cancelled()) {
+        has_lowering_failed_ = !is_confirmed;
+        is_unreachable_ = result == LoweringResult::kUnreachable;
+        lowered_attribute_version_ = is_confirmed ? 0 : UINT64_MAX;
+      }
       if (is_confirmed && request_count == lowering_request_count_) retire_greater_sizes(UINT64_MAX);
     }
     has_skipped_lowering_ |= is_truncating_file();

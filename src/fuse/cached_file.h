@@ -193,6 +193,10 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
     PageRange pages;
     Request* request;  // It is answered early if it is failed or abandoned, and then locks no page.
     std::optional<MonotonicTime> blocking_since = std::nullopt;  // When it was first seen beside a lowering.
+    // At its arrival. It is already outdated if a synchronization was running.
+    std::uint64_t attribute_version = 0;
+    bool has_repeated_lowering = false;
+    bool is_refused = false;
   };
 
   // Returns the pages of the unanswered READs.
@@ -294,8 +298,20 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<Result<std::size_t>> write_chunks_in_order(OpenFile& file, std::uint64_t offset, Bytes content,
                                                   MonotonicTime call_start_time);
   Task<Result<std::size_t>> apply_write(OpenFile& file, KernelWrite write);
+  // It rises with the events after which the kernel ignores the size that an earlier READ's reply implies.
+  [[nodiscard]] std::uint64_t get_attribute_version() const {
+    return requested_synchronization_count_ + attribute_change_count_;
+  }
+  // For a reply that gives the kernel size_ without a SizeLowerer.
+  void record_lowering_reply() {
+    lowered_attribute_version_ =
+        std::min(lowered_attribute_version_, finished_synchronization_count_ + attribute_change_count_);
+  }
+  // Returns false if a lowering has failed, so that the kernel could return a short reply's padding as data.
+  // The lowering is then repeated, or `pending` is refused.
+  bool prepare_short_fill(PendingFill& pending);
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
-  Task<Status> try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease,
+  Task<Status> try_fill_pages(PendingFill& pending, OpenFile& file, bool needs_lease,
                               Duration& removal_timeout);
   // Fails with kStaleDataEpoch if the read has delayed a removal of `pages` after `removal_timeout`. The
   // removal then skips them, and the timeout doubles.
@@ -373,6 +389,9 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   LoweringReplies lowering_replies_;
   bool is_truncation_barrier_overdue_ = false;
   bool has_lowering_failed_ = false;
+  bool is_unreachable_ = false;                  // For the last lowering.
+  std::uint64_t attribute_change_count_ = 0;     // By this mount's changes and short fills.
+  std::uint64_t lowered_attribute_version_ = 0;  // No failed lowering affects the READs from this version on.
   std::optional<MonotonicTime> truncation_barrier_deadline_;
   bool allows_cached_writes_ = false;
 

@@ -49,6 +49,7 @@ CachedFile::ActivityGuard CachedFile::start_activity(Activity::Type type, PageRa
   }
   const auto activity = activities_.insert(activities_.end(), {++last_activity_sequence_, type, pages});
   return {this, [this, activity](void* /*pointer*/) {
+            if (activity->type != Activity::Type::kFill) ++attribute_change_count_;
             activities_.erase(activity);
             changed_.notify_all();
           }};
@@ -81,26 +82,31 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, std::uint6
   has_filled_ = true;
   const auto fill = pending_fills_.insert(pending_fills_.end(), {pages, &request});
   const absl::Cleanup finish = [&] { pending_fills_.erase(fill); };
+  fill->attribute_version = finished_synchronization_count_ + attribute_change_count_;
   TaskScope stall_check;
   stall_check.spawn(fail_during_thread_stall(kernel_.loop, kernel_.caller, request));
   Duration removal_timeout = kFirstRemovalTimeout;
   for (bool needs_lease = false; !request.is_answered();) {
     node.record_missing_pages(pages);
     SHOAL_CO_TRY(co_await renew_watch());
-    const Status status = co_await try_fill_pages(request, file, pages, needs_lease, removal_timeout);
+    const Status status = co_await try_fill_pages(*fill, file, needs_lease, removal_timeout);
     if (status || request.is_answered()) break;
     node.record_missing_pages(pages);
     needs_lease = status.code() == ErrorCode::kWouldBlock;
     if (needs_lease) continue;
     if (status.code() != ErrorCode::kStaleDataEpoch) co_return status;
-    SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_.get_attributes(inode_id_));
-    add_attributes(attributes);
+    if (!fill->is_refused) {
+      SHOAL_CO_ASSIGN(const Attributes attributes, co_await client_.get_attributes(inode_id_));
+      add_attributes(attributes);
+    }
     // An unmount blocks the pass's notifications until the invalidations that wait for this READ have ended.
     Timer timeout(kernel_.loop);
     timeout.start(client_.get_router().get_request_timeout(),
                   [&request] { request.send_reply(fuse_reply_err, ETIMEDOUT); });
     co_await wait_for_pass(/*may_block_removal=*/false);
     co_await finish_deferred_lowering();
+    // The kernel repeats a failed read-ahead, and the reply to the new READ can lower its size.
+    if (fill->is_refused) co_return ErrorCode::kBusy;
     while (may_be_unapplied(truncation_reply_, request.get_thread_id()))
       co_await sleep_for(kernel_.loop, kPollInterval);
   }
@@ -142,8 +148,18 @@ Status CachedFile::check_lost_stores() {
                     inode_id_);
 }
 
-Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, PageRange pages, bool needs_lease,
+bool CachedFile::prepare_short_fill(PendingFill& pending) {
+  if (pending.attribute_version >= lowered_attribute_version_) return true;
+  if (is_unreachable_ && pending.attribute_version == get_attribute_version()) return true;
+  pending.is_refused = is_unreachable_ || std::exchange(pending.has_repeated_lowering, true);
+  if (!pending.is_refused) request_lowering();
+  return false;
+}
+
+Task<Status> CachedFile::try_fill_pages(PendingFill& pending, OpenFile& file, bool needs_lease,
                                         Duration& removal_timeout) {
+  Request& request = *pending.request;
+  const PageRange pages = pending.pages;
   PageLease::Pin pin;
   while (!pin || is_changing_pages(pages) || (allows_writable_mapping() && !lease_->is_writable())) {
     pin.reset();
@@ -191,11 +207,17 @@ Task<Status> CachedFile::try_fill_pages(Request& request, OpenFile& file, PageRa
   if (allows_writable_mapping() &&
       (needs_raise(pages.lower() + content.size()) || (exceeds_size && !may_zero_last_page())))
     co_return ErrorCode::kStaleDataEpoch;
-  if (exceeds_size && may_zero_last_page()) {
+  const bool is_clipped = exceeds_size && may_zero_last_page();
+  if ((is_short || is_clipped) && !prepare_short_fill(pending)) co_return ErrorCode::kStaleDataEpoch;
+  if (is_clipped) {
     content = content.slice(0, size_ - std::min(size_, pages.lower()));
     clipped_pages_ += pages & get_kernel_pages(size_);
   }
-  if (content.size() < length(pages)) record_short_fill(pages.lower() + content.size());
+  if (content.size() < length(pages)) {
+    record_short_fill(pages.lower() + content.size());
+    ++attribute_change_count_;
+    if (pages.lower() + content.size() == size_ && !request.is_answered()) record_lowering_reply();
+  }
   request.send_reply(fuse_reply_buf, content.data(), content.size());
   if (recent_fills_.size() == kRecentFillCount) recent_fills_.erase(recent_fills_.begin());
   if (allows_writable_mapping())

@@ -77,8 +77,8 @@ struct SizeLowerer::Lowering {
     is_awaited = false;
   }
 
-  // After a timeout, the kernel can return the padding of a short READ as data. So the short timeouts need
-  // evidence that the lowering is blocked, and not merely slow.
+  // After a timeout, a short READ can fail. So the short timeouts need evidence that the lowering is blocked,
+  // and not merely slow.
   [[nodiscard]] Duration get_timeout() const {
     if (needs_lookup && !has_node) return kLookupTimeout;
     return discarded_reply_count >= kMinDiscardedReplyCount ? kGetattrTimeout : kSlowThreadTimeout;
@@ -113,9 +113,9 @@ Task<> SizeLowerer::run_lowering(std::uint64_t size, std::shared_ptr<Lowering> l
   if (is_called && lowering->is_lookup_late) handle_late_return_();
 }
 
-Task<bool> SizeLowerer::lower_size(std::uint64_t size, std::function<bool()> is_cancelled) {
+Task<LoweringResult> SizeLowerer::lower_size(std::uint64_t size, std::function<bool()> is_cancelled) {
   const Semaphore::Permit permit = co_await permits_.acquire_permit();
-  if (is_cancelled()) co_return false;
+  if (is_cancelled()) co_return LoweringResult::kNotApplied;
   const auto lowering = std::make_shared<Lowering>();
   lowerings_.push_back(lowering);
   tasks_.spawn(run_lowering(size, lowering));
@@ -126,7 +126,8 @@ Task<bool> SizeLowerer::lower_size(std::uint64_t size, std::function<bool()> is_
   }
   lowering->is_lookup_late =
       lowering->is_awaited.exchange(false) && lowering->thread_id < 0 && !is_cancelled();
-  co_return lowering->is_confirmed.load();
+  if (lowering->is_confirmed) co_return LoweringResult::kConfirmed;
+  co_return lowering->thread_id < 0 ? LoweringResult::kUnreachable : LoweringResult::kNotApplied;
 }
 
 bool SizeLowerer::is_lowering_thread(pid_t thread_id) const {

@@ -13,6 +13,12 @@
 
 namespace shoal {
 
+enum class LoweringResult : std::uint8_t {
+  kConfirmed,
+  kUnreachable,  // No thread has read the kernel's size.
+  kNotApplied,
+};
+
 class SizeLowerer {
  public:
   // Calls `handle_late_return` when a thread returns whose LOOKUP has outlasted lower_size.
@@ -21,8 +27,8 @@ class SizeLowerer {
       : loop_(loop), opener_(opener), permits_(permits), handle_late_return_(std::move(handle_late_return)) {}
 
   // Returns once the kernel has at most `size`, or `is_cancelled` returns true, or after a timeout. It waits
-  // for no page. The GETATTR can still arrive afterwards. Returns true if it has confirmed the size.
-  Task<bool> lower_size(std::uint64_t size, std::function<bool()> is_cancelled);
+  // for no page. The GETATTR can still arrive afterwards.
+  Task<LoweringResult> lower_size(std::uint64_t size, std::function<bool()> is_cancelled);
   // The GETATTR of such a thread must wait for no other request of the file.
   [[nodiscard]] bool is_lowering_thread(pid_t thread_id) const;
   // Call it before a reply to such a thread that the kernel may apply.
