@@ -17,6 +17,7 @@
 #include "fuse/directory_handle.h"
 #include "fuse/directory_mover.h"
 #include "fuse/file_table.h"
+#include "fuse/link_count_guard.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_table.h"
 #include "fuse/permission_installer.h"
@@ -220,6 +221,7 @@ class FileSystem {
   AnonymousLookups anonymous_lookups_{loop_, client_, kernel_, nodes_};
   OwnRequestClock own_request_clock_;
   PermissionInstaller permissions_;
+  LinkCountGuard link_counts_{loop_, nodes_, permissions_};
   DirectoryMover mover_;
   DirectoryChecks directory_checks_;
   FileTable files_;

@@ -99,6 +99,9 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
       if (!file->is_raise_pending()) sent = newest;
     }
   } while (!is_own && files_.record_closed_size(sent));  // The file was closed meanwhile.
+  const std::uint32_t link_count = link_counts_.get_applicable_count(node_id, sent.link_count);
+  if (is_own) sent.link_count = link_count;
+  if (sent.link_count != link_count) kernel_.invalidate_attributes(node_id);
   reply_attributes(request, sent);
   co_return {};
 }

@@ -84,6 +84,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     co_await permissions_.wait_for_installation(node_id, kLockedWaitTimeout);
     permissions_.record_caller(node_id, thread.thread_id);
   }
+  co_await link_counts_.prepare_lookup(node_id, location.parent, thread.thread_id, attributes.link_count);
   if (!request.is_answered() && !has_visible_mounts(thread.thread_id, thread.uid))
     nodes_.record_invisible_caller(S_ISDIR(attributes.mode) ? node_id : location.parent);
   files_.update_permissions(attributes);
@@ -95,6 +96,8 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (!sent) forget_node(node_id, 1);
   SHOAL_CO_TRY(sent);
   if (thread.thread_id == 0) anonymous_lookups_.record_reply(node_id, location);
+  if (link_counts_.get_applicable_count(node_id, sent->link_count) != sent->link_count)
+    kernel_.invalidate_attributes(node_id);
   reply_entry(request, node_id, *sent);
   co_return {};
 }

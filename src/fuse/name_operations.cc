@@ -55,7 +55,8 @@ Task<Status> FileSystem::remove_file(Request& request, NodeLocation location) {
   const std::optional<NodeId> node_id =
       lookup_history_.take_found_node(request.get_thread(), location, loop_.now());
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_checked_name(request, location, node_id));
-  co_return co_await posix::remove_file(client_, request.get_caller(), name);
+  co_return co_await link_counts_.run_removal(node_id.value_or(0), request.get_thread_id(),
+                                              posix::remove_file(client_, request.get_caller(), name));
 }
 
 Task<Status> FileSystem::remove_directory(Request& request, NodeLocation location) {
@@ -88,7 +89,9 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
         co_await mover_.get_arbiter().begin_rename(thread.thread_id, nodes_.get_inode_id(moved_id));
     if (!may_proceed) co_return ErrorCode::kStaleHandle;
   }
-  const Status status = co_await posix::rename_entry(client_, request.get_caller(), old_name, new_name, mode);
+  const Status status = co_await link_counts_.run_removal(
+      replaced_id, thread.thread_id,
+      posix::rename_entry(client_, request.get_caller(), old_name, new_name, mode));
   mover_.get_arbiter().finish_rename(thread.thread_id);
   mover_.pause_after_rename(thread.thread_id);
   SHOAL_CO_TRY(status);

@@ -62,8 +62,10 @@ struct NodeState {
   std::uint64_t lookup_count = 0;
   std::uint64_t page_version = 0;         // See CachedFile::adopt_pages.
   PermissionBits sent_permissions;        // Those of the latest reply. The mode is 0 before the first.
+  std::uint32_t found_link_count = 0;     // At the latest LOOKUP of an application.
   bool has_installed_permissions = true;  // Otherwise the kernel may have older ones.
   bool is_retired = false;
+  bool may_have_zero_link_count = false;     // See link_count_guard.h.
   bool is_temporary = false;                 // See NodeTable::add_temporary_directory.
   std::optional<std::uint64_t> creator_key;  // Only under root squash. See FileSystem::is_creator.
   // A process whose mounts are not in /proc has looked up this directory, or a name below it.

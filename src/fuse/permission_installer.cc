@@ -58,6 +58,7 @@ void PermissionInstaller::record_refresh(NodeId node_id, const Attributes& attri
   record_permissions(node_id, attributes);
   if (!is_installing(node_id)) return;
   installations_.at(node_id)->refreshed_permissions = PermissionBits::extract(attributes);
+  installations_.at(node_id)->has_names = attributes.link_count != 0;
   installations_.at(node_id)->has_refreshed = true;
 }
 
@@ -166,6 +167,7 @@ Task<int> PermissionInstaller::refresh_permissions(NodeId node_id) {
   const int error_number = co_await kernel_.call_for_node(node_id, refresh);
   if (error_number != 0) co_return error_number;
   if (names ? status->stx_ino != inode_id : !installations_.at(node_id)->has_refreshed) co_return EXDEV;
+  if (!names && status->stx_nlink == 0 && installations_.at(node_id)->has_names) co_return EAGAIN;
   const PermissionBits reported{status->stx_mode, status->stx_uid, status->stx_gid};
   co_return is_reported_as(installations_.at(node_id)->refreshed_permissions, reported) ? 0 : EAGAIN;
 }

@@ -79,6 +79,7 @@ class PermissionInstaller {
     std::uint64_t waiter_count = 0;
     std::uint64_t released_count = 0;
     PermissionBits refreshed_permissions;
+    bool has_names = false;      // The refreshed link count is not 0.
     bool has_refreshed = false;  // The running refresh has sent a GETATTR for this node.
   };
 

@@ -64,6 +64,13 @@ bool SystemCall::removes_name() const {
   return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
 }
 
+bool SystemCall::is_link() const {
+#ifdef SYS_link
+  if (number == SYS_link) return true;
+#endif
+  return number == SYS_linkat;
+}
+
 bool SystemCall::only_checks_permissions() const {
   constexpr auto kNumbers = std::to_array<long>({
 #ifdef SYS_open

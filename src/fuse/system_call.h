@@ -31,6 +31,7 @@ struct SystemCall {
   // True for the frequent calls that resolve paths and return no attributes.
   [[nodiscard]] bool only_checks_permissions() const;
   [[nodiscard]] bool removes_name() const;
+  [[nodiscard]] bool is_link() const;
   [[nodiscard]] bool is_chown() const;
   [[nodiscard]] bool is_fstat() const;
   [[nodiscard]] bool changes_working_directory() const;
