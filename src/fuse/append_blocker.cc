@@ -7,15 +7,11 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
-#include <latch>
 #include <memory>
 #include <span>
 #include <utility>
 
 #include "fuse/system_call.h"
-#include "fuse/thread_start.h"
 
 namespace shoal {
 namespace {
@@ -24,7 +20,6 @@ constexpr Duration kRetryDelay = 500ms;
 // Each needs a thread of the KernelCaller, and so do the watchdog's other calls.
 constexpr std::size_t kMaxOtherFileCount = 256;  // Writable files without a known appender.
 constexpr std::size_t kMaxFileCount = 1024 + kMaxOtherFileCount;
-constexpr std::size_t kSpareThreadCount = 4;
 
 using DescriptorPaths = std::map<InodeId, std::filesystem::path>;
 
@@ -37,15 +32,6 @@ void find_descriptors(dev_t device, DescriptorPaths& paths) {
     if (found_device == device && paths.contains(inode_id)) paths[inode_id] = match;
   }
   ::globfree(&matches);
-}
-
-// True if the process's limits leave room for the threads that remove pages and raise sizes.
-bool can_start_spare_threads() {
-  std::latch release(1);
-  std::array<std::jthread, kSpareThreadCount> threads;
-  for (std::jthread& thread : threads) thread = try_start_thread([&release] { release.wait(); });
-  release.count_down();
-  return std::ranges::all_of(threads, &std::jthread::joinable);
 }
 
 bool is_sleeping_in_removexattr(pid_t thread_id) {
@@ -93,7 +79,7 @@ Task<> AppendBlocker::hold_lock(InodeId inode_id, std::filesystem::path descript
   const std::function<int()> lock_inode = [descriptor_path, file_id = FileId(device_, inode_id),
                                            attempt = attempts_.at(inode_id)] {
     const FileDescriptor file(::open(descriptor_path.c_str(), O_PATH | O_CLOEXEC));
-    if (get_file_id(file.get(), "") != file_id || !can_start_spare_threads()) return 0;
+    if (get_file_id(file.get(), "") != file_id) return 0;
     const std::string own_path = fmt::format("/proc/thread-self/fd/{}", file.get());
     attempt->thread_id = ::gettid();
     // Under the lock, the kernel checks the permissions. No file has an attribute in this namespace.
@@ -101,7 +87,7 @@ Task<> AppendBlocker::hold_lock(InodeId inode_id, std::filesystem::path descript
     attempt->thread_id = 0;
     return 0;
   };
-  co_await kernel_.call(lock_inode);
+  co_await kernel_.call_for_node(inode_id, lock_inode);
   co_await sleep_for(loop_, kRetryDelay);
   attempts_.erase(inode_id);
 }

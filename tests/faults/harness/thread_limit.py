@@ -1,5 +1,7 @@
 """Limits the threads of a mount. RLIMIT_NPROC does not apply to root, so it uses large stacks and RLIMIT_AS."""
-from .processes import read_status_field, run_command
+import resource
+
+from .processes import read_status_field
 
 STACK_SIZE, HEAP_SIZE = 4 << 30, 3 << 30
 LARGE_STACK_PREFIX = ["env", "MALLOC_ARENA_MAX=1", "prlimit", f"--stack={STACK_SIZE}"]
@@ -8,4 +10,4 @@ LARGE_STACK_PREFIX = ["env", "MALLOC_ARENA_MAX=1", "prlimit", f"--stack={STACK_S
 def limit_threads(mount, spare_count):
     """`mount` must have been started with LARGE_STACK_PREFIX. It can then start `spare_count` more threads."""
     size = (read_status_field(mount.process_id, "VmSize") << 10) + spare_count * STACK_SIZE + HEAP_SIZE
-    run_command("prlimit", "--pid", mount.process_id, f"--as={size}:")
+    resource.prlimit(mount.process_id, resource.RLIMIT_AS, (size, resource.RLIM_INFINITY))

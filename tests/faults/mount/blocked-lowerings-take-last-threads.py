@@ -2,7 +2,7 @@
 
 Each lowering waits for its READ's page, and the READ waits for the new size. With --control, there is no limit.
 """
-# Properties: seconds=12 timeout=300
+# Properties: seconds=12 timeout=200
 import concurrent.futures
 import os
 import signal
