@@ -13,5 +13,4 @@ that such a reply implies if the attributes have changed since the READ began, a
 
 **Test.** `caches/slow-lowering-gives-zeros` delays the mount's `statx` calls. It failed in 8 of 8 runs without the fix.
 
-**Not fixed, and found only by reading.** A READ is still answered after a lowering that has failed: after those 30 s, after a real block, or if the
-mount cannot reach the file. Waiting there can deadlock, and an error would fail the reads whose own reply lowers the size.
+For a lowering that fails, see `bug-failed-lowering-gives-zeros.md`.
