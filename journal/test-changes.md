@@ -292,3 +292,11 @@ No second reader has checked these restorations.
 | K122, writers that fence each other | Obsolete: `a1b8ad05` removed that limit |
 | K122, `FUSE_HAS_SYNCFS` | Later kernel patches have bit 44 as unchanged context. The flag is still untested |
 | The rest of K122, and K64 | Open, not attempted |
+
+## Lost stores are reported to a file's other descriptors
+
+**A rule was relaxed after a failing run.** The full plan reported `EIO` from one `close` and one `fsync`, of plain writers of a file in which their fenced mount had lost
+stores. The guarantees require those errors, but the checker allowed them only in `msync`. It now allows them for that client and file, after an unsynced store,
+until a sync has returned after the fault.
+
+The author of that change, who had not written `bc918a7`, found it as strict as the promise: the documented bounds are those of single calls.

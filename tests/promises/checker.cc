@@ -136,13 +136,31 @@ bool reports_fenced_store(const Call& call, const Call& fault, const CallList& c
   return store != nullptr && !precedes(fault, *store);
 }
 
+// As on a local file system, the file's other descriptors report the loss too, until an fsync has done so.
+bool reports_loss_in_same_file(const Call& call, const Call& fault, const CallList& calls) {
+  if ((call.operation != "fsync" && call.operation != "close") || call.error_number != EIO ||
+      !can_expire_grants(fault) || call.client != fault.client || precedes(call, fault))
+    return false;
+  bool has_unsynced_store = false;
+  for (const Call* other : calls) {
+    if (other->client != call.client || other->path != call.path || !precedes(*other, call)) continue;
+    if (other->kind == CallKind::kBufferedUpdate && !precedes(fault, *other)) has_unsynced_store = true;
+    if (other->operation != "msync" && other->operation != "fsync") continue;
+    if (precedes(fault, *other)) return false;
+    if (other->error_number == 0 && precedes(*other, fault) && other->operation == "msync")
+      has_unsynced_store = false;
+  }
+  return has_unsynced_store;
+}
+
 void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {
   for (const Call* call : calls) {
     if (call->error_number == 0 || is_lost_claim(*call)) continue;
     if (find_call(faults, [&](const Call& fault) {
           return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls) ||
                  uses_mapping_of_killed_mount(*call, fault) || reports_fenced_store(*call, fault, calls) ||
-                 uses_mapping_with_lost_stores(*call, fault, calls);
+                 uses_mapping_with_lost_stores(*call, fault, calls) ||
+                 reports_loss_in_same_file(*call, fault, calls);
         }))
       continue;
     violations.push_back({"application-error", fmt::format("errno={}", call->error_number), {call}});

@@ -146,6 +146,21 @@ TEST(MappingCheckTest, AllowsALateMsyncToFailOnlyForAStoreThatWasIsolated) {
               ElementsAre("application-error"));
 }
 
+TEST(MappingCheckTest, AllowsOneFsyncOfAnotherWriterToReportALostStore) {
+  const Call store = make_call(CallKind::kBufferedUpdate, 5, 6, 1);
+  const Call fault = make_fault(10, 12'020, kClientIsolated);
+  const auto make_failed_fsync = [](int start_ms) {
+    Call sync = make_call(CallKind::kSync, start_ms, start_ms + 1, 0, EIO);
+    sync.operation = "fsync";
+    sync.object = "recorder/workload/1/0";
+    return sync;
+  };
+  EXPECT_THAT(find_violated_rules({store, fault, make_failed_fsync(30'000)}), IsEmpty());
+  EXPECT_THAT(find_violated_rules({fault, make_failed_fsync(30'000)}), ElementsAre("application-error"));
+  EXPECT_THAT(find_violated_rules({store, fault, make_failed_fsync(30'000), make_failed_fsync(31'000)}),
+              ElementsAre("application-error"));
+}
+
 TEST(MappingCheckTest, AllowsNoReadToFailWithTheErrorOfAnMsync) {
   for (const int error_number : {ENOSPC, EIO}) {
     const Call fault = make_fault(10, 12'040, error_number == EIO ? kClientIsolated : kDiskFull);
