@@ -209,6 +209,7 @@ double Replica::get_available_fraction() const {
 StorageSpace Replica::get_space() const {
   StorageSpace space = engine_.get_space();
   if (!node_->leader) return space;
+  const std::int64_t own_writable_bytes = space.writable_bytes;
   for (const auto& [member_id, member] : node_->leader->get_quorum().get_members()) {
     const auto& reported = member.contact.space;
     if (!member.is_voter || !member.is_alive() || reported.total_bytes() == 0) continue;
@@ -218,6 +219,7 @@ StorageSpace Replica::get_space() const {
     space.writable_bytes = std::min(space.writable_bytes, reported.writable_bytes());
     space.is_out_of_space |= member.contact.is_out_of_space;
   }
+  space.free_bytes -= std::min<std::uint64_t>(space.free_bytes, own_writable_bytes - space.writable_bytes);
   return space;
 }
 

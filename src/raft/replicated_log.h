@@ -86,7 +86,8 @@ class ReplicatedLog {
   virtual std::uint64_t get_agreed_time_ns() = 0;
   // Empty if no leader is known.
   [[nodiscard]] virtual Address get_leader_address() const = 0;
-  // Of each quantity but free_bytes, the least value among this member and the live voters that it leads.
+  // Of each quantity, the least value among this member and the live voters that it leads. Their free_bytes
+  // are estimated from their writable_bytes, as if their indexes had the size of this member's.
   [[nodiscard]] virtual StorageSpace get_space() const = 0;
   // True if a member has only its reserve of disk space left, which is kept for removals.
   [[nodiscard]] bool is_out_of_space() const { return get_space().is_out_of_space; }

@@ -54,9 +54,9 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
   std::optional<ShortLeaseManager::Change> change;
   if (plan != nullptr && change.emplace(short_leases_, request).has_conflicts())
     co_await change->recall_conflicts();
-  if (space_gate_.should_delay_unlink(request)) co_return set_refusal(response, ErrorCode::kUnavailable);
   const std::int64_t required_bytes = estimate_required_space(request, payloads);
-  Status admission;
+  Status admission = required_bytes == 0 ? space_gate_.admit_to_reserve(request) : Status();
+  if (admission.code() == ErrorCode::kUnavailable) co_return set_refusal(response, admission);
   if (!space_gate_.try_reserve(required_bytes)) {
     // The state machine answers a request that has run with its first outcome.
     admission = ErrorCode::kNoSpace;

@@ -80,17 +80,17 @@ Task<Status> ReplacementBatcher::replace_entry(QueuedRequest& item, InodeId drop
     status = {};
   }
   // The client then releases its own locks, for which the holder of the inode's lock may be waiting.
-  const bool has_conflict = status.code() == ErrorCode::kConflict;
-  if (has_conflict) plan.set_refusal_code(static_cast<std::uint32_t>(ErrorCode::kConflict));
+  const bool is_refused = status.code() == ErrorCode::kConflict || status.code() == ErrorCode::kNoSpace;
+  if (is_refused) plan.set_refusal_code(static_cast<std::uint32_t>(status.code()));
 
   const bool is_next = co_await is_predecessor_proposed;
   // The successor resumes from the event loop, and so after this proposal has started.
   is_proposed.set_value(is_next && status);
   pb::SetResponse response;
-  if (is_next && (status || has_conflict))
+  if (is_next && (status || is_refused))
     co_await proposer_.propose(item.request, {}, response, Urgency::kImmediate, &plan);
   if (drop.has_transaction() && status) resolve_link_drop(drop, response.outcome());
-  if (!status && !has_conflict) response = make_reply(ErrorCode::kUnavailable).response;
+  if (!status && !is_refused) response = make_reply(ErrorCode::kUnavailable).response;
   if (is_next && get_error_code(response.outcome()) != ErrorCode::kStalePlan)
     item.response.set_value(std::move(response));
   co_return status;

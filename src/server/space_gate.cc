@@ -4,6 +4,7 @@
 
 #include "layout/protocol_limits.h"
 #include "namespace/blockers.h"
+#include "server/record_copies.h"
 
 namespace shoal {
 namespace {
@@ -19,25 +20,60 @@ constexpr std::int64_t kReserveBytesPerRecoveredByte = 4;
 // This part of the reserve may be used in advance of the removal of unlinked files.
 constexpr std::int64_t kReserveBytesPerAdvanceByte = 8;
 constexpr std::int64_t kReserveBytesPerCopiedByte = 4;
+constexpr std::int64_t kReserveBytesPerGrowthByte = 4;
 constexpr std::int64_t kFreeBytesPerProposedByte = 16;
 constexpr std::int64_t kMinProposalLimitBytes = kMiB;
+// Members report the space of a copied record after about one period. The copies of a period may take only a
+// part of the free space, so that late reports do not fill a disk.
+constexpr Duration kRecordCopyPeriod = 2s;
+constexpr std::int64_t kFreeBytesPerRecordByte = 4;
 
 std::int64_t get_reserve_bytes(const StorageSpace& space) {
   return static_cast<std::int64_t>(space.available_bytes) - space.usable_bytes;
 }
 
+std::size_t get_acl_size(const pb::SetRequest& request) {
+  return request.set_attributes().access_acl().size() + request.set_attributes().default_acl().size();
+}
+
 bool consumes_space(const pb::SetRequest& request) {
   if (request.has_append() || request.set_extended_attribute().has_value()) return true;
+  if (get_acl_size(request) > 0) return true;
   return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
     return step->has_create_entry() || step->has_create_inode() || step->has_add_link();
   });
 }
 
-bool may_unlink_file(const pb::SetRequest& request) {
-  return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
-    return step->has_drop_link() || step->insert_entry().replace() ||
-           step->remove_entry().purpose() == pb::Step::RemoveEntry::PURPOSE_UNLINK;
-  });
+bool lengthens_names(const pb::SetRequest& request) {
+  std::ptrdiff_t added_size = 0;
+  for (const pb::Step* step : get_steps(request))
+    added_size +=
+        std::ssize(step->insert_entry().name().name()) - std::ssize(step->remove_entry().name().name());
+  return added_size > 0;
+}
+
+// For a mutation without a reservation. Each one from a client counts as growth unless it is listed here.
+bool may_enlarge_index(const pb::SetRequest& request) {
+  switch (request.operation_case()) {
+    case pb::SetRequest::kExecute:
+    case pb::SetRequest::kPrepare:
+      return lengthens_names(request);
+    // A hole frees space, and a write that has begun must be able to end.
+    case pb::SetRequest::kWriteInode:
+      return request.write_inode().hole_length() == 0 && !request.write_inode().has_data_epoch();
+    case pb::SetRequest::kReserveChunks:
+      return request.reserve_chunks().purpose() != pb::ReserveChunks::PURPOSE_HOLE &&
+             !request.reserve_chunks().has_previous_epoch();
+    case pb::SetRequest::kWriteChunk:            // A hole.
+    case pb::SetRequest::kSetAttributes:         // Without an ACL.
+    case pb::SetRequest::kSetExtendedAttribute:  // A removal.
+    case pb::SetRequest::kSetFileLocks:          // The state of these three lasts only while a file is open.
+    case pb::SetRequest::kChangePageLease:
+    case pb::SetRequest::kListWatcher:
+      return false;
+    default:
+      return request.has_retry_id();
+  }
 }
 
 // The batches of a move have no id of their own, so they share one position.
@@ -62,7 +98,8 @@ bool may_compactions_free(const SetState& state, Timestamp clock, std::int64_t b
 std::int64_t estimate_required_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
   if (request.import_batch().uses_reserve()) return 0;
   if (payloads.empty() && !request.has_import_batch())
-    return consumes_space(request) ? estimate_stored_bytes(request.set_extended_attribute().value().size())
+    return consumes_space(request) ? estimate_stored_bytes(request.set_extended_attribute().value().size() +
+                                                           get_acl_size(request))
                                    : 0;
   std::int64_t byte_count = 0;
   for (const Bytes& payload : payloads) byte_count += estimate_stored_bytes(payload.size());
@@ -169,12 +206,51 @@ Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, const pb::SetR
   return wait_and_reserve(byte_count, get_waiter_id(request), call_start_time);
 }
 
-bool SpaceGate::should_delay_unlink(const pb::SetRequest& request) {
-  if (!may_unlink_file(request)) return false;
+Status SpaceGate::admit_to_reserve(const pb::SetRequest& request) {
   const StorageSpace space = context_.log.get_space();
-  return space.writable_bytes + get_reserve_bytes(space) < 0 &&
-         closed_files_.estimate_pending_space().total.record_bytes >
-             get_reserve_bytes(space) / kReserveBytesPerCopiedByte;
+  // A copy of the whole index fits.
+  if (space.writable_bytes >= 0) return {};
+  const RecordCopies copies = estimate_record_copies(context_.state, request);
+  const std::int64_t reserve_bytes = get_reserve_bytes(space);
+  const std::int64_t growth_bytes = space.usable_bytes + reserve_bytes / kReserveBytesPerGrowthByte;
+  if (growth_bytes < 0 && !copies.drops_link && may_enlarge_index(request))
+    return record_reserve_shortage(-growth_bytes);
+  if (copies.byte_count == 0) return {};
+  const MonotonicTime now = context_.loop.now();
+  if (now >= record_period_end_time_) {
+    record_period_end_time_ = now + kRecordCopyPeriod;
+    copied_record_bytes_ = 0;
+  }
+  // Negative if a member may lack the space to compact its index.
+  const std::int64_t spare_bytes = space.writable_bytes + reserve_bytes;
+  // Other changes must not take the space that a file with several links needs for its removal.
+  const std::int64_t min_free_bytes =
+      copies.drops_link && !copies.drops_last_link ? reserve_bytes / 2 : reserve_bytes / 4 * 3;
+  const std::int64_t missing_bytes =
+      copies.byte_count * kFreeBytesPerRecordByte -
+      std::max(spare_bytes, static_cast<std::int64_t>(space.free_bytes) - min_free_bytes);
+  if (missing_bytes + copied_record_bytes_ * kFreeBytesPerRecordByte <= 0) {
+    copied_record_bytes_ += copies.byte_count;
+    return {};
+  }
+  // Such a copy is deleted with its file, which needs only a compaction of the newest tables.
+  if (copies.drops_last_link) {
+    const bool must_wait = spare_bytes < 0 && closed_files_.estimate_pending_space().total.record_bytes >
+                                                  reserve_bytes / kReserveBytesPerCopiedByte;
+    return must_wait ? ErrorCode::kUnavailable : Status();
+  }
+  return missing_bytes <= 0 ? ErrorCode::kUnavailable : record_reserve_shortage(missing_bytes);
+}
+
+ErrorCode SpaceGate::record_reserve_shortage(std::int64_t missing_bytes) {
+  const MonotonicTime now = context_.loop.now();
+  const FileSpace pending = closed_files_.estimate_pending_space().total;
+  if (!reserve_shortage_ || now - reserve_shortage_->last_time > kStallTimeout)
+    reserve_shortage_ = {now, now};
+  reserve_shortage_->last_time = now;
+  const bool is_expected = now - reserve_shortage_->start_time < kMinShortageDuration ||
+                           estimate_local_bytes(context_.state, pending) >= missing_bytes;
+  return is_expected ? ErrorCode::kUnavailable : ErrorCode::kNoSpace;
 }
 
 }  // namespace shoal

@@ -10,7 +10,7 @@
 
 namespace shoal {
 
-// Returns 0 for a mutation that a full set accepts.
+// Returns 0 for a mutation that may use the reserve.
 std::int64_t estimate_required_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads);
 
 class SpaceGate {
@@ -31,9 +31,10 @@ class SpaceGate {
                                 MonotonicTime call_start_time);
   Task<Status> wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request,
                                 MonotonicTime call_start_time);
-  // An unlink copies its inode's record, and a member that lacks the space for a compaction keeps both
-  // copies. True if `request` must therefore wait until earlier unlinked files are freed.
-  bool should_delay_unlink(const pb::SetRequest& request);
+  // For a mutation without a reservation. Limits the growth of the index and the copies of its records, so
+  // that files can still be removed. Fails as wait_and_reserve does, but never with kNoSpace for a file's
+  // last link.
+  Status admit_to_reserve(const pb::SetRequest& request);
   // Call for each reservation once its mutation is applied or refused.
   void release(std::int64_t byte_count) { reserved_bytes_ -= byte_count; }
 
@@ -42,6 +43,11 @@ class SpaceGate {
   struct Stall {
     MonotonicTime start_time;
     std::int64_t usable_bytes = 0;
+  };
+  // A series of mutations that did not fit in the reserve.
+  struct ReserveShortage {
+    MonotonicTime start_time;
+    MonotonicTime last_time;
   };
 
   bool try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes,
@@ -52,6 +58,8 @@ class SpaceGate {
   // As check_and_reserve. Before it refuses, it asks for other sets' unlinked files, which have chunks here.
   Task<Status> survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
                                   MonotonicTime call_start_time);
+  // Returns kUnavailable if `missing_bytes` of the reserve are still expected, and otherwise kNoSpace.
+  ErrorCode record_reserve_shortage(std::int64_t missing_bytes);
 
   LeaderContext& context_;
   ClosedFileCollector& closed_files_;
@@ -60,6 +68,9 @@ class SpaceGate {
   SpaceWaitQueue wait_queue_;
   std::optional<Stall> stall_;
   std::optional<MonotonicTime> shortage_start_time_;  // Of the first mutation that did not fit.
+  std::int64_t copied_record_bytes_ = 0;              // In the period that ends at record_period_end_time_.
+  MonotonicTime record_period_end_time_;
+  std::optional<ReserveShortage> reserve_shortage_;
 };
 
 }  // namespace shoal

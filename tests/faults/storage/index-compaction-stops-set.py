@@ -1,12 +1,16 @@
-"""A set whose index fills its disks must give ENOSPC and go on accepting removals."""
-# Properties: seconds=170 needs=loop
+"""A set whose index fills its disks must give ENOSPC and go on accepting removals.
+
+With --failover, the leader fails before the removals, so no unlinked file is freed within the request timeout.
+"""
+# Properties: seconds=170 needs=loop variant=failover
 import collections
 import errno
 import os
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, Cluster, log, run_test
+from harness import IS_CONTROL, Cluster, log, require, run_test
 
 DISK_MIB, THREAD_COUNT, VALUE_SIZE, MAX_FILE_COUNT = 384, 32, 16000, 5000
 
@@ -48,6 +52,11 @@ def test_full_index():
         return dict(results)
 
     run_threads(create_files)
+    if "--failover" in sys.argv:
+        leader = cluster[cluster.get_leader()]
+        leader.stop()
+        leader.start()
+        require(cluster.wait_until_healthy(), "the cluster is not healthy after the failover")
     if (results := run_threads(remove_files)) == {"success": THREAD_COUNT}:
         return None
     for name in cluster.server_names:

@@ -1,0 +1,64 @@
+#include "server/record_copies.h"
+
+#include <algorithm>
+
+#include "layout/stripes.h"
+#include "namespace/blockers.h"
+#include "namespace/entries.h"
+#include "namespace/inodes.h"
+
+namespace shoal {
+namespace {
+
+// Returns the inode that `step` unlinks, replaces or renames, or 0.
+InodeId find_changed_inode(SetState& state, const pb::Step& step) {
+  if (!step.has_remove_entry() && !step.insert_entry().replace()) return step.drop_link();
+  const Result<std::optional<pb::Entry>> entry = find_entry(state, *find_entry_name(step));
+  return entry ? entry->value_or(pb::Entry()).inode_id() : 0;
+}
+
+void add_step_copy(SetState& state, const pb::Step& step, RecordCopies& copies) {
+  const InodeId inode_id = find_changed_inode(state, step);
+  if (inode_id == 0) return;
+  const Result<pb::Inode> inode = get_inode(state, inode_id);
+  const bool is_rename =
+      step.has_remove_entry() && step.remove_entry().purpose() == pb::Step::RemoveEntry::PURPOSE_RENAME;
+  // The removal of a directory deletes its record at once.
+  if (!inode || (is_directory(*inode) && !is_rename)) return;
+  copies.byte_count += static_cast<std::int64_t>(inode->ByteSizeLong());
+  copies.drops_link |= !is_rename;
+  copies.drops_last_link |= !is_rename && inode->attributes().link_count() == 1;
+}
+
+std::size_t estimate_copied_bytes(SetState& state, const pb::SetAttributes& change) {
+  const Result<pb::Inode> inode = get_inode(state, change.inode_id());
+  if (!inode) return 0;
+  const std::size_t record_size = inode->ByteSizeLong();
+  const std::uint64_t stored_size = get_stored_size(inode->attributes());
+  const std::uint64_t freed_size = change.has_size() ? stored_size - std::min(stored_size, change.size()) : 0;
+  return freed_size >= record_size ? 0 : record_size;
+}
+
+std::size_t estimate_copied_bytes(SetState& state, const pb::SetExtendedAttribute& removal) {
+  Result<pb::Inode> inode = get_inode(state, removal.inode_id());
+  if (!inode) return 0;
+  auto& attributes = *inode->mutable_extended_attributes();
+  const auto attribute = std::ranges::find(attributes, removal.name(), &pb::ExtendedAttribute::name);
+  if (attribute == attributes.end()) return 0;
+  attributes.erase(attribute);
+  return inode->ByteSizeLong();
+}
+
+}  // namespace
+
+RecordCopies estimate_record_copies(SetState& state, const pb::SetRequest& request) {
+  if (request.has_set_attributes())
+    return {static_cast<std::int64_t>(estimate_copied_bytes(state, request.set_attributes()))};
+  if (request.has_set_extended_attribute() && !request.set_extended_attribute().has_value())
+    return {static_cast<std::int64_t>(estimate_copied_bytes(state, request.set_extended_attribute()))};
+  RecordCopies copies;
+  for (const pb::Step* step : get_steps(request)) add_step_copy(state, *step, copies);
+  return copies;
+}
+
+}  // namespace shoal
