@@ -23,6 +23,7 @@
 #include "server/page_lease_manager.h"
 #include "server/replacement_batcher.h"
 #include "server/request_gate.h"
+#include "server/restoration_gate.h"
 #include "server/short_lease_manager.h"
 #include "server/space_gate.h"
 #include "server/usage_reporter.h"
@@ -44,13 +45,14 @@ class SetLeader {
   SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout);
 
   Task<> handle_request(LeaderCall& call);
-  // Waits until no transaction and no lease blocks the read `request`.
+  // Waits until no transaction and no lease blocks the read `request`, and its entries are restored.
   Task<Status> wait_until_readable(const pb::SetRequest& request);
   void handle_applied_command();
   void record_handle_renewal(const LeaderCall& call);
 
   LeaderContext context;
   RequestGate gate;
+  RestorationGate restoration_gate{context};
   FileUseLog file_uses;
   LeaseManager leases;
   LeaseProxy proxy;

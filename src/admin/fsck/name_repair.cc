@@ -83,11 +83,22 @@ class NameRepair {
   }
 
   Task<Status> repair_inodes(const FsckReport& report) {
+    naming_directory_ids_.clear();
+    // Link counts come first: they prevent the loss of files, and do not depend on /lost+found.
     for (const MisnamedInode& inode : report.misnamed_inodes) {
-      Task<Status> repair = S_ISDIR(inode.file_type)                ? repair_directory(inode)
-                            : inode.names.size() > inode.link_count ? raise_link_count(inode)
-                                                                    : add_file_names(inode);
-      SHOAL_CO_TRY(ignore_concurrent_change(co_await repair));
+      if (S_ISDIR(inode.file_type)) {
+        std::vector<InodeId>& directory_ids = naming_directory_ids_[inode.inode_id];
+        for (const auto& [directory_id, name] : inode.names) directory_ids.push_back(directory_id);
+      } else if (inode.names.size() > inode.link_count) {
+        SHOAL_CO_TRY(ignore_concurrent_change(co_await raise_link_count(inode)));
+      }
+    }
+    for (const MisnamedInode& inode : report.misnamed_inodes) {
+      if (S_ISDIR(inode.file_type)) {
+        SHOAL_CO_TRY(ignore_concurrent_change(co_await repair_directory(inode)));
+      } else if (inode.names.size() < inode.link_count) {
+        SHOAL_CO_TRY(ignore_concurrent_change(co_await add_file_names(inode)));
+      }
     }
     // A cycle of parent ids is a cycle of names only once each directory's name is in its parent.
     if (has_repaired_) co_return {};
@@ -130,7 +141,39 @@ class NameRepair {
     co_return {};
   }
 
-  // Leaves the directory one name, preferably that in its parent, and makes the parent id agree with it.
+  // True if the check found a path from the root to `directory_id` that does not contain `excluded_id`.
+  Task<Result<bool>> is_reachable(InodeId directory_id, InodeId excluded_id) {
+    std::set<InodeId> visited_ids{excluded_id};
+    for (std::vector<InodeId> pending_ids{directory_id}; !pending_ids.empty();) {
+      const InodeId ancestor_id = pending_ids.back();
+      pending_ids.pop_back();
+      if (ancestor_id == kRootInodeId) co_return true;
+      if (!visited_ids.insert(ancestor_id).second) continue;
+      if (const auto position = naming_directory_ids_.find(ancestor_id);
+          position != naming_directory_ids_.end()) {
+        pending_ids.insert(pending_ids.end(), position->second.begin(), position->second.end());
+        continue;
+      }
+      const Result<Attributes> ancestor = co_await client_.get_attributes(ancestor_id);
+      if (ancestor.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(ancestor);
+      if (ancestor) pending_ids.push_back(ancestor->parent_id);
+    }
+    co_return false;
+  }
+
+  // Prefers a reachable name, and then that in the directory's parent. `locations` must not be empty.
+  Task<Result<Location>> choose_kept_name(const MisnamedInode& inode, std::vector<Location> locations) {
+    if (locations.size() == 1) co_return locations.front();
+    const auto in_parent = std::ranges::find(locations, inode.parent_id, &Location::directory_id);
+    if (in_parent != locations.end()) std::iter_swap(locations.begin(), in_parent);
+    for (const Location& location : locations) {
+      SHOAL_CO_ASSIGN(const bool has_path, co_await is_reachable(location.directory_id, inode.inode_id));
+      if (has_path) co_return location;
+    }
+    co_return locations.front();
+  }
+
+  // Leaves the directory one name, and makes the parent id agree with it.
   Task<Status> repair_directory(const MisnamedInode& inode) {
     std::vector<Location> locations;
     locations.reserve(inode.names.size());
@@ -138,8 +181,7 @@ class NameRepair {
     if (locations.empty()) {
       SHOAL_CO_ASSIGN(locations, co_await find_unused_names(inode.inode_id, 1));
     }
-    const auto in_parent = std::ranges::find(locations, inode.parent_id, &Location::directory_id);
-    const Location kept = in_parent == locations.end() ? locations.front() : *in_parent;
+    SHOAL_CO_ASSIGN(const Location kept, co_await choose_kept_name(inode, locations));
     const auto plan = [&](Transaction& transaction) -> Task<Status> {
       transaction.set_decision_slot(get_slot(inode.inode_id));
       pb::Step set_parent;
@@ -162,6 +204,7 @@ class NameRepair {
     if (inode.names.empty()) {
       record_new_name(inode.inode_id, kept);
     } else {
+      naming_directory_ids_[inode.inode_id] = {kept.directory_id};
       record_repair(fmt::format("made entry \"{}\" of directory {} the only name of directory {}",
                                 escape_name(kept.name), kept.directory_id, inode.inode_id));
     }
@@ -239,6 +282,8 @@ class NameRepair {
   Client client_;
   Session session_;  // For the transactions that no operation of a Client runs.
   RepairLogger log_repair_;
+  // For each misnamed directory of the current pass, the directories that have an entry for it.
+  std::map<InodeId, std::vector<InodeId>> naming_directory_ids_;
   bool has_repaired_ = false;  // In the current pass.
 };
 

@@ -178,18 +178,38 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
   co_return {};
 }
 
-// Repeats the checksum pass, for up to settle_timeout, until no slot moves during it.
+// A revived set restores its share of a wide directory before it describes it. Only the homes know which
+// directories may need that: they keep a Widening record until every replica has the entries.
+Task<Status> restore_wide_entries(Router& router, std::uint32_t page_size) {
+  static constexpr std::array kTables = {Table::kWidening};
+  const auto describe_shares = [&router](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
+    for (const pb::Record& record : page) {
+      if (record.key().size() != 1 + sizeof(InodeId)) continue;
+      pb::SetRequest request;
+      request.set_describe_directory_share(read_big_endian<InodeId>(record.key(), 1));
+      pb::Widening widening;
+      if (widening.ParseFromString(record.value()) && widening.finished_at() != 0)
+        SHOAL_CO_TRY(co_await router.call_owners(kAllSlots, request));
+    }
+    co_return {};
+  };
+  co_return co_await scan_volume(router, page_size, describe_shares, kTables);
+}
+
+// Repeats the checksum pass, for up to settle_timeout, until no slot moves and no set is revived during it.
 Task<Result<Buckets>> compute_buckets(Router& router, const FsckOptions& options, FsckReport& report) {
   EventLoop& loop = router.get_loop();
   const FsckReport initial_report = report;
   std::optional<MonotonicTime> deadline;
   while (true) {
     SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
-    SHOAL_CO_ASSIGN(Buckets buckets,
-                    co_await run_checksum_pass(router, options, find_last_revival_time(before), report));
+    const Timestamp revived_at = find_last_revival_time(before);
+    if (revived_at != 0) SHOAL_CO_TRY(co_await restore_wide_entries(router, options.page_size));
+    SHOAL_CO_ASSIGN(Buckets buckets, co_await run_checksum_pass(router, options, revived_at, report));
     SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
     if (!deadline) deadline = loop.now() + options.settle_timeout;
-    report.may_have_missed_slots = !has_stable_owners(before, after);
+    report.may_have_missed_slots =
+        !has_stable_owners(before, after) || find_last_revival_time(after) != revived_at;
     if (!report.may_have_missed_slots || loop.now() >= *deadline) co_return buckets;
     const std::uint64_t scan_count = report.scan_count;
     report = initial_report;

@@ -42,6 +42,12 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   return scan_records(context.state, request.scan_records(), context.response);
 }
 
+// A later describe_set then reports the revival, from which fsck learns that entries may need restoration.
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  if (!leader.context.is_ownership_verified()) co_return ErrorCode::kUnavailable;
+  co_return co_await serve_read(leader, call);
+}
+
 }  // namespace
 
 constinit const Operation kScanRecordsOperation{
@@ -50,7 +56,7 @@ constinit const Operation kScanRecordsOperation{
     .slot_scope = SlotScope::kSet,
     .add_reads = add_reads,
     .read = read_state,
-    .serve = serve_read,
+    .serve = serve_request,
 };
 
 }  // namespace shoal

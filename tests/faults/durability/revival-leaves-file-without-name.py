@@ -1,6 +1,7 @@
 """One old file is renamed from set 1 to set 2, and one the other way. Set 2 is revived from a member that missed both
 renames, which leaves one file no name and the other two. After `fsck --repair`, one of the two names is removed.
 With --early-removal, that precedes the repair. With --control, the member stops after the renames.
+With --unrepaired, each file must have exactly one of its two names before any repair.
 A directory whose inode is on set 2 also moves within set 1, which leaves it a wrong parent id.
 """
 # Properties: seconds=20 variant=early-removal
@@ -31,6 +32,11 @@ def check_promise():
     cluster.revive_set(2, survivor, lost_members)
     require(cluster.wait_until_healthy(), "the revived set is not healthy")
     client = cluster.connect_client()
+    if "--unrepaired" in sys.argv:
+        for paths in renames.items():
+            if (results := [client.read_file(path) for path in paths]).count(b"content") != 1:
+                return f"{paths[0]} does not have exactly one of its names: {results=}"
+        return None
     if "--early-removal" in sys.argv:
         client.unlink(f"{revived}/sent")
     repair = cluster.run_admin("fsck", "--repair")
