@@ -19,4 +19,6 @@ again after an election, an acquisition of slots or a cache eviction. Those read
 
 **Test.** `durability/request-precedes-entry-restoration`, which blocks the home's connections to the revived set.
 
-**Not examined.** A revived set that hands off slots before their restoration.
+**The same cause in moves.** A revived set that handed off slots before their restoration lost the names permanently: `durability/handoff-precedes-entry-restoration`.
+It now first scans the `Widening` records of all slots and restores those directories. For that, `scan_records` accepts a slot list.
+The cost is that its first handoff after an election or an acquisition waits until every set answers.

@@ -1,5 +1,6 @@
 #include "server/entry_restoration.h"
 
+#include "layout/protocol_limits.h"
 #include "namespace/wide_directories.h"
 
 namespace shoal {
@@ -30,6 +31,31 @@ Task<Status> restore_entries(LeaderContext& context, InodeId directory_id) {
     if (!reply.response.has_next_entry_cursor()) co_return {};
     *fetch.mutable_start() = reply.response.next_entry_cursor();
   }
+}
+
+Task<Status> restore_all_entries(LeaderContext& context) {
+  const std::string table_end = get_prefix_end(make_key(Table::kWidening));
+  pb::SetRequest request;
+  pb::ScanRecords& scan = *request.mutable_scan_records();
+  scan.set_begin(make_key(Table::kWidening));
+  scan.set_end(table_end);
+  scan.set_limit(kMaxListingPageSize);
+  while (scan.begin() != table_end) {
+    // Addressing slots instead of sets also finds the records that move during the scan.
+    SHOAL_CO_ASSIGN(const auto replies, co_await context.router.call_owners(kAllSlots, request));
+    std::string page_end = table_end;
+    for (const SetReply& reply : replies) {
+      if (!reply.response.next_key().empty()) page_end = std::min(page_end, reply.response.next_key());
+    }
+    for (const SetReply& reply : replies) {
+      for (const pb::Record& record : reply.response.records()) {
+        if (record.key() < page_end && record.key().size() == 1 + sizeof(InodeId))
+          SHOAL_CO_TRY(co_await restore_entries(context, read_big_endian<InodeId>(record.key(), 1)));
+      }
+    }
+    scan.set_begin(page_end);
+  }
+  co_return {};
 }
 
 }  // namespace shoal

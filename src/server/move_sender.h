@@ -76,6 +76,8 @@ class MoveSender {
   std::uint64_t min_copying_epoch_ = 0;  // An earlier move is cancelled, unless it has been handed off.
   std::uint64_t exported_bytes_ = 0;
   std::uint64_t exported_bytes_at_start_ = 0;
+  // The set's last_acquired_at at the start of the last successful restore_all_entries.
+  std::optional<Timestamp> restored_acquisition_time_;
   TaskScope tasks_;
 };
 

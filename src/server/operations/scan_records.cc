@@ -53,7 +53,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
 constinit const Operation kScanRecordsOperation{
     .operation_case = pb::SetRequest::kScanRecords,
     .roles = kAdministratorRoles,
-    .slot_scope = SlotScope::kSet,
+    .slot_scope = SlotScope::kSetOrSlotList,
     .add_reads = add_reads,
     .read = read_state,
     .serve = serve_request,
