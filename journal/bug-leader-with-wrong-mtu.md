@@ -18,3 +18,6 @@ A plain timeout on commits was rejected: slow disks, slow links and rebuilds wou
 
 `ElectionTest.SlowDisksEverywhereCauseNoElection` failed once an unrelated change had shifted its random numbers. The leader's wait was compared with the
 age of writes that its followers had just started. The reference now includes each member's last completed write.
+
+**Second fix.** A model that tested this fix independently kept such a leader by also cutting it off from one follower. A silent voter now counts as one that receives
+no entries. Cost: if that voter is dead, the leader steps down and returns repeatedly, and commits nothing either way. Test: the variant `partition`.

@@ -83,15 +83,20 @@ void Leader::check_speed() {
   }
 }
 
-// If a majority answers heartbeats but receives no entries, this leader can neither commit nor hand over.
-// That majority can elect one of its own, provided that its votes count.
+// If a majority receives no entries while heartbeats keep the quorum, this leader can neither commit nor hand
+// over. That majority can elect one of its own, provided that its votes count.
 void Leader::check_delivery() {
   const auto failing_voter_count = std::ranges::count_if(quorum_.get_members(), [](const auto& item) {
     const RemoteMember& member = item.second;
     return member.is_voter && (!member.contact.is_rejoining || member.contact.has_proof) &&
            member.replicator.is_delivery_failing();
   });
-  if (failing_voter_count < get_majority(node_.memberships.get_latest().voters_size())) return;
+  const auto silent_voter_count = std::ranges::count_if(quorum_.get_members(), [](const auto& item) {
+    return item.second.is_voter && item.second.is_silent();
+  });
+  if (failing_voter_count == 0 ||
+      failing_voter_count + silent_voter_count < get_majority(node_.memberships.get_latest().voters_size()))
+    return;
   node_.loop.get_logger().warn(
       "raft: a majority answers heartbeats but receives no entries, stepping down (check the MTU): term={}",
       node_.get_term());

@@ -1,16 +1,18 @@
 """While one of two sets is down, a change of a shared directory on the other may wait 12 s for the failed proxy.
 
 The owner restarts before the call, so that its new leader recalls from every set, and again during the call.
-The call must then wait only for the rest, so it must return within 12 s of that restart.
+The call must then wait only for the rest: for 12 s in all, apart from the owner's outage.
 With --control the second restart is omitted.
 """
 # Properties: seconds=35 timeout=120
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, Cluster, log, run_test
+from harness import IS_CONTROL, Cluster, log, require_within, run_test
 
 PROXY_WAIT = 12
+# The elapsed time is logged every 0.25 s, and the client retries after the outage with a backoff.
+ALLOWANCE = 2
 
 
 def check_promise():
@@ -29,17 +31,23 @@ def check_promise():
         for name in owner_names:
             cluster[name].start()
 
+    def count_elections():
+        return sum(cluster[name].read_log().count("raft: elected") for name in owner_names)
+
     restart_owner()
     clients[0].stat_path("/")
     start_time = time.monotonic()
     change = ThreadPoolExecutor(1).submit(clients[0].publish_file, "/file")
     time.sleep(5)
-    restart_time = time.monotonic()
+    restart_time, election_count = time.monotonic(), count_elections()
     if not IS_CONTROL:
         restart_owner()
+        require_within(lambda: count_elections() > election_count, 60, "an election")
+    outage_duration = time.monotonic() - restart_time
     change.result()
-    log(description := f"the create took {time.monotonic() - start_time:.1f} s")
-    return time.monotonic() - restart_time >= PROXY_WAIT and description
+    duration = time.monotonic() - start_time
+    log(description := f"the create took {duration:.1f} s, and the outage {outage_duration:.1f} s")
+    return duration - outage_duration >= PROXY_WAIT + ALLOWANCE and description
 
 
 run_test(check_promise)

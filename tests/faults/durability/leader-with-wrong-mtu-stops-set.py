@@ -1,7 +1,10 @@
 """The leader's large packets to its followers are dropped, as with a wrong MTU. The followers reach each other and the
 client, so one of them must take over. With --control all packets between the leader and its followers are dropped.
+With --partition, all its packets to one follower are.
 """
-# Properties: seconds=25 timeout=90
+# Properties: seconds=25 timeout=90 variant=partition
+import sys
+
 from harness import IS_CONTROL, BridgedCluster, run_test
 
 
@@ -12,6 +15,11 @@ def check_promise():
     leader, *followers = cluster.list_members()
     if IS_CONTROL:
         cluster.set_partition([leader], followers)
+    elif "--partition" in sys.argv:
+        source, first, second = map(cluster.get_ip_address, [leader, *followers])
+        cluster.set_drop_rules(
+            f"meta length > 1000 ip saddr {source} ip daddr {first}", f"ip saddr {source} ip daddr {second}"
+        )
     else:
         cluster.drop_large_packets(leader, followers)
     try:
