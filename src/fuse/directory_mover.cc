@@ -281,7 +281,7 @@ void DirectoryMover::record_rename(NodeId node_id, const NodeLocation& destinati
   }
   if (!nodes_.find_attributes(node_id)) return;
   if (nodes_.get_location(node_id).parent != destination.parent)
-    pending_moves_.record_reply(node_id, destination.parent, thread_id);
+    pending_moves_.record_reply(node_id, destination.parent, thread_id, /*is_rename=*/true);
   nodes_.set_location(node_id, destination);
   NodeState& node = *nodes_.find_state(node_id);
   node.parent_confirmation_time = node.name_confirmation_time = loop_.now();

@@ -38,7 +38,8 @@ bool EntryReplies::has_resumed(EntryReply& reply) const {
   const std::optional<Duration> cpu_time = find_cpu_time(reply.thread_id);
   if (!cpu_time) return loop_.now() - reply.sent_at >= kResumeTimeout;
   if (!reply.first_cpu_time) reply.first_cpu_time = cpu_time;
-  return !is_runnable(reply.thread_id) || *cpu_time - *reply.first_cpu_time >= kResumedCpuTime;
+  return (!reply.is_rename && !is_runnable(reply.thread_id)) ||
+         *cpu_time - *reply.first_cpu_time >= kResumedCpuTime;
 }
 
 bool EntryReplies::poll_reply(EntryReply& reply) {

@@ -16,6 +16,8 @@ struct EntryReply {
   pid_t thread_id = 0;
   MonotonicTime sent_at;
   bool is_applied = false;
+  // vfs_rename can sleep before d_move, while it prunes the replaced directory or detaches its mounts.
+  bool is_rename = false;
   std::optional<Duration> first_cpu_time;  // The thread's, at the first poll.
 };
 

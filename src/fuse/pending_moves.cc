@@ -13,9 +13,10 @@ constexpr Duration kRemovalPeriod = 1s;
 
 }  // namespace
 
-void PendingMoves::record_reply(NodeId node_id, NodeId parent, pid_t thread_id) {
+void PendingMoves::record_reply(NodeId node_id, NodeId parent, pid_t thread_id, bool is_rename) {
   if (loop_.now() >= next_removal_time_) remove_applied_replies();
   replies_by_node_[node_id].push_back({parent, replies_.add_reply(thread_id)});
+  replies_by_node_[node_id].back().state->is_rename = is_rename;
 }
 
 void PendingMoves::record_own_lookup(NodeId node_id, NodeId parent, MonotonicTime start_time) {

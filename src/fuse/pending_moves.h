@@ -14,7 +14,7 @@ class PendingMoves {
   explicit PendingMoves(EventLoop& loop) : loop_(loop), replies_(loop) {}
 
   // Call it just before the reply to `thread_id` that moves `node_id` into `parent`.
-  void record_reply(NodeId node_id, NodeId parent, pid_t thread_id);
+  void record_reply(NodeId node_id, NodeId parent, pid_t thread_id, bool is_rename = false);
   // A synchronous request shows that its thread has applied its earlier replies.
   void record_request(pid_t thread_id) { replies_.confirm_reply(thread_id); }
   // For an own thread's lookup that began after `start_time` and has found the dentry in `parent`.
