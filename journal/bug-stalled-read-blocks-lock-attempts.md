@@ -10,6 +10,17 @@ It waits for any other request until that is 5 s old, and the locks then count a
 **Open.** A READ does not say whether it is read-ahead, and failing another READ would give `EIO` or `SIGBUS`. Stalled read-ahead of a thread that
 does not close the file afterwards thus still keeps the lock: `caches/read-ahead-of-other-thread-keeps-lock`.
 
+In Linux 6.12, `fuse_do_readpage` and `fuse_send_readpages` both build the request with `fuse_read_args_fill`, so for one page they are identical.
+FLUSH is the same for the last close and for that of a duplicate. These rules were rejected on paper:
+
+| Rule | Why it fails |
+|---|---|
+| A READ is read-ahead if its thread has sent a later request | Beyond `max_background`, read-ahead arrives after the thread's synchronous READ |
+| It is read-ahead if its thread sleeps in an unrelated call | Any call can fault on a mapping of the file, and would give `EFAULT` |
+| Disable `FUSE_ASYNC_READ`, so that read-ahead holds no reference | Every read-ahead would block its caller |
+
+A READ whose thread has exited is certainly read-ahead. That rule is not implemented, and would not cover a thread pool.
+
 **Cost.** Failed read-ahead is repeated if its pages are needed.
 
 **Tests.** `caches/stalled-read-blocks-lock-attempts` and `.closed`.
