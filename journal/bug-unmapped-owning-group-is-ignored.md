@@ -5,6 +5,11 @@ A model that tested the system independently saw this once, on a mount in a user
 | Case | State |
 |---|---|
 | The ACL also has unmapped entries | Fixed. It gave `EINVAL` until those entries were hidden from permission checks, so it was a regression. The owning group's entry now restricts every caller with an unmapped group, as the hidden entries do |
-| No such ACL, or a mask of 0 | Open, and as old as the mount. The kernel decides from the mode or the complete ACL. The mount sees every unmapped group as the overflow id, so a check of its own would also refuse callers that may read today |
+| No such ACL, or a mask of 0 | Fixed. It was as old as the mount. For an inode with an unmapped group, the mount repeats the check for a member, in the requests that it checks under root squash. The kernel refuses all writes to such an inode |
 
-**Tests.** `access/unmapped-owning-group-is-ignored`, and `.mode`, which is expected to fail.
+**Cost.** The mount sees every unmapped group as the overflow id. So a caller with any unmapped group, or outside the mount's PID namespace, has only the rights
+that both the group and others have. That differs only for modes such as 0604. Each check of such an inode reads `/proc`.
+
+**Limit, from reading.** `access`, `chdir` and the open of a FIFO send only a GETATTR, so they are checked only if the mount may trace the caller.
+
+**Tests.** `access/unmapped-owning-group-is-ignored` and `.mode`.

@@ -3,6 +3,7 @@
 
 #include "fuse/access_call.h"
 #include "fuse/file_system.h"
+#include "fuse/id_map.h"
 
 namespace shoal {
 namespace {
@@ -15,7 +16,8 @@ Task<Status> FileSystem::check_squashed_call(const Request& request, NodeId node
   const Caller& caller = request.get_caller();
   const pid_t thread_id = request.get_thread_id();
   SHOAL_CO_ASSIGN(const Attributes inode, map_missing_node(node_id, co_await get_permissions(node_id)));
-  if (!caller.needs_check(inode)) co_return {};
+  if (!caller.needs_check(inode) && check_access(caller, inode, static_cast<int>(inode.mode & S_IRWXO)))
+    co_return {};
   const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kCallDetectionTimeout);
   if (!call || uses_io_uring(*call)) {
     const bool is_root = request.get_thread().uid == 0;
@@ -36,7 +38,8 @@ Task<Status> FileSystem::check_squashed_call(const Request& request, NodeId node
 }
 
 Task<Status> FileSystem::check_and_get_attributes(Request& request, NodeId node_id) {
-  if (options_.squashes_root && !is_own_request(request) && !is_creator(request, node_id)) {
+  if ((options_.squashes_root || has_unmapped_group(nodes_.find_state(node_id))) &&
+      !is_own_request(request) && !is_creator(request, node_id)) {
     request.enable_abandonment();
     SHOAL_CO_TRY(co_await check_squashed_call(request, node_id));
   }

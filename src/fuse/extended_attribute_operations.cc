@@ -93,6 +93,8 @@ Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id
   const InodeId inode_id = nodes_.get_inode_id(node_id);
   const bool is_access_acl = name == XATTR_NAME_POSIX_ACL_ACCESS;
   const bool is_acl = is_access_acl || name == XATTR_NAME_POSIX_ACL_DEFAULT;
+  if (!is_acl && has_unmapped_group(nodes_.find_state(node_id)))
+    SHOAL_CO_TRY(map_missing_inode(co_await check_node_access(request.get_caller(), node_id, R_OK)));
   Result<std::string> fetched =
       co_await posix::get_extended_attribute(client_, request.get_caller(), inode_id, std::move(name));
   if (const NodeState* node = nodes_.find_state(node_id); is_access_acl && fetched && node != nullptr)

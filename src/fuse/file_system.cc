@@ -4,6 +4,7 @@
 #include <random>
 
 #include "client/file_status.h"
+#include "fuse/id_map.h"
 #include "fuse/thread_status.h"
 
 namespace shoal {
@@ -23,6 +24,11 @@ Caller make_caller(const fuse_ctx& context, const RequestFlags& flags, bool squa
       .has_supplementary_group = has_group,
       .has_capabilities =
           [thread_id] { return !is_visible_in_proc(thread_id) || has_file_capabilities(thread_id); },
+      .may_have_unmapped_group =
+          [thread_id](std::uint32_t gid) {
+            return !is_mapped_gid(gid) &&
+                   (!is_visible_in_proc(thread_id) || is_in_supplementary_group(thread_id, kOverflowId));
+          },
       .keeps_privilege_bits = flags.keeps_privilege_bits,
       .umask = context.umask,
       .check_scope = CheckScope::kNoInodes};
@@ -100,7 +106,8 @@ Task<Result<Attributes>> FileSystem::get_permissions(NodeId node_id) {
 }
 
 Task<Status> FileSystem::check_node_access(const Caller& caller, NodeId node_id, int access_mask) {
-  if (caller.check_scope == CheckScope::kNoInodes) co_return {};
+  if (caller.check_scope == CheckScope::kNoInodes && !has_unmapped_group(nodes_.find_state(node_id)))
+    co_return {};
   SHOAL_CO_ASSIGN(const Attributes permissions, co_await get_permissions(node_id));
   co_return check_access(caller, permissions, access_mask);
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "fuse/mount_point.h"
+#include "fuse/node_table.h"
 #include "fuse/thread_status.h"
 
 namespace shoal {
@@ -44,6 +45,10 @@ bool is_mapped_uid(std::uint32_t uid) {
 bool is_mapped_gid(std::uint32_t gid) {
   static const std::vector<IdRange> kRanges = read_id_ranges("/proc/self/gid_map", /*is_own_namespace=*/true);
   return kRanges.empty() || contains_id(kRanges, gid);
+}
+
+bool has_unmapped_group(const NodeState* node) {
+  return node != nullptr && !is_mapped_gid(node->sent_permissions.gid);
 }
 
 bool has_capabilities_over(pid_t thread_id, std::uint32_t uid, std::uint32_t gid) {

@@ -7,11 +7,15 @@
 
 namespace shoal {
 
+struct NodeState;
+
 // The kernel reports this for a user or group that the mount's namespace does not map.
 constexpr std::uint32_t kOverflowId = 65534;
 
 bool is_mapped_uid(std::uint32_t uid);
 bool is_mapped_gid(std::uint32_t gid);
+// True if the kernel ignores the owning group of `node`, which can be null.
+bool has_unmapped_group(const NodeState* node);
 // True if the thread's capabilities override the permissions of an inode with the owner `uid` and the group
 // `gid`. The thread's namespace must map both.
 bool has_capabilities_over(pid_t thread_id, std::uint32_t uid, std::uint32_t gid);

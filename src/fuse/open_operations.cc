@@ -4,6 +4,7 @@
 
 #include "client/lock_conversion.h"
 #include "fuse/file_system.h"
+#include "fuse/id_map.h"
 
 namespace shoal {
 namespace {
@@ -77,7 +78,7 @@ Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) 
   const PermissionBits checked = nodes_.find_state(node_id)->sent_permissions;
   Attributes permissions{
       .inode_id = nodes_.get_inode_id(node_id), .mode = checked.mode, .uid = checked.uid, .gid = checked.gid};
-  if (options_.squashes_root) {
+  if (options_.squashes_root || !is_mapped_gid(checked.gid)) {
     SHOAL_CO_ASSIGN(permissions, map_missing_inode(co_await get_permissions(node_id)));
   }
   SHOAL_CO_TRY(check_access(request.get_caller(), permissions, get_access_mask(flags)));

@@ -15,12 +15,14 @@ constexpr std::uint32_t kAnonymousId = 65534;
 // The inodes whose permissions this layer checks. A kernel has checked those of the others.
 enum class CheckScope : std::uint8_t { kAllInodes, kInodesOfRoot, kNoInodes };
 
-// The two functions may be expensive, so they are called only when a result depends on them.
+// The functions may be expensive, so they are called only when a result depends on them.
 struct Caller {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
   std::function<bool(std::uint32_t gid)> has_supplementary_group;  // Empty: none.
   std::function<bool()> has_capabilities;                          // Asked of uid 0. Empty: it has them.
+  // True if the kernel has no id for `gid` and so ignores it, but the caller may be a member. Empty: false.
+  std::function<bool(std::uint32_t gid)> may_have_unmapped_group;
   // A kernel's verdict on whether the operation keeps setuid and setgid, which takes CAP_FSETID.
   std::optional<bool> keeps_privilege_bits;
   std::uint32_t umask = 0;

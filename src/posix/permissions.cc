@@ -40,7 +40,18 @@ bool is_granted_to_user(const Caller& caller, const Attributes& inode, int acces
   return caller.is_in_group(inode.gid) ? is_granted_to_group : is_granted_to_others;
 }
 
+// No capability overrides the permissions of an inode with an unmapped id.
+bool is_denied_to_unmapped_group(const Caller& caller, const Attributes& inode, int access_mask) {
+  if (!caller.may_have_unmapped_group || !caller.may_have_unmapped_group(inode.gid)) return false;
+  Caller member = caller;
+  member.has_supplementary_group = [&](std::uint32_t gid) {
+    return gid == inode.gid || caller.is_in_group(gid);
+  };
+  return !is_granted_to_user(member, inode, access_mask);
+}
+
 bool has_access(const Caller& caller, const Attributes& inode, int access_mask) {
+  if (is_denied_to_unmapped_group(caller, inode, access_mask)) return false;
   if (!caller.needs_check(inode) || is_granted_to_user(caller, inode, access_mask)) return true;
   const bool is_executable = S_ISDIR(inode.mode) || (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   return ((access_mask & X_OK) == 0 || is_executable) && caller.is_root();

@@ -1,6 +1,6 @@
 // The POSIX permission rules, as Linux applies them, with uid 0 as the only privileged user.
 // These functions do no I/O and use only the mode, uid, gid and access ACL of an Attributes. The checks pass
-// for an inode outside the caller's CheckScope.
+// for an inode outside the caller's CheckScope, unless an unmapped owning group restricts the caller.
 #pragma once
 
 #include <unistd.h>
