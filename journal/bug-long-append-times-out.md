@@ -18,3 +18,8 @@ let one that cannot reach a chunk's set block the file for `request_timeout`.
 After 8 cancellations its batches no longer restart the timeout, so the variant `truncate` of the second test is expected to fail.
 Deferring those changes too was not tried: a recall can wait for a writeback, and `kConflict` of `SetAttributes` already means another owner.
 An append that was pending in formats 1 to 3 has no record, and ends with the file's next such change.
+
+**Open: page leases.** A model that tested the mount independently found `mount/long-append-fails-beside-cached-pages`. `sendfile` through an `O_RDWR` descriptor takes a writable page lease,
+so each overwrite by that mount cancels the append. Deferring reservations under a page lease too made the script pass, but the deferred write keeps its page pinned: a third mount's
+`pread` of that page then gave `ETIMEDOUT` after 10 s, where it otherwise takes about 2 s. That attempt was reverted. A fix must release the pin while the write is deferred, and exempt writeback.
+In the variant `append` the short append times out instead, from reading because the long append pins the end of the file. Both are expected to fail.

@@ -178,8 +178,12 @@ Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modi
   const auto renew_periodically = [&]() -> Task<> {
     while (renewal.code() != ErrorCode::kStaleDataEpoch) {
       co_await sleep_for(loop, kAppendRenewalPeriod);
-      if (loop.now() - batch_start_time < stall_timeout)
+      if (loop.now() - batch_start_time < stall_timeout) {
         renewal = co_await renew_append(stripes.data_epoch());
+      } else {
+        // The batch may only be queued behind other transfers. Epoch 0 prevents expiry but keeps no turn.
+        static_cast<void>(co_await renew_append(/*epoch=*/0));
+      }
     }
   };
   TaskScope renewals;

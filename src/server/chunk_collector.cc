@@ -143,7 +143,7 @@ Task<Status> ChunkCollector::expire_open_writes(InodeId inode_id, pb::OpenWrites
 }
 
 Task<Status> ChunkCollector::expire_append(InodeId inode_id, std::uint64_t epoch) {
-  if (pending_appends_.measure_idle_time(inode_id, epoch) < kOpenWriteTimeout) co_return {};
+  if (pending_appends_.measure_time_since_contact(inode_id, epoch) < kOpenWriteTimeout) co_return {};
   pb::SetCommand command;
   command.mutable_expire_open_writes()->set_inode_id(inode_id);
   command.mutable_expire_open_writes()->set_append_epoch(epoch);

@@ -17,11 +17,21 @@ class PendingAppends {
   void record_renewal(InodeId inode_id, std::uint64_t epoch);
   // Returns the time since the last renewal of `epoch`, or else since the first call for it.
   Duration measure_idle_time(InodeId inode_id, std::uint64_t epoch);
+  void record_keepalive(InodeId inode_id);
+  // As measure_idle_time, but a keepalive counts too.
+  Duration measure_time_since_contact(InodeId inode_id, std::uint64_t epoch);
   void remove_ended_appends();
 
  private:
+  struct RenewalTimes {
+    MonotonicTime renewal_time;
+    MonotonicTime contact_time;  // Of the last renewal or keepalive.
+  };
+
+  RenewalTimes& find_or_add_times(InodeId inode_id, std::uint64_t epoch);
+
   LeaderContext& context_;
-  std::map<std::pair<InodeId, std::uint64_t>, MonotonicTime> renewal_times_;
+  std::map<std::pair<InodeId, std::uint64_t>, RenewalTimes> renewal_times_;
 };
 
 }  // namespace shoal

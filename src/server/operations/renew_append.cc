@@ -1,4 +1,6 @@
 // Keeps the epoch of an append whose client is still writing its chunks.
+// A request with data_epoch=0 is a keepalive: it delays the expiry of the pending append, but not the end of
+// its turn.
 #include "server/operation_list.h"
 #include "server/serving.h"
 
@@ -14,6 +16,10 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
   const pb::RenewAppend& renewal = call.request.renew_append();
+  if (renewal.data_epoch() == 0) {
+    leader.pending_appends.record_keepalive(renewal.inode_id());
+    co_return {};
+  }
   if (leader.pending_appends.get_epoch(renewal.inode_id()) != renewal.data_epoch())
     co_return ErrorCode::kStaleDataEpoch;
   leader.pending_appends.record_renewal(renewal.inode_id(), renewal.data_epoch());

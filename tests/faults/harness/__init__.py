@@ -29,7 +29,7 @@ from .files import (
     write_file,
 )
 from .local_cluster import LocalCluster
-from .network import create_client_namespace, format_set, list_local_ports, set_drop_rules
+from .network import count_sent_bytes, create_client_namespace, format_set, list_local_ports, set_drop_rules
 from .processes import (
     SHOAL,
     become_user,

@@ -1,5 +1,6 @@
 """Packet loss and slow links. Every rule and device is in a network namespace of the test."""
 import ctypes
+import re
 import subprocess
 
 from .checks import require
@@ -53,3 +54,9 @@ def create_client_namespace(link_rate):
     ):
         run_command(*namespace.prefix, "sh", "-ec", command)
     return namespace
+
+
+def count_sent_bytes(prefix):
+    """Returns the bytes sent from the result of create_client_namespace whose command prefix is `prefix`."""
+    statistics = subprocess.check_output([*prefix, "tc", "-s", "qdisc", "show", "dev", "client"], text=True)
+    return int(re.search(r"Sent (\d+) bytes", statistics)[1])

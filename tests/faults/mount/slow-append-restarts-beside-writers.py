@@ -5,8 +5,6 @@ With --truncate a truncation to the initial size replaces the overwrite. With --
 """
 # Properties: seconds=25 timeout=170 variant=truncate
 import os
-import re
-import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +13,7 @@ from harness import (
     IS_CONTROL,
     MIB,
     LocalCluster,
+    count_sent_bytes,
     create_client_namespace,
     get_call_result,
     log,
@@ -46,8 +45,7 @@ def check_append():
     change = (os.ftruncate, 2 * MIB) if "--truncate" in sys.argv else (os.pwrite, b"o", MIB)
     overwrites = pool.submit(write_repeatedly, overwrite_path, 0, *change)
     results = [{long_append.result()}, set(appends.result()), set(overwrites.result())]
-    statistics = subprocess.check_output([*prefix, "tc", "-s", "qdisc", "show", "dev", "client"], text=True)
-    sent_bytes = int(re.search(r"Sent (\d+) bytes", statistics)[1])
+    sent_bytes = count_sent_bytes(prefix)
     description = f"the long append, the short appends and the overwrites gave {results}, with sent_bytes={sent_bytes}"
     log(description)
     if set().union(*results) != {"success"} or sent_bytes > 3 * len(RECORD):
