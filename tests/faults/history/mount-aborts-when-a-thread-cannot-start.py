@@ -11,19 +11,22 @@ import time
 # Properties: seconds=10 timeout=170
 from harness import IS_CONTROL, BridgedCluster, log, run_test
 
-READER = (
-    "import os, sys, time; [os.read(os.open(f'{sys.argv[1]}/{i}', 0), 9) for i in range(40)]; print(flush=True);"
-    " time.sleep(30)"
-)
+# sendfile fills the page cache with any descriptor, so each later append needs a thread to remove the page.
+READER = """
+import os, sys, time
+copy = os.memfd_create("copy")
+print(sum(os.sendfile(copy, os.open(f"{sys.argv[1]}/{i}", os.O_RDONLY), 0, 9) for i in range(40)), flush=True)
+time.sleep(30)
+"""
 
 
 def check_survival():
     cluster = BridgedCluster(3)
-    first, second = cluster.mount_volume(options="page_cache"), cluster.mount_volume()
+    first, second = cluster.mount_volume(), cluster.mount_volume()
     append_to_files = lambda: subprocess.run(f"for i in $(seq 0 39); do echo x >> {second}/$i & done; wait", shell=True)
     append_to_files()
     reader_process = subprocess.Popen([sys.executable, "-c", READER, first], stdout=subprocess.PIPE)
-    reader_process.stdout.readline()
+    assert reader_process.stdout.readline() == b"80\n", "sendfile did not read 2 bytes from each of 40 files"
     mount = cluster.mounts[0].process
     size = int(re.search(r"VmSize:\s*(\d+)", open(f"/proc/{mount.pid}/status").read())[1]) << 10
     if not IS_CONTROL:
