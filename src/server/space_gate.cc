@@ -159,9 +159,10 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueu
   if (missing_bytes > 0) {
     stall_.reset();
     if (!shortage_start_time_) shortage_start_time_ = now;
+    // Also for a call that has spent its timeout in an outage.
+    if (now - *shortage_start_time_ < kMinShortageDuration) return ErrorCode::kWouldBlock;
     if (has_timed_out) return ErrorCode::kNoSpace;
-    const bool is_expected = now - *shortage_start_time_ < kMinShortageDuration ||
-                             estimate_local_bytes(context_.state, pending.total) >=
+    const bool is_expected = estimate_local_bytes(context_.state, pending.total) >=
                                  missing_bytes + (is_first_check ? waiter.earlier_bytes : 0) ||
                              may_compactions_free(context_.state, waiter.start_clock, missing_bytes);
     return is_expected ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;

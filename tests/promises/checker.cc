@@ -141,16 +141,17 @@ bool reports_loss_in_same_file(const Call& call, const Call& fault, const CallLi
   if ((call.operation != "fsync" && call.operation != "close") || call.error_number != EIO ||
       !can_expire_grants(fault) || call.client != fault.client || precedes(call, fault))
     return false;
-  bool has_unsynced_store = false;
+  const Call* last_store = nullptr;  // Null once a sync has saved it.
   for (const Call* other : calls) {
     if (other->client != call.client || other->path != call.path || !precedes(*other, call)) continue;
-    if (other->kind == CallKind::kBufferedUpdate && !precedes(fault, *other)) has_unsynced_store = true;
+    const bool has_succeeded = other->error_number == 0;
+    if (other->kind == CallKind::kBufferedUpdate && has_succeeded && !precedes(fault, *other))
+      last_store = other;
     if (other->operation != "msync" && other->operation != "fsync") continue;
     if (precedes(fault, *other)) return false;
-    if (other->error_number == 0 && precedes(*other, fault) && other->operation == "msync")
-      has_unsynced_store = false;
+    if (has_succeeded && last_store != nullptr && precedes(*last_store, *other)) last_store = nullptr;
   }
-  return has_unsynced_store;
+  return last_store != nullptr;
 }
 
 void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {

@@ -1,11 +1,13 @@
 // Enters the next phase of the outgoing move, or removes one batch of the source's copy.
+#include "namespace/revival_records.h"
 #include "server/operation_list.h"
 
 namespace shoal {
 namespace {
 
 void add_reads(const pb::SetCommand& command, ReadSet& reads) {
-  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog)};
+  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog), make_verified_revival_key()};
+  reads.ranges.push_back({make_survivor_time_key(0), make_survivor_time_key(UINT64_MAX)});
   if (command.advance_move().has_max_backlog_bytes()) {
     reads.ranges.push_back({make_key(Table::kChangeLog, command.advance_move().sent_change_id()),
                             get_prefix_end(make_key(Table::kChangeLog))});
