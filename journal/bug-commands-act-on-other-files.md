@@ -10,3 +10,5 @@ Found by a model that tested the operator's tools independently.
 
 `shoal rm -f` with a missing parent on the host still fails, deliberately: the path may lack its `shoal:` prefix.
 The same model saw a volume that was 56% full, mostly of index, become full by the upgrade. The changelog now says so.
+
+A model that tested these fixes independently found that `shoal cp FILE NAME/` dropped the slash too. It now refuses, with the same test.

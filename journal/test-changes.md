@@ -300,3 +300,8 @@ stores. The guarantees require those errors, but the checker allowed them only i
 until a sync has returned after the fault.
 
 The author of that change, who had not written `bc918a7`, found it as strict as the promise: the documented bounds are those of single calls.
+
+A model that reviewed the rule found it too wide in three ways. A failed store, and one that an `fsync` has saved, no longer count. A sync that overlaps the fault still does not end it.
+That model also found that `bc918a7` lets one call's failover excuse another call of the same step.
+
+`failover-restarts-wait-for-failed-proxy` allows 14 s plus the owner's measured outage. Its first version allowed 12.8 s including that outage. The bug gives 16.9 s, and the fix 12.2 s.

@@ -51,6 +51,10 @@ Task<Status> copy_location(TreeCommand& command, const CopyOptions& options,
     SHOAL_CO_ASSIGN(source, tree::open_host_source(threads, std::get<tree::HostLocation>(source_location),
                                                    mount_devices));
   }
+  if (options.destination.ends_with('/') && !S_ISDIR(source.entry.file_type)) {
+    co_return Error{ErrorCode::kNotDirectory,
+                    "is not a directory, but DESTINATION, which names the copy itself, ends in a slash"};
+  }
   std::optional<InodeId> source_id;
   if (source_volume != nullptr && destination_volume != nullptr &&
       get_volume_id(*source_volume) == get_volume_id(*destination_volume)) {

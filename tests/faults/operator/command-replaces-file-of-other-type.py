@@ -1,4 +1,4 @@
-"""`shoal rm FILE/` must keep the file, and `shoal backup --overwrite` a FIFO or a symbolic link."""
+"""`shoal rm` and `shoal cp` must refuse FILE/, and `shoal backup --overwrite` a FIFO or a symbolic link."""
 # Properties: seconds=5
 import os
 
@@ -10,6 +10,8 @@ def list_violations():
     write_file(path := cluster.mount_volume() + "/file", b"")
     if run_shoal("rm", "-r", path + "/", check=False).returncode == 0 or not os.path.exists(path):
         violations.append("rm accepted a file with a trailing slash")
+    if run_shoal("cp", path, path + "-copy/", check=False).returncode == 0 or os.path.exists(path + "-copy"):
+        violations.append("cp accepted a file's destination with a trailing slash")
     os.mkfifo(fifo_path := TEST_DIRECTORY + "/fifo")
     os.symlink(fifo_path, link_path := TEST_DIRECTORY + "/link")
     for path in (link_path, fifo_path):
