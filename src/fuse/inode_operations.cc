@@ -69,6 +69,7 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
     co_return {};
   }
   request.enable_abandonment();
+  co_await link_counts_.prepare_check(request.get_thread_id());
   co_await mover_.wait_if_paused(request.get_thread_id(), node_id);
   if (!is_own && !lookup_history_.may_hold_lock(request.get_thread(), node_id))
     co_await mover_.yield_to_move(request.get_thread_id(), node_id);

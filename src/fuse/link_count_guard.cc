@@ -9,9 +9,8 @@ namespace {
 // A thread that stays runnable for this long after a reply is taken to have applied it.
 constexpr Duration kResumeTimeout = 2s;
 constexpr Duration kSystemCallTimeout = 1s;
-// The refresh needs the root's lock, which the caller of a LOOKUP in the root can hold.
-constexpr Duration kRootTimeout = 1s;
-constexpr Duration kUnknownCallRootTimeout = 50ms;
+// The refresh needs the root's lock. The caller of any LOOKUP can hold it, or block a call that does.
+constexpr Duration kLookupRefreshTimeout = 50ms;
 
 }  // namespace
 
@@ -42,8 +41,7 @@ std::uint32_t LinkCountGuard::get_applicable_count(NodeId node_id, std::uint32_t
   return removal == nullptr ? link_count : std::max(link_count, removal->former_link_count);
 }
 
-Task<> LinkCountGuard::prepare_lookup(NodeId node_id, NodeId parent_id, pid_t thread_id,
-                                      std::uint32_t link_count) {
+Task<> LinkCountGuard::prepare_lookup(NodeId node_id, pid_t thread_id, std::uint32_t link_count) {
   NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr) co_return;
   node->found_link_count = link_count;
@@ -52,13 +50,29 @@ Task<> LinkCountGuard::prepare_lookup(NodeId node_id, NodeId parent_id, pid_t th
       removal != nullptr && thread_id != 0 && removal->thread_id == thread_id)
     removals_.erase(node_id);
   const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kSystemCallTimeout);
-  const bool is_known = call && !call->is_io_uring_worker;
-  if (is_known && !call->is_link()) co_return;
+  if (!call || call->is_io_uring_worker) {
+    co_await refresh_count(node_id, kLookupRefreshTimeout);
+  } else if (call->is_link()) {
+    link_sources_[thread_id] = node_id;
+  }
+}
+
+Task<> LinkCountGuard::prepare_check(pid_t thread_id) {
+  const NodeId* source = link_sources_.find(thread_id);
+  if (source == nullptr) co_return;
+  const NodeId node_id = *source;
+  link_sources_.erase(thread_id);
+  // If the LOOKUP was of the destination, that link has failed, and this request is the first of a later
+  // call.
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kSystemCallTimeout);
+  if (call && call->is_link()) co_await refresh_count(node_id, PermissionInstaller::kTimeout);
+}
+
+Task<> LinkCountGuard::refresh_count(NodeId node_id, Duration timeout) {
+  if (nodes_.find_state(node_id) == nullptr) co_return;
   const bool is_decrement_pending = find_pending_removal(node_id) != nullptr;
-  const Duration root_timeout = is_known ? kRootTimeout : kUnknownCallRootTimeout;
-  const Duration timeout = parent_id == kRootInodeId ? root_timeout : PermissionInstaller::kTimeout;
   const bool is_refreshed = co_await installer_.wait_for_installation(node_id, timeout);
-  node = nodes_.find_state(node_id);
+  NodeState* node = nodes_.find_state(node_id);
   if (node != nullptr && is_refreshed && !is_decrement_pending && removals_.find(node_id) == nullptr)
     node->may_have_zero_link_count = false;
 }

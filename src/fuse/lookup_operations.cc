@@ -28,6 +28,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (is_own_request(request)) co_return co_await look_up_for_own_thread(request, std::move(location));
   request.enable_abandonment();
   const CallingThread thread = request.get_thread();
+  link_counts_.begin_lookup(thread.thread_id);
   const InodeId source_id = nodes_.get_inode_id(lookup_history_.find_rename_source(thread, location));
   const MonotonicTime fetch_time = loop_.now();
   const NodeId revalidated_id = mover_.find_revalidated_node(location);
@@ -84,7 +85,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     co_await permissions_.wait_for_installation(node_id, kLockedWaitTimeout);
     permissions_.record_caller(node_id, thread.thread_id);
   }
-  co_await link_counts_.prepare_lookup(node_id, location.parent, thread.thread_id, attributes.link_count);
+  co_await link_counts_.prepare_lookup(node_id, thread.thread_id, attributes.link_count);
   if (!request.is_answered() && !has_visible_mounts(thread.thread_id, thread.uid))
     nodes_.record_invisible_caller(S_ISDIR(attributes.mode) ? node_id : location.parent);
   files_.update_permissions(attributes);
