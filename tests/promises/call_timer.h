@@ -1,36 +1,31 @@
 // A recorded call can consist of several calls of the file system, and the documents bound each one's wait.
 #pragma once
 
-#include <algorithm>
-#include <optional>
+#include <fmt/ranges.h>
+
 #include <string_view>
+#include <vector>
 
 #include "promises/record.h"
 
 namespace shoal::promises {
 
-// Begins Call::result of such a recorded call.
-constexpr std::string_view kLongestCallLabel = "longest_call_ms=";
+// Begins Call::result of such a recorded call. The offsets of its later calls from its start time follow.
+constexpr std::string_view kCallOffsetsLabel = "call_offsets_ms=";
 
 class CallTimer {
  public:
   // Call it between two calls of the file system.
-  void start_next_call() {
-    const Duration now = get_record_time();
-    longest_duration_ = std::max(longest_duration_.value_or(Duration()), now - start_time_);
-    start_time_ = now;
-  }
+  void start_next_call() { offsets_ms_.push_back((get_record_time() - start_time_) / 1ms); }
 
   // Returns the prefix for Call::result, which is empty after a single call.
-  std::string finish_calls() {
-    if (!longest_duration_) return "";
-    const Duration duration = std::max<Duration>(*longest_duration_, get_record_time() - start_time_);
-    return fmt::format("{}{} ", kLongestCallLabel, duration / 1ms);
+  [[nodiscard]] std::string finish_calls() const {
+    return offsets_ms_.empty() ? "" : fmt::format("{}{} ", kCallOffsetsLabel, fmt::join(offsets_ms_, ","));
   }
 
  private:
   Duration start_time_ = get_record_time();
-  std::optional<Duration> longest_duration_;
+  std::vector<std::int64_t> offsets_ms_;
 };
 
 // That of the recorded call which this thread is making.

@@ -136,12 +136,22 @@ bool reports_fenced_store(const Call& call, const Call& fault, const CallList& c
   return store != nullptr && !precedes(fault, *store);
 }
 
+// True if the descriptor of `call` has made `report`, or was opened after it. An object's updates are
+// sequential, so each descriptor is opened after the syncs of the previous one.
+bool follows_report(const Call& call, const Call& report, const CallList& calls) {
+  return report.error_number == EIO && find_call(calls, [&](const Call& other) {
+                                         return other.kind == CallKind::kSync &&
+                                                other.object == call.object && precedes(other, call) &&
+                                                (&other == &report || precedes(report, other));
+                                       }) != nullptr;
+}
+
 // As on a local file system, the file's other descriptors report the loss too, until an fsync has done so.
 bool reports_loss_in_same_file(const Call& call, const Call& fault, const CallList& calls) {
   if ((call.operation != "fsync" && call.operation != "close") || call.error_number != EIO ||
       !can_expire_grants(fault) || call.client != fault.client || precedes(call, fault))
     return false;
-  const Call* last_store = nullptr;  // Null once a sync has saved it.
+  const Call* last_store = nullptr;  // Null once a sync has saved it or reported its loss.
   for (const Call* other : calls) {
     if (other->client != call.client || other->path != call.path || !precedes(*other, call)) continue;
     const bool has_succeeded = other->error_number == 0;
@@ -149,7 +159,9 @@ bool reports_loss_in_same_file(const Call& call, const Call& fault, const CallLi
       last_store = other;
     if (other->operation != "msync" && other->operation != "fsync") continue;
     if (precedes(fault, *other)) return false;
-    if (has_succeeded && last_store != nullptr && precedes(*last_store, *other)) last_store = nullptr;
+    if (last_store != nullptr && precedes(*last_store, *other) &&
+        (has_succeeded || follows_report(call, *other, calls)))
+      last_store = nullptr;
   }
   return last_store != nullptr;
 }

@@ -161,6 +161,25 @@ TEST(MappingCheckTest, AllowsOneFsyncOfAnotherWriterToReportALostStore) {
               ElementsAre("application-error"));
 }
 
+TEST(MappingCheckTest, AllowsOnlyEarlierDescriptorsToRepeatAReportDuringTheFault) {
+  const auto make_sync = [](std::string operation, int start_ms, int end_ms, int error_number) {
+    Call sync = make_call(CallKind::kSync, start_ms, end_ms, 0, error_number);
+    if (operation != "msync") sync.object = "recorder/workload/1/0";
+    sync.operation = std::move(operation);
+    return sync;
+  };
+  const std::vector<Call> calls{make_call(CallKind::kBufferedUpdate, 5, 6, 1),
+                                make_fault(10, 12'020, kClientIsolated),
+                                make_sync("fsync", 30'000, 30'001, EIO)};
+  const Call report = make_sync("msync", 100, 12'100, EIO);
+  EXPECT_THAT(find_violated_rules(calls, {report}), IsEmpty());
+  EXPECT_THAT(find_violated_rules(calls, {report, make_sync("close", 7, 8, 0)}), IsEmpty());
+  EXPECT_THAT(find_violated_rules(calls, {report, make_sync("close", 13'000, 13'001, 0)}),
+              ElementsAre("application-error"));
+  EXPECT_THAT(find_violated_rules(calls, {make_sync("fsync", 100, 12'100, EIO)}),
+              ElementsAre("application-error"));
+}
+
 TEST(MappingCheckTest, AllowsNoReadToFailWithTheErrorOfAnMsync) {
   for (const int error_number : {ENOSPC, EIO}) {
     const Call fault = make_fault(10, 12'040, error_number == EIO ? kClientIsolated : kDiskFull);
@@ -192,12 +211,23 @@ TEST(StallCheckTest, AllowsAWholeOutageButOnlyTheBoundOfAFailover) {
     EXPECT_THAT(find_violated_rules({call, fault}), ElementsAre("stalled-call"));
 }
 
-TEST(StallCheckTest, LimitsTheLongestOfSeveralCalls) {
+TEST(StallCheckTest, LimitsEachOfSeveralCalls) {
   const Call fault = make_fault(0, 90'000, kDiskFull, "");
   Call call = make_call(CallKind::kStep, 0, 70'000);
-  call.result = "longest_call_ms=40000 ";
+  call.result = "call_offsets_ms=40000 ";
   EXPECT_THAT(find_violated_rules({call, fault}), IsEmpty());
-  call.result = "longest_call_ms=50000 ";
+  call.result = "call_offsets_ms=50000 ";
+  EXPECT_THAT(find_violated_rules({call, fault}), ElementsAre("stalled-call"));
+  call.result = "call_offsets_ms=10000,20000 ";
+  EXPECT_THAT(find_violated_rules({call, fault}), ElementsAre("stalled-call"));
+}
+
+TEST(StallCheckTest, AllowsNoDelayForAFaultDuringAnotherCall) {
+  const Call fault = make_fault(0, 30'000, kNoMajority, "");
+  Call call = make_call(CallKind::kStep, 0, 55'000);
+  call.result = "call_offsets_ms=45000 ";
+  EXPECT_THAT(find_violated_rules({call, fault}), IsEmpty());
+  call.result = "call_offsets_ms=35000 ";
   EXPECT_THAT(find_violated_rules({call, fault}), ElementsAre("stalled-call"));
 }
 

@@ -1,6 +1,7 @@
 #include "promises/stall_check.h"
 
 #include <algorithm>
+#include <sstream>
 
 #include "promises/call_timer.h"
 
@@ -38,9 +39,17 @@ Duration get_allowed_delay(const Call& call, const Call& fault) {
                                                                       : limit_overlap(lifetime);
 }
 
-Duration get_longest_duration(const Call& call) {
-  if (!call.result.starts_with(kLongestCallLabel)) return call.end_time - call.start_time;
-  return 1ms * std::stoll(call.result.substr(kLongestCallLabel.size()));
+// Returns a copy of `call` for each of its calls of the file system, with that call's interval.
+std::vector<Call> split_call(const Call& call) {
+  std::vector<Call> parts{call};
+  if (!call.result.starts_with(kCallOffsetsLabel)) return parts;
+  std::istringstream offsets(call.result.substr(0, call.result.find(' ')).substr(kCallOffsetsLabel.size()));
+  for (std::string offset_ms; std::getline(offsets, offset_ms, ',');) {
+    const Duration start_time = call.start_time + 1ms * std::stoll(offset_ms);
+    parts.back().end_time = start_time;
+    parts.emplace_back(call).start_time = start_time;
+  }
+  return parts;
 }
 
 }  // namespace
@@ -48,14 +57,16 @@ Duration get_longest_duration(const Call& call) {
 void check_stalls(const std::vector<const Call*>& calls, const std::vector<const Call*>& faults,
                   std::vector<Violation>& violations) {
   for (const Call* call : calls) {
-    const Duration duration = get_longest_duration(*call);
-    if (call->kind == CallKind::kFault || duration <= kLoadAllowance) continue;
-    Duration limit = kLoadAllowance;
-    if (is_in_workload(*call, "unlinked") && call->operation == "open-read") limit += kMaxUnlinkedReadDelay;
-    for (const Call* fault : faults) limit += get_allowed_delay(*call, *fault);
-    if (duration <= limit) continue;
-    violations.push_back(
-        {"stalled-call", fmt::format("duration_ms={} limit_ms={}", duration / 1ms, limit / 1ms), {call}});
+    if (call->kind == CallKind::kFault || call->end_time - call->start_time <= kLoadAllowance) continue;
+    for (const Call& part : split_call(*call)) {
+      const Duration duration = part.end_time - part.start_time;
+      Duration limit = kLoadAllowance;
+      if (is_in_workload(part, "unlinked") && part.operation == "open-read") limit += kMaxUnlinkedReadDelay;
+      for (const Call* fault : faults) limit += get_allowed_delay(part, *fault);
+      if (duration <= limit) continue;
+      violations.push_back(
+          {"stalled-call", fmt::format("duration_ms={} limit_ms={}", duration / 1ms, limit / 1ms), {call}});
+    }
   }
 }
 

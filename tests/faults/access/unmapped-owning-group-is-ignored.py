@@ -37,7 +37,7 @@ def check_promise():
                 (cd {inner} && {command}) 2>&1; umount -l {inner}"""
             output = run_command("unshare", "-Urm", "sh", "-c", script, extra_groups=group_ids).stdout.strip()
             is_permitted = IS_CONTROL or not group_ids or command == "cat public"
-            if not (output.endswith("content") if is_permitted else "Permission denied" in output):
+            if not output.endswith("content" if is_permitted else ("Permission denied", "Permission denied: 'file'")):
                 return f"{command} with the groups {group_ids} gave: {output}"
     return None
 
