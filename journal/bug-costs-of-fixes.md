@@ -19,6 +19,6 @@ Found by comparing the documents with those of `7691dfe`. Each test is expected 
 |---|---|---|
 | K9, a partly zeroed last frame | [The disk holds no evidence](bug-damaged-last-frame.md) | `damaged-last-frame-confirmed.zeroed` |
 | K39, a client that lists only a revoked server | It has no other source of the revocation | `client-accepts-revoked-server.alone` |
-| A removed file that only an `O_PATH` descriptor holds | The kernel sends no request for such an open. No fix was tried | `path-descriptor-goes-stale` |
+| A removed file that only an `O_PATH` descriptor holds | The kernel sends no request for such an open. See [the attempts](bug-path-descriptor-goes-stale.md) | `path-descriptor-goes-stale` |
 | `AT_STATX_DONT_SYNC` gives 2 PiB | The kernel sends no request, and an old size would make `sendfile` silently short | `unsynced-statx-gives-unknown-size` |
 | `getxattr` of an ACL with an unmapped id | The kernel refuses such an ACL from the mount, and one without that entry would be a wrong answer | `unmapped-acl-entry-gives-einval.getfacl` |

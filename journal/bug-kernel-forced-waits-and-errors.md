@@ -9,6 +9,6 @@ Models that tested the mount independently found these. The functions are those 
 | `mount/unprivileged-mount-loses-moved-directory` | Open | Only a lookup in the new parent moves a dentry, and `may_lookup` refuses it to a mount that may not search there. Serving the old dentry instead would let `chmod` of `..` change the old parent, with no request that shows the `..` |
 | K112, `access/descriptor-fails-after-remote-chown` | Open | `fuse_do_setattr` calls `setattr_prepare` with the cached owner before any request. `fuse_setattr` ignores `inval_mask`, so an invalidation does not help. Each `chown` would have to wait for a GETATTR on every mount that has the inode open, which was not built |
 | K109, its variant `unmounted` | Open | The kernel may discard a GETATTR reply and check the old mode, and no notification carries attributes. Without a path, the mount cannot verify that one was applied, so it fails the call |
-| `mount/path-descriptor-goes-stale` | Open | `do_dentry_open` returns for `O_PATH` before it calls the file system. Only a missing FORGET shows the descriptor, and after a remote removal an unused dentry withholds that too. A handle from a local removal until FORGET would cover the local case, and was not built |
+| `mount/path-descriptor-goes-stale` | Open | `do_dentry_open` returns for `O_PATH` before it calls the file system. Only a missing FORGET shows the descriptor, and after a remote removal an unused dentry withholds that too. [Two attempts at the local case](bug-path-descriptor-goes-stale.md) were not kept |
 | K95 | A limit that breaks no promise | `umount` calls `stat`, which must be current; `umount -c` does not. A change is not abandoned, because it could take effect after its process had ended |
 | K113 | A limit that breaks no promise | Both cases are documented errors, and give no wrong listing or attribute |

@@ -4,7 +4,6 @@ Models that tested the system independently found these. Each has a fault test o
 
 | Script | What happens |
 |---|---|
-| `running-program-can-be-overwritten` | There is no `ETXTBSY` across mounts |
 | `long-append-times-out-on-slow-link` | A regression of atomic long appends: the whole call has one deadline, and each fence restarts it |
 | `append-after-async-append-is-split` | After a WRITE whose call is unidentified, the thread's next append counts as a later part, and is not gathered |
 | `drain-accepted-with-heavy-slot` | The check of a drain assumes that all slots of a set have equal bytes |

@@ -301,7 +301,37 @@ until a sync has returned after the fault.
 
 The author of that change, who had not written `bc918a7`, found it as strict as the promise: the documented bounds are those of single calls.
 
-A model that reviewed the rule found it too wide in three ways. A failed store, and one that an `fsync` has saved, no longer count. A sync that overlaps the fault still does not end it.
-That model also found that `bc918a7` lets one call's failover excuse another call of the same step.
+A model that reviewed the rule found it too wide in three ways. A failed store, and one that an `fsync` has saved, no longer count.
+That model also found that a sync that overlaps the fault did not end it, and that `bc918a7` let one call's failover excuse another call of the same step. Both are corrected below.
 
 `failover-restarts-wait-for-failed-proxy` allows 14 s plus the owner's measured outage. Its first version allowed 12.8 s including that outage. The bug gives 16.9 s, and the fix 12.2 s.
+
+## From `38f91ad6` to `60c904a2`
+
+A model that had written none of them read every change to an existing file under `tests/`. Of the new tests it read only `revival-splits-rename` and `link-of-existing-file-gives-enoent`.
+
+### Weaker, and restored
+
+No second reader has checked these restorations.
+
+| Test | What it had stopped detecting | Restoration |
+|---|---|---|
+| The checker's `reports_loss_in_same_file` | A second `EIO` after a sync that overlapped the fault had reported the loss | The report ends the allowance for its descriptor and those opened later. One that was already open may still report the loss, as on a local file system |
+| The checker's `stalled-call` (`bc918a7d`) | The longest call of a step got the allowances of all its calls, and the others were not checked | The record has each call's start, and each call has its own limit |
+| `unmapped-owning-group-is-ignored` | It accepted `Permission denied` anywhere in the output | The output must end with it again. The other changes add cases |
+
+A run of the checker with `expire-locks` and `kill-leader` then found no violation in 233,077 calls.
+
+### As strict, or stricter
+
+| Test | Evidence |
+|---|---|
+| `mount-aborts-when-a-thread-cannot-start` | It fails on `7691dfe`. On `60c904a2`, `strace` shows 159 refused thread stacks, so it reaches its trigger |
+| `failover-restarts-wait-for-failed-proxy` | **Wider than its first limit**, but within V3 and V5, which add a failover's duration and 3 s to the 12 s. It allows 2 s, a restarted wait adds 5 s, and a run took 12.2 s apart from the outage. The simulator's `failovers-of-cut-off-owner` has the case in virtual time |
+| `revival-splits-rename` | A new expected failure, whose pattern accepts only a file with neither name. The script that it shares is unchanged without `--unrepaired`. The README lacked that effect, and now has it |
+| The marker of `io-uring-position-never-advances` | It also accepts correct writes, and now requires the repeated read |
+| `TheSpareThreadsRunAllJobsAtAThreadLimit` | The count of threads follows the new reserve. All 1,000 jobs must still finish |
+| `replacement-spreads-divergence` | It now requires that the flipped bit was detected. Its new variant accepts a dispute that takes no server out of service |
+| `two-truncations-deadlock`, `leader-with-wrong-mtu-stops-set`, `other-program-takes-ballast` | No longer expected to fail, with the same workloads. The first keeps its marker for a new variant |
+| Both `index-*`, `drain-accepted-with-heavy-slot`, `load-is-older-than-completed-read`, `command-replaces-file-of-other-type` | They add a variant or a check, and keep their steps and limits |
+| `blocked-lowerings-take-last-threads`, `slow-append-restarts-beside-writers` | A shorter timeout and the same soft limit; a function moves to the harness |
