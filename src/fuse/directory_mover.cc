@@ -368,22 +368,24 @@ Task<bool> DirectoryMover::wait_before_restart(SystemCall call, NodeId awaited_i
 }
 
 Task<> DirectoryMover::wait_if_paused(pid_t thread_id, NodeId node_id) {
-  const std::optional<SystemCall> restarted_call =
+  const std::optional<RestartDetector::Restart> restart =
       co_await restarts_.record_attribute_request(thread_id, node_id);
   co_await arbiter_.wait_if_refused(thread_id, client_.get_router().get_request_timeout());
   const auto pause = paused_threads_.extract(thread_id);
   if (pause.empty()) co_return;
-  if (restarted_call && pause.mapped() != 0) {
+  if (restart && !restart->may_hold_lock && pause.mapped() != 0) {
     const MonotonicTime deadline = loop_.now() + client_.get_router().get_request_timeout();
-    const std::function<int()> resolve_path = std::bind_front(resolve_chdir_path, thread_id, *restarted_call);
+    const std::function<int()> resolve_path = std::bind_front(resolve_chdir_path, thread_id, restart->call);
     // chdir accepts no temporary node, so another thread takes the failures until its whole path has moved.
     for (int error_number = ESTALE; error_number == ESTALE;) {
-      const bool are_moved = co_await wait_before_restart(*restarted_call, pause.mapped(), node_id, deadline);
-      if (!are_moved || !restarted_call->changes_working_directory()) break;
+      const bool are_moved = co_await wait_before_restart(restart->call, pause.mapped(), node_id, deadline);
+      if (!are_moved || !restart->call.changes_working_directory()) break;
       error_number = co_await kernel_.call_as_application(resolve_path);
     }
   } else if (moves_.contains(pause.mapped())) {
-    co_await wait_for_move(moves_.at(pause.mapped()), kMoveTimeout);
+    // The move may need the caller's lock, and a repetition needs no move unless mounts are below.
+    const bool is_required = !restart || may_have_mounts(scanner_.get_last_uses(), pause.mapped());
+    co_await wait_for_move(moves_.at(pause.mapped()), is_required ? kMoveTimeout : kMaxPause);
   } else if (is_plan_contended_) {
     co_await wait_for_running_moves();
   }

@@ -8,6 +8,7 @@
 #include <cerrno>
 
 #include "fuse/caller_memory.h"
+#include "fuse/rename_call.h"
 #include "fuse/thread_status.h"
 
 namespace shoal {
@@ -57,7 +58,8 @@ void RestartDetector::record_moving_reply(pid_t thread_id, const SystemCall& cal
   threads_[thread_id] = state;
 }
 
-Task<std::optional<SystemCall>> RestartDetector::record_attribute_request(pid_t thread_id, NodeId node_id) {
+Task<std::optional<RestartDetector::Restart>> RestartDetector::record_attribute_request(pid_t thread_id,
+                                                                                        NodeId node_id) {
   if (threads_.find(thread_id) == nullptr) co_return std::nullopt;
   const ThreadState state = threads_[thread_id];
   threads_.erase(thread_id);
@@ -65,13 +67,14 @@ Task<std::optional<SystemCall>> RestartDetector::record_attribute_request(pid_t 
   if (!call || call->uses_only_descriptor() || (!state.has_stale_reply && *call != state.call) ||
       (!accepts_temporary_node(*call) && !call->changes_working_directory()))
     co_return std::nullopt;
-  // After a successful move, a removal checks the parent under its lock.
-  const bool has_move_failed = state.moved_id != 0 && node_id != state.moved_id &&
-                               (node_id != state.parent_id || !call->removes_name());
-  const bool is_first_request = state.has_stale_reply || has_move_failed;
-  if (is_first_request || state.is_restarted || node_id == state.parent_id)
-    threads_[thread_id] = {.call = *call, .is_restarted = true};
-  co_return is_first_request ? call : std::nullopt;
+  const bool may_be_first_request =
+      state.has_stale_reply || (state.moved_id != 0 && node_id != state.moved_id);
+  if (may_be_first_request || state.is_restarted) threads_[thread_id] = {.call = *call, .is_restarted = true};
+  if (!may_be_first_request) co_return std::nullopt;
+  // A call that changes a name goes on to check its parents under their locks if the move succeeded, or if
+  // the LOOKUP only revalidated another dentry, for which the kernel tries no move.
+  const bool may_check_parent = !state.has_stale_reply && (node_id == state.parent_id || is_rename(*call));
+  co_return Restart{*call, may_check_parent && call->may_hold_directory_lock(/*follows_lookup=*/true)};
 }
 
 }  // namespace shoal

@@ -22,14 +22,20 @@ class RestartDetector {
   // For a caller to go to sleep, which it does as soon as it gets a CPU.
   static constexpr Duration kSystemCallTimeout = 60s;
 
+  struct Restart {
+    SystemCall call;
+    // The request can also be a check that the first attempt makes under a directory's lock.
+    bool may_hold_lock = false;
+  };
+
   explicit RestartDetector(EventLoop& loop) : loop_(loop) {}
 
   void record_stale_reply(pid_t thread_id) { threads_[thread_id] = {.has_stale_reply = true}; }
   // For a LOOKUP reply that moves the dentry of `node_id` into `parent_id`. If the kernel cannot take the
   // locks for that, it fails the lookup with ESTALE, and sends no request on the node.
   void record_moving_reply(pid_t thread_id, const SystemCall& call, NodeId node_id, NodeId parent_id);
-  // Returns the system call if this GETATTR is the first request of a repetition, and so holds no lock.
-  Task<std::optional<SystemCall>> record_attribute_request(pid_t thread_id, NodeId node_id);
+  // Returns a value if this GETATTR can be the first request of a repetition.
+  Task<std::optional<Restart>> record_attribute_request(pid_t thread_id, NodeId node_id);
   bool is_restarted(pid_t thread_id, const SystemCall& call);
 
  private:
