@@ -44,7 +44,7 @@ std::optional<std::string> ContentCheck::find_inconsistency(const pb::Attributes
   ranges.push_back({0, attributes.block_map().prefix_block_count()});
   for (const auto& [begin, end] : ranges) {
     if (const auto index = find_short_chunk({begin, std::min(end, count_file_blocks(attributes.size()))}))
-      return fmt::format("has lost data of chunk {}, which reads as zeros", *index);
+      return fmt::format("may have lost data of chunk {}: a block of its block map reads as zeros", *index);
   }
   return std::nullopt;
 }
